@@ -1,0 +1,1 @@
+//! Events, schemas, queries and results: the vocabulary that every other crate shares.
