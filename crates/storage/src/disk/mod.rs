@@ -1,0 +1,76 @@
+//! Blocking file access with explicit durability.
+//!
+//! Paths are relative to the disk's root and separated by `/`; the root itself is `""`. A file's bytes are durable
+//! after [`DiskFile::sync`]. Its name (creation, link, rename or removal) is durable after [`Disk::sync_directory`].
+
+mod local;
+mod memory;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Debug;
+use std::io;
+
+use bytes::Bytes;
+
+pub use local::LocalDisk;
+pub use memory::MemoryDisk;
+
+/// A file that is open for appending.
+pub trait DiskFile: Send + Sync {
+    /// Appends `bytes`, unbuffered.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes all appended bytes durable. After a failure the file's content is unknown: do not retry.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// A directory tree of append-only files.
+pub trait Disk: Debug + Send + Sync {
+    /// Durably creates the directory `path` and its missing parents.
+    fn create_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Creates an empty file. A file of the same name is unlinked first, so its readers are unaffected.
+    fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
+
+    /// Returns the file's current content without copying it. The bytes stay valid after the file is removed.
+    fn read(&self, path: &str) -> io::Result<Bytes>;
+
+    /// Returns the sorted names of the files and directories in `path`; none if the directory is missing.
+    fn list(&self, path: &str) -> io::Result<Vec<String>>;
+
+    /// Atomically renames the file `from` to `to`, replacing any file of that name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Creates `to` as a hard link to the file `from`.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file. A missing file is not an error.
+    fn remove_file(&self, path: &str) -> io::Result<()>;
+
+    /// Removes a directory and its content, not atomically. A missing directory is not an error.
+    fn remove_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Makes the names in the directory `path` durable.
+    fn sync_directory(&self, path: &str) -> io::Result<()>;
+
+    /// Returns the number of bytes that can still be written.
+    fn available_bytes(&self) -> io::Result<u64>;
+
+    /// Durably replaces the content of `path`: after a crash it has either the old or the new content.
+    ///
+    /// A crash may leave `<path>.tmp` behind. Concurrent calls must use different paths.
+    fn write_atomic(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let temporary_path = format!("{path}.tmp");
+        let mut file = self.create_file(&temporary_path)?;
+        file.append(bytes)?;
+        file.sync()?;
+        self.rename(&temporary_path, path)?;
+        self.sync_directory(split_path(path).0)
+    }
+}
+
+/// Splits `path` into its parent directory and its name.
+fn split_path(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}

@@ -1,0 +1,53 @@
+use std::io::{self, ErrorKind};
+
+use super::{Disk, LocalDisk, MemoryDisk};
+
+fn check_file_operations(disk: &dyn Disk) -> io::Result<()> {
+    assert!(disk.list("a/b")?.is_empty());
+    disk.create_directory("a/b")?;
+    let content = vec![7; 100_000];
+    disk.write_atomic("a/b/first", &content)?;
+    disk.link("a/b/first", "a/second")?;
+    assert_eq!(disk.list("a")?, ["b", "second"]);
+
+    let mapped = disk.read("a/b/first")?;
+    disk.create_file("a/b/first")?.append(b"new")?;
+    assert_eq!(disk.read("a/b/first")?, &b"new"[..]);
+    assert_eq!(disk.read("a/second")?, content);
+    disk.remove_directory("a")?;
+    assert_eq!(mapped, content);
+    assert_eq!(disk.read("a/second").unwrap_err().kind(), ErrorKind::NotFound);
+    assert!(disk.available_bytes()? > 0);
+    Ok(())
+}
+
+#[test]
+fn local_and_memory_disks_behave_alike() -> io::Result<()> {
+    check_file_operations(&LocalDisk::open(tempfile::tempdir()?.path())?)?;
+    check_file_operations(&MemoryDisk::new())
+}
+
+#[test]
+fn power_loss_drops_unsynced_bytes_and_names() -> io::Result<()> {
+    let disk = MemoryDisk::new();
+    let mut file = disk.create_file("log")?;
+    file.append(b"synced")?;
+    file.sync()?;
+    disk.sync_directory("")?;
+    file.append(b" unsynced")?;
+    disk.create_file("unlisted")?.sync()?;
+
+    assert_eq!(disk.fork().read("log")?, &b"synced unsynced"[..]);
+    let disk = disk.lose_power();
+    assert_eq!(disk.list("")?, ["log"]);
+    assert_eq!(disk.read("log")?, &b"synced"[..]);
+    assert!(file.append(b"stale handle").is_err());
+    Ok(())
+}
+
+#[test]
+fn full_disk_rejects_appends() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(4));
+    assert_eq!(disk.write_atomic("file", b"12345").unwrap_err().kind(), ErrorKind::StorageFull);
+}
