@@ -1,1 +1,34 @@
 //! Events, schemas, queries and results: the vocabulary that every other crate shares.
+
+mod batch;
+mod column;
+mod comparison;
+mod decimal;
+mod error;
+mod event;
+mod hash_range;
+mod id;
+mod occurrence;
+pub mod query;
+mod result;
+mod schema;
+mod time;
+mod value;
+
+pub use batch::EventBatch;
+pub use column::{DictionaryBuilder, DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
+pub use comparison::compare_results;
+pub use decimal::{Amount, DECIMAL_SCALE, format_decimal, parse_decimal, round_to_decimal};
+pub use error::{Error, ErrorCode, Result};
+pub use event::Event;
+pub use hash_range::HashRange;
+pub use id::{Id, IdColumn, OwnedId};
+pub use occurrence::OccurrenceCounter;
+pub use query::Query;
+pub use result::{
+    AttributionRow, CountRow, Credit, FunnelRow, PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow,
+};
+pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
+pub use time::{MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp};
+pub use time::{format_timestamp, parse_duration, parse_timestamp};
+pub use value::Value;

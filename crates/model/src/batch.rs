@@ -1,0 +1,73 @@
+//! The columnar form in which events pass from readers to storage and back.
+
+use crate::{DictionaryColumn, Event, IdColumn, PropertyColumn, Schema, Timestamp, Value};
+
+/// Events in input order. Every column has one entry per event.
+#[derive(Clone, Debug, Default)]
+pub struct EventBatch {
+    /// User ids; never derived or empty.
+    pub user_ids: IdColumn,
+    /// Timestamps.
+    pub timestamps: Vec<Timestamp>,
+    /// Event types; never null.
+    pub event_types: DictionaryColumn,
+    /// Event ids; derived where the input has none.
+    pub event_ids: IdColumn,
+    /// Properties by name, in any order. A property of the schema that is absent here is null in every event.
+    pub properties: Vec<(String, PropertyColumn)>,
+}
+
+impl EventBatch {
+    /// Builds a batch with every property of `schema`, which the events must follow.
+    pub fn from_events(schema: &Schema, events: &[Event]) -> Self {
+        let mut batch = Self {
+            timestamps: events.iter().map(|event| event.timestamp).collect(),
+            event_types: events.iter().map(|event| Some(event.event_type.as_str())).collect(),
+            ..Self::default()
+        };
+        for event in events {
+            batch.user_ids.push(event.user_id.as_id());
+            batch.event_ids.push(event.event_id.as_id());
+        }
+        for property in &schema.properties {
+            let values = events.iter().map(|event| event.properties.get(&property.name).unwrap_or(&Value::Null));
+            batch.properties.push((property.name.clone(), PropertyColumn::from_values(property.property_type, values)));
+        }
+        batch
+    }
+
+    /// Returns the number of events.
+    pub fn len(&self) -> usize {
+        self.timestamps.len()
+    }
+
+    /// Returns whether there are no events.
+    pub fn is_empty(&self) -> bool {
+        self.timestamps.is_empty()
+    }
+
+    /// Returns the column of the property `name`.
+    pub fn find_property(&self, name: &str) -> Option<&PropertyColumn> {
+        self.properties.iter().find(|(column_name, _)| column_name == name).map(|(_, column)| column)
+    }
+
+    /// Returns the event at `row`.
+    pub fn get_event(&self, row: usize) -> Event {
+        let values = self.properties.iter().map(|(name, column)| (name, column.get(row)));
+        Event {
+            user_id: self.user_ids.get(row).into(),
+            timestamp: self.timestamps[row],
+            event_type: self.event_types.get(row).expect("event_type is never null").to_owned(),
+            event_id: self.event_ids.get(row).into(),
+            properties: values
+                .filter(|(_, value)| *value != Value::Null)
+                .map(|(name, value)| (name.clone(), value))
+                .collect(),
+        }
+    }
+
+    /// Iterates over the events in row form.
+    pub fn iter_events(&self) -> impl ExactSizeIterator<Item = Event> {
+        (0..self.len()).map(|row| self.get_event(row))
+    }
+}

@@ -1,0 +1,208 @@
+//! The uncompressed columns of an [`EventBatch`](crate::EventBatch).
+
+use std::hash::BuildHasher;
+
+use hashbrown::HashTable;
+
+use crate::{PropertyType, Value};
+
+/// A list of strings in one buffer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TextColumn {
+    text: String,
+    end_offsets: Vec<usize>,
+}
+
+impl TextColumn {
+    /// Returns the number of strings.
+    pub fn len(&self) -> usize {
+        self.end_offsets.len()
+    }
+
+    /// Returns whether there are no strings.
+    pub fn is_empty(&self) -> bool {
+        self.end_offsets.is_empty()
+    }
+
+    /// Returns the total length of the strings in bytes.
+    pub fn byte_count(&self) -> usize {
+        self.text.len()
+    }
+
+    /// Appends a string.
+    #[inline]
+    pub fn push(&mut self, text: &str) {
+        self.text.push_str(text);
+        self.end_offsets.push(self.text.len());
+    }
+
+    /// Returns the string at `index`.
+    #[inline]
+    pub fn get(&self, index: usize) -> &str {
+        let start = if index == 0 { 0 } else { self.end_offsets[index - 1] };
+        &self.text[start..self.end_offsets[index]]
+    }
+
+    /// Iterates over the strings.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &str> {
+        (0..self.len()).map(|index| self.get(index))
+    }
+}
+
+impl<S: AsRef<str>> FromIterator<S> for TextColumn {
+    fn from_iter<I: IntoIterator<Item = S>>(strings: I) -> Self {
+        let mut column = Self::default();
+        strings.into_iter().for_each(|text| column.push(text.as_ref()));
+        column
+    }
+}
+
+/// Assigns dictionary codes to strings in order of first appearance, starting at 1.
+#[derive(Clone, Debug, Default)]
+pub struct DictionaryBuilder {
+    entries: TextColumn,
+    codes: HashTable<u32>,
+    hasher: foldhash::fast::RandomState,
+}
+
+impl DictionaryBuilder {
+    /// Returns the code of `text`, adding an entry if it is new.
+    #[inline]
+    pub fn intern(&mut self, text: &str) -> u32 {
+        let Self { entries, codes, hasher } = self;
+        let hash = hasher.hash_one(text);
+        if let Some(&code) = codes.find(hash, |&code| entries.get(code as usize - 1) == text) {
+            return code;
+        }
+        entries.push(text);
+        let code = entries.len() as u32;
+        codes.insert_unique(hash, code, |&code| hasher.hash_one(entries.get(code as usize - 1)));
+        code
+    }
+
+    /// Returns the entries so far; code `c` is entry `c - 1`.
+    pub fn entries(&self) -> &TextColumn {
+        &self.entries
+    }
+
+    /// Returns the entries; code `c` is entry `c - 1`.
+    pub fn into_entries(self) -> TextColumn {
+        self.entries
+    }
+}
+
+/// A dictionary-coded string column. The dictionary may hold unused and repeated entries.
+#[derive(Clone, Debug, Default)]
+pub struct DictionaryColumn {
+    /// One code per row: 0 is null, and `c` is entry `c - 1`.
+    pub codes: Vec<u32>,
+    /// The strings that the codes refer to.
+    pub dictionary: TextColumn,
+}
+
+impl DictionaryColumn {
+    /// Returns the string of `row`.
+    #[inline]
+    pub fn get(&self, row: usize) -> Option<&str> {
+        self.codes[row].checked_sub(1).map(|index| self.dictionary.get(index as usize))
+    }
+}
+
+impl<'a> FromIterator<Option<&'a str>> for DictionaryColumn {
+    fn from_iter<I: IntoIterator<Item = Option<&'a str>>>(rows: I) -> Self {
+        let mut builder = DictionaryBuilder::default();
+        let codes = rows.into_iter().map(|text| text.map_or(0, |text| builder.intern(text))).collect();
+        Self { codes, dictionary: builder.into_entries() }
+    }
+}
+
+/// A nullable column of integers, decimals in millionths, or booleans as 0 and 1.
+#[derive(Clone, Debug, Default)]
+pub struct NumberColumn {
+    /// One value per row; meaningless in a null row.
+    pub values: Vec<i64>,
+    /// One flag per row; false is null.
+    pub validity: Vec<bool>,
+}
+
+impl NumberColumn {
+    /// Appends a row.
+    #[inline]
+    pub fn push(&mut self, value: Option<i64>) {
+        self.values.push(value.unwrap_or(0));
+        self.validity.push(value.is_some());
+    }
+
+    /// Returns the value of `row`.
+    #[inline]
+    pub fn get(&self, row: usize) -> Option<i64> {
+        self.validity[row].then(|| self.values[row])
+    }
+}
+
+impl FromIterator<Option<i64>> for NumberColumn {
+    fn from_iter<I: IntoIterator<Item = Option<i64>>>(rows: I) -> Self {
+        let mut column = Self::default();
+        rows.into_iter().for_each(|value| column.push(value));
+        column
+    }
+}
+
+/// The values of one property.
+#[derive(Clone, Debug)]
+pub enum PropertyColumn {
+    /// A `string` property.
+    String(DictionaryColumn),
+    /// An `integer` property.
+    Integer(NumberColumn),
+    /// A `decimal` property, in millionths.
+    Decimal(NumberColumn),
+    /// A `boolean` property, as 0 and 1.
+    Boolean(NumberColumn),
+}
+
+impl PropertyColumn {
+    /// Builds a column from values that are null or of `property_type`.
+    pub fn from_values<'a>(property_type: PropertyType, values: impl Iterator<Item = &'a Value>) -> Self {
+        let get_text = |value: &'a Value| match value {
+            Value::Null => None,
+            Value::String(text) => Some(text.as_str()),
+            _ => panic!("value {value:?} is not of type {property_type}"),
+        };
+        let get_number = |value: &Value| match (value, property_type) {
+            (Value::Null, _) => None,
+            (Value::Integer(number), PropertyType::Integer) | (Value::Decimal(number), PropertyType::Decimal) => {
+                Some(*number)
+            }
+            (Value::Boolean(flag), PropertyType::Boolean) => Some(i64::from(*flag)),
+            _ => panic!("value {value:?} is not of type {property_type}"),
+        };
+        match property_type {
+            PropertyType::String => Self::String(values.map(get_text).collect()),
+            PropertyType::Integer => Self::Integer(values.map(get_number).collect()),
+            PropertyType::Decimal => Self::Decimal(values.map(get_number).collect()),
+            PropertyType::Boolean => Self::Boolean(values.map(get_number).collect()),
+        }
+    }
+
+    /// Returns the type of the values.
+    pub fn property_type(&self) -> PropertyType {
+        match self {
+            Self::String(_) => PropertyType::String,
+            Self::Integer(_) => PropertyType::Integer,
+            Self::Decimal(_) => PropertyType::Decimal,
+            Self::Boolean(_) => PropertyType::Boolean,
+        }
+    }
+
+    /// Returns the value of `row`.
+    pub fn get(&self, row: usize) -> Value {
+        let value = match self {
+            Self::String(column) => column.get(row).map(Value::from),
+            Self::Integer(column) => column.get(row).map(Value::Integer),
+            Self::Decimal(column) => column.get(row).map(Value::Decimal),
+            Self::Boolean(column) => column.get(row).map(|value| Value::Boolean(value != 0)),
+        };
+        value.unwrap_or(Value::Null)
+    }
+}

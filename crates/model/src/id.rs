@@ -1,0 +1,229 @@
+//! User ids and event ids. An integer equals its decimal spelling, so every id has one canonical form.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::TextColumn;
+
+const INTEGER_HASH_SEED: u64 = 1;
+const TEXT_HASH_SEED: u64 = 2;
+
+/// A canonical id. Derived ids come first; the others are ordered by length, then bytewise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Id<'a> {
+    /// The event has no `event_id`. It is identified, and ordered, by its non-null properties as (name, value)
+    /// pairs sorted by name, and then by this occurrence number among identical rows.
+    Derived(u32),
+    /// A decimal number below 2^63 without a sign or leading zeros.
+    Integer(u64),
+    /// Any other text. Construct it with [`Id::parse`].
+    Text(&'a str),
+}
+
+impl<'a> Id<'a> {
+    /// Returns the canonical form of `text`.
+    #[inline]
+    pub fn parse(text: &'a str) -> Self {
+        let may_be_integer = matches!(text.as_bytes(), [b'0'] | [b'1'..=b'9', ..]);
+        match may_be_integer.then(|| text.parse::<i64>()) {
+            Some(Ok(value)) => Self::Integer(value as u64),
+            _ => Self::Text(text),
+        }
+    }
+
+    /// Returns the hash that places a user. It is part of the storage format and must never change.
+    #[inline]
+    pub fn hash_user(self) -> u64 {
+        match self {
+            Self::Integer(value) => xxh3_64_with_seed(&value.to_le_bytes(), INTEGER_HASH_SEED),
+            Self::Text(text) => xxh3_64_with_seed(text.as_bytes(), TEXT_HASH_SEED),
+            Self::Derived(_) => panic!("a user id cannot be derived"),
+        }
+    }
+
+    fn compare_spellings(self, other: Self) -> Ordering {
+        let (mut left_buffer, mut right_buffer) = (itoa::Buffer::new(), itoa::Buffer::new());
+        let (left, right) = (self.spell(&mut left_buffer), other.spell(&mut right_buffer));
+        (left.len(), left).cmp(&(right.len(), right))
+    }
+
+    fn spell(self, buffer: &'a mut itoa::Buffer) -> &'a str {
+        match self {
+            Self::Derived(_) => "",
+            Self::Integer(value) => buffer.format(value),
+            Self::Text(text) => text,
+        }
+    }
+}
+
+impl Ord for Id<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (*self, *other) {
+            (Self::Integer(left), Self::Integer(right)) => left.cmp(&right),
+            (Self::Derived(left), Self::Derived(right)) => left.cmp(&right),
+            (Self::Derived(_), _) => Ordering::Less,
+            (_, Self::Derived(_)) => Ordering::Greater,
+            (left, right) => left.compare_spellings(right),
+        }
+    }
+}
+
+impl PartialOrd for Id<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Writes the id's spelling; a derived id has an empty one.
+impl fmt::Display for Id<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.spell(&mut itoa::Buffer::new()))
+    }
+}
+
+/// An [`Id`] that owns its text.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum OwnedId {
+    /// See [`Id::Derived`].
+    Derived(u32),
+    /// See [`Id::Integer`].
+    Integer(u64),
+    /// See [`Id::Text`].
+    Text(Box<str>),
+}
+
+impl OwnedId {
+    /// Returns the canonical form of `text`.
+    pub fn parse(text: &str) -> Self {
+        Id::parse(text).into()
+    }
+
+    /// Borrows the id.
+    pub fn as_id(&self) -> Id<'_> {
+        match self {
+            Self::Derived(occurrence) => Id::Derived(*occurrence),
+            Self::Integer(value) => Id::Integer(*value),
+            Self::Text(text) => Id::Text(text),
+        }
+    }
+}
+
+impl From<Id<'_>> for OwnedId {
+    fn from(id: Id<'_>) -> Self {
+        match id {
+            Id::Derived(occurrence) => Self::Derived(occurrence),
+            Id::Integer(value) => Self::Integer(value),
+            Id::Text(text) => Self::Text(text.into()),
+        }
+    }
+}
+
+impl Ord for OwnedId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_id().cmp(&other.as_id())
+    }
+}
+
+impl PartialOrd for OwnedId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// A column of ids, one tagged word per row, so that integer ids cost no more than an integer column.
+#[derive(Clone, Debug, Default)]
+pub struct IdColumn {
+    /// An integer below [`Self::TEXT_TAG`]; that tag plus an index into `texts`; or [`Self::DERIVED_TAG`] plus an
+    /// occurrence number.
+    pub words: Vec<u64>,
+    /// The ids that are not canonical integers.
+    pub texts: TextColumn,
+}
+
+impl IdColumn {
+    /// Marks a word that holds an index into the texts.
+    pub const TEXT_TAG: u64 = 0b10 << 62;
+    /// Marks a word that holds an occurrence number.
+    pub const DERIVED_TAG: u64 = 0b11 << 62;
+
+    /// Returns the number of rows.
+    pub fn len(&self) -> usize {
+        self.words.len()
+    }
+
+    /// Returns whether there are no rows.
+    pub fn is_empty(&self) -> bool {
+        self.words.is_empty()
+    }
+
+    /// Appends an id.
+    #[inline]
+    pub fn push(&mut self, id: Id<'_>) {
+        let word = match id {
+            Id::Integer(value) => value,
+            Id::Derived(occurrence) => Self::DERIVED_TAG | u64::from(occurrence),
+            Id::Text(text) => {
+                self.texts.push(text);
+                Self::TEXT_TAG | (self.texts.len() - 1) as u64
+            }
+        };
+        self.words.push(word);
+    }
+
+    /// Appends the id that `value` spells, which is text if it is negative or at least 2^63.
+    #[inline]
+    pub fn push_integer(&mut self, value: impl Into<i128>) {
+        let value = value.into();
+        if (0..i128::from(Self::TEXT_TAG)).contains(&value) {
+            self.words.push(value as u64);
+        } else {
+            self.push(Id::Text(itoa::Buffer::new().format(value)));
+        }
+    }
+
+    /// Returns the id of `row`.
+    #[inline]
+    pub fn get(&self, row: usize) -> Id<'_> {
+        Self::decode_word(self.words[row], |index| self.texts.get(index))
+    }
+
+    /// Decodes a tagged word, calling `get_text` with the index of a text id.
+    #[inline]
+    pub fn decode_word<'a>(word: u64, get_text: impl FnOnce(usize) -> &'a str) -> Id<'a> {
+        match word {
+            ..Self::TEXT_TAG => Id::Integer(word),
+            Self::TEXT_TAG..Self::DERIVED_TAG => Id::Text(get_text((word - Self::TEXT_TAG) as usize)),
+            Self::DERIVED_TAG.. => Id::Derived(word as u32),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_canonical_spellings_are_integers() {
+        assert_eq!(Id::parse("0"), Id::Integer(0));
+        assert_eq!(Id::parse("9223372036854775807"), Id::Integer(i64::MAX as u64));
+        for text in ["07", "+7", "-7", "7 ", "9223372036854775808"] {
+            assert_eq!(Id::parse(text), Id::Text(text));
+        }
+    }
+
+    #[test]
+    fn ids_are_ordered_by_length_then_bytewise() {
+        let mut ids = vec![Id::Derived(0), Id::Derived(1)];
+        ids.extend(["9", "a", "-1", "07", "10", "aa", "100"].map(Id::parse));
+        assert!(ids.windows(2).all(|pair| pair[0] < pair[1]));
+    }
+
+    #[test]
+    fn user_hashes_are_stable() {
+        assert_eq!([Id::Integer(7).hash_user(), Id::Text("07").hash_user()], [0xa409ca3d6061b510, 0x1e02e82713bab0c9]);
+    }
+}

@@ -1,0 +1,90 @@
+//! Numbers identical rows that have no `event_id`, so that they stay distinct events.
+
+use std::hash::{Hash, Hasher};
+
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{EventBatch, Id, IdColumn, PropertyColumn};
+
+/// Counts identical rows across the batches of one commit or file.
+///
+/// Rows are recognised by a 128-bit fingerprint. A collision could only skip an occurrence number: the identity of
+/// an event also includes its values, so different rows are never merged.
+#[derive(Debug, Default)]
+pub struct OccurrenceCounter {
+    row_counts: foldhash::HashMap<[u64; 2], u32>,
+}
+
+impl OccurrenceCounter {
+    /// Gives each derived id of `batch` the number of identical rows that this counter saw before it.
+    pub fn assign(&mut self, batch: &mut EventBatch) {
+        let mut columns: Vec<&(String, PropertyColumn)> = batch.properties.iter().collect();
+        columns.sort_by_key(|(name, _)| name);
+        let mut encoding = RowEncoding::default();
+        for row in 0..batch.timestamps.len() {
+            if !matches!(batch.event_ids.get(row), Id::Derived(_)) {
+                continue;
+            }
+            encoding.0.clear();
+            (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row)).hash(&mut encoding);
+            for (name, column) in &columns {
+                match column {
+                    PropertyColumn::String(texts) => encoding.add_property(name, texts.get(row)),
+                    PropertyColumn::Integer(numbers)
+                    | PropertyColumn::Decimal(numbers)
+                    | PropertyColumn::Boolean(numbers) => encoding.add_property(name, numbers.get(row)),
+                }
+            }
+            let fingerprint = xxh3_128(&encoding.0);
+            let row_count = self.row_counts.entry([fingerprint as u64, (fingerprint >> 64) as u64]).or_default();
+            batch.event_ids.words[row] = IdColumn::DERIVED_TAG | u64::from(*row_count);
+            *row_count += 1;
+        }
+    }
+}
+
+/// Collects the prefix-free byte sequence that [`Hash`] writes for a row.
+#[derive(Default)]
+struct RowEncoding(Vec<u8>);
+
+impl RowEncoding {
+    fn add_property(&mut self, name: &str, value: Option<impl Hash>) {
+        if let Some(value) = value {
+            (name, value).hash(self);
+        }
+    }
+}
+
+impl Hasher for RowEncoding {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        xxh3_128(&self.0) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Event, OwnedId, PropertyType, Schema};
+
+    #[test]
+    fn numbers_identical_rows_across_batches() {
+        let schema = Schema::with_properties([("page", PropertyType::String)]).unwrap();
+        let events = ["/a", "/b", "/a"].map(|page| Event {
+            user_id: OwnedId::parse("user"),
+            timestamp: 0,
+            event_type: "page_view".into(),
+            event_id: OwnedId::Derived(0),
+            properties: [("page".into(), page.into())].into(),
+        });
+        let mut counter = OccurrenceCounter::default();
+        for expected in [[0, 0, 1], [2, 1, 3]] {
+            let mut batch = EventBatch::from_events(&schema, &events);
+            counter.assign(&mut batch);
+            assert_eq!([0, 1, 2].map(|row| batch.event_ids.get(row)), expected.map(Id::Derived));
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Queries, parsed from JSON and validated against a schema. `docs/queries.md` defines their meaning.
+
+mod fields;
+mod matcher;
+mod parse;
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use matcher::{Condition, Matcher, Predicate};
+
+use crate::{PropertyType, Timestamp};
+
+/// The most steps in a funnel.
+pub const MAX_FUNNEL_STEPS: usize = 32;
+/// The most properties in a breakdown.
+pub const MAX_BREAKDOWN_FIELDS: usize = 3;
+/// The most labels after the anchor of a path.
+pub const MAX_PATH_DEPTH: usize = 16;
+/// The range of a query without `from` and `to`. Any duration can be added to its bounds without overflow.
+pub const UNBOUNDED_RANGE: Range<Timestamp> = i64::MIN / 4..i64::MAX / 4;
+
+/// A valid query. Durations are in microseconds.
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// What to compute.
+    pub analysis: Analysis,
+    /// `from` and `to`.
+    pub range: Range<Timestamp>,
+    /// The zone of dates and calendar periods.
+    pub timezone: jiff::tz::TimeZone,
+    /// The fields that group the result; empty for paths.
+    pub breakdown: Vec<Field>,
+    /// The most groups, or paths, to return.
+    pub limit: usize,
+    /// The conditions that a user must all pass.
+    pub user_filters: Vec<UserFilter>,
+    /// Wait until this sequence is visible.
+    pub min_snapshot: Option<u64>,
+    /// Read exactly this snapshot.
+    pub snapshot: Option<u64>,
+    /// How long the query may take.
+    pub timeout: Duration,
+    /// Whether cached results and partial results may be used.
+    pub cache: bool,
+}
+
+/// The type of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryType {
+    /// See [`Count`].
+    Count,
+    /// See [`Funnel`].
+    Funnel,
+    /// See [`Retention`].
+    Retention,
+    /// See [`Paths`].
+    Paths,
+    /// See [`Attribution`].
+    Attribution,
+}
+
+/// The fields that are specific to the type of a query.
+#[derive(Clone, Debug)]
+pub enum Analysis {
+    /// See [`Count`].
+    Count(Count),
+    /// See [`Funnel`].
+    Funnel(Funnel),
+    /// See [`Retention`].
+    Retention(Retention),
+    /// See [`Paths`].
+    Paths(Paths),
+    /// See [`Attribution`].
+    Attribution(Attribution),
+}
+
+/// A property or `event_type`, resolved against the schema.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field {
+    /// The name in the query.
+    pub name: String,
+    /// The index in the schema; `None` for `event_type`.
+    pub property_index: Option<usize>,
+    /// The type of the values.
+    pub property_type: PropertyType,
+}
+
+/// Keeps the users whose number of matches in the query's range is within `counts`.
+#[derive(Clone, Debug)]
+pub struct UserFilter {
+    /// The events to count.
+    pub matcher: Matcher,
+    /// `min_count` to `max_count`.
+    pub counts: RangeInclusive<u64>,
+}
+
+/// A kind of calendar period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Interval {
+    /// A calendar day.
+    Day,
+    /// A week from Monday.
+    Week,
+    /// A calendar month.
+    Month,
+}
+
+/// Counts events and their distinct users.
+#[derive(Clone, Debug)]
+pub struct Count {
+    /// The events to count.
+    pub events: Matcher,
+    /// Splits the rows by period.
+    pub interval: Option<Interval>,
+    /// A numeric property to sum.
+    pub sum: Option<Field>,
+}
+
+/// Counts the users who reach each step of a sequence.
+#[derive(Clone, Debug)]
+pub struct Funnel {
+    /// The steps in order.
+    pub steps: Vec<Matcher>,
+    /// The longest time from the first step to the last.
+    pub window: i64,
+    /// Splits the rows by the period of the first step.
+    pub interval: Option<Interval>,
+    /// Events that must not lie between two steps.
+    pub exclusions: Vec<Exclusion>,
+    /// A property that several steps must share.
+    pub hold_constant: Option<HoldConstant>,
+}
+
+/// Forbids matches strictly between the timestamps of two consecutive steps.
+#[derive(Clone, Debug)]
+pub struct Exclusion {
+    /// The forbidden events.
+    pub matcher: Matcher,
+    /// The zero-based index of the earlier step: `after_step` minus one.
+    pub step_index: usize,
+}
+
+/// Requires consecutive steps to carry one non-null value.
+#[derive(Clone, Debug)]
+pub struct HoldConstant {
+    /// The field that holds the value.
+    pub field: Field,
+    /// The zero-based indexes of the steps.
+    pub step_indexes: Range<usize>,
+}
+
+/// Counts the users of each cohort who return in later periods.
+#[derive(Clone, Debug)]
+pub struct Retention {
+    /// The events that put a user in a cohort.
+    pub start: Matcher,
+    /// The events that count as a return.
+    pub returning: Matcher,
+    /// The length of cohorts and periods.
+    pub interval: Interval,
+    /// The last period to report; period 0 is the cohort's own.
+    pub periods: usize,
+    /// Which periods a return counts in.
+    pub mode: RetentionMode,
+}
+
+/// Which periods a return counts in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RetentionMode {
+    /// Only its own.
+    On,
+    /// Its own and all earlier ones.
+    OnOrAfter,
+}
+
+/// Counts the label sequences that follow or precede an anchor event.
+#[derive(Clone, Debug)]
+pub struct Paths {
+    /// The event that a path starts from.
+    pub anchor: Matcher,
+    /// The direction in time.
+    pub direction: Direction,
+    /// The events that extend a path.
+    pub events: Matcher,
+    /// The field that names an event in a path.
+    pub label: Field,
+    /// The most labels after the anchor's.
+    pub depth: usize,
+    /// The longest time from the anchor.
+    pub window: i64,
+    /// Whether a label equal to the previous one is skipped.
+    pub collapse_repeats: bool,
+}
+
+/// The direction of a path in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// Towards later events.
+    Forward,
+    /// Towards earlier events.
+    Backward,
+}
+
+/// Shares each conversion among the touches that precede it.
+#[derive(Clone, Debug)]
+pub struct Attribution {
+    /// The conversions.
+    pub conversion: Matcher,
+    /// The numeric property that holds the value of a conversion.
+    pub value: Option<Field>,
+    /// The events that can receive credit.
+    pub touches: Vec<Touch>,
+    /// The distinct models, in the order of the result's rows.
+    pub models: Vec<AttributionModel>,
+    /// The age at which the weight of a touch halves under [`AttributionModel::TimeDecay`].
+    pub half_life: i64,
+    /// Whether a conversion uses up the touches before it.
+    pub reset_on_conversion: bool,
+}
+
+/// A kind of touch.
+#[derive(Clone, Debug)]
+pub struct Touch {
+    /// The events.
+    pub matcher: Matcher,
+    /// The longest time from such an event to a conversion.
+    pub lookback: i64,
+}
+
+/// A rule for sharing a conversion among its touches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AttributionModel {
+    /// All to the first touch.
+    FirstTouch,
+    /// All to the last touch.
+    LastTouch,
+    /// Equal shares.
+    Linear,
+    /// Shares that halve with every half-life of age.
+    TimeDecay,
+    /// 40% to the first, 40% to the last and 20% to the rest.
+    PositionBased,
+}
+
+impl Query {
+    /// Returns the type of the query.
+    pub fn query_type(&self) -> QueryType {
+        match self.analysis {
+            Analysis::Count(_) => QueryType::Count,
+            Analysis::Funnel(_) => QueryType::Funnel,
+            Analysis::Retention(_) => QueryType::Retention,
+            Analysis::Paths(_) => QueryType::Paths,
+            Analysis::Attribution(_) => QueryType::Attribution,
+        }
+    }
+
+    /// Returns every matcher of the query, those of the user filters included.
+    pub fn list_matchers(&self) -> Vec<&Matcher> {
+        let mut matchers: Vec<&Matcher> = match &self.analysis {
+            Analysis::Count(count) => vec![&count.events],
+            Analysis::Funnel(funnel) => {
+                funnel.steps.iter().chain(funnel.exclusions.iter().map(|exclusion| &exclusion.matcher)).collect()
+            }
+            Analysis::Retention(retention) => vec![&retention.start, &retention.returning],
+            Analysis::Paths(paths) => vec![&paths.anchor, &paths.events],
+            Analysis::Attribution(attribution) => {
+                attribution.touches.iter().map(|touch| &touch.matcher).chain([&attribution.conversion]).collect()
+            }
+        };
+        matchers.extend(self.user_filters.iter().map(|filter| &filter.matcher));
+        matchers
+    }
+}

@@ -1,0 +1,173 @@
+//! Builds a [`Query`] from JSON, applying defaults and limits.
+
+use std::time::Duration;
+
+use jiff::tz::TimeZone;
+
+use super::fields::Fields;
+use super::matcher::read_matcher;
+use super::*;
+use crate::{Result, Schema};
+
+const DEFAULT_WINDOW: &str = "30d";
+const DEFAULT_GROUP_LIMIT: usize = 10_000;
+const DEFAULT_PATH_LIMIT: usize = 100;
+const MAX_LIMIT: usize = 10_000_000;
+const MAX_MATCHER_LIST_LENGTH: usize = 32;
+const MAX_RETENTION_PERIODS: usize = 4_000;
+
+impl Query {
+    /// Parses and validates the query `json`. An error names the field and its value.
+    pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
+        Fields::read_object(json, schema, "", read_query)
+    }
+}
+
+fn read_query(fields: &mut Fields) -> Result<Query> {
+    let query_type = fields.require("type", Fields::take)?;
+    let timezone = match fields.take::<String>("timezone")? {
+        Some(name) => TimeZone::get(&name)
+            .ok()
+            .filter(|timezone| !timezone.is_unknown())
+            .ok_or_else(|| fields.reject("timezone", format!("{name:?} is not an IANA time zone")))?,
+        None => TimeZone::UTC,
+    };
+    let from = take_instant(fields, "from", &timezone)?.unwrap_or(UNBOUNDED_RANGE.start);
+    let to = take_instant(fields, "to", &timezone)?.unwrap_or(UNBOUNDED_RANGE.end);
+    if from > to {
+        let (from, to) = (crate::format_timestamp(from), crate::format_timestamp(to));
+        return Err(fields.reject("from", format!("{from} is after to, {to}")));
+    }
+    let (breakdown, default_limit) = match query_type {
+        QueryType::Paths => (Vec::new(), DEFAULT_PATH_LIMIT),
+        _ => (take_breakdown(fields)?, DEFAULT_GROUP_LIMIT),
+    };
+    Ok(Query {
+        range: from..to,
+        timezone,
+        breakdown,
+        limit: fields.take_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(default_limit),
+        user_filters: fields.take_objects("user_filters", 0..=MAX_MATCHER_LIST_LENGTH, read_user_filter)?,
+        min_snapshot: fields.take("min_snapshot")?,
+        snapshot: fields.take("snapshot")?,
+        timeout: Duration::from_micros(fields.take_duration("timeout", "60s")?.unsigned_abs()),
+        cache: fields.take("cache")?.unwrap_or(true),
+        analysis: match query_type {
+            QueryType::Count => Analysis::Count(read_count(fields)?),
+            QueryType::Funnel => Analysis::Funnel(read_funnel(fields)?),
+            QueryType::Retention => Analysis::Retention(read_retention(fields)?),
+            QueryType::Paths => Analysis::Paths(read_paths(fields)?),
+            QueryType::Attribution => Analysis::Attribution(read_attribution(fields)?),
+        },
+    })
+}
+
+/// Takes an RFC 3339 timestamp, or a date or local time in `timezone`.
+fn take_instant(fields: &mut Fields, name: &'static str, timezone: &TimeZone) -> Result<Option<Timestamp>> {
+    let Some(text) = fields.take::<String>(name)? else { return Ok(None) };
+    let instant = text.parse::<jiff::Timestamp>().or_else(|_| timezone.to_timestamp(text.parse()?));
+    let message = |_| format!("expected an RFC 3339 timestamp or a date such as \"2026-11-01\", found {text:?}");
+    instant.map(|instant| Some(instant.as_microsecond())).map_err(|error| fields.reject(name, message(error)))
+}
+
+fn take_breakdown(fields: &mut Fields) -> Result<Vec<Field>> {
+    let names: Vec<String> = fields.take_one_or_many("breakdown")?.unwrap_or_default();
+    if names.len() > MAX_BREAKDOWN_FIELDS {
+        let message = format!("expected at most {MAX_BREAKDOWN_FIELDS} properties, found {}", names.len());
+        return Err(fields.reject("breakdown", message));
+    }
+    names.into_iter().map(|name| fields.resolve_field("breakdown", name)).collect()
+}
+
+fn take_matcher(fields: &mut Fields, name: &'static str) -> Result<Option<Matcher>> {
+    fields.take_object(name, read_matcher)
+}
+
+fn read_user_filter(fields: &mut Fields) -> Result<UserFilter> {
+    let max_count: Option<u64> = fields.take("max_count")?;
+    let min_count = fields.take("min_count")?.unwrap_or(u64::from(max_count.is_none()));
+    let max_count = max_count.unwrap_or(u64::MAX);
+    if min_count > max_count {
+        return Err(fields.reject("min_count", format!("{min_count} is greater than max_count, {max_count}")));
+    }
+    Ok(UserFilter { matcher: read_matcher(fields)?, counts: min_count..=max_count })
+}
+
+fn read_count(fields: &mut Fields) -> Result<Count> {
+    Ok(Count {
+        events: take_matcher(fields, "events")?.unwrap_or_default(),
+        interval: fields.take("interval")?,
+        sum: fields.take_numeric_field("sum")?,
+    })
+}
+
+fn read_funnel(fields: &mut Fields) -> Result<Funnel> {
+    let steps = fields.take_objects("steps", 2..=MAX_FUNNEL_STEPS, read_matcher)?;
+    let step_count = steps.len();
+    Ok(Funnel {
+        steps,
+        window: fields.take_duration("window", DEFAULT_WINDOW)?,
+        interval: fields.take("interval")?,
+        exclusions: fields.take_objects("exclude", 0..=MAX_MATCHER_LIST_LENGTH, |fields| {
+            let matcher = read_matcher(fields)?;
+            let step = fields.require("after_step", |fields, name| fields.take_integer(name, 1..=step_count - 1))?;
+            Ok(Exclusion { matcher, step_index: step - 1 })
+        })?,
+        hold_constant: fields.take_object("hold_constant", |fields| read_hold_constant(fields, step_count))?,
+    })
+}
+
+fn read_hold_constant(fields: &mut Fields, step_count: usize) -> Result<HoldConstant> {
+    let field = fields.require("property", Fields::take_field)?;
+    let steps: Vec<usize> = fields.take("steps")?.unwrap_or_else(|| (1..=step_count).collect());
+    let is_valid =
+        steps.iter().all(|step| (1..=step_count).contains(step)) && steps.windows(2).all(|pair| pair[0] + 1 == pair[1]);
+    match (steps.first(), steps.last()) {
+        (Some(first), Some(last)) if is_valid => Ok(HoldConstant { field, step_indexes: first - 1..*last }),
+        _ => Err(fields.reject("steps", format!("expected consecutive steps from 1 to {step_count}, found {steps:?}"))),
+    }
+}
+
+fn read_retention(fields: &mut Fields) -> Result<Retention> {
+    Ok(Retention {
+        interval: fields.take("interval")?.unwrap_or(Interval::Day),
+        periods: fields.take_integer("periods", 0..=MAX_RETENTION_PERIODS)?.unwrap_or(30),
+        mode: fields.take("mode")?.unwrap_or(RetentionMode::On),
+        start: fields.require("start", take_matcher)?,
+        returning: fields.require("return", take_matcher)?,
+    })
+}
+
+fn read_paths(fields: &mut Fields) -> Result<Paths> {
+    Ok(Paths {
+        direction: fields.take("direction")?.unwrap_or(Direction::Forward),
+        events: take_matcher(fields, "events")?.unwrap_or_default(),
+        label: fields.take_field("label")?.unwrap_or_else(Field::event_type),
+        depth: fields.take_integer("depth", 0..=MAX_PATH_DEPTH)?.unwrap_or(4),
+        window: fields.take_duration("window", DEFAULT_WINDOW)?,
+        collapse_repeats: fields.take("collapse_repeats")?.unwrap_or(true),
+        anchor: fields.require("anchor", take_matcher)?,
+    })
+}
+
+fn read_attribution(fields: &mut Fields) -> Result<Attribution> {
+    let models: Vec<AttributionModel> =
+        fields.take_one_or_many("models")?.unwrap_or_else(|| vec![AttributionModel::LastTouch]);
+    if models.is_empty() || (1..models.len()).any(|index| models[..index].contains(&models[index])) {
+        return Err(fields.reject("models", "expected at least one model, each listed once"));
+    }
+    let half_life = fields.take_duration("half_life", "7d")?;
+    if half_life == 0 {
+        return Err(fields.reject("half_life", "expected a duration above zero"));
+    }
+    Ok(Attribution {
+        models,
+        half_life,
+        value: fields.take_numeric_field("value")?,
+        reset_on_conversion: fields.take("reset_on_conversion")?.unwrap_or(false),
+        conversion: fields.require("conversion", take_matcher)?,
+        touches: fields.take_objects("touches", 1..=MAX_MATCHER_LIST_LENGTH, |fields| {
+            Ok(Touch { matcher: read_matcher(fields)?, lookback: fields.take_duration("lookback", DEFAULT_WINDOW)? })
+        })?,
+    })
+}

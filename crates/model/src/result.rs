@@ -1,0 +1,188 @@
+//! The answers to queries and their JSON form.
+
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+use crate::query::{AttributionModel, QueryType};
+use crate::{Amount, Error, ErrorCode, Result, Timestamp, Value, format_timestamp, parse_timestamp};
+
+/// One group and period of a count.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CountRow {
+    /// The values of the breakdown.
+    pub group: Vec<Value>,
+    /// The first date of the period, if the query has an interval.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub period: Option<Date>,
+    /// The number of events.
+    pub events: u64,
+    /// The number of distinct users.
+    pub users: u64,
+    /// The sum of the property, if the query asks for one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sum: Option<Amount>,
+}
+
+/// One group and period of a funnel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FunnelRow {
+    /// The values of the breakdown.
+    pub group: Vec<Value>,
+    /// The first date of the period, if the query has an interval.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub period: Option<Date>,
+    /// The number of users who reach each step.
+    pub users: Vec<u64>,
+}
+
+/// One group and cohort of a retention analysis.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RetentionRow {
+    /// The values of the breakdown.
+    pub group: Vec<Value>,
+    /// The first date of the cohort's period.
+    pub cohort: Date,
+    /// The number of users in the cohort.
+    pub cohort_size: u64,
+    /// The number of users who return in each period.
+    pub users: Vec<u64>,
+    /// How many of those periods ended at or before the watermark.
+    pub complete_periods: usize,
+}
+
+/// One path.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PathRow {
+    /// The labels, starting with the anchor's.
+    pub path: Vec<String>,
+    /// The number of users whose path it is.
+    pub users: u64,
+}
+
+/// The credit of one group under one model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttributionRow {
+    /// The model.
+    pub model: AttributionModel,
+    /// The values of the breakdown.
+    pub group: Vec<Value>,
+    /// The share of conversions.
+    pub conversions: Amount,
+    /// The share of their value.
+    pub value: Amount,
+}
+
+/// A number of conversions and their value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Credit {
+    /// The number of conversions.
+    pub conversions: Amount,
+    /// Their value.
+    pub value: Amount,
+}
+
+/// The part of a response that depends only on the query, the snapshot and the watermark.
+///
+/// Rows are ordered by model, then by the size of their group (largest first, ties by value), then by period.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+#[serde(untagged)]
+#[expect(missing_docs, reason = "`truncated` is whether `limit` removed rows; the other fields are named in full")]
+pub enum QueryResult {
+    Count { rows: Vec<CountRow>, truncated: bool },
+    Funnel { rows: Vec<FunnelRow>, truncated: bool },
+    Retention { rows: Vec<RetentionRow>, truncated: bool },
+    Paths { rows: Vec<PathRow>, truncated: bool, total_users: u64 },
+    Attribution { rows: Vec<AttributionRow>, truncated: bool, total: Credit, unattributed: Credit },
+}
+
+/// What a query cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct QueryStats {
+    /// Wall time on the coordinating node.
+    pub elapsed_seconds: f64,
+    /// CPU time of the scans on all nodes.
+    pub cpu_seconds: f64,
+    /// The number of events in the snapshot, whether or not the query read them.
+    pub event_count: u64,
+    /// The number of nodes that scanned.
+    pub node_count: u64,
+    /// The number of scatter and merge rounds.
+    pub round_count: u64,
+    /// The bytes of partial aggregates sent between nodes.
+    pub bytes_sent: u64,
+}
+
+/// The response to a query.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct QueryResponse {
+    /// The last sequence in the snapshot.
+    pub snapshot: u64,
+    /// Every commit acknowledged before this time is in the snapshot.
+    #[serde(serialize_with = "serialize_timestamp")]
+    pub watermark: Timestamp,
+    /// The time of the response minus the watermark.
+    pub lag_seconds: f64,
+    /// The rows and totals.
+    #[serde(flatten)]
+    pub result: QueryResult,
+    /// Remarks on the query, such as event types that the dataset lacks.
+    pub warnings: Vec<String>,
+    /// What the query cost.
+    pub stats: QueryStats,
+}
+
+fn serialize_timestamp<S: Serializer>(timestamp: &Timestamp, serializer: S) -> std::result::Result<S::Ok, S::Error> {
+    serializer.serialize_str(&format_timestamp(*timestamp))
+}
+
+#[derive(Deserialize)]
+struct ResultFields<'a> {
+    #[serde(borrow)]
+    rows: &'a RawValue,
+    truncated: bool,
+    #[serde(default)]
+    total_users: u64,
+    #[serde(default)]
+    total: Credit,
+    #[serde(default)]
+    unattributed: Credit,
+}
+
+#[derive(Deserialize)]
+struct ResponseFields {
+    snapshot: u64,
+    watermark: String,
+    lag_seconds: f64,
+    warnings: Vec<String>,
+    stats: QueryStats,
+}
+
+fn decode_json<'a, T: Deserialize<'a>>(json: &'a str) -> Result<T> {
+    serde_json::from_str(json).map_err(|error| Error::new(ErrorCode::Internal, format!("invalid response: {error}")))
+}
+
+impl QueryResult {
+    /// Parses the JSON of a result or a response. JSON rows do not name their type, so the caller does.
+    pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
+        let ResultFields { rows, truncated, total_users, total, unattributed } = decode_json(json)?;
+        let rows = rows.get();
+        Ok(match query_type {
+            QueryType::Count => Self::Count { rows: decode_json(rows)?, truncated },
+            QueryType::Funnel => Self::Funnel { rows: decode_json(rows)?, truncated },
+            QueryType::Retention => Self::Retention { rows: decode_json(rows)?, truncated },
+            QueryType::Paths => Self::Paths { rows: decode_json(rows)?, truncated, total_users },
+            QueryType::Attribution => Self::Attribution { rows: decode_json(rows)?, truncated, total, unattributed },
+        })
+    }
+}
+
+impl QueryResponse {
+    /// Parses the JSON of a response to a query of `query_type`.
+    pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
+        let ResponseFields { snapshot, watermark, lag_seconds, warnings, stats } = decode_json(json)?;
+        let result = QueryResult::from_json(query_type, json)?;
+        Ok(Self { snapshot, watermark: parse_timestamp(&watermark)?, lag_seconds, result, warnings, stats })
+    }
+}

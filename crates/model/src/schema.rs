@@ -1,0 +1,121 @@
+//! The properties and event order of a dataset.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, ErrorCode, Result};
+
+/// The order of events that share a timestamp, unless the dataset declares its own.
+pub const DEFAULT_EVENT_ORDER: [&str; 4] = ["impression", "click", "page_view", "purchase"];
+/// Column names that no property can have.
+pub const RESERVED_COLUMNS: [&str; 5] = ["user_id", "timestamp", "event_type", "event_id", "_occurrence"];
+/// The most properties that a dataset can have.
+pub const MAX_PROPERTY_COUNT: usize = 1_000;
+const MAX_PROPERTY_NAME_BYTES: usize = 256;
+
+/// The type of a property. Every property is nullable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PropertyType {
+    /// UTF-8 text.
+    String,
+    /// A signed 64-bit integer.
+    Integer,
+    /// An exact number with six decimal places.
+    Decimal,
+    /// True or false.
+    Boolean,
+}
+
+impl fmt::Display for PropertyType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::String => "string",
+            Self::Integer => "integer",
+            Self::Decimal => "decimal",
+            Self::Boolean => "boolean",
+        })
+    }
+}
+
+/// A named, typed column of a dataset.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Property {
+    /// The column name.
+    pub name: String,
+    /// The type of its values.
+    pub property_type: PropertyType,
+}
+
+/// The schema of a dataset. Properties are only appended, so the index of a property never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Schema {
+    /// The properties, in the order of their declaration.
+    pub properties: Vec<Property>,
+    /// The event types that come first among events with one timestamp. Other types follow bytewise.
+    pub event_order: Vec<String>,
+}
+
+impl Default for Schema {
+    fn default() -> Self {
+        Self { properties: Vec::new(), event_order: DEFAULT_EVENT_ORDER.map(String::from).to_vec() }
+    }
+}
+
+impl Schema {
+    /// Creates a schema with `properties` and the default event order.
+    pub fn with_properties<'a>(properties: impl IntoIterator<Item = (&'a str, PropertyType)>) -> Result<Self> {
+        let mut schema = Self::default();
+        for (name, property_type) in properties {
+            schema.add_property(name, property_type)?;
+        }
+        Ok(schema)
+    }
+
+    /// Returns the index and type of the property `name`.
+    pub fn find_property(&self, name: &str) -> Option<(usize, PropertyType)> {
+        let index = self.properties.iter().position(|property| property.name == name)?;
+        Some((index, self.properties[index].property_type))
+    }
+
+    /// Like [`Self::find_property`], with an error that lists the known properties.
+    pub fn require_property(&self, name: &str) -> Result<(usize, PropertyType)> {
+        self.find_property(name).ok_or_else(|| {
+            let names: Vec<&str> = self.properties.iter().map(|property| property.name.as_str()).collect();
+            Error::invalid_request(format!("unknown property {name:?}; the dataset has {names:?}"))
+        })
+    }
+
+    /// Appends a property, unless it already exists with the same type. Returns its index.
+    pub fn add_property(&mut self, name: &str, property_type: PropertyType) -> Result<usize> {
+        if RESERVED_COLUMNS.contains(&name) {
+            return Err(Error::invalid_request(format!("property name {name:?} is reserved")));
+        }
+        if name.is_empty() || name.len() > MAX_PROPERTY_NAME_BYTES {
+            let message = format!("property name {name:?} must have 1 to {MAX_PROPERTY_NAME_BYTES} bytes");
+            return Err(Error::invalid_request(message));
+        }
+        match self.find_property(name) {
+            Some((index, existing_type)) if existing_type == property_type => Ok(index),
+            Some((_, existing_type)) => Err(Error::invalid_request(format!(
+                "property {name:?} has type {existing_type} and cannot become {property_type}"
+            ))),
+            None if self.properties.len() == MAX_PROPERTY_COUNT => Err(Error::new(
+                ErrorCode::TooLarge,
+                format!("property {name:?} exceeds the limit of {MAX_PROPERTY_COUNT} properties per dataset"),
+            )),
+            None => {
+                self.properties.push(Property { name: name.to_owned(), property_type });
+                Ok(self.properties.len() - 1)
+            }
+        }
+    }
+
+    /// Orders two event types for events that share a timestamp.
+    pub fn compare_event_types(&self, left: &str, right: &str) -> Ordering {
+        let get_rank = |name: &str| self.event_order.iter().position(|entry| entry == name).unwrap_or(usize::MAX);
+        (get_rank(left), left).cmp(&(get_rank(right), right))
+    }
+}
