@@ -1,0 +1,142 @@
+//! The lifetime of one boot of a node.
+//!
+//! Invariant: after [`Environment::shut_down`] no task of the environment is polled and no blocking job starts.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::{Host, SystemHost};
+
+/// Clock, randomness and task spawning for one boot of one node. Clones share the same lifetime.
+#[derive(Clone)]
+pub struct Environment {
+    host: Arc<dyn Host>,
+    shutdown: CancellationToken,
+    tracker: TaskTracker,
+}
+
+impl Environment {
+    /// Creates an environment on `host`.
+    pub fn new(host: Arc<dyn Host>) -> Self {
+        Self { host, shutdown: CancellationToken::new(), tracker: TaskTracker::new() }
+    }
+
+    /// Creates an environment on [`SystemHost`].
+    pub fn from_system() -> Self {
+        Self::new(Arc::new(SystemHost))
+    }
+
+    /// Returns the wall clock in microseconds since the Unix epoch. Use `tokio::time` for durations.
+    pub fn get_wall_time(&self) -> i64 {
+        self.host.get_wall_time()
+    }
+
+    /// Returns 64 random bits.
+    pub fn generate_random(&self) -> u64 {
+        self.host.generate_random()
+    }
+
+    /// Returns a random duration between half of `duration` and one and a half times `duration`.
+    pub fn add_jitter(&self, duration: Duration) -> Duration {
+        duration.mul_f64(0.5 + (self.generate_random() % 1024) as f64 / 1024.0)
+    }
+
+    /// Runs `future` in the background until it completes, is aborted, or the node shuts down.
+    pub fn spawn<T: Send + 'static>(&self, future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+        let (sender, receiver) = oneshot::channel();
+        let token = self.shutdown.child_token();
+        let cancellation = token.clone();
+        self.host.spawn_task(Box::pin(self.tracker.track_future(async move {
+            tokio::select! {
+                biased;
+                () = cancellation.cancelled() => {}
+                output = future => drop(sender.send(output)),
+            }
+        })));
+        Task { receiver, token, aborts_on_drop: false }
+    }
+
+    /// Runs `job` on the blocking pool. A job that has started runs to its end even if the future is dropped.
+    /// After shutdown the job does not run and the future never completes.
+    ///
+    /// # Panics
+    /// If `job` panics.
+    pub async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        let (shutdown, token) = (self.shutdown.clone(), self.tracker.token());
+        self.host.spawn_blocking(Box::new(move || {
+            let _token = token;
+            drop(sender.send((!shutdown.is_cancelled()).then(job)));
+        }));
+        match receiver.await {
+            Ok(Some(output)) => output,
+            Ok(None) => std::future::pending().await,
+            Err(_) => panic!("a blocking job panicked or its runtime stopped"),
+        }
+    }
+
+    /// Cancels every task, as the death of the process would.
+    pub fn shut_down(&self) {
+        self.shutdown.cancel();
+        self.tracker.close();
+    }
+
+    /// Returns whether [`Self::shut_down`] was called.
+    pub fn is_shut_down(&self) -> bool {
+        self.shutdown.is_cancelled()
+    }
+
+    /// Waits until the node has shut down, every task is dropped and every blocking job has returned.
+    pub async fn wait_until_stopped(&self) {
+        self.tracker.wait().await;
+    }
+}
+
+/// The task was aborted, panicked, or its node shut down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the task was cancelled")]
+pub struct Cancelled;
+
+/// The handle of a spawned task. Dropping it detaches the task, unless [`Task::abort_on_drop`] was called.
+#[derive(Debug)]
+pub struct Task<T> {
+    receiver: oneshot::Receiver<T>,
+    token: CancellationToken,
+    aborts_on_drop: bool,
+}
+
+impl<T> Task<T> {
+    /// Cancels the task at its next suspension point.
+    pub fn abort(&self) {
+        self.token.cancel();
+    }
+
+    /// Ties the task to this handle.
+    #[must_use]
+    pub fn abort_on_drop(mut self) -> Self {
+        self.aborts_on_drop = true;
+        self
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = Result<T, Cancelled>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.receiver).poll(context).map_err(|_| Cancelled)
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        if self.aborts_on_drop {
+            self.abort();
+        }
+    }
+}

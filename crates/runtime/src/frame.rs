@@ -1,0 +1,62 @@
+//! The versioned, checksummed encoding of RPC messages and small metadata files.
+//!
+//! ```text
+//! | version: u8 | postcard payload | CRC-32C of the preceding bytes: u32 little-endian |
+//! ```
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The version that [`encode`] writes and the newest that [`decode`] reads.
+pub const VERSION: u8 = 1;
+
+/// The reason that bytes are not a valid frame of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum FrameError {
+    /// The frame is truncated or corrupt.
+    #[error("checksum mismatch")]
+    Checksum,
+    /// A newer release wrote the frame.
+    #[error("format version {0} is not supported; this release reads version {VERSION}")]
+    Version(u8),
+    /// The payload has another type.
+    #[error("malformed payload: {0}")]
+    Payload(String),
+}
+
+/// Encodes `value` as one frame.
+///
+/// # Panics
+/// If the `Serialize` implementation of `T` fails or emits a sequence of unknown length.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut frame = vec![VERSION];
+    postcard::to_extend(value, &mut frame).expect("the type is not serializable with postcard");
+    let checksum = crc32c::crc32c(&frame);
+    frame.extend_from_slice(&checksum.to_le_bytes());
+    frame
+}
+
+/// Verifies and decodes a frame.
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FrameError> {
+    decode_payload(verify(frame)?)
+}
+
+/// Verifies checksum and version, and returns the payload.
+pub(crate) fn verify(frame: &[u8]) -> Result<&[u8], FrameError> {
+    let (content, checksum) = frame.split_last_chunk().ok_or(FrameError::Checksum)?;
+    match content {
+        _ if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) => Err(FrameError::Checksum),
+        [VERSION, payload @ ..] => Ok(payload),
+        [version, ..] => Err(FrameError::Version(*version)),
+        [] => Err(FrameError::Checksum),
+    }
+}
+
+pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FrameError> {
+    Ok(decode_prefix(payload)?.0)
+}
+
+/// Decodes the leading value of `payload` and returns it with the remaining bytes.
+pub(crate) fn decode_prefix<T: DeserializeOwned>(payload: &[u8]) -> Result<(T, &[u8]), FrameError> {
+    postcard::take_from_bytes(payload).map_err(|error| FrameError::Payload(error.to_string()))
+}

@@ -1,0 +1,161 @@
+//! The production transport: unary gRPC calls with opaque payloads, on the port that also serves HTTP.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use bytes::{Buf, BufMut, Bytes};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tonic::Status;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+
+use crate::{Rpc, Transport, TransportError};
+
+/// The path prefix of every RPC. The service name follows it.
+pub const PATH_PREFIX: &str = "/userseq.Node/";
+/// The size limit of a request or response, in bytes.
+pub const MAX_MESSAGE_SIZE: usize = 1 << 30;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection whose peer lost power is replaced after an unanswered ping. Only connections in use are pinged.
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+const STREAM_WINDOW_SIZE: u32 = 4 << 20;
+const CONNECTION_WINDOW_SIZE: u32 = 32 << 20;
+
+/// Returns the routes that serve `rpc`. Merge them into the node's router, and set `TCP_NODELAY` on its connections.
+pub fn create_router(rpc: Rpc) -> axum::Router {
+    axum::Router::new().route(&format!("{PATH_PREFIX}{{service}}"), axum::routing::post(serve_call)).with_state(rpc)
+}
+
+async fn serve_call(
+    State(rpc): State<Rpc>,
+    Path(service): Path<String>,
+    request: axum::extract::Request,
+) -> http::Response<tonic::body::Body> {
+    let mut server = tonic::server::Grpc::new(BytesCodec).max_decoding_message_size(MAX_MESSAGE_SIZE);
+    server.unary(Dispatcher { rpc, service }, request).await
+}
+
+#[derive(Clone)]
+struct Dispatcher {
+    rpc: Rpc,
+    service: String,
+}
+
+impl tonic::server::UnaryService<Bytes> for Dispatcher {
+    type Response = Bytes;
+    type Future = BoxFuture<'static, Result<tonic::Response<Bytes>, Status>>;
+
+    fn call(&mut self, request: tonic::Request<Bytes>) -> Self::Future {
+        let Self { rpc, service } = self.clone();
+        Box::pin(async move { Ok(tonic::Response::new(rpc.dispatch(&service, request.into_inner()).await)) })
+    }
+}
+
+/// The client side. Connections open on first use and reconnect by themselves.
+///
+/// Services named `catalog.*` have a connection of their own, so that heartbeats never queue behind bulk data.
+pub struct GrpcTransport {
+    channels: Mutex<HashMap<(String, bool), Channel>>,
+    tls: Option<ClientTlsConfig>,
+}
+
+impl GrpcTransport {
+    /// Creates a transport that uses TLS if `tls` is given, and plain HTTP/2 otherwise.
+    pub fn new(tls: Option<ClientTlsConfig>) -> Self {
+        Self { channels: Mutex::default(), tls }
+    }
+
+    fn get_channel(&self, address: &str, service: &str) -> Result<Channel, tonic::transport::Error> {
+        let key = (address.to_owned(), service.starts_with("catalog."));
+        let mut channels = self.channels.lock();
+        if let Some(channel) = channels.get(&key) {
+            return Ok(channel.clone());
+        }
+        let endpoint = match &self.tls {
+            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
+            None => Endpoint::from_shared(format!("http://{address}"))?,
+        };
+        let channel = endpoint
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(STREAM_WINDOW_SIZE)
+            .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
+            .connect_lazy();
+        channels.insert(key, channel.clone());
+        Ok(channel)
+    }
+
+    async fn exchange(
+        &self,
+        address: &str,
+        service: &str,
+        request: Bytes,
+    ) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
+        let channel = self.get_channel(address, service)?;
+        let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_SIZE);
+        client.ready().await?;
+        let path = format!("{PATH_PREFIX}{service}").try_into()?;
+        Ok(client.unary(tonic::Request::new(request), path, BytesCodec).await?.into_inner())
+    }
+}
+
+impl Transport for GrpcTransport {
+    fn call<'a>(
+        &'a self,
+        address: &'a str,
+        service: &'static str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, TransportError>> {
+        Box::pin(async move {
+            self.exchange(address, service, request).await.map_err(|error| {
+                let mut cause: &dyn Error = &*error;
+                while let Some(source) = cause.source() {
+                    cause = source;
+                }
+                TransportError(format!("{address}: {cause}"))
+            })
+        })
+    }
+}
+
+struct BytesCodec;
+
+impl Codec for BytesCodec {
+    type Encode = Bytes;
+    type Decode = Bytes;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Encoder for BytesCodec {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn encode(&mut self, item: Bytes, destination: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        destination.put(item);
+        Ok(())
+    }
+}
+
+impl Decoder for BytesCodec {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, source: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(source.copy_to_bytes(source.remaining())))
+    }
+}

@@ -1,0 +1,19 @@
+//! Everything that protocol code may observe besides its disk: wall clock, randomness, tasks and network.
+//!
+//! Protocol code receives an [`Environment`] and an [`Rpc`] and measures durations with `tokio::time`. The same code
+//! then runs in production ([`SystemHost`], [`grpc`]) and, deterministically, on a paused runtime ([`memory`]).
+
+mod environment;
+pub mod frame;
+pub mod grpc;
+mod host;
+mod identity;
+pub mod memory;
+mod rpc;
+mod transport;
+
+pub use environment::{Cancelled, Environment, Task};
+pub use host::{Host, SystemHost};
+pub use identity::{ClusterId, NodeId, Peer};
+pub use rpc::{Request, Rpc, RpcError};
+pub use transport::{Transport, TransportError};

@@ -1,0 +1,188 @@
+//! Typed request and response over a [`Transport`].
+//!
+//! A request is a [`frame`] of (recipient, request); a response is a frame of `Result<Response, RpcError>`.
+//! Invariant: a handler runs only if the request names this node and this cluster, or its type is
+//! [`Request::IS_PUBLIC`].
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{self, FrameError};
+use crate::{ClusterId, Environment, NodeId, Peer, Transport};
+
+/// A request type. It is encoded with postcard, so it cannot use untagged enums, `flatten` or skipped fields.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// A name that is unique among request types, made of letters, digits, `.` and `_`.
+    const SERVICE: &'static str;
+    /// Whether nodes that do not know the cluster id yet may send and receive the request.
+    const IS_PUBLIC: bool = false;
+    /// The handler's result. Use a `Result` for application errors.
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// The reason that a call returned no response. Only after `Refused` is it certain that the handler did not run.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RpcError {
+    /// The connection failed or the recipient shut down.
+    #[error("connection failed: {0}")]
+    Unreachable(String),
+    /// No response arrived within the timeout.
+    #[error("no response within {0:?}")]
+    Timeout(Duration),
+    /// The recipient is another node, belongs to another cluster, or does not offer the service yet.
+    #[error("request refused: {0}")]
+    Refused(String),
+    /// The request or the response could not be decoded.
+    #[error("invalid message: {0}")]
+    Frame(#[from] FrameError),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Recipient {
+    cluster_id: Option<ClusterId>,
+    node_id: Option<NodeId>,
+}
+
+type Handler = Arc<dyn Fn(&Rpc, &[u8]) -> Result<BoxFuture<'static, Bytes>, RpcError> + Send + Sync>;
+
+/// The RPC client and server of one node. Cheap to clone.
+#[derive(Clone)]
+pub struct Rpc(Arc<Shared>);
+
+struct Shared {
+    environment: Environment,
+    transport: Arc<dyn Transport>,
+    address: String,
+    identity: OnceLock<(ClusterId, NodeId)>,
+    handlers: RwLock<BTreeMap<&'static str, Handler>>,
+}
+
+impl Rpc {
+    /// Creates the endpoint of the node that advertises `address`. Calls to that address bypass `transport`.
+    pub fn new(environment: Environment, transport: Arc<dyn Transport>, address: impl Into<String>) -> Self {
+        let (address, identity, handlers) = (address.into(), OnceLock::new(), RwLock::default());
+        let rpc = Self(Arc::new(Shared { environment, transport, address, identity, handlers }));
+        // Handlers hold clones of the endpoint. Dropping them at shutdown breaks the reference cycle.
+        let guard = HandlerGuard(rpc.clone());
+        rpc.environment().spawn(async move {
+            let _guard = guard;
+            std::future::pending::<()>().await;
+        });
+        rpc
+    }
+
+    /// The environment that runs the handlers.
+    pub fn environment(&self) -> &Environment {
+        &self.0.environment
+    }
+
+    /// The advertised `HOST:PORT` of this node.
+    pub fn address(&self) -> &str {
+        &self.0.address
+    }
+
+    /// Sets the ids that requests carry and must match. Only the first call has an effect.
+    pub fn set_identity(&self, cluster_id: ClusterId, node_id: NodeId) {
+        self.0.identity.get_or_init(|| (cluster_id, node_id));
+    }
+
+    /// Serves requests of type `R`. Each runs as a task, which is **cancelled if the caller abandons the call**:
+    /// spawn the work that must not stop halfway.
+    pub fn register<R, F>(&self, handler: impl Fn(R) -> F + Send + Sync + 'static)
+    where
+        R: Request,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let handler: Handler = Arc::new(move |rpc, payload| {
+            let (recipient, payload) = frame::decode_prefix(payload)?;
+            if !R::IS_PUBLIC {
+                rpc.check_recipient(&recipient)?;
+            }
+            let response = handler(frame::decode_payload(payload)?);
+            Ok(Box::pin(async move { frame::encode(&Ok::<_, RpcError>(response.await)).into() }))
+        });
+        let previous = self.0.handlers.write().insert(R::SERVICE, handler);
+        assert!(previous.is_none(), "service {} is registered twice", R::SERVICE);
+    }
+
+    /// Calls `peer`, which may be this node.
+    pub async fn call<R: Request>(&self, peer: &Peer, request: &R, timeout: Duration) -> Result<R::Response, RpcError> {
+        self.send(&peer.address, Some(peer.id), request, timeout).await
+    }
+
+    /// Calls whichever node listens on `address`.
+    pub async fn call_address<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
+        self.send(address, None, request, timeout).await
+    }
+
+    /// Handles an encoded request and returns the encoded response. The server side of a transport calls this.
+    pub async fn dispatch(&self, service: &str, request: Bytes) -> Bytes {
+        let (rpc, service) = (self.clone(), service.to_owned());
+        let task = self.environment().spawn(async move {
+            let handler = rpc.0.handlers.read().get(service.as_str()).cloned();
+            let handler = handler.ok_or_else(|| RpcError::Refused(format!("service {service} is not available")))?;
+            let response = handler(&rpc, frame::verify(&request)?)?;
+            drop(request);
+            Ok(response.await)
+        });
+        let result = task.abort_on_drop().await;
+        result
+            .unwrap_or_else(|_| Err(RpcError::Unreachable("the node shut down".to_owned())))
+            .unwrap_or_else(|error| frame::encode(&Err::<(), _>(error)).into())
+    }
+
+    async fn send<R: Request>(
+        &self,
+        address: &str,
+        node_id: Option<NodeId>,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
+        let recipient = Recipient { cluster_id: self.0.identity.get().map(|identity| identity.0), node_id };
+        let request = Bytes::from(frame::encode(&(recipient, request)));
+        let exchange = async {
+            if address == self.address() {
+                return Ok(self.dispatch(R::SERVICE, request).await);
+            }
+            self.0.transport.call(address, R::SERVICE, request).await.map_err(|error| RpcError::Unreachable(error.0))
+        };
+        let response = tokio::time::timeout(timeout, exchange).await.map_err(|_| RpcError::Timeout(timeout))??;
+        frame::decode(&response)?
+    }
+
+    fn check_recipient(&self, recipient: &Recipient) -> Result<(), RpcError> {
+        let address = self.address();
+        let reason = match (self.0.identity.get(), recipient.node_id) {
+            (None, _) => format!("{address} has not joined a cluster"),
+            (Some((cluster_id, _)), _) if recipient.cluster_id != Some(*cluster_id) => {
+                format!("{address} belongs to another cluster, {cluster_id}")
+            }
+            (Some((_, node_id)), Some(expected)) if expected != *node_id => {
+                format!("{address} is node {node_id}, expected node {expected}")
+            }
+            _ => return Ok(()),
+        };
+        Err(RpcError::Refused(reason))
+    }
+}
+
+struct HandlerGuard(Rpc);
+
+impl Drop for HandlerGuard {
+    fn drop(&mut self) {
+        let handlers = std::mem::take(&mut *self.0.0.handlers.write());
+        drop(handlers);
+    }
+}
