@@ -1,0 +1,195 @@
+//! One method per endpoint.
+
+use std::convert::identity;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::de::DeserializeOwned;
+
+use crate::ClientError;
+use crate::connection::{Connection, Json, Route, parse_header};
+use crate::wire::{
+    ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER, Load,
+    NodeRemoval, SNAPSHOT_HEADER, SliceAddress, StagedSlice,
+};
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// The credentials and retry policy of a [`Client`].
+#[derive(Clone)]
+pub struct ClientOptions {
+    /// The bearer token of a cluster that has a secret. With a token, every connection uses TLS.
+    pub token: Option<String>,
+    /// How long to keep retrying after every URL has failed once. With zero, each URL is tried at most once.
+    pub retry_timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { token: None, retry_timeout: Duration::from_secs(30) }
+    }
+}
+
+/// Returns a key that no other commit uses.
+pub fn generate_idempotency_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// A client of one cluster. Clones share their connections. Dropping the future of a query cancels the query.
+#[derive(Clone)]
+pub struct Client {
+    connection: Arc<Connection>,
+}
+
+impl Client {
+    /// Creates a client that uses the first of `urls` until it fails, then the next. It does not connect yet.
+    pub fn new(urls: &[impl AsRef<str>], options: &ClientOptions) -> Result<Self> {
+        Ok(Self { connection: Arc::new(Connection::new(urls, options)?) })
+    }
+
+    /// Succeeds if a node is running, whether or not it has joined a cluster.
+    pub async fn check_health(&self) -> Result<()> {
+        self.execute((Method::GET, &["health"]), identity).await
+    }
+
+    /// Succeeds if a node has joined its cluster and can answer queries.
+    pub async fn check_readiness(&self) -> Result<()> {
+        self.execute((Method::GET, &["ready"]), identity).await
+    }
+
+    /// Founds the cluster. It does nothing if the node already belongs to one.
+    pub async fn init_cluster(&self) -> Result<()> {
+        self.execute((Method::POST, &["cluster", "init"]), identity).await
+    }
+
+    /// Returns the state of the cluster.
+    pub async fn get_cluster(&self) -> Result<ClusterStatus> {
+        self.fetch((Method::GET, &["cluster"]), identity).await
+    }
+
+    /// Drains and removes the node with the id, URL or advertised address `node`.
+    pub async fn remove_node(&self, node: &str) -> Result<()> {
+        let removal = NodeRemoval { node: node.to_owned() };
+        self.execute((Method::POST, &["cluster", "remove-node"]), |request| request.json(&removal)).await
+    }
+
+    /// Returns the datasets that the token may read.
+    pub async fn list_datasets(&self) -> Result<Vec<Dataset>> {
+        Ok(self.fetch::<DatasetList>((Method::GET, &["datasets"]), identity).await?.datasets)
+    }
+
+    /// Returns a dataset, or an error with the code `not_found`.
+    pub async fn get_dataset(&self, dataset: &str) -> Result<Dataset> {
+        self.fetch((Method::GET, &["datasets", dataset]), identity).await
+    }
+
+    /// Creates a dataset or adds properties to it.
+    pub async fn put_dataset(&self, dataset: &str, definition: &DatasetDefinition) -> Result<Dataset> {
+        self.fetch((Method::PUT, &["datasets", dataset]), |request| request.json(definition)).await
+    }
+
+    /// Commits one live batch. Without `idempotency_key`, a random one covers the retries of this call.
+    pub async fn send_events(
+        &self,
+        dataset: &str,
+        content_type: &str,
+        body: Bytes,
+        idempotency_key: Option<&str>,
+    ) -> Result<Commit> {
+        let key = idempotency_key.map_or_else(generate_idempotency_key, str::to_owned);
+        self.fetch((Method::POST, &["datasets", dataset, "events"]), |request| {
+            request.header(IDEMPOTENCY_KEY_HEADER, &key).header(CONTENT_TYPE, content_type).body(body.clone())
+        })
+        .await
+    }
+
+    /// Runs a query and returns the JSON of the response, which `QueryResponse::from_json` parses.
+    pub async fn query(&self, dataset: &str, query_json: &str) -> Result<String> {
+        let customize =
+            |request: RequestBuilder| request.header(CONTENT_TYPE, "application/json").body(query_json.to_owned());
+        self.connection.send((Method::POST, &["datasets", dataset, "query"]), customize).await
+    }
+
+    /// Folds the delta into the base on every replica and returns when that is done.
+    pub async fn compact(&self, dataset: &str) -> Result<()> {
+        self.execute((Method::POST, &["datasets", dataset, "compact"]), identity).await
+    }
+
+    /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.
+    pub async fn begin_load(&self, dataset: &str, idempotency_key: Option<&str>) -> Result<Load> {
+        let key = idempotency_key.map_or_else(generate_idempotency_key, str::to_owned);
+        let customize = |request: RequestBuilder| request.header(IDEMPOTENCY_KEY_HEADER, &key);
+        self.fetch((Method::POST, &["datasets", dataset, "loads"]), customize).await
+    }
+
+    /// Stages one slice. `content_type` is [`crate::wire::SLICE_CONTENT_TYPE`] or any type of a live batch.
+    pub async fn add_load_slice(
+        &self,
+        dataset: &str,
+        load_id: u64,
+        address: SliceAddress,
+        content_type: &str,
+        body: Bytes,
+    ) -> Result<StagedSlice> {
+        let [load_id, part, attempt, index] =
+            [load_id, address.part.into(), address.attempt, address.slice_index.into()].map(|id| id.to_string());
+        let path = ["datasets", dataset, "loads", &load_id, "parts", &part, "attempts", &attempt, "slices", &index];
+        self.fetch((Method::PUT, &path), |request| request.header(CONTENT_TYPE, content_type).body(body.clone())).await
+    }
+
+    /// Adds a part to the load, once all its slices are staged.
+    pub async fn finish_load_part(&self, dataset: &str, load_id: u64, part: u32, totals: FinishedPart) -> Result<()> {
+        let path = ["datasets", dataset, "loads", &load_id.to_string(), "parts", &part.to_string()];
+        self.execute((Method::PUT, &path), |request| request.json(&totals)).await
+    }
+
+    /// Commits the finished parts of a load atomically.
+    pub async fn commit_load(&self, dataset: &str, load_id: u64) -> Result<Commit> {
+        self.fetch((Method::POST, &["datasets", dataset, "loads", &load_id.to_string(), "commit"]), identity).await
+    }
+
+    /// Discards an uncommitted load.
+    pub async fn abort_load(&self, dataset: &str, load_id: u64) -> Result<()> {
+        self.execute((Method::DELETE, &["datasets", dataset, "loads", &load_id.to_string()]), identity).await
+    }
+
+    /// Starts to download `snapshot`, or the newest one, as a Parquet file.
+    pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export> {
+        let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]);
+        let response = self.connection.send((Method::GET, &["datasets", dataset, "export"]), customize).await?;
+        let snapshot = parse_header(&response, SNAPSHOT_HEADER).ok_or_else(|| ClientError::InvalidResponse {
+            url: response.url().to_string(),
+            reason: format!("header {SNAPSHOT_HEADER} is missing"),
+        })?;
+        Ok(Export { snapshot, response })
+    }
+
+    async fn fetch<T: DeserializeOwned>(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T> {
+        self.connection.send(route, customize).await.map(|Json(body)| body)
+    }
+
+    async fn execute(&self, route: Route<'_>, customize: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<()> {
+        self.fetch(route, customize).await.map(|Empty {}| ())
+    }
+}
+
+/// An export in progress.
+pub struct Export {
+    /// The snapshot that the file holds.
+    pub snapshot: u64,
+    response: Response,
+}
+
+impl Export {
+    /// Returns the next bytes of the file, or `None` once it is complete. After an error, the file is incomplete.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
+        Ok(self.response.chunk().await?)
+    }
+}

@@ -1,0 +1,197 @@
+//! Sends one request to a cluster: failover between its URLs, retries and backoff.
+//!
+//! Every request that this crate sends is idempotent, so an attempt whose outcome is unknown can be repeated.
+
+use std::str::FromStr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use reqwest::header::RETRY_AFTER;
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+use userseq_model::ErrorCode;
+
+use crate::token::Token;
+use crate::wire::ErrorBody;
+use crate::{ClientError, ClientOptions};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const INITIAL_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a node may leave a health probe unanswered when another URL can take over, and when none can.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const SOLE_URL_PROBE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The method and the path segments below `/v1`, not yet percent-encoded.
+pub(crate) type Route<'a> = (Method, &'a [&'a str]);
+
+/// What a request returns. A failure to read it counts as a failure of the attempt.
+pub(crate) trait ResponseBody: Sized {
+    fn read(response: Response) -> impl Future<Output = Result<Self, ClientError>> + Send;
+}
+
+/// A body that is deserialized from JSON.
+pub(crate) struct Json<T>(pub T);
+
+impl<T: DeserializeOwned> ResponseBody for Json<T> {
+    async fn read(response: Response) -> Result<Self, ClientError> {
+        let (url, status) = (response.url().to_string(), response.status());
+        let parsed = serde_json::from_slice(&response.bytes().await?);
+        parsed
+            .map(Json)
+            .map_err(|error| ClientError::InvalidResponse { url, reason: format!("status {status}: {error}") })
+    }
+}
+
+impl ResponseBody for String {
+    async fn read(response: Response) -> Result<Self, ClientError> {
+        Ok(response.text().await?)
+    }
+}
+
+/// A body that the caller streams.
+impl ResponseBody for Response {
+    async fn read(response: Response) -> Result<Self, ClientError> {
+        Ok(response)
+    }
+}
+
+/// The connection pool and the URLs of one cluster.
+pub(crate) struct Connection {
+    http: reqwest::Client,
+    urls: Vec<Url>,
+    /// The URL that the next request tries first. It changes only when that URL fails, so that successive queries
+    /// normally go to one node and see snapshots that never go backwards.
+    preferred_index: AtomicUsize,
+    token: Option<Token>,
+    retry_timeout: Duration,
+}
+
+impl Connection {
+    pub fn new(urls: &[impl AsRef<str>], options: &ClientOptions) -> Result<Self, ClientError> {
+        let token = options.token.as_deref().map(Token::parse).transpose()?;
+        let urls = urls.iter().map(|url| parse_url(url.as_ref(), token.is_some())).collect::<Result<Vec<_>, _>>()?;
+        if urls.is_empty() {
+            return Err(ClientError::Configuration("at least one URL is required".to_owned()));
+        }
+        let http = build_http_client(token.as_ref()).map_err(|error| ClientError::Configuration(error.to_string()))?;
+        Ok(Self { http, urls, preferred_index: AtomicUsize::new(0), token, retry_timeout: options.retry_timeout })
+    }
+
+    /// Tries every URL in turn, and repeats with backoff until `retry_timeout` has passed since the first failure.
+    pub async fn send<T: ResponseBody>(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let mut backoff = INITIAL_BACKOFF;
+        let mut deadline = None;
+        loop {
+            let error = match self.try_each_url(&route, &customize).await {
+                Err(error) if error.is_retryable() => error,
+                outcome => return outcome,
+            };
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.retry_timeout);
+            let delay = error.retry_after().unwrap_or_default() + backoff.mul_f64(rand::random_range(0.5..1.5));
+            if Instant::now() + delay > deadline {
+                return Err(error);
+            }
+            tracing::debug!(%error, ?delay, "retrying the request");
+            tokio::time::sleep(delay).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Returns the first final outcome. If there is none, a node's error is more informative than a connection error.
+    async fn try_each_url<T: ResponseBody>(
+        &self,
+        route: &Route<'_>,
+        customize: &impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut errors = Vec::new();
+        for index in (first_index..self.urls.len()).chain(0..first_index) {
+            let url = &self.urls[index];
+            let outcome = tokio::select! {
+                outcome = send_once(customize(self.build_request(url, route))) => outcome,
+                error = self.wait_until_unresponsive(url) => Err(error),
+            };
+            match outcome {
+                // Overload is cluster-wide: asking the next node at once would only add to it.
+                Err(error) if error.is_retryable() && error.code() != Some(ErrorCode::Overloaded) => errors.push(error),
+                outcome => return outcome,
+            }
+            let next_index = (index + 1) % self.urls.len();
+            let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+        }
+        Err(errors.into_iter().max_by_key(|error| error.code().is_some()).expect("there is at least one URL"))
+    }
+
+    /// Probes the node while a request is in flight. Unlike a timeout on the request, this tells a paused or
+    /// partitioned node from one that is busy with a long query or commit.
+    async fn wait_until_unresponsive(&self, url: &Url) -> ClientError {
+        let timeout = if self.urls.len() > 1 { PROBE_TIMEOUT } else { SOLE_URL_PROBE_TIMEOUT };
+        let mut interval = INITIAL_PROBE_INTERVAL;
+        loop {
+            tokio::time::sleep(interval).await;
+            if let Err(error) = self.build_request(url, &(Method::GET, &["health"])).timeout(timeout).send().await {
+                return error.into();
+            }
+            interval = MAX_PROBE_INTERVAL.min(interval * 2);
+        }
+    }
+
+    fn build_request(&self, base_url: &Url, (method, segments): &Route<'_>) -> RequestBuilder {
+        let mut url = base_url.clone();
+        url.path_segments_mut().expect("HTTP URLs have a path").pop_if_empty().push("v1").extend(*segments);
+        let request = self.http.request(method.clone(), url);
+        match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        }
+    }
+}
+
+/// Trusts only the cluster's certificate authority. It signs nothing but that cluster's nodes, all of which are
+/// equally trusted, so the host name adds nothing and nodes can be reached by any address.
+fn build_http_client(token: Option<&Token>) -> reqwest::Result<reqwest::Client> {
+    let authority = token.map(|token| Certificate::from_der(&token.authority_certificate)).transpose()?;
+    reqwest::Client::builder()
+        .connect_timeout(CONNECT_TIMEOUT)
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .tls_certs_only(authority.clone())
+        .tls_danger_accept_invalid_hostnames(authority.is_some())
+        .build()
+}
+
+/// Accepts `HOST:PORT` as well as a URL. A token always selects TLS, so that it is never sent in clear text.
+fn parse_url(text: &str, has_token: bool) -> Result<Url, ClientError> {
+    let text = text.trim();
+    let invalid = |reason: &str| ClientError::Configuration(format!("invalid URL `{text}`: {reason}"));
+    let (scheme, address) = text.split_once("://").unwrap_or(("http", text));
+    let scheme = match (scheme.to_ascii_lowercase().as_str(), has_token) {
+        ("http" | "https", true) => "https",
+        ("http", false) => "http",
+        ("https", false) => return Err(invalid("https requires a token (USERSEQ_TOKEN)")),
+        _ => return Err(invalid("the scheme must be http or https")),
+    };
+    Url::parse(&format!("{scheme}://{address}")).map_err(|error| invalid(&error.to_string()))
+}
+
+async fn send_once<T: ResponseBody>(request: RequestBuilder) -> Result<T, ClientError> {
+    let response = request.send().await?;
+    if response.status().is_success() {
+        return T::read(response).await;
+    }
+    let retry_after = parse_header::<u32>(&response, RETRY_AFTER.as_str());
+    let Json(ErrorBody { error }) = Json::read(response).await?;
+    Err(ClientError::Api { error, retry_after: retry_after.map(|seconds| Duration::from_secs(seconds.into())) })
+}
+
+pub(crate) fn parse_header<T: FromStr>(response: &Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
+}

@@ -1,0 +1,181 @@
+//! The JSON bodies and headers of the HTTP interface. `docs/http-api.md` lists the endpoints.
+//!
+//! Requests reject unknown fields. Responses accept them, so that an older client can read a newer node.
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use userseq_model::{Property, PropertyType, Schema};
+
+/// The request header that makes a commit safe to repeat.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The response header of an export that names its snapshot.
+pub const SNAPSHOT_HEADER: &str = "userseq-snapshot";
+/// The content type of a slice that a loader has already sorted and encoded.
+pub const SLICE_CONTENT_TYPE: &str = "application/vnd.userseq.slice";
+/// The size limit of a live batch or a slice, as sent.
+pub const MAX_EVENT_BODY_BYTES: usize = 128 << 20;
+
+/// The body of every response whose status is not 2xx.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// The code and message.
+    pub error: userseq_model::Error,
+}
+
+/// The body of a response that has nothing to report.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Empty {}
+
+/// Creates a dataset or adds properties to it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DatasetDefinition {
+    /// The type of each property. Properties that the dataset already has may be left out.
+    #[serde(default)]
+    pub properties: IndexMap<String, PropertyType>,
+    /// The order of event types that share a timestamp. It cannot change once the dataset exists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_order: Option<Vec<String>>,
+}
+
+impl DatasetDefinition {
+    /// Declares the properties of `schema`, and its event order unless that is the default.
+    pub fn from_schema(schema: &Schema) -> Self {
+        let has_own_order = schema.event_order != Schema::default().event_order;
+        Self { properties: index_properties(schema), event_order: has_own_order.then(|| schema.event_order.clone()) }
+    }
+}
+
+/// A dataset.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dataset {
+    /// The name in URLs.
+    pub name: String,
+    /// The type of each property, in the order of declaration.
+    pub properties: IndexMap<String, PropertyType>,
+    /// The event types that come first among events with one timestamp.
+    pub event_order: Vec<String>,
+}
+
+impl Dataset {
+    /// Describes the dataset `name`.
+    pub fn from_schema(name: &str, schema: &Schema) -> Self {
+        Self { name: name.to_owned(), properties: index_properties(schema), event_order: schema.event_order.clone() }
+    }
+
+    /// Returns the dataset's schema.
+    pub fn to_schema(&self) -> Schema {
+        let properties =
+            self.properties.iter().map(|(name, &property_type)| Property { name: name.clone(), property_type });
+        Schema { properties: properties.collect(), event_order: self.event_order.clone() }
+    }
+}
+
+fn index_properties(schema: &Schema) -> IndexMap<String, PropertyType> {
+    schema.properties.iter().map(|property| (property.name.clone(), property.property_type)).collect()
+}
+
+/// The datasets that the caller may read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DatasetList {
+    /// The datasets, by name.
+    pub datasets: Vec<Dataset>,
+}
+
+/// The acknowledgement of a live batch or a bulk load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The position of the commit. Pass it as `min_snapshot` to read the commit.
+    pub sequence: u64,
+    /// The number of rows received, duplicates included.
+    pub event_count: u64,
+}
+
+/// A bulk load. Beginning it again with the same idempotency key reports its progress.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// The id in URLs.
+    pub load_id: u64,
+    /// The parts that need not be sent again.
+    pub finished_parts: Vec<u32>,
+    /// The acknowledgement, if the load is already committed.
+    pub committed: Option<Commit>,
+}
+
+/// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceAddress {
+    /// The number of the part.
+    pub part: u32,
+    /// Drawn at random each time a loader starts the part, so that two runs never mix their slices.
+    pub attempt: u64,
+    /// The index of the slice within the attempt, from 0.
+    pub slice_index: u32,
+}
+
+/// The acknowledgement of a slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedSlice {
+    /// The number of rows in the slice.
+    pub event_count: u64,
+}
+
+/// Declares that an attempt has staged all the slices of its part. The first finished attempt of a part counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FinishedPart {
+    /// The attempt that staged the slices.
+    pub attempt: u64,
+    /// The number of slices.
+    pub slice_count: u32,
+    /// The number of rows in all of them.
+    pub event_count: u64,
+}
+
+/// The state of the cluster as one node sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The members.
+    pub nodes: Vec<NodeStatus>,
+    /// The number of partitions with fewer live, current replicas than the cluster can hold.
+    pub under_replicated_partitions: u64,
+    /// The number of partitions with no live, current replica.
+    pub unavailable_partitions: u64,
+    /// The number of partitions.
+    pub partition_count: u64,
+    /// The newest snapshot that queries can read.
+    pub snapshot: u64,
+    /// The watermark of that snapshot, in RFC 3339.
+    pub watermark: String,
+    /// The current time minus the watermark.
+    pub lag_seconds: f64,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The id of its data directory, in hexadecimal.
+    pub id: String,
+    /// The base URL of its HTTP interface.
+    pub url: String,
+    /// Its failure domain.
+    pub zone: String,
+    /// `up`, `down` or `draining`.
+    pub state: String,
+    /// Whether it votes in the catalog.
+    pub voter: bool,
+    /// The number of partitions of which it is a replica.
+    pub partition_count: u64,
+    /// The number of events in those replicas.
+    pub event_count: u64,
+    /// Their size on disk.
+    pub disk_bytes: u64,
+}
+
+/// Drains a node and removes it from the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeRemoval {
+    /// The node's id, URL or advertised `HOST:PORT`.
+    pub node: String,
+}
