@@ -1,0 +1,63 @@
+//! Runs one query over any number of disjoint sets of users.
+
+use userseq_model::query::Analysis;
+use userseq_model::{Query, QueryResult, Timestamp};
+
+use crate::matcher::passes_user_filters;
+use crate::table::Table;
+use crate::{Dataset, attribution, count, funnel, paths, retention};
+
+/// The aggregate of one query over the users added so far. The order of additions and merges changes nothing.
+pub struct Accumulator<'a> {
+    query: &'a Query,
+    /// The rows of the result; for attribution, the totals.
+    table: Table,
+    /// For attribution, the rows of each model.
+    model_tables: Vec<Table>,
+}
+
+impl<'a> Accumulator<'a> {
+    /// Starts `query` with no users.
+    pub fn new(query: &'a Query) -> Self {
+        let model_tables = match &query.analysis {
+            Analysis::Attribution(analysis) => analysis.models.iter().map(|_| Table::default()).collect(),
+            _ => Vec::new(),
+        };
+        Self { query, table: Table::default(), model_tables }
+    }
+
+    /// Adds the users of `dataset` at `snapshot`. The dataset must hold every commit's rows for each of its users,
+    /// and no user may be added twice.
+    pub fn add_users(&mut self, dataset: &Dataset, snapshot: u64) {
+        let Self { query, table, model_tables } = self;
+        for events in dataset.iter_users(snapshot).filter(|events| passes_user_filters(query, events)) {
+            match &query.analysis {
+                Analysis::Count(analysis) => count::add_user(query, analysis, &events, table),
+                Analysis::Funnel(analysis) => funnel::add_user(query, analysis, &events, table),
+                Analysis::Retention(analysis) => retention::add_user(query, analysis, &events, table),
+                Analysis::Paths(analysis) => paths::add_user(query, analysis, &events, table),
+                Analysis::Attribution(analysis) => attribution::add_user(query, analysis, &events, table, model_tables),
+            }
+        }
+    }
+
+    /// Adds the users of `other`, an accumulator of the same query.
+    pub fn merge(&mut self, other: Self) {
+        self.table.merge(other.table);
+        for (table, other_table) in self.model_tables.iter_mut().zip(other.model_tables) {
+            table.merge(other_table);
+        }
+    }
+
+    /// Returns the result. `watermark` only decides which retention periods are complete.
+    pub fn finish(self, watermark: Timestamp) -> QueryResult {
+        let Self { query, table, model_tables } = self;
+        match &query.analysis {
+            Analysis::Count(analysis) => count::finish(query, analysis, table),
+            Analysis::Funnel(analysis) => funnel::finish(query, analysis, table),
+            Analysis::Retention(analysis) => retention::finish(query, analysis, table, watermark),
+            Analysis::Paths(_) => paths::finish(query, table),
+            Analysis::Attribution(analysis) => attribution::finish(query, analysis, table, model_tables),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! A segment tree that spreads credit over ranges of touches in proportion to their weights.
+//!
+//! Credit is deposited on the few nodes that tile the ranges, and pushed down to the touches once at the end. Weights
+//! are only added and are relative to the latest touch of their node, so nothing cancels or becomes NaN.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+
+#[derive(Clone, Copy, Default)]
+struct Node {
+    latest_timestamp: Timestamp,
+    /// The total weight of the node's touches, where a touch at `latest_timestamp` weighs 1.
+    weight: f64,
+    credit: [f64; 2],
+}
+
+/// Node `i` has the children `2i` and `2i + 1`, and the second half of the nodes are the touches.
+pub struct CreditTree {
+    nodes: Vec<Node>,
+    half_life: f64,
+}
+
+impl CreditTree {
+    /// Creates a tree over touches at `timestamps`. An infinite `half_life` weighs them equally.
+    pub fn new(timestamps: &[Timestamp], half_life: f64) -> Self {
+        let mut tree = Self { nodes: vec![Node::default(); timestamps.len()], half_life };
+        tree.nodes.extend(timestamps.iter().map(|&latest_timestamp| Node {
+            latest_timestamp,
+            weight: 1.0,
+            credit: [0.0; 2],
+        }));
+        for parent in (1..timestamps.len()).rev() {
+            tree.nodes[parent] = tree.combine_nodes(&[2 * parent, 2 * parent + 1]);
+        }
+        tree
+    }
+
+    /// Shares `credit` among the touches in `ranges`.
+    pub fn spread_credit(&mut self, ranges: &[Range<usize>], credit: [i128; 2]) {
+        let touch_count = self.nodes.len() / 2;
+        let mut indexes = Vec::new();
+        for range in ranges {
+            let (mut start, mut end) = (touch_count + range.start, touch_count + range.end);
+            while start < end {
+                indexes.extend((start % 2 == 1).then_some(start));
+                indexes.extend((end % 2 == 1).then_some(end - 1));
+                (start, end) = (start.div_ceil(2), end / 2);
+            }
+        }
+        self.deposit_credit(&indexes, credit.map(|counter| counter as f64));
+    }
+
+    /// Returns the credit of each touch.
+    pub fn into_touch_credits(mut self) -> impl Iterator<Item = [i128; 2]> {
+        let touch_count = self.nodes.len() / 2;
+        for parent in 1..touch_count {
+            self.deposit_credit(&[2 * parent, 2 * parent + 1], self.nodes[parent].credit);
+        }
+        self.nodes.into_iter().skip(touch_count).map(|node| node.credit.map(|counter| counter.round() as i128))
+    }
+
+    /// Returns the weight of the node `index` where a touch at `timestamp` weighs 1.
+    fn get_weight(&self, index: usize, timestamp: Timestamp) -> f64 {
+        let node = &self.nodes[index];
+        node.weight * ((node.latest_timestamp - timestamp) as f64 / self.half_life).exp2()
+    }
+
+    fn combine_nodes(&self, indexes: &[usize]) -> Node {
+        let latest_timestamp =
+            indexes.iter().map(|index| self.nodes[*index].latest_timestamp).max().unwrap_or_default();
+        let weight = indexes.iter().map(|index| self.get_weight(*index, latest_timestamp)).sum();
+        Node { latest_timestamp, weight, credit: [0.0; 2] }
+    }
+
+    fn deposit_credit(&mut self, indexes: &[usize], credit: [f64; 2]) {
+        let total = self.combine_nodes(indexes);
+        for &index in indexes {
+            let share = self.get_weight(index, total.latest_timestamp) / total.weight;
+            for (counter, increment) in self.nodes[index].credit.iter_mut().zip(credit) {
+                *counter += share * increment;
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Replays commits: decides which copy of each event is in each snapshot.
+
+use std::collections::{HashMap, HashSet};
+
+use userseq_model::{Event, EventBatch, Id, Query, QueryResult, Schema, Timestamp};
+
+use crate::Accumulator;
+use crate::event::EventRef;
+
+/// The snapshot that holds every commit.
+pub const LATEST_SNAPSHOT: u64 = u64::MAX;
+
+/// How a commit treats events that the dataset already holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitKind {
+    /// A live batch keeps the earlier copy.
+    Live,
+    /// A bulk load replaces the earlier copy.
+    Bulk,
+}
+
+/// One atomic write.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// The position in commit order; distinct for each commit.
+    pub sequence: u64,
+    /// Whether it is a live batch or a bulk load.
+    pub kind: CommitKind,
+    /// The rows in input order. Their occurrence numbers are ignored: identical rows are counted per commit.
+    pub batches: Vec<EventBatch>,
+}
+
+/// A row of a commit.
+#[derive(Clone, Copy)]
+struct CommittedRow<'a> {
+    event: EventRef<'a>,
+    commit: &'a Commit,
+}
+
+/// A copy of an event and the snapshots that hold it.
+struct Version<'a> {
+    event: EventRef<'a>,
+    committed_at: u64,
+    replaced_at: Option<u64>,
+}
+
+impl Version<'_> {
+    fn is_visible(&self, snapshot: u64) -> bool {
+        self.committed_at <= snapshot && self.replaced_at.is_none_or(|sequence| snapshot < sequence)
+    }
+}
+
+/// Every snapshot of a list of commits.
+pub struct Dataset<'a> {
+    /// For each user, the versions of its events in event order.
+    users: Vec<Vec<Version<'a>>>,
+}
+
+impl<'a> Dataset<'a> {
+    /// Replays `commits` in the order of their sequences.
+    pub fn replay(schema: &Schema, commits: impl IntoIterator<Item = &'a Commit>) -> Self {
+        let mut commits: Vec<&Commit> = commits.into_iter().collect();
+        commits.sort_by_key(|commit| commit.sequence);
+        let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::new();
+        for commit in commits {
+            for batch in &commit.batches {
+                for row in 0..batch.len() {
+                    let rows = rows_by_user.entry(batch.user_ids.get(row)).or_default();
+                    rows.push(CommittedRow { event: EventRef::new(batch, row), commit });
+                }
+            }
+        }
+        Self { users: rows_by_user.into_values().map(|rows| resolve_user(schema, rows)).collect() }
+    }
+
+    /// Answers `query` over the commits whose sequence is at most `snapshot`.
+    pub fn run_query(&self, query: &Query, snapshot: u64, watermark: Timestamp) -> QueryResult {
+        let mut accumulator = Accumulator::new(query);
+        accumulator.add_users(self, snapshot);
+        accumulator.finish(watermark)
+    }
+
+    /// Returns the number of events in `snapshot`.
+    pub fn count_events(&self, snapshot: u64) -> u64 {
+        self.iter_versions(snapshot).count() as u64
+    }
+
+    /// Returns the event types in `snapshot`.
+    pub fn list_event_types(&self, snapshot: u64) -> HashSet<&'a str> {
+        self.iter_versions(snapshot).map(|version| version.event.event_type()).collect()
+    }
+
+    /// Iterates over the events of `snapshot`, user by user. Occurrence numbers are those of the input.
+    pub fn iter_events(&self, snapshot: u64) -> impl Iterator<Item = Event> {
+        self.iter_versions(snapshot).map(|version| version.event.to_event())
+    }
+
+    fn iter_versions(&self, snapshot: u64) -> impl Iterator<Item = &Version<'a>> {
+        self.users.iter().flatten().filter(move |version| version.is_visible(snapshot))
+    }
+
+    /// Iterates over the ordered events of each user in `snapshot`.
+    pub(crate) fn iter_users(&self, snapshot: u64) -> impl Iterator<Item = Vec<EventRef<'a>>> {
+        self.users.iter().map(move |versions| {
+            versions.iter().filter(|version| version.is_visible(snapshot)).map(|version| version.event).collect()
+        })
+    }
+}
+
+/// Turns the rows of one user, given in commit and input order, into versions in event order.
+fn resolve_user<'a>(schema: &Schema, mut rows: Vec<CommittedRow<'a>>) -> Vec<Version<'a>> {
+    // The sort is stable, so the copies of an event stay in commit and input order.
+    rows.sort_by(|left, right| left.event.compare(right.event, schema));
+    let mut versions = Vec::with_capacity(rows.len());
+    for copies in rows.chunk_by(|left, right| left.event.compare(right.event, schema).is_eq()) {
+        let first_index = versions.len();
+        for copies_in_commit in copies.chunk_by(|left, right| left.commit.sequence == right.commit.sequence) {
+            let CommittedRow { event, commit } = copies_in_commit[0];
+            let create_version = |event| Version { event, committed_at: commit.sequence, replaced_at: None };
+            let earlier_versions: &mut [Version] = &mut versions[first_index..];
+            if event.event_id().is_none() {
+                // Identical rows are distinct occurrences, and those of earlier commits are already present.
+                let new_occurrences = copies_in_commit.iter().skip(earlier_versions.len());
+                versions.extend(new_occurrences.map(|row| create_version(row.event)));
+                continue;
+            }
+            match (earlier_versions.last_mut(), commit.kind) {
+                (Some(_), CommitKind::Live) => continue,
+                (Some(earlier), CommitKind::Bulk) => earlier.replaced_at = Some(commit.sequence),
+                (None, _) => {}
+            }
+            versions.push(create_version(event));
+        }
+    }
+    versions
+}

@@ -1,0 +1,65 @@
+//! A row of a committed batch, and the order of events within a user.
+
+use std::cmp::Ordering;
+
+use userseq_model::query::Field;
+use userseq_model::{Amount, Event, EventBatch, Id, Schema, Timestamp, Value};
+
+/// One row of a batch.
+#[derive(Clone, Copy)]
+pub struct EventRef<'a> {
+    pub timestamp: Timestamp,
+    batch: &'a EventBatch,
+    row: usize,
+}
+
+impl<'a> EventRef<'a> {
+    pub fn new(batch: &'a EventBatch, row: usize) -> Self {
+        Self { timestamp: batch.timestamps[row], batch, row }
+    }
+
+    pub fn to_event(self) -> Event {
+        self.batch.get_event(self.row)
+    }
+
+    pub fn event_type(self) -> &'a str {
+        self.batch.event_types.get(self.row).expect("event_type is never null")
+    }
+
+    /// Returns the `event_id`, unless it is derived.
+    pub fn event_id(self) -> Option<Id<'a>> {
+        Some(self.batch.event_ids.get(self.row)).filter(|id| !matches!(id, Id::Derived(_)))
+    }
+
+    pub fn get_value(self, field: &Field) -> Value {
+        match field.property_index {
+            Some(_) => self.batch.find_property(&field.name).map_or(Value::Null, |column| column.get(self.row)),
+            None => self.event_type().into(),
+        }
+    }
+
+    /// Returns the value of a numeric `field`; zero if it is null or if there is no field.
+    pub fn get_amount(self, field: Option<&Field>) -> Amount {
+        field.and_then(|field| self.get_value(field).to_amount()).unwrap_or_default()
+    }
+
+    pub fn get_group(self, breakdown: &[Field]) -> Vec<Value> {
+        breakdown.iter().map(|field| self.get_value(field)).collect()
+    }
+
+    /// Orders two events of one user. They are equal if they have one identity, or are identical rows without an id.
+    pub fn compare(self, other: Self, schema: &Schema) -> Ordering {
+        let get_type_key = |event: Self| {
+            let rank = schema.event_order.iter().position(|name| name == event.event_type());
+            (rank.unwrap_or(usize::MAX), event.event_type())
+        };
+        let compare_ids = || match (self.event_id(), other.event_id()) {
+            (None, None) => self.to_event().properties.cmp(&other.to_event().properties),
+            (left, right) => left.cmp(&right),
+        };
+        self.timestamp
+            .cmp(&other.timestamp)
+            .then_with(|| get_type_key(self).cmp(&get_type_key(other)))
+            .then_with(compare_ids)
+    }
+}
