@@ -1,5 +1,8 @@
 //! Runs a node: one port that serves the HTTP interface and node-to-node RPC.
 
+mod listener;
+pub mod security;
+
 use std::path::PathBuf;
 
 /// The settings of one node.

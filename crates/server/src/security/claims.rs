@@ -1,0 +1,86 @@
+//! What the bearer of a token may do.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{Error, ErrorCode, Result, Timestamp};
+
+/// A level of access. Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Queries, exports and status.
+    Read,
+    /// Also creates datasets and commits events.
+    Write,
+    /// Also compacts, changes the membership and cancels the queries of others.
+    Admin,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Admin => "admin",
+        })
+    }
+}
+
+impl FromStr for Role {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let role = [Self::Read, Self::Write, Self::Admin].into_iter().find(|role| role.to_string() == text);
+        role.ok_or_else(|| Error::invalid_request(format!("unknown role {text:?}, expected read, write or admin")))
+    }
+}
+
+/// The content of a token. Unknown fields are refused, since a later release may use them to restrict access.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claims {
+    /// The name of the bearer in the audit log.
+    pub name: String,
+    /// The level of access.
+    pub role: Role,
+    /// The datasets that the token is limited to. An empty list allows all.
+    pub datasets: Vec<String>,
+    /// When the token stops being valid.
+    pub expires_at: Option<Timestamp>,
+}
+
+impl Claims {
+    /// Returns the claims of every caller of a node that has no secret.
+    pub(crate) fn for_loopback() -> Self {
+        Self { name: "loopback".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: None }
+    }
+
+    /// Checks that the bearer has `role` on `dataset`.
+    pub(crate) fn authorize_dataset(&self, role: Role, dataset: &str) -> Result<()> {
+        if !self.datasets.is_empty() && !self.datasets.iter().any(|allowed| allowed == dataset) {
+            return Err(self.forbid(format!("does not cover dataset {dataset:?}")));
+        }
+        self.require_role(role)
+    }
+
+    /// Checks that the bearer has `role` and is not limited to some datasets.
+    pub(crate) fn authorize_cluster(&self, role: Role) -> Result<()> {
+        if !self.datasets.is_empty() {
+            return Err(self.forbid(format!("is limited to datasets {:?}", self.datasets)));
+        }
+        self.require_role(role)
+    }
+
+    fn require_role(&self, role: Role) -> Result<()> {
+        if self.role < role {
+            return Err(self.forbid(format!("has role {}, and the request requires {role}", self.role)));
+        }
+        Ok(())
+    }
+
+    fn forbid(&self, reason: String) -> Error {
+        Error::new(ErrorCode::Forbidden, format!("token {:?} {reason}", self.name))
+    }
+}
