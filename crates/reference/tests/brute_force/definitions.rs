@@ -1,0 +1,118 @@
+//! Event order, matchers, periods and `limit`, as the documentation defines them.
+
+use std::cmp::Ordering::{Equal, Greater, Less};
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::civil::{Date, Weekday};
+use userseq_model::query::{Field, Interval, Matcher, Predicate};
+use userseq_model::{Event, OwnedId, Query, Schema, Timestamp, Value};
+
+/// Returns the ordered events of each user who passes the user filters.
+pub fn list_users(schema: &Schema, query: &Query, events: &[Event]) -> Vec<Vec<Event>> {
+    let mut events = events.to_vec();
+    events.sort_by_cached_key(|event| {
+        let type_rank = schema.event_order.iter().take_while(|name| **name != event.event_type).count();
+        // The spelling of a derived id is empty, so it comes first.
+        let id = event.event_id.as_id().to_string();
+        let derived_order = matches!(event.event_id, OwnedId::Derived(_)).then(|| event.properties.clone());
+        (event.user_id.clone(), event.timestamp, type_rank, event.event_type.clone(), id.len(), id, derived_order)
+    });
+    let users = events.chunk_by(|left, right| left.user_id == right.user_id).filter(|events| {
+        query
+            .user_filters
+            .iter()
+            .all(|filter| filter.counts.contains(&(list_matches_in_range(query, &filter.matcher, events).len() as u64)))
+    });
+    users.map(<[Event]>::to_vec).collect()
+}
+
+pub fn get_value(event: &Event, field: &Field) -> Value {
+    match field.name.as_str() {
+        "event_type" => event.event_type.as_str().into(),
+        name => event.properties.get(name).cloned().unwrap_or(Value::Null),
+    }
+}
+
+pub fn get_group(query: &Query, event: &Event) -> Vec<Value> {
+    query.breakdown.iter().map(|field| get_value(event, field)).collect()
+}
+
+pub fn is_match(matcher: &Matcher, event: &Event) -> bool {
+    let passes = |predicate: &Predicate, value: Value| {
+        let compare = |operand: &Value| match value {
+            Value::Integer(_) | Value::Decimal(_) => value.to_amount().cmp(&operand.to_amount()),
+            _ => value.cmp(operand),
+        };
+        match predicate {
+            Predicate::IsNull | Predicate::NotIn(_) if value == Value::Null => true,
+            _ if value == Value::Null => false,
+            Predicate::In(operands) => operands.iter().any(|operand| compare(operand) == Equal),
+            Predicate::NotIn(operands) => operands.iter().all(|operand| compare(operand) != Equal),
+            Predicate::Less(operand) => compare(operand) == Less,
+            Predicate::LessOrEqual(operand) => compare(operand) != Greater,
+            Predicate::Greater(operand) => compare(operand) == Greater,
+            Predicate::GreaterOrEqual(operand) => compare(operand) != Less,
+            Predicate::Contains(part) => value.to_string().contains(part),
+            Predicate::StartsWith(prefix) => value.to_string().starts_with(prefix),
+            Predicate::Regex(regex) => regex.find(&value.to_string()).is_some(),
+            Predicate::IsNull => false,
+            Predicate::IsNotNull => true,
+        }
+    };
+    matcher.event_types.iter().all(|names| names.contains(&event.event_type))
+        && matcher.conditions.iter().all(|condition| passes(&condition.predicate, get_value(event, &condition.field)))
+}
+
+/// Returns the indexes of the matches in [`from`, `to`).
+pub fn list_matches_in_range(query: &Query, matcher: &Matcher, events: &[Event]) -> Vec<usize> {
+    let indexes = (0..events.len()).filter(|index| query.range.contains(&events[*index].timestamp));
+    indexes.filter(|index| is_match(matcher, &events[*index])).collect()
+}
+
+/// Iterates over the first date and the end of each period, from the one that contains `timestamp`.
+pub fn iter_periods(
+    query: &Query,
+    interval: Interval,
+    timestamp: Timestamp,
+) -> impl Iterator<Item = (Date, Timestamp)> {
+    let earlier_instant = jiff::Timestamp::from_microsecond(timestamp - 40 * userseq_model::MICROS_PER_DAY).unwrap();
+    let dates = query.timezone.to_datetime(earlier_instant).date().series(jiff::Span::new().days(1));
+    let first_dates = dates.filter(move |date| match interval {
+        Interval::Day => true,
+        Interval::Week => date.weekday() == Weekday::Monday,
+        Interval::Month => date.day() == 1,
+    });
+    let starts = first_dates.clone().map(|date| query.timezone.to_timestamp(date.into()).unwrap().as_microsecond());
+    first_dates.zip(starts.skip(1)).skip_while(move |(_, end)| *end <= timestamp)
+}
+
+/// The group and period of a row.
+pub type Cell = (Vec<Value>, Option<Date>);
+
+pub fn get_cell(query: &Query, interval: Option<Interval>, event: &Event) -> Cell {
+    (get_group(query, event), interval.map(|interval| iter_periods(query, interval, event.timestamp).next().unwrap().0))
+}
+
+/// Returns the cells of `events`, and the cell `[]` if the query has neither a breakdown nor an interval.
+pub fn list_cells<'a>(
+    query: &Query,
+    interval: Option<Interval>,
+    events: impl Iterator<Item = &'a Event>,
+) -> BTreeSet<Cell> {
+    let ungrouped_cell = (query.breakdown.is_empty() && interval.is_none()).then(Cell::default);
+    events.map(|event| get_cell(query, interval, event)).chain(ungrouped_cell).collect()
+}
+
+/// Orders `rows`, each with its cell and size, and applies `limit`. Also returns whether a group was removed.
+pub fn apply_limit<Row>(query: &Query, rows: impl Iterator<Item = (Cell, i128, Row)>) -> (Vec<Row>, bool) {
+    let mut rows: Vec<(Cell, i128, Row)> = rows.collect();
+    let mut sizes: BTreeMap<Vec<Value>, i128> = BTreeMap::new();
+    for ((group, _), size, _) in &rows {
+        *sizes.entry(group.clone()).or_default() += size;
+    }
+    let get_rank =
+        |group: &Vec<Value>| sizes.iter().filter(|(other, size)| (-**size, *other) < (-sizes[group], group)).count();
+    rows.retain(|((group, _), _, _)| get_rank(group) < query.limit);
+    rows.sort_by_key(|((group, period), _, _)| (get_rank(group), *period));
+    (rows.into_iter().map(|(_, _, row)| row).collect(), sizes.len() > query.limit)
+}

@@ -1,0 +1,61 @@
+//! Checks the reference against a literal, exhaustive reading of `docs/queries.md` on tiny datasets.
+
+mod analyses;
+mod definitions;
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use userseq_model::{Event, OwnedId, Query, QueryResult, Schema, Timestamp};
+use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
+use userseq_testkit::{CommitKind, TestDataset};
+
+/// The current events. A derived id holds the row's occurrence number.
+#[derive(Default)]
+struct BruteForce {
+    events: Vec<Event>,
+}
+
+/// Returns what identifies `event`: its properties count only if its id is derived.
+fn get_identity(event: &Event) -> Event {
+    let mut identity = event.clone();
+    if !matches!(event.event_id, OwnedId::Derived(_)) {
+        identity.properties.clear();
+    }
+    identity
+}
+
+impl TestDataset for BruteForce {
+    fn commit(&mut self, _schema: &Schema, kind: CommitKind, rows: &[Event]) -> Result<()> {
+        let mut identities_in_commit = HashSet::new();
+        for (index, row) in rows.iter().enumerate() {
+            let mut event = row.clone();
+            if let OwnedId::Derived(occurrence) = &mut event.event_id {
+                *occurrence = rows[..index].iter().filter(|earlier| *earlier == row).count() as u32;
+            }
+            let identity = get_identity(&event);
+            let is_first_copy = identities_in_commit.insert(identity.clone());
+            match self.events.iter_mut().find(|stored| get_identity(stored) == identity) {
+                None => self.events.push(event),
+                Some(stored) if kind == CommitKind::Bulk && is_first_copy => *stored = event,
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn compact(&mut self, _schema: &Schema) -> Result<()> {
+        Ok(())
+    }
+
+    fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
+        let query = Query::parse(json, schema)?;
+        let users = definitions::list_users(schema, &query, &self.events);
+        Ok((analyses::run_query(&query, &users, watermark), watermark))
+    }
+}
+
+#[test]
+fn the_reference_agrees_with_an_exhaustive_search() {
+    check_random_scenarios(ScenarioSize::TINY, 1_500, |_| Ok(BruteForce::default()));
+}

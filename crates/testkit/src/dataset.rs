@@ -1,0 +1,41 @@
+//! The interface through which cases and scenarios drive an engine or a cluster.
+
+use anyhow::Result;
+use userseq_model::{Event, EventBatch, Query, QueryResult, Schema, Timestamp};
+use userseq_reference::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};
+
+/// One dataset of a system under test, initially empty. Each call gets a schema that extends that of the last.
+pub trait TestDataset {
+    /// Commits `events`, which may be none. Identical rows without an id are not numbered yet.
+    fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()>;
+
+    /// Folds the delta into the base.
+    fn compact(&mut self, schema: &Schema) -> Result<()>;
+
+    /// Answers a query over every commit so far. A system that has no clock of its own uses `watermark`; the
+    /// watermark that was used is returned.
+    fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)>;
+}
+
+/// The reference engine as a [`TestDataset`].
+#[derive(Default)]
+pub struct ReferenceDataset {
+    commits: Vec<Commit>,
+}
+
+impl TestDataset for ReferenceDataset {
+    fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
+        let sequence = self.commits.len() as u64 + 1;
+        self.commits.push(Commit { sequence, kind, batches: vec![EventBatch::from_events(schema, events)] });
+        Ok(())
+    }
+
+    fn compact(&mut self, _schema: &Schema) -> Result<()> {
+        Ok(())
+    }
+
+    fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
+        let query = Query::parse(json, schema)?;
+        Ok((Dataset::replay(schema, &self.commits).run_query(&query, LATEST_SNAPSHOT, watermark), watermark))
+    }
+}

@@ -1,0 +1,125 @@
+//! Checks what clients sent and received against the guarantees, whatever the transport and the faults were.
+//!
+//! The recorder retries each write with its idempotency key until it is acknowledged, so every commit has a known
+//! sequence. A write without an acknowledgement is one that must never commit, such as an aborted load. All times come
+//! from one clock.
+
+mod reads;
+mod writes;
+
+use rayon::prelude::*;
+use userseq_model::{EventBatch, QueryResponse, Schema, Timestamp};
+use userseq_reference::{Commit, CommitKind, Dataset};
+
+/// A live batch or a bulk load, with all its retries.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// Whether it is a live batch or a bulk load.
+    pub kind: CommitKind,
+    /// The rows in input order.
+    pub batches: Vec<EventBatch>,
+    /// When the first request that could commit it was sent.
+    pub sent_at: Timestamp,
+    /// Every acknowledgement, the earliest first.
+    pub acknowledgements: Vec<Acknowledgement>,
+}
+
+/// A successful reply to a write.
+#[derive(Clone, Copy, Debug)]
+pub struct Acknowledgement {
+    /// The `sequence` in the reply.
+    pub sequence: u64,
+    /// The `event_count` in the reply.
+    pub event_count: u64,
+    /// When the client had the reply.
+    pub received_at: Timestamp,
+}
+
+/// An answered query.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// The node that was asked.
+    pub node: String,
+    /// The query as sent.
+    pub query_json: String,
+    /// When the client sent it.
+    pub sent_at: Timestamp,
+    /// When the client had the response.
+    pub received_at: Timestamp,
+    /// The response.
+    pub response: QueryResponse,
+}
+
+/// A guarantee that a history can break.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Guarantee {
+    /// A write has one sequence of its own, and is acknowledged with its row count.
+    OneSequencePerWrite,
+    /// A write that is sent after another was acknowledged has a higher sequence.
+    CommitOrder,
+    /// An answer equals the reference over exactly its snapshot.
+    ExactAnswer,
+    /// A snapshot obeys `min_snapshot` and `snapshot`, and holds nothing that was sent after the response.
+    SnapshotBounds,
+    /// A snapshot is no older than any that the same node returned before the query began.
+    MonotonicReads,
+    /// Every write acknowledged before the watermark is in the snapshot, and `lag_seconds` is now minus the watermark.
+    Watermark,
+}
+
+/// A broken guarantee.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// The guarantee.
+    pub guarantee: Guarantee,
+    /// The requests and values that show it.
+    pub message: String,
+}
+
+/// Everything that clients sent to one dataset and received from it.
+#[derive(Clone, Debug)]
+pub struct History {
+    /// The final schema.
+    pub schema: Schema,
+    /// The writes, in any order.
+    pub writes: Vec<Write>,
+    /// The answered queries, in any order.
+    pub reads: Vec<Read>,
+    /// How far a node's clock may be from the recorder's, in microseconds.
+    pub clock_tolerance: i64,
+}
+
+impl History {
+    /// Starts an empty history whose nodes share the recorder's clock.
+    pub fn new(schema: Schema) -> Self {
+        Self { schema, writes: Vec::new(), reads: Vec::new(), clock_tolerance: 0 }
+    }
+
+    /// Returns the acknowledged writes as the reference's commits.
+    pub fn list_commits(&self) -> Vec<Commit> {
+        let commits = self.iter_acknowledged().map(|(write, acknowledgement)| Commit {
+            sequence: acknowledgement.sequence,
+            kind: write.kind,
+            batches: write.batches.clone(),
+        });
+        commits.collect()
+    }
+
+    /// Returns every violation.
+    pub fn find_violations(&self) -> Vec<Violation> {
+        let commits = self.list_commits();
+        let dataset = Dataset::replay(&self.schema, &commits);
+        let mut violations = writes::check_writes(self);
+        violations.par_extend(self.reads.par_iter().flat_map_iter(|read| reads::check_read(self, &dataset, read)));
+        violations.extend(reads::check_monotonic_reads(self));
+        violations
+    }
+
+    /// Iterates over the acknowledged writes, each with its earliest acknowledgement.
+    pub fn iter_acknowledged(&self) -> impl Iterator<Item = (&Write, &Acknowledgement)> {
+        self.writes.iter().filter_map(|write| Some((write, write.acknowledgements.first()?)))
+    }
+}
+
+#[cfg(test)]
+mod tests;

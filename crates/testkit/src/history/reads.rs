@@ -1,0 +1,90 @@
+//! The guarantees on answers.
+
+use anyhow::{Result, bail, ensure};
+use userseq_model::{MICROS_PER_SECOND, Query, format_timestamp};
+use userseq_reference::Dataset;
+
+use super::{Guarantee, History, Read, Violation};
+use crate::check_result;
+
+/// `lag_seconds` may be rounded to milliseconds.
+const LAG_ROUNDING_MICROS: i64 = 1_000;
+
+fn describe_violation(guarantee: Guarantee, read: &Read, cause: &str) -> Violation {
+    let Read { node, query_json, response, .. } = read;
+    let received_at = format_timestamp(read.received_at);
+    let message =
+        format!("{node} answered at {received_at} from snapshot {}: {cause}; query {query_json}", response.snapshot);
+    Violation { guarantee, message }
+}
+
+pub(super) fn check_read(history: &History, dataset: &Dataset, read: &Read) -> Vec<Violation> {
+    let outcomes = match Query::parse(&read.query_json, &history.schema) {
+        Ok(query) => vec![
+            (Guarantee::ExactAnswer, check_answer(dataset, &query, read)),
+            (Guarantee::SnapshotBounds, check_snapshot_bounds(history, &query, read)),
+            (Guarantee::Watermark, check_watermark(history, read)),
+        ],
+        Err(error) => vec![(Guarantee::ExactAnswer, Err(anyhow::Error::new(error).context("the query is invalid")))],
+    };
+    let errors = outcomes.into_iter().filter_map(|(guarantee, outcome)| Some((guarantee, outcome.err()?)));
+    errors.map(|(guarantee, error)| describe_violation(guarantee, read, &format!("{error:#}"))).collect()
+}
+
+fn check_answer(dataset: &Dataset, query: &Query, read: &Read) -> Result<()> {
+    let response = &read.response;
+    check_result(query, &dataset.run_query(query, response.snapshot, response.watermark), &response.result)?;
+    let (expected_count, actual_count) = (dataset.count_events(response.snapshot), response.stats.event_count);
+    ensure!(actual_count == expected_count, "stats.event_count is {actual_count}, expected {expected_count}");
+    Ok(())
+}
+
+fn check_snapshot_bounds(history: &History, query: &Query, read: &Read) -> Result<()> {
+    let snapshot = read.response.snapshot;
+    ensure!(query.min_snapshot.is_none_or(|sequence| sequence <= snapshot), "the snapshot is below min_snapshot");
+    ensure!(query.snapshot.is_none_or(|sequence| sequence == snapshot), "the snapshot is not the requested one");
+    for (write, acknowledgement) in history.iter_acknowledged() {
+        if acknowledgement.sequence <= snapshot && write.sent_at > read.received_at {
+            bail!("sequence {} was given to a write that was sent later", acknowledgement.sequence);
+        }
+    }
+    Ok(())
+}
+
+fn check_watermark(history: &History, read: &Read) -> Result<()> {
+    let (response, watermark) = (&read.response, format_timestamp(read.response.watermark));
+    for (_, acknowledgement) in history.iter_acknowledged() {
+        let is_before_watermark = acknowledgement.received_at + history.clock_tolerance < response.watermark;
+        if is_before_watermark && acknowledgement.sequence > response.snapshot {
+            let (sequence, received_at) = (acknowledgement.sequence, format_timestamp(acknowledgement.received_at));
+            bail!("sequence {sequence} was acknowledged at {received_at}, before the watermark {watermark}");
+        }
+    }
+    ensure!(
+        response.watermark <= read.received_at + history.clock_tolerance,
+        "the watermark {watermark} is in the future"
+    );
+    let reported_now = response.watermark + (response.lag_seconds * MICROS_PER_SECOND as f64) as i64;
+    let tolerance = history.clock_tolerance + LAG_ROUNDING_MICROS;
+    ensure!(
+        (read.sent_at - tolerance..=read.received_at + tolerance).contains(&reported_now),
+        "the watermark {watermark} plus lag_seconds {} is not a time during the request",
+        response.lag_seconds
+    );
+    Ok(())
+}
+
+pub(super) fn check_monotonic_reads(history: &History) -> Vec<Violation> {
+    let asks_for_newest =
+        |read: &&Read| Query::parse(&read.query_json, &history.schema).is_ok_and(|query| query.snapshot.is_none());
+    let violations = history.reads.iter().filter(asks_for_newest).filter_map(|read| {
+        let newer_read = history.reads.iter().find(|other| {
+            other.response.snapshot > read.response.snapshot
+                && other.received_at < read.sent_at
+                && other.node == read.node
+        })?;
+        let cause = format!("it had returned snapshot {} before", newer_read.response.snapshot);
+        Some(describe_violation(Guarantee::MonotonicReads, read, &cause))
+    });
+    violations.collect()
+}

@@ -1,0 +1,84 @@
+//! The checks can fail: each planted fault in a valid history is reported under its guarantee.
+
+use userseq_model::{CountRow, MICROS_PER_SECOND, QueryResult, QueryStats};
+
+use super::*;
+use crate::cases::{create_schema, parse_events};
+
+fn create_read(second: i64, snapshot: u64, event_count: u64) -> Read {
+    let row = CountRow { group: Vec::new(), period: None, events: event_count, users: 1, sum: None };
+    let response = QueryResponse {
+        snapshot,
+        watermark: (second - 1) * MICROS_PER_SECOND,
+        lag_seconds: 1.0,
+        result: QueryResult::Count { rows: vec![row], truncated: false },
+        warnings: Vec::new(),
+        stats: QueryStats { event_count, ..QueryStats::default() },
+    };
+    let sent_at = second * MICROS_PER_SECOND;
+    Read { node: "a".into(), query_json: r#"{"type": "count"}"#.into(), sent_at, received_at: sent_at + 1, response }
+}
+
+/// Two events commit at second 10 and one more at second 20; queries follow at seconds 15 and 25.
+fn create_valid_history() -> History {
+    let mut history = History::new(create_schema());
+    for (sequence, second, notation) in [(1, 10, "V@1 V@2"), (2, 20, "V@1 V@3")] {
+        let batches = vec![EventBatch::from_events(&history.schema, &parse_events("user", notation))];
+        let sent_at = second * MICROS_PER_SECOND;
+        let acknowledgements = vec![Acknowledgement { sequence, event_count: 2, received_at: sent_at + 1 }];
+        history.writes.push(Write { kind: CommitKind::Live, batches, sent_at, acknowledgements });
+    }
+    history.reads = vec![create_read(15, 1, 2), create_read(25, 2, 3)];
+    history
+}
+
+fn assert_reported(expected: Guarantee, plant_fault: impl FnOnce(&mut History)) {
+    let mut history = create_valid_history();
+    plant_fault(&mut history);
+    let violations = history.find_violations();
+    assert!(
+        violations.iter().any(|violation| violation.guarantee == expected),
+        "{expected:?} is not in {violations:?}"
+    );
+}
+
+#[test]
+fn accepts_a_valid_history() {
+    let violations = create_valid_history().find_violations();
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
+#[test]
+fn reports_lost_doubled_and_uncommitted_events() {
+    assert_reported(Guarantee::ExactAnswer, |history| history.reads[1] = create_read(25, 2, 2));
+    assert_reported(Guarantee::ExactAnswer, |history| history.reads[1] = create_read(25, 2, 4));
+    assert_reported(Guarantee::ExactAnswer, |history| history.reads[1].response.stats.event_count = 2);
+    assert_reported(Guarantee::ExactAnswer, |history| history.writes[1].acknowledgements.clear());
+}
+
+#[test]
+fn reports_reused_changed_and_reordered_sequences() {
+    assert_reported(Guarantee::OneSequencePerWrite, |history| history.writes[1].acknowledgements[0].sequence = 1);
+    assert_reported(Guarantee::OneSequencePerWrite, |history| {
+        let retry = Acknowledgement { sequence: 3, ..history.writes[0].acknowledgements[0] };
+        history.writes[0].acknowledgements.push(retry);
+    });
+    assert_reported(Guarantee::CommitOrder, |history| history.writes[0].acknowledgements[0].sequence = 3);
+}
+
+#[test]
+fn reports_wrong_snapshots() {
+    assert_reported(Guarantee::MonotonicReads, |history| history.reads.push(create_read(30, 1, 2)));
+    assert_reported(Guarantee::SnapshotBounds, |history| history.reads[0] = create_read(15, 2, 3));
+    for field in ["min_snapshot", "snapshot"] {
+        assert_reported(Guarantee::SnapshotBounds, |history| {
+            history.reads[0].query_json = format!(r#"{{"type": "count", "{field}": 2}}"#);
+        });
+    }
+}
+
+#[test]
+fn reports_overstated_watermarks_and_understated_lag() {
+    assert_reported(Guarantee::Watermark, |history| history.reads[1] = create_read(25, 1, 2));
+    assert_reported(Guarantee::Watermark, |history| history.reads[1].response.watermark -= 3 * MICROS_PER_SECOND);
+}

@@ -1,0 +1,18 @@
+//! What the tests of several crates share.
+//!
+//! - [`random`] generates seeded events and queries that are dense in edge cases.
+//! - [`scenario`] runs random commits and queries on any [`TestDataset`] beside the reference, and shrinks failures.
+//! - [`cases`] holds scripted cases that comparable engines got wrong.
+//! - [`history`] checks a record of what clients sent and received against the guarantees.
+
+mod answer;
+pub mod cases;
+mod dataset;
+pub mod history;
+pub mod random;
+pub mod scenario;
+mod shrink;
+
+pub use answer::check_result;
+pub use dataset::{ReferenceDataset, TestDataset};
+pub use userseq_reference::CommitKind;

@@ -1,0 +1,69 @@
+//! Random events, duplicates and corrections.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use userseq_model::{Event, OwnedId, Value};
+
+use super::{AWKWARD_IDS, Domain, Random, pick, pick_skewed};
+
+impl Domain {
+    /// Draws the rows of one commit. Some repeat or correct one of `earlier_events` or an earlier row.
+    pub fn generate_rows(&self, random: &mut Random, row_count: usize, earlier_events: &[Event]) -> Vec<Event> {
+        let repeat_share = pick(random, &[0.0, 0.15, 0.15, 0.6]);
+        let mut rows: Vec<Event> = Vec::with_capacity(row_count);
+        for _ in 0..row_count {
+            let sources = if random.random_bool(0.7) { earlier_events } else { &rows };
+            let row = if !sources.is_empty() && random.random_bool(repeat_share) {
+                let source = pick(random, sources);
+                self.generate_variant(random, source)
+            } else {
+                self.generate_event(random)
+            };
+            rows.push(row);
+        }
+        rows
+    }
+
+    /// Draws one event.
+    pub fn generate_event(&self, random: &mut Random) -> Event {
+        // The first user is a bot.
+        let user_id =
+            if random.random_bool(0.1) { self.user_ids[0].clone() } else { pick_skewed(random, &self.user_ids) };
+        Event {
+            user_id,
+            timestamp: self.generate_timestamp(random),
+            event_type: pick_skewed(random, &self.event_types),
+            event_id: self.generate_event_id(random),
+            properties: self.generate_property_values(random),
+        }
+    }
+
+    /// Returns `event` itself, or with one part changed.
+    fn generate_variant(&self, random: &mut Random, event: Event) -> Event {
+        match random.random_range(0..8) {
+            0..3 => event,
+            3..6 => Event { properties: self.generate_property_values(random), ..event },
+            6 => Event { event_type: pick(random, &self.event_types), ..event },
+            _ => Event { event_id: self.generate_event_id(random), ..event },
+        }
+    }
+
+    fn generate_event_id(&self, random: &mut Random) -> OwnedId {
+        if random.random_bool(self.derived_id_share) {
+            OwnedId::Derived(0)
+        } else if !random.random_bool(self.text_id_share) {
+            OwnedId::Integer(random.random_range(0..1_000))
+        } else if random.random_bool(0.5) {
+            OwnedId::parse(pick(random, &AWKWARD_IDS))
+        } else {
+            OwnedId::parse(&format!("e{:x}", random.random_range(0..1_000)))
+        }
+    }
+
+    fn generate_property_values(&self, random: &mut Random) -> BTreeMap<String, Value> {
+        let properties = self.schema.properties.iter().zip(&self.property_values);
+        let pairs = properties.map(|(property, values)| (property.name.clone(), pick(random, values)));
+        pairs.filter(|(_, value)| *value != Value::Null).collect()
+    }
+}

@@ -1,0 +1,209 @@
+//! Random valid queries, with every type, field and operator.
+
+use jiff::tz::TimeZone;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde_json::{Value as Json, json};
+use userseq_model::{PropertyType, Value, format_timestamp};
+
+use super::{Domain, EXTREME_PROPERTY, Random, TEXTS, pick, pick_skewed};
+
+const INTERVALS: [&str; 4] = ["day", "day", "week", "month"];
+const MODELS: [&str; 5] = ["first_touch", "last_touch", "linear", "time_decay", "position_based"];
+const REGEXES: [&str; 6] = ["a", "^a.*c$", "(?i)b", "^$", "[0-9]{2}", "ick|view"];
+
+/// Returns `value` with the given probability, and otherwise null, which leaves its field out.
+fn keep_sometimes(probability: f64, value: Json, random: &mut Random) -> Json {
+    if random.random_bool(probability) { value } else { Json::Null }
+}
+
+/// Returns the fields of the objects `parts` that are not null.
+fn merge_objects<const N: usize>(parts: [Json; N]) -> Json {
+    let fields = parts.iter().filter_map(Json::as_object).flatten();
+    Json::Object(
+        fields.filter(|(_, value)| !value.is_null()).map(|(name, value)| (name.clone(), value.clone())).collect(),
+    )
+}
+
+fn generate_list(random: &mut Random, max_length: usize, mut generate_item: impl FnMut(&mut Random) -> Json) -> Json {
+    (0..random.random_range(1..=max_length)).map(|_| generate_item(random)).collect()
+}
+
+impl Domain {
+    /// Draws a query as a JSON object.
+    pub fn generate_query(&self, random: &mut Random) -> Json {
+        let analysis = match random.random_range(0..9) {
+            0 => self.generate_count(random),
+            1..4 => self.generate_funnel(random),
+            4 => self.generate_retention(random),
+            5..7 => self.generate_paths(random),
+            _ => self.generate_attribution(random),
+        };
+        let timezone = if random.random_bool(0.7) { Some(self.timezone) } else { None };
+        let [from, to] = self.generate_range(random, timezone.unwrap_or("UTC"));
+        let breakdown = generate_list(random, 3, |random| self.pick_field(random).0.into());
+        let breakdown_share = if analysis["type"] == "paths" { 0.0 } else { 0.55 };
+        let user_filters = generate_list(random, 2, |random| self.generate_user_filter(random));
+        let common_fields = json!({
+            "timezone": timezone,
+            "from": keep_sometimes(0.35, from, random),
+            "to": keep_sometimes(0.35, to, random),
+            "breakdown": keep_sometimes(breakdown_share, breakdown, random),
+            "limit": keep_sometimes(0.3, random.random_range(1..=4).into(), random),
+            "user_filters": keep_sometimes(0.15, user_filters, random),
+        });
+        merge_objects([analysis, common_fields])
+    }
+
+    fn generate_count(&self, random: &mut Random) -> Json {
+        json!({
+            "type": "count",
+            "events": keep_sometimes(0.7, self.generate_matcher(random), random),
+            "interval": keep_sometimes(0.5, pick(random, &INTERVALS).into(), random),
+            "sum": keep_sometimes(0.6, pick(random, &["quantity", "revenue", EXTREME_PROPERTY]).into(), random),
+        })
+    }
+
+    fn generate_funnel(&self, random: &mut Random) -> Json {
+        let max_step_count =
+            if random.random_bool(0.15) { self.size.max_step_count } else { self.size.max_step_count.min(4) };
+        let step_count = random.random_range(2..=max_step_count);
+        let steps: Vec<Json> = (0..step_count).map(|_| self.generate_matcher(random)).collect();
+        let exclusions = generate_list(random, 3, |random| {
+            merge_objects([self.generate_matcher(random), json!({"after_step": random.random_range(1..step_count)})])
+        });
+        let first_held_step = random.random_range(1..=step_count);
+        let held_steps: Json = (first_held_step..=random.random_range(first_held_step..=step_count)).collect();
+        let hold = json!({"property": self.pick_field(random).0, "steps": keep_sometimes(0.7, held_steps, random)});
+        json!({
+            "type": "funnel",
+            "steps": steps,
+            "window": keep_sometimes(0.8, self.generate_duration(random, 0), random),
+            "interval": keep_sometimes(0.25, pick(random, &INTERVALS).into(), random),
+            "exclude": keep_sometimes(0.35, exclusions, random),
+            "hold_constant": keep_sometimes(0.35, merge_objects([hold]), random),
+        })
+    }
+
+    fn generate_retention(&self, random: &mut Random) -> Json {
+        json!({
+            "type": "retention",
+            "start": self.generate_matcher(random),
+            "return": self.generate_matcher(random),
+            "interval": keep_sometimes(0.7, pick(random, &INTERVALS).into(), random),
+            "periods": keep_sometimes(0.85, pick(random, &[0, 1, 2, 3, 5, 63, 64, 130]).into(), random),
+            "mode": keep_sometimes(0.7, pick(random, &["on", "on_or_after"]).into(), random),
+        })
+    }
+
+    fn generate_paths(&self, random: &mut Random) -> Json {
+        json!({
+            "type": "paths",
+            "anchor": self.generate_matcher(random),
+            "direction": keep_sometimes(0.8, pick(random, &["forward", "backward", "backward"]).into(), random),
+            "events": keep_sometimes(0.5, self.generate_matcher(random), random),
+            "label": keep_sometimes(0.6, self.pick_field(random).0.into(), random),
+            "depth": keep_sometimes(0.8, pick(random, &[0, 1, 1, 2, 2, 3, 7, 16]).into(), random),
+            "window": keep_sometimes(0.6, self.generate_duration(random, 0), random),
+            "collapse_repeats": keep_sometimes(0.7, random.random_bool(0.3).into(), random),
+        })
+    }
+
+    fn generate_attribution(&self, random: &mut Random) -> Json {
+        let touches = generate_list(random, 3, |random| {
+            let lookback = keep_sometimes(0.8, self.generate_duration(random, 0), random);
+            merge_objects([self.generate_matcher(random), json!({"lookback": lookback})])
+        });
+        let model_count = pick(random, &[1, 1, 2, 5]);
+        let models: Json = MODELS.choose_multiple(random, model_count).copied().collect();
+        // A tiny half-life makes the weights of all but the newest touches underflow.
+        let half_life = if random.random_bool(0.15) { json!("1us") } else { self.generate_duration(random, 1) };
+        json!({
+            "type": "attribution",
+            "conversion": self.generate_matcher(random),
+            "touches": touches,
+            "value": keep_sometimes(0.8, pick(random, &["quantity", "revenue"]).into(), random),
+            "models": keep_sometimes(0.9, models, random),
+            "half_life": keep_sometimes(0.7, half_life, random),
+            "reset_on_conversion": keep_sometimes(0.5, random.random_bool(0.7).into(), random),
+        })
+    }
+
+    /// Draws `from` and `to`, both as instants or both as dates.
+    fn generate_range(&self, random: &mut Random, timezone: &str) -> [Json; 2] {
+        let mut bounds = [self.generate_timestamp(random), self.generate_timestamp(random) + self.tick];
+        bounds.sort_unstable();
+        if random.random_bool(0.75) {
+            return bounds.map(|bound| format_timestamp(bound).into());
+        }
+        let timezone = TimeZone::get(timezone).expect("the time zone exists");
+        let mut dates = bounds.map(|bound| {
+            timezone.to_datetime(jiff::Timestamp::from_microsecond(bound).expect("the bound has a date")).date()
+        });
+        dates.sort_unstable();
+        [dates[0], dates[1].tomorrow().expect("the date has a successor")].map(|date| date.to_string().into())
+    }
+
+    /// Draws a multiple of the tick, so that events often lie exactly on the edge of a window.
+    fn generate_duration(&self, random: &mut Random, min_micros: i64) -> Json {
+        let max_tick_count = pick(random, &[3, self.tick_count / 4, self.tick_count]);
+        let micros = random.random_range(0..=max_tick_count) * self.tick + self.generate_jitter(random);
+        format!("{}us", micros.max(min_micros)).into()
+    }
+
+    fn generate_user_filter(&self, random: &mut Random) -> Json {
+        let min_count = random.random_range(0..=3);
+        let counts = json!({
+            "min_count": keep_sometimes(0.5, min_count.into(), random),
+            "max_count": keep_sometimes(0.5, (min_count + pick(random, &[0, 1, 5, 50])).into(), random),
+        });
+        merge_objects([self.generate_matcher(random), counts])
+    }
+
+    fn generate_matcher(&self, random: &mut Random) -> Json {
+        let pick_name = |random: &mut Random| match random.random_range(0..30) {
+            0 => json!("never_seen"),
+            _ => pick_skewed(random, &self.event_types).into(),
+        };
+        let event = match random.random_range(0..10) {
+            0..2 => Json::Null,
+            2..4 => generate_list(random, 3, pick_name),
+            _ => pick_name(random),
+        };
+        let conditions = generate_list(random, 2, |random| self.generate_condition(random));
+        merge_objects([json!({"event": event, "where": keep_sometimes(0.3, conditions, random)})])
+    }
+
+    fn generate_condition(&self, random: &mut Random) -> Json {
+        let (name, property_type, values) = self.pick_field(random);
+        let generate_operand = |random: &mut Random| match (pick(random, &values), property_type) {
+            (value, _) if value != Value::Null && random.random_bool(0.8) => json!(value),
+            (_, PropertyType::String) => pick(random, &TEXTS).into(),
+            (_, PropertyType::Boolean) => random.random_bool(0.5).into(),
+            _ => pick(random, &[json!(1), json!(2), json!(0.5), json!(-0.5), json!(2.000001), json!(i64::MAX)]),
+        };
+        let operator_count = if property_type == PropertyType::String { 9 } else { 7 };
+        let (operator, value) = match random.random_range(0..operator_count) {
+            0..4 => (pick(random, &["eq", "ne", "ne", "lt", "le", "gt", "ge"]), generate_operand(random)),
+            4..6 => {
+                let operands = (0..random.random_range(0..=4)).map(|_| generate_operand(random)).collect();
+                (pick(random, &["in", "not_in"]), operands)
+            }
+            6 => (pick(random, &["is_null", "is_not_null", "is_not_null"]), Json::Null),
+            7 => (pick(random, &["contains", "starts_with"]), pick(random, &["a", "b", "", "1", "/p/1", "c"]).into()),
+            _ => ("regex", pick(random, &REGEXES).into()),
+        };
+        merge_objects([json!({"property": name, "op": operator, "value": value})])
+    }
+
+    /// Draws a property or `event_type`, with its type and the values that occur.
+    fn pick_field(&self, random: &mut Random) -> (&str, PropertyType, Vec<Value>) {
+        let index = random.random_range(0..=self.schema.properties.len());
+        match self.schema.properties.get(index) {
+            Some(property) => (&property.name, property.property_type, self.property_values[index].clone()),
+            None => {
+                ("event_type", PropertyType::String, self.event_types.iter().map(|name| name.as_str().into()).collect())
+            }
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Random sequences of commits, compactions and queries, run beside the reference.
+//!
+//! `USERSEQ_SEED=N` replays one seed, and `USERSEQ_SEED_COUNT=N` runs more seeds than a test does by default.
+
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use anyhow::{Context, Result, anyhow};
+use rand::Rng;
+use rayon::prelude::*;
+use userseq_model::{Event, Query, Schema, Timestamp, format_timestamp};
+use userseq_reference::CommitKind;
+
+use crate::random::{Domain, DomainSize, create_random, pick};
+use crate::shrink::shrink_scenario;
+use crate::{ReferenceDataset, TestDataset, check_result};
+
+/// How large a [`Scenario`] is.
+#[derive(Clone, Copy, Debug)]
+pub struct ScenarioSize {
+    /// The users, timestamps and funnel steps.
+    pub domain: DomainSize,
+    /// The most commits.
+    pub max_commit_count: usize,
+    /// The most rows in all commits together.
+    pub max_row_count: usize,
+    /// The number of queries after the last commit. A few more run between commits.
+    pub query_count: usize,
+}
+
+impl ScenarioSize {
+    /// Few enough events for an exhaustive search.
+    pub const TINY: Self = Self::new(DomainSize { user_count: 3, max_tick_count: 10, max_step_count: 5 }, 4, 30);
+    /// Short sequences with many ties.
+    pub const SMALL: Self = Self::new(DomainSize { user_count: 14, max_tick_count: 24, max_step_count: 8 }, 8, 250);
+    /// A few users with thousands of events each.
+    pub const LONG: Self = Self::new(DomainSize { user_count: 5, max_tick_count: 4_000, max_step_count: 32 }, 6, 8_000);
+    /// A few users with hundreds of events per timestamp.
+    pub const TIED: Self = Self::new(DomainSize { user_count: 3, max_tick_count: 16, max_step_count: 32 }, 4, 1_500);
+    /// Many users with a few events each.
+    pub const WIDE: Self = Self::new(DomainSize { user_count: 900, max_tick_count: 200, max_step_count: 6 }, 12, 8_000);
+
+    const fn new(domain: DomainSize, max_commit_count: usize, max_row_count: usize) -> Self {
+        Self { domain, max_commit_count, max_row_count, query_count: 12 }
+    }
+}
+
+/// One step of a scenario.
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// A live batch or a bulk load.
+    Commit(CommitKind, Vec<Event>),
+    /// A full compaction.
+    Compact,
+    /// A query and its watermark.
+    Query(serde_json::Value, Timestamp),
+}
+
+/// A test input. Properties are added to the dataset only once an operation needs them.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// The final schema.
+    pub schema: Schema,
+    /// The operations in order.
+    pub operations: Vec<Operation>,
+}
+
+impl Scenario {
+    /// Draws the scenario of `seed`.
+    pub fn generate(seed: u64, size: ScenarioSize) -> Self {
+        let random = &mut create_random(seed);
+        let domain = Domain::generate(random, size.domain);
+        let generate_query =
+            |random: &mut _| Operation::Query(domain.generate_query(random), domain.generate_timestamp(random));
+        let commit_count = random.random_range(1..=size.max_commit_count);
+        let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
+        let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());
+        for commit_index in 0..commit_count {
+            let max_row_count = size.max_row_count / commit_count / pick(random, &[1, 1, 1, 20]);
+            let row_count = random.random_range(0..=max_row_count.max(1));
+            let mut rows = domain.generate_rows(random, row_count, &earlier_events);
+            if commit_index < commit_count / 2 {
+                for property in domain.schema.properties.iter().skip(early_property_count) {
+                    rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
+                }
+            }
+            earlier_events.extend(rows.iter().cloned());
+            operations
+                .push(Operation::Commit(pick(random, &[CommitKind::Live, CommitKind::Live, CommitKind::Bulk]), rows));
+            match random.random_range(0..6) {
+                0 => operations.push(Operation::Compact),
+                1 => operations.push(generate_query(random)),
+                _ => {}
+            }
+        }
+        operations.extend((0..size.query_count).map(|_| generate_query(random)));
+        Self { schema: domain.schema.clone(), operations }
+    }
+
+    /// Runs the operations on `dataset` and compares every answer with the reference.
+    pub fn check(&self, dataset: &mut dyn TestDataset) -> Result<()> {
+        let mut reference = ReferenceDataset::default();
+        let mut schema = Schema { properties: Vec::new(), ..self.schema.clone() };
+        for operation in &self.operations {
+            while schema.properties.len() < self.schema.properties.len() && !operation.fits_schema(&schema) {
+                schema.properties.push(self.schema.properties[schema.properties.len()].clone());
+            }
+            match operation {
+                Operation::Commit(kind, events) => {
+                    reference.commit(&schema, *kind, events)?;
+                    dataset.commit(&schema, *kind, events).context("commit failed")?;
+                }
+                Operation::Compact => dataset.compact(&schema).context("compaction failed")?,
+                Operation::Query(json, watermark) => {
+                    let json = json.to_string();
+                    let mut check_query = || {
+                        let (actual, watermark) = dataset.run_query(&schema, &json, *watermark)?;
+                        let (expected, _) = reference.run_query(&schema, &json, watermark)?;
+                        check_result(&Query::parse(&json, &schema)?, &expected, &actual)
+                    };
+                    check_query().with_context(|| format!("query {json}"))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Operation {
+    fn fits_schema(&self, schema: &Schema) -> bool {
+        match self {
+            Self::Commit(_, events) => {
+                events.iter().flat_map(|event| event.properties.keys()).all(|name| schema.find_property(name).is_some())
+            }
+            Self::Compact => true,
+            Self::Query(json, _) => Query::parse(&json.to_string(), schema).is_ok(),
+        }
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "event_order {:?}", self.schema.event_order)?;
+        for operation in &self.operations {
+            match operation {
+                Operation::Commit(kind, events) => {
+                    writeln!(formatter, "{kind:?} commit")?;
+                    for Event { user_id, timestamp, event_type, event_id, properties } in events {
+                        let timestamp = format_timestamp(*timestamp);
+                        writeln!(formatter, "  {user_id:?} {timestamp} {event_type} {event_id:?} {properties:?}")?;
+                    }
+                }
+                Operation::Compact => writeln!(formatter, "compact")?,
+                Operation::Query(json, watermark) => {
+                    writeln!(formatter, "query at watermark {}: {json}", format_timestamp(*watermark))?
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the seeds that a test runs: `default_count` of them, unless the environment says otherwise.
+pub fn list_seeds(default_count: u64) -> Range<u64> {
+    let read_number = |name: &str| {
+        let text = std::env::var(name).ok()?;
+        Some(text.parse::<u64>().unwrap_or_else(|_| panic!("{name} must be a number, found {text:?}")))
+    };
+    match read_number("USERSEQ_SEED") {
+        Some(seed) => seed..seed + 1,
+        None => 0..read_number("USERSEQ_SEED_COUNT").unwrap_or(default_count),
+    }
+}
+
+/// Checks the scenario of each seed, in parallel, on the dataset that `create_dataset` makes for that seed.
+///
+/// # Panics
+/// If a scenario fails, with its seed and a smaller scenario that fails too.
+pub fn check_random_scenarios<D: TestDataset>(
+    size: ScenarioSize,
+    default_seed_count: u64,
+    create_dataset: impl Fn(u64) -> Result<D> + Sync,
+) {
+    let find_failure = |seed: u64, scenario: &Scenario| {
+        let outcome = catch_unwind(AssertUnwindSafe(|| scenario.check(&mut create_dataset(seed)?)));
+        outcome.unwrap_or_else(|_| Err(anyhow!("the system under test panicked"))).err()
+    };
+    let failure = list_seeds(default_seed_count).into_par_iter().find_map_first(|seed| {
+        let scenario = Scenario::generate(seed, size);
+        find_failure(seed, &scenario).map(|error| (seed, scenario, error))
+    });
+    if let Some((seed, scenario, error)) = failure {
+        let (scenario, error) = shrink_scenario(scenario, error, |candidate| find_failure(seed, candidate));
+        panic!("USERSEQ_SEED={seed} fails. Shrunk scenario:\n{scenario}{error:#}");
+    }
+}
