@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route, parse_header};
 use crate::wire::{
-    ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER, Load,
-    NodeRemoval, SNAPSHOT_HEADER, SliceAddress, StagedSlice,
+    ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
+    InitRequest, InitResponse, Load, NodeRemoval, QueryList, RunningQuery, SNAPSHOT_HEADER, SliceAddress, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -60,9 +60,17 @@ impl Client {
         self.execute((Method::GET, &["ready"]), identity).await
     }
 
-    /// Founds the cluster. It does nothing if the node already belongs to one.
-    pub async fn init_cluster(&self) -> Result<()> {
-        self.execute((Method::POST, &["cluster", "init"]), identity).await
+    /// Founds the cluster, whose partitions are placed once `node_count` nodes have joined. Returns `false`, and
+    /// changes nothing, if the cluster already exists.
+    pub async fn init_cluster(&self, node_count: usize) -> Result<bool> {
+        let customize = |request: RequestBuilder| request.json(&InitRequest { node_count });
+        Ok(self.fetch::<InitResponse>((Method::POST, &["cluster", "init"]), customize).await?.created)
+    }
+
+    /// Restores a lost catalog quorum from the most advanced reachable voter. Commits that only the other voters
+    /// know of are lost.
+    pub async fn override_quorum(&self) -> Result<()> {
+        self.execute((Method::POST, &["cluster", "override-quorum"]), identity).await
     }
 
     /// Returns the state of the cluster.
@@ -111,6 +119,16 @@ impl Client {
         let customize =
             |request: RequestBuilder| request.header(CONTENT_TYPE, "application/json").body(query_json.to_owned());
         self.connection.send((Method::POST, &["datasets", dataset, "query"]), customize).await
+    }
+
+    /// Returns the queries that one node is coordinating.
+    pub async fn list_queries(&self) -> Result<Vec<RunningQuery>> {
+        Ok(self.fetch::<QueryList>((Method::GET, &["queries"]), identity).await?.queries)
+    }
+
+    /// Cancels a query that the same node listed.
+    pub async fn cancel_query(&self, query_id: &str) -> Result<()> {
+        self.execute((Method::DELETE, &["queries", query_id]), identity).await
     }
 
     /// Folds the delta into the base on every replica and returns when that is done.

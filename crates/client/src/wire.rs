@@ -160,7 +160,7 @@ pub struct NodeStatus {
     pub url: String,
     /// Its failure domain.
     pub zone: String,
-    /// `up`, `down` or `draining`.
+    /// `up`, `down`, `draining`, `removed` or `replaced`.
     pub state: String,
     /// Whether it votes in the catalog.
     pub voter: bool,
@@ -172,10 +172,53 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
 }
 
+/// Founds a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct InitRequest {
+    /// The number of nodes to wait for before the partitions are placed. The default is 1.
+    pub node_count: usize,
+}
+
+impl Default for InitRequest {
+    fn default() -> Self {
+        Self { node_count: 1 }
+    }
+}
+
+/// The outcome of an [`InitRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitResponse {
+    /// Whether this request founded the cluster. If not, it already existed.
+    pub created: bool,
+}
+
 /// Drains a node and removes it from the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeRemoval {
     /// The node's id, URL or advertised `HOST:PORT`.
     pub node: String,
+}
+
+/// The queries that one node is coordinating and that the caller may cancel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueryList {
+    /// The queries, longest running first.
+    pub queries: Vec<RunningQuery>,
+}
+
+/// A query in progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunningQuery {
+    /// The id that cancels it.
+    pub id: String,
+    /// The dataset that it reads.
+    pub dataset: String,
+    /// The name in the token of whoever sent it.
+    pub caller: String,
+    /// The time since it arrived.
+    pub elapsed_seconds: f64,
+    /// Its JSON text.
+    pub query: String,
 }

@@ -17,6 +17,10 @@ pub enum ErrorCode {
     Forbidden,
     /// The dataset, load or route does not exist.
     NotFound,
+    /// The route exists, but not with this HTTP method.
+    MethodNotAllowed,
+    /// Somebody cancelled the query.
+    Cancelled,
     /// The requested snapshot is no longer retained.
     SnapshotExpired,
     /// The request exceeds a stated limit.
@@ -41,6 +45,8 @@ impl ErrorCode {
             Self::Unauthorized => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::Cancelled => 409,
             Self::SnapshotExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,
