@@ -1,5 +1,30 @@
 //! Immutable columnar runs of per-user events, and the store that maintains them.
+//!
+//! Events arrive as [`Slice`]s. A [`Store`] turns them into [`Run`]s, merges the runs in the background and hands out
+//! [`Snapshot`]s for scans. All file access goes through a [`Disk`]. `docs/storage-format.md` describes the files.
 
+mod build;
 mod disk;
+mod error;
+mod format;
+mod identity;
+mod mask;
+mod options;
+mod packed;
+mod parallel;
+mod probe;
+mod run;
+mod slice;
+mod snapshot;
+mod store;
 
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
+pub use error::{Result, StorageError};
+pub use format::{Dictionary, PropertyView, StoredIds};
+pub use identity::compare_event_ids;
+pub use options::StoreOptions;
+pub use packed::{PADDING_BYTES, PackedColumn};
+pub use run::{Block, BlockInfo, Run, Section};
+pub use slice::{MAX_SLICE_ROWS, Slice};
+pub use snapshot::{RunView, Snapshot};
+pub use store::{Export, Installer, PreparedLoad, Store, StoreStatistics};

@@ -1,0 +1,157 @@
+//! Sorts the rows of one block by (type, user, timestamp, event id) and resolves duplicates.
+
+use std::cmp::Ordering;
+
+use userseq_model::{Id, IdColumn};
+
+use super::table::Table;
+use crate::format::ContainerWriter;
+use crate::run::{BlockDescriptor, BlockInfo, SectionDescriptor};
+
+/// What happens to rows of one identity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DuplicatePolicy {
+    /// The first row is kept.
+    KeepFirst,
+    /// Identical rows with derived ids are numbered from 0 and all kept. Otherwise the first row is kept.
+    RenumberDerived,
+}
+
+/// A timestamp and the number of its row in the table.
+type SortKey = (i64, u32);
+
+#[derive(Default)]
+struct SectionBuilder {
+    keys: Vec<SortKey>,
+    user_indexes: Vec<u32>,
+    end_offsets: Vec<u32>,
+}
+
+impl SectionBuilder {
+    /// Returns the number of keys that belong to finished users.
+    fn finished_len(&self) -> usize {
+        self.end_offsets.last().map_or(0, |&offset| offset as usize)
+    }
+
+    fn finish_user(&mut self, user_index: u32, table: &mut Table, policy: DuplicatePolicy) {
+        let start = self.finished_len();
+        let keys = &mut self.keys[start..];
+        if !keys.is_sorted_by(|left, right| left.0 < right.0) {
+            keys.sort_by_key(|key| key.0);
+            let kept_count = resolve_ties(keys, table, policy);
+            self.keys.truncate(start + kept_count);
+        }
+        self.user_indexes.push(user_index);
+        self.end_offsets.push(self.keys.len() as u32);
+    }
+
+    fn write(&mut self, type_code: u32, table: &Table, writer: &mut ContainerWriter) -> SectionDescriptor {
+        let offsets = || [0].iter().chain(&self.end_offsets).map(|&offset| offset as usize);
+        let first_timestamps = || offsets().take(self.end_offsets.len()).map(|offset| self.keys[offset].0);
+        let last_timestamps = || self.end_offsets.iter().map(|&offset| self.keys[offset as usize - 1].0);
+        let rows: Vec<u32> = self.keys.iter().map(|key| key.1).collect();
+        let descriptor = SectionDescriptor {
+            type_code,
+            time_range: (first_timestamps().fold(i64::MAX, i64::min), last_timestamps().fold(i64::MIN, i64::max)),
+            user_indexes: writer.write_column(self.user_indexes.iter().map(|&index| index.into())),
+            user_offsets: writer.write_column(offsets().map(|offset| offset as i64)),
+            first_timestamps: writer.write_column(first_timestamps()),
+            last_timestamps: writer.write_column(last_timestamps()),
+            rows: table.write_rows(writer, &rows),
+        };
+        self.keys.clear();
+        self.user_indexes.clear();
+        self.end_offsets.clear();
+        descriptor
+    }
+}
+
+/// Orders keys of equal timestamp by event id and moves the kept ones to the front. Returns their count.
+fn resolve_ties(keys: &mut [SortKey], table: &mut Table, policy: DuplicatePolicy) -> usize {
+    let Some(mut start) = keys.windows(2).position(|pair| pair[0].0 == pair[1].0) else { return keys.len() };
+    let mut kept_count = start;
+    while start < keys.len() {
+        let end = start + keys[start..].iter().take_while(|key| key.0 == keys[start].0).count();
+        if end - start > 1 {
+            keys[start..end].sort_unstable_by(|left, right| {
+                compare_rows(table, left.1, right.1, policy).then(left.1.cmp(&right.1))
+            });
+        }
+        keys[kept_count] = keys[start];
+        kept_count += 1;
+        for index in start + 1..end {
+            let (previous_row, row) = (keys[kept_count - 1].1, keys[index].1);
+            if compare_rows(table, previous_row, row, policy).is_eq() {
+                match (policy, table.event_ids.get(previous_row as usize)) {
+                    (DuplicatePolicy::RenumberDerived, Id::Derived(occurrence)) => {
+                        table.event_ids.words[row as usize] = IdColumn::DERIVED_TAG | u64::from(occurrence + 1);
+                    }
+                    _ => continue,
+                }
+            }
+            keys[kept_count] = keys[index];
+            kept_count += 1;
+        }
+        start = end;
+    }
+    kept_count
+}
+
+fn compare_rows(table: &Table, left_row: u32, right_row: u32, policy: DuplicatePolicy) -> Ordering {
+    match (table.event_ids.get(left_row as usize), table.event_ids.get(right_row as usize)) {
+        (Id::Derived(left), Id::Derived(right)) => table.compare_values(left_row, right_row).then(match policy {
+            DuplicatePolicy::KeepFirst => left.cmp(&right),
+            DuplicatePolicy::RenumberDerived => Ordering::Equal,
+        }),
+        (left, right) => left.cmp(&right),
+    }
+}
+
+/// Collects users, in (hash, id) order, until they are written as one block.
+#[derive(Default)]
+pub(super) struct BlockBuilder {
+    users: Vec<u32>,
+    /// Indexed by type code.
+    sections: Vec<SectionBuilder>,
+    /// The type codes of the user that is being added.
+    user_types: Vec<u32>,
+    /// The number of added rows, duplicates included.
+    pub added_row_count: usize,
+}
+
+impl BlockBuilder {
+    /// Adds `rows`, which belong to the table's user `user` and must not be empty. Under
+    /// [`DuplicatePolicy::RenumberDerived`], derived ids must have occurrence 0.
+    pub fn add_user(&mut self, table: &mut Table, user: u32, rows: &[u32], policy: DuplicatePolicy) {
+        self.sections.resize_with(table.event_types.entries().len(), SectionBuilder::default);
+        for &row in rows {
+            let type_code = table.type_codes[row as usize];
+            let section = &mut self.sections[type_code as usize];
+            if section.keys.len() == section.finished_len() {
+                self.user_types.push(type_code);
+            }
+            section.keys.push((table.timestamps[row as usize], row));
+        }
+        for type_code in self.user_types.drain(..) {
+            self.sections[type_code as usize].finish_user(self.users.len() as u32, table, policy);
+        }
+        self.users.push(user);
+        self.added_row_count += rows.len();
+    }
+
+    /// Writes the collected users, if there are any, and starts a new block.
+    pub fn write(&mut self, table: &Table, writer: &mut ContainerWriter) -> Option<(BlockInfo, BlockDescriptor)> {
+        let info = BlockInfo {
+            first_hash: table.users.hashes[*self.users.first()? as usize],
+            last_hash: table.users.hashes[*self.users.last()? as usize],
+            event_count: self.sections.iter().map(|section| section.keys.len()).sum(),
+            user_count: self.users.len(),
+        };
+        let (user_hashes, user_ids) = table.write_users(writer, &self.users);
+        let sections = self.sections.iter_mut().zip(0..).filter(|(section, _)| !section.keys.is_empty());
+        let sections = sections.map(|(section, type_code)| section.write(type_code, table, writer)).collect();
+        self.users.clear();
+        self.added_row_count = 0;
+        Some((info, BlockDescriptor { user_hashes, user_ids, sections }))
+    }
+}

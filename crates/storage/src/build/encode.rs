@@ -1,0 +1,59 @@
+//! Writes selected rows of a [`Table`] as columns.
+
+use super::table::{Table, TableProperty};
+use crate::format::{
+    ColumnDescriptor, ContainerWriter, Dictionaries, IdsDescriptor, PropertyDescriptor, RowColumns, StoredProperty,
+    TextsDescriptor,
+};
+
+impl Table {
+    /// Writes the hashes and ids of `users`.
+    pub fn write_users(&self, writer: &mut ContainerWriter, users: &[u32]) -> (ColumnDescriptor, IdsDescriptor) {
+        let hashes = writer.write_column(users.iter().map(|&user| self.users.hashes[user as usize] as i64));
+        (hashes, IdsDescriptor::write(writer, &self.users.ids, users))
+    }
+
+    /// Writes `rows`. The columns that scans read come first, so that read-ahead skips the others.
+    pub fn write_rows(&self, writer: &mut ContainerWriter, rows: &[u32]) -> RowColumns {
+        let timestamps = writer.write_column(rows.iter().map(|&row| self.timestamps[row as usize]));
+        let write_property = |&index: &usize| write_property(writer, index, &self.properties[index], rows);
+        let properties = self.name_order.iter().filter_map(write_property).collect();
+        let origins = writer.write_column(rows.iter().map(|&row| self.origins[row as usize].into()));
+        RowColumns { timestamps, properties, origins, event_ids: IdsDescriptor::write(writer, &self.event_ids, rows) }
+    }
+
+    /// Writes the strings of all rows that were ever appended.
+    pub fn write_dictionaries(&self, writer: &mut ContainerWriter) -> Dictionaries {
+        let write_dictionary = |column: &TableProperty| {
+            let entries = column.dictionary.entries();
+            let texts = (0..entries.len()).map(|index| entries.get(index));
+            let dictionary = (!entries.is_empty()).then(|| TextsDescriptor::write(writer, texts));
+            StoredProperty { property: column.property.clone(), dictionary }
+        };
+        Dictionaries {
+            event_types: self.event_types.entries().iter().map(str::to_owned).collect(),
+            properties: self.properties.iter().map(write_dictionary).collect(),
+        }
+    }
+}
+
+/// Writes one property of `rows`, unless it is null in all of them.
+fn write_property(
+    writer: &mut ContainerWriter,
+    index: usize,
+    column: &TableProperty,
+    rows: &[u32],
+) -> Option<PropertyDescriptor> {
+    if column.codes.is_empty() {
+        return None;
+    }
+    let first_valid_row = *rows.iter().find(|&&row| column.get_code(row) != 0)?;
+    let codes = writer.write_column(rows.iter().map(|&row| column.get_code(row).into()));
+    if column.is_string() {
+        return Some(PropertyDescriptor { index, values: codes, validity: ColumnDescriptor::constant(rows.len(), 1) });
+    }
+    // Null rows repeat a real value, so they widen neither the range nor the scale of the column.
+    let get_number =
+        |&row: &u32| column.numbers[if column.get_code(row) == 0 { first_valid_row } else { row } as usize];
+    Some(PropertyDescriptor { index, values: writer.write_column(rows.iter().map(get_number)), validity: codes })
+}

@@ -1,0 +1,69 @@
+//! Decodes runs back into event batches.
+
+use std::iter;
+use std::sync::Arc;
+
+use userseq_model::{EventBatch, HashRange, PropertyColumn, PropertyType};
+
+use super::BuildPlan;
+use super::table::{Table, TableProperty};
+use crate::{Result, RunView};
+
+const BATCH_ROWS: usize = 1 << 16;
+const CHUNK_ROWS: usize = 1 << 18;
+
+/// Reads the visible rows of `range` in ascending order of user hash.
+pub(crate) fn read_batches(runs: Arc<[RunView]>, range: HashRange) -> impl Iterator<Item = Result<EventBatch>> + Send {
+    let row_count: usize =
+        runs.iter().filter_map(|view| Some(view.run.estimate_rows(view.hash_range.intersect(range)?))).sum();
+    range.split(row_count.div_ceil(CHUNK_ROWS)).flat_map(move |chunk| -> Box<dyn Iterator<Item = _> + Send> {
+        match read_table(&runs, chunk) {
+            Ok(table) => Box::new(split_into_batches(table).map(Ok)),
+            Err(error) => Box::new(iter::once(Err(error))),
+        }
+    })
+}
+
+fn read_table(runs: &[RunView], range: HashRange) -> Result<Table> {
+    let plan = BuildPlan::for_runs(runs.iter().map(|view| (view, &[][..])));
+    let mut table = Table::new(plan.properties.clone());
+    plan.open_readers(&table, range)?.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
+    Ok(table)
+}
+
+fn split_into_batches(table: Table) -> impl Iterator<Item = EventBatch> {
+    let rows = table.group_by_user().rows;
+    (0..rows.len())
+        .step_by(BATCH_ROWS)
+        .map(move |start| create_batch(&table, &rows[start..rows.len().min(start + BATCH_ROWS)]))
+}
+
+fn create_batch(table: &Table, rows: &[u32]) -> EventBatch {
+    let indexes = || rows.iter().map(|&row| row as usize);
+    let create_property = |column: &TableProperty| (column.property.name.clone(), create_column(column, rows));
+    let mut batch = EventBatch {
+        timestamps: indexes().map(|row| table.timestamps[row]).collect(),
+        event_types: indexes()
+            .map(|row| Some(table.event_types.entries().get(table.type_codes[row] as usize)))
+            .collect(),
+        properties: table.properties.iter().map(create_property).collect(),
+        ..EventBatch::default()
+    };
+    for row in indexes() {
+        batch.user_ids.push(table.users.ids.get(table.row_users[row] as usize));
+        batch.event_ids.push(table.event_ids.get(row));
+    }
+    batch
+}
+
+fn create_column(column: &TableProperty, rows: &[u32]) -> PropertyColumn {
+    let get_text = |&row: &u32| Some(column.dictionary.entries().get(column.get_code(row).checked_sub(1)? as usize));
+    let collect_numbers =
+        || rows.iter().map(|&row| (column.get_code(row) != 0).then(|| column.numbers[row as usize])).collect();
+    match column.property.property_type {
+        PropertyType::String => PropertyColumn::String(rows.iter().map(get_text).collect()),
+        PropertyType::Integer => PropertyColumn::Integer(collect_numbers()),
+        PropertyType::Decimal => PropertyColumn::Decimal(collect_numbers()),
+        PropertyType::Boolean => PropertyColumn::Boolean(collect_numbers()),
+    }
+}

@@ -1,0 +1,97 @@
+//! Builds runs from slices or from other runs. Live commits, bulk loads and merges all take this path.
+//!
+//! The hash range is cut into *jobs*, each of which writes one run, and a job into *chunks* of about one block. A chunk
+//! is decoded from every source into a [`Table`], sorted and encoded, so memory is bounded by a chunk and the run's
+//! dictionaries whatever the size of the input.
+
+mod block_builder;
+mod encode;
+mod export;
+mod run_writer;
+mod source;
+mod table;
+
+use std::sync::Arc;
+
+use userseq_model::{HashRange, Property, Schema};
+
+pub(crate) use block_builder::DuplicatePolicy;
+pub(crate) use export::read_batches;
+use run_writer::RunWriter;
+pub(crate) use source::{Source, SourceReader, map_properties};
+pub(crate) use table::Table;
+
+use crate::parallel::map_in_parallel;
+use crate::store::{Directory, RunFile};
+use crate::{Result, RunView, Slice, StoreOptions};
+
+/// A build is divided for idle threads only down to this fraction of `run_rows`, because scans prefer large runs.
+const MIN_RUN_FRACTION: usize = 8;
+
+/// The inputs of a build. Among rows of one identity, that of the earliest source and row wins.
+pub(crate) struct BuildPlan<'a> {
+    sources: Vec<Source<'a>>,
+    properties: Vec<Property>,
+    duplicate_policy: DuplicatePolicy,
+}
+
+impl<'a> BuildPlan<'a> {
+    pub fn for_slices(schema: &Schema, slices: &'a [Slice], duplicate_policy: DuplicatePolicy) -> Self {
+        let sources = slices.iter().map(Source::CommittedSlice).collect();
+        Self { sources, properties: schema.properties.clone(), duplicate_policy }
+    }
+
+    /// Plans a merge of runs, each with the table that maps its origins to the output's (all 0 if it is empty).
+    pub fn for_runs(runs: impl Iterator<Item = (&'a RunView, &'a [u32])>) -> Self {
+        let sources: Vec<_> = runs.map(|(view, origins)| Source::Run { view, origins }).collect();
+        // Schemas only grow, so the longest list of properties contains every other.
+        let dictionaries = sources.iter().map(Source::dictionaries).max_by_key(|stored| stored.properties.len());
+        let properties = dictionaries.map(|stored| stored.list_properties()).unwrap_or_default();
+        Self { sources, properties, duplicate_policy: DuplicatePolicy::KeepFirst }
+    }
+
+    /// Builds the runs of `range`, as synced files of `directory` or, without one, in memory. No run is empty.
+    pub fn build_runs(
+        &self,
+        range: HashRange,
+        options: &StoreOptions,
+        directory: Option<&Directory>,
+    ) -> Result<Vec<(RunView, Option<Arc<RunFile>>)>> {
+        let row_count = self.estimate_rows(range)?;
+        let run_rows = options.run_rows.max(1);
+        let parallel_job_count = options.parallelism.min(row_count * MIN_RUN_FRACTION / run_rows);
+        let jobs: Vec<HashRange> = range.split(row_count.div_ceil(run_rows).max(parallel_job_count)).collect();
+        let runs = map_in_parallel(options.parallelism, &jobs, |&job| self.build_run(job, options, directory))?;
+        Ok(runs.into_iter().flatten().collect())
+    }
+
+    fn estimate_rows(&self, range: HashRange) -> Result<usize> {
+        self.sources.iter().map(|source| source.estimate_rows(range)).sum()
+    }
+
+    fn open_readers(&self, table: &Table, range: HashRange) -> Result<Vec<SourceReader<'_>>> {
+        let sources = self.sources.iter().filter(|source| source.hash_range().intersect(range).is_some());
+        sources.map(|source| SourceReader::new(source, table, range)).collect()
+    }
+
+    fn build_run(
+        &self,
+        hash_range: HashRange,
+        options: &StoreOptions,
+        directory: Option<&Directory>,
+    ) -> Result<Option<(RunView, Option<Arc<RunFile>>)>> {
+        let row_count = self.estimate_rows(hash_range)?;
+        if row_count == 0 {
+            return Ok(None);
+        }
+        let mut table = Table::new(self.properties.clone());
+        let mut readers = self.open_readers(&table, hash_range)?;
+        let mut writer = RunWriter::new(directory, options.block_rows, self.duplicate_policy)?;
+        for chunk in hash_range.split(row_count.div_ceil(options.chunk_rows())) {
+            table.clear_rows();
+            readers.iter_mut().try_for_each(|reader| reader.read_range(chunk, &mut table))?;
+            writer.write_table(&mut table)?;
+        }
+        Ok(writer.finish(&table)?.map(|(run, file)| (RunView { run: Arc::new(run), hash_range, mask: None }, file)))
+    }
+}

@@ -1,0 +1,238 @@
+//! Decodes a hash range of a slice or a run into a [`Table`].
+
+use std::ops::Range;
+
+use userseq_model::{HashRange, Property};
+
+use super::table::{EXCLUDED, Table};
+use crate::format::{Container, Dictionaries, RowColumns};
+use crate::{Block, PackedColumn, Result, RunView, Slice, StorageError};
+
+/// An input of a build.
+pub(crate) enum Source<'a> {
+    /// A slice whose rows keep their batch indexes as origins.
+    Slice(&'a Slice),
+    /// A slice whose rows all get origin 0.
+    CommittedSlice(&'a Slice),
+    /// The visible rows of a run. `origins` maps their origins; those past its end become 0.
+    Run { view: &'a RunView, origins: &'a [u32] },
+}
+
+impl<'a> Source<'a> {
+    pub fn hash_range(&self) -> HashRange {
+        match self {
+            Self::Slice(slice) | Self::CommittedSlice(slice) => slice.hash_range(),
+            Self::Run { view, .. } => view.hash_range,
+        }
+    }
+
+    pub fn estimate_rows(&self, range: HashRange) -> Result<usize> {
+        match (self, range.intersect(self.hash_range())) {
+            (_, None) => Ok(0),
+            (Self::Slice(slice) | Self::CommittedSlice(slice), Some(range)) => slice.count_rows(range),
+            (Self::Run { view, .. }, Some(range)) => Ok(view.run.estimate_rows(range)),
+        }
+    }
+
+    pub fn dictionaries(&self) -> &'a Dictionaries {
+        match self {
+            Self::Slice(slice) | Self::CommittedSlice(slice) => &slice.footer.dictionaries,
+            Self::Run { view, .. } => &view.run.footer.dictionaries,
+        }
+    }
+
+    fn container(&self) -> &'a Container {
+        match self {
+            Self::Slice(slice) | Self::CommittedSlice(slice) => &slice.container,
+            Self::Run { view, .. } => &view.run.container,
+        }
+    }
+}
+
+/// Returns the index in `properties` of each property of `dictionaries`.
+pub(crate) fn map_properties<'a>(
+    dictionaries: &Dictionaries,
+    properties: impl IntoIterator<Item = &'a Property, IntoIter: Clone>,
+) -> Result<Vec<usize>> {
+    let properties = properties.into_iter();
+    let find_index = |property: &Property| {
+        properties.clone().position(|other| other == property).ok_or_else(|| {
+            let Property { name, property_type } = property;
+            StorageError::Invalid(format!("the dataset has no property {name:?} of type {property_type}"))
+        })
+    };
+    dictionaries.properties.iter().map(|stored| find_index(&stored.property)).collect()
+}
+
+/// Translates the dictionary codes of one source into those of a table, interning each string on its first use.
+pub(super) struct CodeMap {
+    /// Indexed by source code. Codes past the end are not cached.
+    codes: Vec<u32>,
+}
+
+impl CodeMap {
+    const UNKNOWN: u32 = u32::MAX;
+    /// Bounds the cache by the rows to translate, so that reading a few rows of a large source stays cheap.
+    const MAX_ENTRIES_PER_ROW: usize = 4;
+
+    pub fn new(entry_count: usize, row_count: usize) -> Self {
+        let mut codes = vec![Self::UNKNOWN; entry_count.min(row_count * Self::MAX_ENTRIES_PER_ROW) + 1];
+        codes[0] = 0;
+        Self { codes }
+    }
+
+    /// Returns the table's code for `code`. `intern` takes an index into the source's dictionary.
+    #[inline]
+    pub fn translate(&mut self, code: u32, intern: impl FnOnce(usize) -> u32) -> u32 {
+        match self.codes.get(code as usize) {
+            Some(&known) if known != Self::UNKNOWN => known,
+            _ => self.translate_new(code, intern),
+        }
+    }
+
+    #[inline(never)]
+    fn translate_new(&mut self, code: u32, intern: impl FnOnce(usize) -> u32) -> u32 {
+        let translated = intern(code as usize - 1);
+        if let Some(entry) = self.codes.get_mut(code as usize) {
+            *entry = translated;
+        }
+        translated
+    }
+}
+
+/// Reads one source into one table, chunk by chunk.
+pub(crate) struct SourceReader<'a> {
+    source: &'a Source<'a>,
+    type_map: CodeMap,
+    /// For each property of the source, its index in the table and its code map.
+    property_maps: Vec<(usize, CodeMap)>,
+}
+
+impl<'a> SourceReader<'a> {
+    /// Prepares to read parts of `range` into `table`.
+    pub fn new(source: &'a Source<'a>, table: &Table, range: HashRange) -> Result<Self> {
+        let (dictionaries, row_count) = (source.dictionaries(), source.estimate_rows(range)?);
+        let table_indexes = map_properties(dictionaries, table.properties.iter().map(|column| &column.property))?;
+        let create_map = |(index, table_index)| {
+            Ok((table_index, CodeMap::new(dictionaries.read_dictionary(source.container(), index)?.len(), row_count)))
+        };
+        let property_maps = table_indexes.into_iter().enumerate().map(create_map).collect::<Result<_>>()?;
+        Ok(Self { source, type_map: CodeMap::new(dictionaries.event_types.len(), row_count), property_maps })
+    }
+
+    /// Appends the rows of the users in `range`.
+    pub fn read_range(&mut self, range: HashRange, table: &mut Table) -> Result<()> {
+        let Some(range) = range.intersect(self.source.hash_range()) else { return Ok(()) };
+        match *self.source {
+            Source::Slice(slice) | Source::CommittedSlice(slice) => self.read_slice(slice, range, table),
+            Source::Run { view, .. } => {
+                view.run.find_blocks(range).try_for_each(|block| self.read_block(view, block, range, table))
+            }
+        }
+    }
+
+    fn read_slice(&mut self, slice: &Slice, range: HashRange, table: &mut Table) -> Result<()> {
+        let (container, footer) = (&*slice.container, &*slice.footer);
+        let (hashes, ids) = (container.read_column(&footer.user_hashes)?, footer.user_ids.read(container)?);
+        let users = hashes.find_hashes(range);
+        let offsets = container.read_column(&footer.user_offsets)?;
+        let get_user = |user| table.users.intern(hashes.get(user) as u64, ids.get(user));
+        let rows = append_row_users(&mut table.row_users, offsets, users, slice.row_count(), get_user);
+        let type_codes = container.read_column(&footer.type_codes)?;
+        for type_code in type_codes.iter_range(rows.clone()) {
+            let type_code = self.translate_type(type_code as u32, table);
+            table.type_codes.push(type_code);
+        }
+        self.read_rows(&footer.rows, rows, table)
+    }
+
+    fn read_block(&mut self, view: &RunView, block: Block, range: HashRange, table: &mut Table) -> Result<()> {
+        let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
+        let users = hashes.find_hashes(range);
+        let table_users: Vec<u32> =
+            users.clone().map(|user| table.users.intern(hashes.get(user) as u64, ids.get(user))).collect();
+        for section in block.sections() {
+            let (user_indexes, entries) = (section.user_indexes()?, section.find_entries(users.clone())?);
+            if entries.is_empty() {
+                continue;
+            }
+            let get_user = |entry| {
+                let index = (user_indexes.get(entry) as usize).wrapping_sub(users.start);
+                table_users.get(index).copied().unwrap_or(EXCLUDED)
+            };
+            let first_row = table.row_users.len();
+            let offsets = section.user_offsets()?;
+            let rows = append_row_users(&mut table.row_users, offsets, entries, section.row_count(), get_user);
+            if let Some(hidden) = view.hidden_rows(block.index(), section.type_code()) {
+                for (user, is_hidden) in table.row_users[first_row..].iter_mut().zip(hidden.iter_range(rows.clone())) {
+                    *user = if is_hidden == 0 { *user } else { EXCLUDED };
+                }
+            }
+            let type_code = self.translate_type(section.type_code(), table);
+            table.type_codes.resize(table.row_users.len(), type_code);
+            self.read_rows(&section.descriptor.rows, rows, table)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn translate_type(&mut self, type_code: u32, table: &mut Table) -> u32 {
+        let intern = |index: usize| {
+            table.event_types.intern(self.source.dictionaries().event_types.get(index).map_or("", String::as_str))
+        };
+        self.type_map.translate(type_code.saturating_add(1), intern) - 1
+    }
+
+    fn read_rows(&mut self, columns: &RowColumns, rows: Range<usize>, table: &mut Table) -> Result<()> {
+        let container = self.source.container();
+        let first_row = table.timestamps.len();
+        table.timestamps.extend(container.read_column(&columns.timestamps)?.iter_range(rows.clone()));
+
+        let origins = container.read_column(&columns.origins)?.iter_range(rows.clone());
+        match *self.source {
+            Source::Slice(_) => table.origins.extend(origins.map(|origin| origin as u32)),
+            Source::CommittedSlice(_) | Source::Run { origins: [], .. } => {
+                table.origins.resize(table.timestamps.len(), 0)
+            }
+            Source::Run { origins: origin_map, .. } => {
+                table.origins.extend(origins.map(|origin| origin_map.get(origin as usize).copied().unwrap_or(0)));
+            }
+        }
+
+        let event_ids = columns.event_ids.read(container)?;
+        rows.clone().for_each(|row| table.event_ids.push(event_ids.get(row)));
+
+        for descriptor in &columns.properties {
+            let (table_index, code_map) = &mut self.property_maps[descriptor.index];
+            let (property, view) = (&mut table.properties[*table_index], descriptor.read(container)?);
+            let values = view.values.iter_range(rows.clone());
+            property.pad_to(first_row);
+            if property.is_string() {
+                let dictionary = self.source.dictionaries().read_dictionary(container, descriptor.index)?;
+                let mut intern = |index| property.dictionary.intern(dictionary.get(index));
+                property.codes.extend(values.map(|code| code_map.translate(code as u32, &mut intern)));
+            } else {
+                property.codes.extend(view.validity.iter_range(rows.clone()).map(|flag| u32::from(flag != 0)));
+                property.numbers.extend(values);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Appends the user of every row of `entries` and returns those rows, which never exceed `row_count`.
+fn append_row_users(
+    row_users: &mut Vec<u32>,
+    offsets: PackedColumn,
+    entries: Range<usize>,
+    row_count: usize,
+    mut get_user: impl FnMut(usize) -> u32,
+) -> Range<usize> {
+    let start = (offsets.get(entries.start) as usize).min(row_count);
+    let (first_row, mut end) = (row_users.len(), start);
+    for entry in entries {
+        end = (offsets.get(entry + 1) as usize).clamp(end, row_count);
+        row_users.resize(first_row + end - start, get_user(entry));
+    }
+    start..end
+}

@@ -1,0 +1,55 @@
+//! The order of events that share a user, a timestamp and a type.
+
+use std::cmp::Ordering;
+
+use userseq_model::{Id, PropertyType};
+
+use crate::{Result, Section};
+
+/// A non-null property value, borrowed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Scalar<'a> {
+    Number(i64),
+    Text(&'a str),
+}
+
+/// Orders two rows of any runs that have the same user, timestamp and type. `Equal` means the same identity.
+///
+/// Derived ids are ordered by the rows' non-null (name, value) pairs in name order, then by occurrence.
+#[inline]
+pub fn compare_event_ids(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
+    let (left_id, right_id) = (left.0.event_ids()?.get(left.1), right.0.event_ids()?.get(right.1));
+    match (left_id, right_id) {
+        (Id::Derived(_), Id::Derived(_)) => Ok(compare_values(left, right)?.then(left_id.cmp(&right_id))),
+        _ => Ok(left_id.cmp(&right_id)),
+    }
+}
+
+fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
+    let (mut left_pairs, mut right_pairs) = (iter_pairs(left.0, left.1), iter_pairs(right.0, right.1));
+    loop {
+        let (left_pair, right_pair) = (left_pairs.next().transpose()?, right_pairs.next().transpose()?);
+        if left_pair != right_pair || left_pair.is_none() {
+            return Ok(left_pair.cmp(&right_pair));
+        }
+    }
+}
+
+/// Iterates over the non-null (name, value) pairs of `row` in name order.
+fn iter_pairs(section: Section<'_>, row: usize) -> impl Iterator<Item = Result<(&str, Scalar<'_>)>> {
+    let run = section.run;
+    section.descriptor.rows.properties.iter().filter_map(move |descriptor| {
+        let property = &run.footer.dictionaries.properties[descriptor.index].property;
+        let read_value = || {
+            let view = descriptor.read(&run.container)?;
+            Ok(match (property.property_type, view.values.get(row)) {
+                (PropertyType::String, ..=0) => None,
+                (PropertyType::String, code) => {
+                    Some(Scalar::Text(run.dictionary(descriptor.index)?.get(code as usize - 1)))
+                }
+                (_, number) => (view.validity.get(row) != 0).then_some(Scalar::Number(number)),
+            })
+        };
+        Some(read_value().transpose()?.map(|value| (property.name.as_str(), value)))
+    })
+}

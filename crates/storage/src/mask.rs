@@ -1,0 +1,78 @@
+//! Bitmaps of the rows of a run that a snapshot must not see.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::packed::Packing;
+use crate::{PADDING_BYTES, PackedColumn, Result, Run, Section};
+
+/// The hidden rows of one run.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub(crate) struct Mask {
+    /// One padded bitmap for each (block index, type code) that has a hidden row.
+    sections: BTreeMap<(usize, u32), Vec<u8>>,
+    hidden_count: usize,
+}
+
+fn count_bitmap_bytes(section: Section) -> usize {
+    section.row_count().div_ceil(8) + PADDING_BYTES
+}
+
+impl Mask {
+    pub fn hidden_count(&self) -> usize {
+        self.hidden_count
+    }
+
+    /// Hides `rows` of `section`, which is in the block `block_index`.
+    pub fn hide_rows(&mut self, block_index: usize, section: Section, rows: impl Iterator<Item = usize>) {
+        let mut rows = rows.filter(|&row| row < section.row_count()).peekable();
+        if rows.peek().is_none() {
+            return;
+        }
+        let entry = self.sections.entry((block_index, section.type_code()));
+        let bitmap = entry.or_insert_with(|| vec![0; count_bitmap_bytes(section)]);
+        for row in rows {
+            self.hidden_count += usize::from(bitmap[row / 8] >> (row % 8) & 1 == 0);
+            bitmap[row / 8] |= 1 << (row % 8);
+        }
+    }
+
+    /// Hides the rows of `run` whose origin is at least `first_hidden_origin`.
+    pub fn hide_origins(&mut self, run: &Run, first_hidden_origin: usize) -> Result<()> {
+        for block_index in 0..run.blocks().len() {
+            for section in run.read_block(block_index)?.sections() {
+                let origins = run.container.read_column(&section.descriptor.rows.origins)?;
+                let rows = (0..origins.len()).filter(|&row| origins.get(row) as usize >= first_hidden_origin);
+                self.hide_rows(block_index, section, rows);
+            }
+        }
+        Ok(())
+    }
+
+    /// Also hides the rows that `other`, a mask of the same run, hides.
+    pub fn extend(&mut self, other: &Self) {
+        for (key, other_bitmap) in &other.sections {
+            let bitmap = self.sections.entry(*key).or_insert_with(|| vec![0; other_bitmap.len()]);
+            for (byte, other_byte) in bitmap.iter_mut().zip(other_bitmap) {
+                self.hidden_count += (other_byte & !*byte).count_ones() as usize;
+                *byte |= other_byte;
+            }
+        }
+    }
+
+    /// Returns a column in which 1 marks a hidden row of `section`, if it has any.
+    #[inline]
+    pub fn find_bitmap(&self, block_index: usize, section: Section) -> Option<PackedColumn<'_>> {
+        let bitmap = self.sections.get(&(block_index, section.type_code()))?;
+        Some(PackedColumn::new(bitmap, Packing { len: section.row_count(), base: 0, scale: 1, width: 1 }))
+    }
+
+    /// Returns whether every bitmap has the size of a section of `run`.
+    pub fn matches_run(&self, run: &Run) -> bool {
+        self.sections.iter().all(|(&(block_index, type_code), bitmap)| {
+            let block = (block_index < run.blocks().len()).then(|| run.read_block(block_index).ok()).flatten();
+            block.and_then(|block| block.find_section(type_code)).map(count_bitmap_bytes) == Some(bitmap.len())
+        })
+    }
+}

@@ -1,0 +1,27 @@
+//! Sizes and parallelism of a store.
+
+/// Settings of a [`Store`](crate::Store). They never change what a snapshot contains.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The most threads that one operation uses. With 1, everything runs on the caller's thread.
+    pub parallelism: usize,
+    /// The most rows of a block. A user with more rows is stored as time slices of about this size.
+    pub block_rows: usize,
+    /// The target row count of a run, whose blocks share dictionaries.
+    pub run_rows: usize,
+    /// A merge with more rows writes its output to disk instead of keeping it in memory until the next flush.
+    pub max_memory_layer_rows: usize,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self { parallelism: 1, block_rows: 1 << 20, run_rows: 32 << 20, max_memory_layer_rows: 8 << 20 }
+    }
+}
+
+impl StoreOptions {
+    /// Returns the target row count of a chunk. The margin lets a chunk of above-average size still fit one block.
+    pub(crate) fn chunk_rows(&self) -> usize {
+        (self.block_rows * 3 / 4).max(1)
+    }
+}

@@ -1,0 +1,46 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{PADDING_BYTES, PackedColumn, pack_values};
+
+fn with_packed<T>(values: &[i64], check: impl FnOnce(PackedColumn) -> T) -> T {
+    let mut bytes = Vec::new();
+    let packing = pack_values(values, &mut bytes);
+    bytes.extend([0xFF; PADDING_BYTES]);
+    check(PackedColumn::new(&bytes, packing))
+}
+
+#[test]
+fn values_of_every_width_and_scale_round_trip() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for width in 0..=64 {
+        for scale in [1, 3, 1000, 1 << 20] {
+            let base: i64 = rng.random();
+            let values: Vec<i64> = (0..rng.random_range(0..100))
+                .map(|_| rng.random::<u64>().checked_shr(64 - width).unwrap_or(0))
+                .map(|raw| base.wrapping_add(raw.wrapping_mul(scale) as i64))
+                .collect();
+            assert_eq!(with_packed(&values, |column| Vec::from_iter(column.iter_range(0..column.len()))), values);
+        }
+    }
+}
+
+#[test]
+fn common_divisor_narrows_the_column() {
+    let parameters = with_packed(&[5_007, 7, 255_007, 1_007], |column| (column.base(), column.scale(), column.width()));
+    assert_eq!(parameters, (7, 1000, 8));
+}
+
+#[test]
+fn searches_agree_with_the_standard_library() {
+    let values: Vec<i64> = (0..40).map(|index| index / 3).collect();
+    with_packed(&values, |column| {
+        for (start, end) in (0..=40).flat_map(|end| (0..=end).map(move |start| (start, end))) {
+            for target in 0..15 {
+                let expected = start + values[start..end].partition_point(|&value| value < target);
+                assert_eq!(column.partition_point(start..end, |value| value < target), expected);
+                assert_eq!(column.gallop(start..end, |value| value < target), expected);
+            }
+        }
+    });
+}

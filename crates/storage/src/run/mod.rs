@@ -1,0 +1,148 @@
+//! The immutable run: events sorted by (user hash, user id), in blocks of whole users, in sections of one event type.
+
+mod block;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use userseq_model::HashRange;
+
+pub use block::{Block, Section};
+
+use crate::format::{ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, RowColumns};
+use crate::{Dictionary, Result};
+
+pub(crate) const RUN_MAGIC: Magic = *b"USQR";
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct RunFooter {
+    pub dictionaries: Dictionaries,
+    pub block_infos: Vec<BlockInfo>,
+    pub blocks: Vec<BlockDescriptor>,
+}
+
+/// The summary of a block.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct BlockInfo {
+    /// The hash of the first user.
+    pub first_hash: u64,
+    /// The hash of the last user.
+    pub last_hash: u64,
+    /// The number of rows, hidden ones included.
+    pub event_count: usize,
+    /// The number of users.
+    pub user_count: usize,
+}
+
+impl BlockInfo {
+    /// Returns the hashes from the first user to the last.
+    pub fn hash_range(&self) -> HashRange {
+        HashRange { first: self.first_hash, last: self.last_hash }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct BlockDescriptor {
+    pub user_hashes: ColumnDescriptor,
+    pub user_ids: IdsDescriptor,
+    /// Sorted by type code; none is empty.
+    pub sections: Vec<SectionDescriptor>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct SectionDescriptor {
+    pub type_code: u32,
+    pub time_range: (i64, i64),
+    pub user_indexes: ColumnDescriptor,
+    pub user_offsets: ColumnDescriptor,
+    pub first_timestamps: ColumnDescriptor,
+    pub last_timestamps: ColumnDescriptor,
+    pub rows: RowColumns,
+}
+
+/// An immutable run, in memory or in a mapped file.
+///
+/// Accessors verify a column's checksum on its first use and afterwards only test a flag.
+#[derive(Debug)]
+pub struct Run {
+    pub(crate) container: Container,
+    pub(crate) footer: RunFooter,
+    time_range: (i64, i64),
+    event_count: usize,
+}
+
+impl Run {
+    /// Opens a run. `is_verified` skips the column checksums, for bytes that never left memory.
+    pub(crate) fn open(bytes: Bytes, name: &str, is_verified: bool) -> Result<Self> {
+        let (mut container, footer) = Container::open::<RunFooter>(bytes, name, RUN_MAGIC)?;
+        container.is_verified = is_verified;
+        let sections = || footer.blocks.iter().flat_map(|block| &block.sections);
+        let is_consistent = footer.block_infos.len() == footer.blocks.len()
+            && footer.block_infos.iter().all(|info| info.first_hash <= info.last_hash)
+            && sections().all(|section| {
+                (section.type_code as usize) < footer.dictionaries.event_types.len()
+                    && section.rows.is_valid(&footer.dictionaries)
+            });
+        container.require(is_consistent, "the block directory is inconsistent")?;
+        let time_range = sections().fold((i64::MAX, i64::MIN), |(min, max), section| {
+            (min.min(section.time_range.0), max.max(section.time_range.1))
+        });
+        let event_count = sections().map(|section| section.rows.row_count()).sum();
+        Ok(Self { container, footer, time_range, event_count })
+    }
+
+    /// Returns the event types, indexed by type code.
+    #[inline]
+    pub fn event_types(&self) -> &[String] {
+        &self.footer.dictionaries.event_types
+    }
+
+    /// Returns the earliest and the latest timestamp.
+    #[inline]
+    pub fn time_range(&self) -> (i64, i64) {
+        self.time_range
+    }
+
+    /// Returns the number of rows, hidden ones included.
+    pub fn event_count(&self) -> usize {
+        self.event_count
+    }
+
+    /// Returns the encoded size.
+    pub fn byte_count(&self) -> usize {
+        self.container.bytes.len()
+    }
+
+    /// Returns the strings of a property: code `c` is entry `c - 1`. It is empty if the run has none.
+    #[inline]
+    pub fn dictionary(&self, property_index: usize) -> Result<Dictionary<'_>> {
+        self.footer.dictionaries.read_dictionary(&self.container, property_index)
+    }
+
+    /// Returns the blocks in the order of their users. The time slices of one user are in time order.
+    #[inline]
+    pub fn blocks(&self) -> &[BlockInfo] {
+        &self.footer.block_infos
+    }
+
+    /// Returns the block at `index`, without reading any column.
+    #[inline]
+    pub fn read_block(&self, index: usize) -> Result<Block<'_>> {
+        Ok(Block::new(self, index))
+    }
+
+    /// Returns the blocks that may hold users of `range`.
+    pub fn find_blocks(&self, range: HashRange) -> impl Iterator<Item = Block<'_>> {
+        let start = self.blocks().partition_point(|info| info.last_hash < range.first);
+        let end = self.blocks().partition_point(|info| info.first_hash <= range.last);
+        (start..end).map(|index| Block::new(self, index))
+    }
+
+    /// Estimates the number of rows in `range`. It is exact if no block straddles an end of the range.
+    pub(crate) fn estimate_rows(&self, range: HashRange) -> usize {
+        let estimate_block = |info: &BlockInfo| {
+            let overlap = info.hash_range().intersect(range).map_or(0, HashRange::width);
+            (info.event_count as u128 * overlap).div_ceil(info.hash_range().width()) as usize
+        };
+        self.find_blocks(range).map(|block| estimate_block(block.info())).sum()
+    }
+}

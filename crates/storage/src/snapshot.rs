@@ -1,0 +1,95 @@
+//! The runs that make up one dataset at one sequence.
+
+use std::sync::Arc;
+
+use userseq_model::{EventBatch, HashRange, Schema};
+
+use crate::build::{BuildPlan, DuplicatePolicy, read_batches};
+use crate::mask::Mask;
+use crate::{PackedColumn, Result, Run, Slice, StoreOptions};
+
+/// A run, its rows that are hidden in one snapshot, and the hash range for which it is valid.
+#[derive(Clone, Debug)]
+pub struct RunView {
+    pub(crate) run: Arc<Run>,
+    pub(crate) hash_range: HashRange,
+    pub(crate) mask: Option<Arc<Mask>>,
+}
+
+impl RunView {
+    /// Returns the run.
+    #[inline]
+    pub fn run(&self) -> &Arc<Run> {
+        &self.run
+    }
+
+    /// Returns the hashes for which the run is valid. Its other users must be ignored.
+    #[inline]
+    pub fn hash_range(&self) -> HashRange {
+        self.hash_range
+    }
+
+    /// Returns a column in which 1 marks a hidden row of the section, or `None` if no row of it is hidden.
+    #[inline]
+    pub fn hidden_rows(&self, block_index: usize, type_code: u32) -> Option<PackedColumn<'_>> {
+        let mask = self.mask.as_ref()?;
+        mask.find_bitmap(block_index, self.run.read_block(block_index).ok()?.find_section(type_code)?)
+    }
+
+    fn count_events(&self) -> Result<u64> {
+        let mut event_count = 0;
+        for block in self.run.find_blocks(self.hash_range) {
+            let users = block.find_users(self.hash_range)?;
+            for section in block.sections() {
+                let rows = section.user_offsets()?.get_offset_range(section.find_entries(users.clone())?);
+                event_count += match self.hidden_rows(block.index(), section.type_code()) {
+                    Some(hidden) => hidden.iter_range(rows).filter(|&is_hidden| is_hidden == 0).count(),
+                    None => rows.len(),
+                } as u64;
+            }
+        }
+        Ok(event_count)
+    }
+}
+
+/// One hash range of a dataset at one sequence. No two visible rows have the same identity.
+///
+/// Cloning is cheap. The data stays readable whatever happens to the store.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub(crate) hash_range: HashRange,
+    pub(crate) runs: Arc<[RunView]>,
+}
+
+impl Snapshot {
+    /// Builds an in-memory snapshot from `batches`, read as one bulk load.
+    pub fn from_batches(schema: &Schema, batches: &[EventBatch]) -> Result<Self> {
+        let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
+        let plan = BuildPlan::for_slices(schema, &slices, DuplicatePolicy::RenumberDerived);
+        let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
+        Ok(Self { hash_range: HashRange::FULL, runs: runs.into_iter().map(|(view, _)| view).collect() })
+    }
+
+    /// Returns the hashes that the snapshot covers.
+    #[inline]
+    pub fn hash_range(&self) -> HashRange {
+        self.hash_range
+    }
+
+    /// Returns the runs, those of older commits first.
+    #[inline]
+    pub fn runs(&self) -> &[RunView] {
+        &self.runs
+    }
+
+    /// Counts the visible events exactly.
+    pub fn count_events(&self) -> Result<u64> {
+        self.runs.iter().map(RunView::count_events).sum()
+    }
+
+    /// Reads the visible events of the users in `range`, in ascending order of user hash and in bounded batches.
+    pub fn read_batches(&self, range: HashRange) -> impl Iterator<Item = Result<EventBatch>> + Send + use<> {
+        let runs = self.runs.clone();
+        range.intersect(self.hash_range).into_iter().flat_map(move |range| read_batches(runs.clone(), range))
+    }
+}

@@ -1,0 +1,131 @@
+//! Applies live commits and bulk loads.
+
+use std::collections::BTreeMap;
+
+use userseq_model::Schema;
+
+use super::Store;
+use super::layer::{Layer, LayerRun};
+use super::state::State;
+use crate::build::{BuildPlan, DuplicatePolicy};
+use crate::mask::Mask;
+use crate::{Result, RunView, Slice, StorageError};
+
+/// The runs of a bulk load that is not committed yet. Dropping it deletes them; they do not survive a restart.
+#[derive(Debug)]
+pub struct PreparedLoad {
+    directory_path: String,
+    runs: Vec<LayerRun>,
+    /// The rows that the load replaces, by layer id and run.
+    replaced_rows: BTreeMap<u64, Vec<Mask>>,
+}
+
+impl PreparedLoad {
+    /// Returns the number of distinct events.
+    pub fn event_count(&self) -> u64 {
+        self.runs.iter().map(|run| run.run.event_count() as u64).sum()
+    }
+
+    fn list_views(&self) -> Vec<RunView> {
+        self.runs.iter().map(|run| run.get_view(0)).collect()
+    }
+
+    fn list_unprobed_layers(&self, state: &State) -> Vec<Layer> {
+        state.iter_current_layers().filter(|layer| !self.replaced_rows.contains_key(&layer.id)).cloned().collect()
+    }
+
+    fn probe_layers(&mut self, layers: Vec<Layer>, parallelism: usize) -> Result<()> {
+        let views = self.list_views();
+        for layer in layers {
+            self.replaced_rows.insert(layer.id, layer.find_copies(&views, parallelism)?);
+        }
+        Ok(())
+    }
+}
+
+impl Store {
+    /// Applies, in memory, the live commits after the applied sequence and up to `sequence`, given in commit order.
+    ///
+    /// An event whose identity the store already has is dropped, and rows outside the store's range are ignored.
+    /// Nothing happens if `sequence` was already applied, or after an error.
+    pub fn apply_live(&self, sequence: u64, schema: &Schema, slices: &[Slice]) -> Result<()> {
+        let _apply_guard = self.apply_lock.lock();
+        if sequence <= self.applied_sequence() {
+            return Ok(());
+        }
+        let plan = BuildPlan::for_slices(schema, slices, DuplicatePolicy::KeepFirst);
+        let runs = plan.build_runs(self.hash_range, &self.options, None)?;
+        let mut state = self.state.lock();
+        let older_runs: Vec<RunView> = state.iter_current_layers().flat_map(Layer::iter_latest_views).collect();
+        let mut layer =
+            Layer::new(state.allocate_layer_id(), vec![sequence], runs.into_iter().map(LayerRun::new).collect());
+        drop(state);
+
+        // Hiding the duplicates is cheaper than encoding again. The layer's first merge drops them.
+        layer.hide_rows(sequence, layer.find_copies(&older_runs, self.options.parallelism)?);
+        let has_changes = layer.estimate_visible_rows() > 0;
+        let mut state = self.state.lock();
+        state.sequences.advance(sequence, has_changes);
+        state.layers.extend(has_changes.then_some(layer));
+        Ok(())
+    }
+
+    /// Does the slow part of a bulk load before its commit: writes its runs and finds the rows that it replaces.
+    ///
+    /// `slices` are in input order and may be mapped files that exceed memory. Identical rows without an event id are
+    /// numbered across all slices; of other rows with one identity the first is kept.
+    pub fn prepare_load(&self, schema: &Schema, slices: &[Slice]) -> Result<PreparedLoad> {
+        let plan = BuildPlan::for_slices(schema, slices, DuplicatePolicy::RenumberDerived);
+        let runs = plan.build_runs(self.hash_range, &self.options, Some(&self.directory))?;
+        let mut load = PreparedLoad {
+            directory_path: self.directory.path.clone(),
+            runs: runs.into_iter().map(LayerRun::new).collect(),
+            replaced_rows: BTreeMap::new(),
+        };
+        let layers = load.list_unprobed_layers(&self.state.lock());
+        load.probe_layers(layers, self.options.parallelism)?;
+        Ok(load)
+    }
+
+    /// Commits `load` at `sequence`, after all earlier commits were applied. From that snapshot on its events replace
+    /// older copies. Only layers that appeared since [`Self::prepare_load`] are probed.
+    ///
+    /// Nothing happens if `sequence` was already applied. The load is durable after the next flush.
+    pub fn apply_load(&self, sequence: u64, mut load: PreparedLoad) -> Result<()> {
+        if load.directory_path != self.directory.path {
+            let message =
+                format!("a load prepared in `{}` cannot be applied to `{}`", load.directory_path, self.directory.path);
+            return Err(StorageError::Invalid(message));
+        }
+        let _apply_guard = self.apply_lock.lock();
+        if sequence <= self.applied_sequence() {
+            return Ok(());
+        }
+        loop {
+            let mut state = self.state.lock();
+            let layers = load.list_unprobed_layers(&state);
+            if layers.is_empty() {
+                commit_load(&mut state, sequence, load);
+                return Ok(());
+            }
+            drop(state);
+            load.probe_layers(layers, self.options.parallelism)?;
+        }
+    }
+}
+
+/// Publishes `load`, which has probed every current layer.
+fn commit_load(state: &mut State, sequence: u64, load: PreparedLoad) {
+    state.sequences.advance(sequence, !load.runs.is_empty());
+    if load.runs.is_empty() {
+        return;
+    }
+    state.missed_loads.values_mut().for_each(|loads| loads.push((sequence, load.list_views())));
+    for (layer_id, masks) in load.replaced_rows {
+        if let Some(layer) = state.find_layer(layer_id).filter(|layer| layer.is_current()) {
+            layer.hide_rows(sequence, masks);
+        }
+    }
+    let layer = Layer::new(state.allocate_layer_id(), vec![sequence], load.runs);
+    state.layers.push(layer);
+}

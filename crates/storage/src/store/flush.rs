@@ -1,0 +1,92 @@
+//! Makes the applied commits durable, and verifies what is on disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+
+use super::directory::MANIFEST_NAME;
+use super::layer::Layer;
+use super::manifest::Manifest;
+use super::merge::Merge;
+use super::{RunFile, Store};
+use crate::{Result, Run};
+
+/// A manifest and its files, which stay on disk while the checkpoint exists.
+#[derive(Clone, Debug)]
+pub(super) struct Checkpoint {
+    /// Empty before the first flush.
+    pub manifest: Bytes,
+    /// By file number.
+    pub files: BTreeMap<u64, (Arc<RunFile>, Arc<Run>)>,
+}
+
+impl Checkpoint {
+    pub fn new(manifest: Bytes, layers: &[Layer]) -> Self {
+        let runs = layers.iter().flat_map(|layer| &layer.runs);
+        let files = runs.filter_map(|run| run.file.as_ref().map(|file| (file.number, (file.clone(), run.run.clone()))));
+        Self { manifest, files: files.collect() }
+    }
+}
+
+impl Store {
+    /// Makes every retained snapshot durable and deletes the files that none reads. Returns the durable sequence,
+    /// which is at least the sequence that was applied before the call.
+    pub fn flush(&self) -> Result<u64> {
+        self.write_checkpoint().map(|_| self.durable_sequence())
+    }
+
+    pub(super) fn write_checkpoint(&self) -> Result<Checkpoint> {
+        let mut checkpoint = self.checkpoint.lock();
+        let merge = Merge::claim(self, &mut self.state.lock(), Layer::is_in_memory);
+        merge.run(true)?;
+
+        let state = self.state.lock();
+        let (sequences, mut layers) = (state.sequences.clone(), state.layers.clone());
+        drop(state);
+        layers.iter_mut().filter(|layer| layer.is_in_memory()).try_for_each(|layer| self.write_layer(layer))?;
+
+        let applied_sequence = sequences.applied();
+        let next = Checkpoint::new(Manifest::describe(self.hash_range, sequences, &layers).encode(), &layers);
+        if next.manifest != checkpoint.manifest {
+            // If the write fails, either manifest may be on disk, so the files of both must stay.
+            next.files.values().for_each(|(file, _)| file.set_in_manifest(true));
+            self.directory.write_manifest(&next.manifest)?;
+            for (number, (file, _)) in &checkpoint.files {
+                file.set_in_manifest(next.files.contains_key(number));
+            }
+            *checkpoint = next;
+            self.durable_sequence.store(applied_sequence, Ordering::Release);
+        }
+        Ok(checkpoint.clone())
+    }
+
+    /// Writes the in-memory runs of `layer`, a copy of one of the store's layers, unchanged, and updates both.
+    fn write_layer(&self, layer: &mut Layer) -> Result<()> {
+        for run in layer.runs.iter_mut().filter(|run| run.file.is_none()) {
+            let (mapped_run, file) = self.directory.create_run_file()?.finish(&run.run.container.bytes)?;
+            (run.run, run.file) = (Arc::new(mapped_run), Some(file));
+        }
+        if let Some(original) = self.state.lock().find_layer(layer.id) {
+            for (original_run, run) in original.runs.iter_mut().zip(&layer.runs) {
+                (original_run.run, original_run.file) = (run.run.clone(), run.file.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the manifest and every file that it lists again, and verifies all their checksums.
+    pub fn scrub(&self) -> Result<()> {
+        let checkpoint = self.checkpoint.lock();
+        if !checkpoint.manifest.is_empty() {
+            let path = self.directory.get_path(MANIFEST_NAME);
+            Manifest::decode(self.directory.read_required(&path)?, &path)?;
+        }
+        let files = checkpoint.files.clone();
+        drop(checkpoint);
+        files.into_values().try_for_each(|(file, run)| {
+            self.directory.open_run(&file, run.container.checksum)?.container.verify_columns()
+        })
+    }
+}

@@ -1,0 +1,151 @@
+//! A layer: runs over disjoint hash ranges that become visible, are merged and are retired together.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use userseq_model::HashRange;
+
+use super::RunFile;
+use crate::mask::Mask;
+use crate::parallel::map_in_parallel;
+use crate::probe::find_copies;
+use crate::{Result, Run, RunView};
+
+/// The hidden rows of a run from a sequence on.
+pub(super) type VersionedMask = (u64, Arc<Mask>);
+
+#[derive(Clone, Debug)]
+pub(super) struct LayerRun {
+    pub run: Arc<Run>,
+    pub hash_range: HashRange,
+    /// Absent while the run is only in memory.
+    pub file: Option<Arc<RunFile>>,
+    /// Ascending by sequence. Each mask includes the previous one.
+    pub masks: Vec<VersionedMask>,
+    /// The mask that was last computed for a snapshot older than some of the run's rows.
+    pub history_cache: Arc<Mutex<Option<VersionedMask>>>,
+}
+
+impl LayerRun {
+    pub fn new((view, file): (RunView, Option<Arc<RunFile>>)) -> Self {
+        Self { run: view.run, hash_range: view.hash_range, file, masks: Vec::new(), history_cache: Arc::default() }
+    }
+
+    /// Returns the run with the rows hidden that were replaced or are duplicates at `sequence`.
+    pub fn get_view(&self, sequence: u64) -> RunView {
+        let mask = self.masks.iter().rfind(|(first_sequence, _)| *first_sequence <= sequence);
+        RunView { run: self.run.clone(), hash_range: self.hash_range, mask: mask.map(|(_, mask)| mask.clone()) }
+    }
+
+    /// Like [`Self::get_view`], also hiding the rows whose origin is at least `first_hidden_origin`.
+    fn get_historic_view(&self, sequence: u64, first_hidden_origin: usize) -> Result<RunView> {
+        let view = self.get_view(sequence);
+        let mut cache = self.history_cache.lock();
+        if cache.as_ref().is_none_or(|(cached_sequence, _)| *cached_sequence != sequence) {
+            let mut mask = view.mask.as_deref().cloned().unwrap_or_default();
+            mask.hide_origins(&self.run, first_hidden_origin)?;
+            *cache = Some((sequence, Arc::new(mask)));
+        }
+        Ok(RunView { mask: cache.as_ref().map(|(_, mask)| mask.clone()), ..view })
+    }
+
+    /// Estimates the number of (all, hidden) rows in the run's valid range.
+    fn estimate_rows(&self) -> (usize, usize) {
+        let row_count = self.run.estimate_rows(self.hash_range);
+        let hidden_count = self.masks.last().map_or(0, |(_, mask)| mask.hidden_count());
+        (row_count, (hidden_count as u128 * row_count as u128 / self.run.event_count().max(1) as u128) as usize)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Layer {
+    /// Unique within one open store.
+    pub id: u64,
+    /// Ascending and not empty. A row is visible from `sequences[origin]` on.
+    pub sequences: Vec<u64>,
+    /// The first snapshot that reads the layer's merged successor instead.
+    pub retired_at: Option<u64>,
+    /// Whether a running merge has the layer as an input.
+    pub is_claimed: bool,
+    pub runs: Vec<LayerRun>,
+}
+
+impl Layer {
+    pub fn new(id: u64, sequences: Vec<u64>, runs: Vec<LayerRun>) -> Self {
+        Self { id, sequences, retired_at: None, is_claimed: false, runs }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.retired_at.is_none()
+    }
+
+    pub fn is_visible_at(&self, sequence: u64) -> bool {
+        self.sequences[0] <= sequence && self.retired_at.is_none_or(|retired_at| sequence < retired_at)
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.runs.iter().any(|run| run.file.is_none())
+    }
+
+    /// Returns the sequences at which rows were hidden.
+    pub fn iter_mask_sequences(&self) -> impl Iterator<Item = u64> {
+        self.runs.iter().flat_map(|run| &run.masks).map(|(sequence, _)| *sequence)
+    }
+
+    /// Returns the last sequence at which the layer's visible rows changed.
+    pub fn last_change(&self) -> u64 {
+        self.iter_mask_sequences().chain(self.sequences.iter().copied()).fold(0, u64::max)
+    }
+
+    pub fn estimate_hidden_rows(&self) -> usize {
+        self.runs.iter().map(|run| run.estimate_rows().1).sum()
+    }
+
+    /// Estimates the number of visible rows. It is exact unless the layer predates a split.
+    pub fn estimate_visible_rows(&self) -> usize {
+        self.runs.iter().map(LayerRun::estimate_rows).map(|(all, hidden)| all.saturating_sub(hidden)).sum()
+    }
+
+    /// Returns the runs as the newest snapshot sees them.
+    pub fn iter_latest_views(&self) -> impl Iterator<Item = RunView> {
+        self.runs.iter().map(|run| run.get_view(u64::MAX))
+    }
+
+    /// Returns the runs as the snapshot `sequence` sees them.
+    pub fn iter_views(&self, sequence: u64) -> impl Iterator<Item = Result<RunView>> {
+        let visible_origin_count = self.sequences.partition_point(|&first_sequence| first_sequence <= sequence);
+        self.runs.iter().map(move |run| {
+            if visible_origin_count == self.sequences.len() {
+                Ok(run.get_view(sequence))
+            } else {
+                run.get_historic_view(sequence, visible_origin_count)
+            }
+        })
+    }
+
+    /// Returns, for each run, its rows whose identity is also in `others`.
+    pub fn find_copies(&self, others: &[RunView], parallelism: usize) -> Result<Vec<Mask>> {
+        map_in_parallel(parallelism, &self.runs, |run| find_copies(&run.get_view(0), others))
+    }
+
+    /// Hides the rows of `masks`, one for each run, from `sequence` on, which must not precede any earlier change.
+    pub fn hide_rows(&mut self, sequence: u64, masks: Vec<Mask>) {
+        for (run, mut mask) in self.runs.iter_mut().zip(masks).filter(|(_, mask)| mask.hidden_count() > 0) {
+            if let Some((_, previous)) = run.masks.last() {
+                mask.extend(previous);
+            }
+            run.masks.push((sequence, Arc::new(mask)));
+        }
+    }
+
+    /// Drops the masks and cached data that no snapshot from `floor` on reads.
+    pub fn release_history(&mut self, floor: u64) {
+        for run in &mut self.runs {
+            let superseded_count = run.masks.partition_point(|(sequence, _)| *sequence <= floor).saturating_sub(1);
+            run.masks.drain(..superseded_count);
+            if let Some(mut cache) = run.history_cache.try_lock() {
+                cache.take_if(|(sequence, _)| *sequence < floor);
+            }
+        }
+    }
+}

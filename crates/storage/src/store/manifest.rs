@@ -1,0 +1,112 @@
+//! The manifest: the one file whose replacement publishes a change to a store.
+//!
+//! It is a container without columns. Its footer is the zstd-compressed postcard form of [`Manifest`]; compression
+//! shrinks the masks, which are mostly all zeros or all ones.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use userseq_model::HashRange;
+
+use super::Directory;
+use super::layer::{Layer, LayerRun, VersionedMask};
+use super::state::{RetainedSequences, State};
+use crate::format::{Container, ContainerWriter, Magic};
+use crate::{Result, StorageError};
+
+const MANIFEST_MAGIC: Magic = *b"USQM";
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(super) struct Manifest {
+    pub hash_range: HashRange,
+    pub sequences: RetainedSequences,
+    pub layers: Vec<LayerEntry>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(super) struct LayerEntry {
+    sequences: Vec<u64>,
+    retired_at: Option<u64>,
+    pub runs: Vec<RunEntry>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub(super) struct RunEntry {
+    pub file_number: u64,
+    /// The footer checksum of the file.
+    pub checksum: u32,
+    hash_range: HashRange,
+    masks: Vec<VersionedMask>,
+}
+
+impl Manifest {
+    pub fn empty(hash_range: HashRange) -> Self {
+        Self { hash_range, sequences: RetainedSequences::default(), layers: Vec::new() }
+    }
+
+    /// Describes `layers`, which must all be on disk.
+    pub fn describe(hash_range: HashRange, sequences: RetainedSequences, layers: &[Layer]) -> Self {
+        let describe_run = |run: &LayerRun| RunEntry {
+            file_number: run.file.as_ref().expect("the layer is on disk").number,
+            checksum: run.run.container.checksum,
+            hash_range: run.hash_range,
+            masks: run.masks.clone(),
+        };
+        let describe_layer = |layer: &Layer| LayerEntry {
+            sequences: layer.sequences.clone(),
+            retired_at: layer.retired_at,
+            runs: layer.runs.iter().map(describe_run).collect(),
+        };
+        Self { hash_range, sequences, layers: layers.iter().map(describe_layer).collect() }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let encoded = postcard::to_vec(self).expect("a manifest has known lengths");
+        let compressed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL).expect("the compression level is valid");
+        ContainerWriter::default().finish(MANIFEST_MAGIC, &compressed)
+    }
+
+    pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {
+        let (container, compressed) = Container::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
+        let encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
+        let manifest: Self = postcard::from_bytes(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
+        let is_valid = manifest.sequences.is_valid() && manifest.layers.iter().all(|layer| !layer.sequences.is_empty());
+        container.require(is_valid, "its sequences are inconsistent").map(|()| manifest)
+    }
+
+    pub fn iter_runs(&mut self) -> impl Iterator<Item = &mut RunEntry> {
+        self.layers.iter_mut().flat_map(|layer| &mut layer.runs)
+    }
+
+    /// Restricts the manifest to `hash_range`, which must lie within its range, without touching any file.
+    pub fn narrow(&mut self, hash_range: HashRange) {
+        self.hash_range = hash_range;
+        for layer in &mut self.layers {
+            layer
+                .runs
+                .retain_mut(|run| run.hash_range.intersect(hash_range).map(|range| run.hash_range = range).is_some());
+        }
+        self.layers.retain(|layer| !layer.runs.is_empty());
+    }
+
+    /// Opens the listed runs, reading only their footers.
+    pub fn open_state(&self, directory: &Directory) -> Result<State> {
+        let open_run = |entry: &RunEntry| {
+            let file = directory.create_handle(entry.file_number, true);
+            let run = directory.open_run(&file, entry.checksum)?;
+            run.container
+                .require(entry.masks.iter().all(|(_, mask)| mask.matches_run(&run)), "a mask does not match it")?;
+            let (hash_range, masks) = (entry.hash_range, entry.masks.clone());
+            Ok(LayerRun { run: Arc::new(run), hash_range, file: Some(file), masks, history_cache: Arc::default() })
+        };
+        let mut state = State { sequences: self.sequences.clone(), ..State::default() };
+        for entry in &self.layers {
+            let runs = entry.runs.iter().map(open_run).collect::<Result<_>>()?;
+            let layer = Layer::new(state.allocate_layer_id(), entry.sequences.clone(), runs);
+            state.layers.push(Layer { retired_at: entry.retired_at, ..layer });
+        }
+        Ok(state)
+    }
+}

@@ -1,0 +1,147 @@
+//! Merges layers while commits continue.
+//!
+//! A merge claims its inputs, builds its output without a lock, and publishes it in one step. Retained snapshots
+//! survive in one of two ways. A merge of in-memory layers records in each row the sequence from which it is visible,
+//! and drops its inputs. Any other merge keeps its inputs, as retired layers, until the floor passes them.
+
+use super::Store;
+use super::layer::{Layer, LayerRun};
+use super::policy::choose_merge;
+use super::state::State;
+use crate::build::BuildPlan;
+use crate::{Result, RunView};
+
+/// The claim of one merge on its inputs. Dropping it releases them.
+pub(super) struct Merge<'a> {
+    store: &'a Store,
+    inputs: Vec<Layer>,
+    output_id: u64,
+    floor: u64,
+}
+
+impl Drop for Merge<'_> {
+    fn drop(&mut self) {
+        let mut state = self.store.state.lock();
+        for input in &self.inputs {
+            if let Some(layer) = state.find_layer(input.id) {
+                layer.is_claimed = false;
+            }
+        }
+        state.missed_loads.remove(&self.output_id);
+        self.store.merge_ended.notify_all();
+    }
+}
+
+impl<'a> Merge<'a> {
+    /// Claims the current, unclaimed layers that satisfy `is_input`.
+    pub fn claim(store: &'a Store, state: &mut State, is_input: impl Fn(&Layer) -> bool) -> Self {
+        let mut inputs = Vec::new();
+        for layer in state.layers.iter_mut().filter(|layer| layer.is_current() && !layer.is_claimed && is_input(layer))
+        {
+            layer.is_claimed = true;
+            inputs.push(layer.clone());
+        }
+        let output_id = state.allocate_layer_id();
+        state.missed_loads.insert(output_id, Vec::new());
+        Self { store, inputs, output_id, floor: state.sequences.floor() }
+    }
+
+    /// Builds and publishes the output, unless it would only repeat the input.
+    pub fn run(self, is_output_on_disk: bool) -> Result<()> {
+        if self.is_redundant() {
+            return Ok(());
+        }
+        let keeps_history = self.inputs.iter().all(|layer| {
+            let first_sequence = layer.sequences[0].max(self.floor);
+            layer.is_in_memory() && layer.iter_mask_sequences().all(|sequence| sequence <= first_sequence)
+        });
+        let output = self.build_output(keeps_history, is_output_on_disk)?;
+        self.publish(output, keeps_history)
+    }
+
+    fn is_redundant(&self) -> bool {
+        let is_compact =
+            |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
+        self.inputs.len() <= 1 && self.inputs.iter().flat_map(|layer| &layer.runs).all(is_compact)
+    }
+
+    fn build_output(&self, keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
+        let mut sequences = vec![self.inputs.iter().map(Layer::last_change).fold(0, u64::max)];
+        let mut origin_maps = vec![Vec::new(); self.inputs.len()];
+        if keeps_history {
+            // No snapshot is older than the floor, so all earlier sequences share one origin.
+            let list_sequences =
+                |layer: &Layer| Vec::from_iter(layer.sequences.iter().map(|&first| first.max(self.floor)));
+            sequences = self.inputs.iter().flat_map(list_sequences).collect();
+            sequences.sort_unstable();
+            sequences.dedup();
+            let find_origin = |sequence| sequences.partition_point(|&other| other < sequence) as u32;
+            origin_maps =
+                self.inputs.iter().map(|layer| list_sequences(layer).into_iter().map(find_origin).collect()).collect();
+        }
+        let views: Vec<Vec<RunView>> = self.inputs.iter().map(|layer| layer.iter_latest_views().collect()).collect();
+        let sources = views.iter().zip(&origin_maps).flat_map(|(views, map)| views.iter().map(|view| (view, &map[..])));
+        let Store { hash_range, options, directory, .. } = self.store;
+        let runs =
+            BuildPlan::for_runs(sources).build_runs(*hash_range, options, is_output_on_disk.then_some(directory))?;
+        Ok(Layer::new(self.output_id, sequences, runs.into_iter().map(LayerRun::new).collect()))
+    }
+
+    /// Hides the rows that loads replaced during the merge, then swaps the inputs for `output`.
+    fn publish(&self, mut output: Layer, keeps_history: bool) -> Result<()> {
+        let mut state = loop {
+            let mut state = self.store.state.lock();
+            let loads = state.missed_loads.get_mut(&self.output_id).map(std::mem::take).unwrap_or_default();
+            if loads.is_empty() {
+                break state;
+            }
+            drop(state);
+            for (sequence, runs) in loads {
+                output.hide_rows(sequence, output.find_copies(&runs, self.store.options.parallelism)?);
+            }
+        };
+        let is_input = |layer: &Layer| self.inputs.iter().any(|input| input.id == layer.id);
+        let index = state.layers.iter().position(is_input).expect("claimed layers are never removed");
+        for layer in state.layers.iter_mut().filter(|layer| is_input(layer)) {
+            layer.retired_at = Some(if keeps_history { 0 } else { output.sequences[0] });
+        }
+        if !output.runs.is_empty() {
+            state.layers.insert(index, output);
+        }
+        let expired_layers = state.remove_expired_layers();
+        drop(state);
+        drop(expired_layers);
+        Ok(())
+    }
+}
+
+impl Store {
+    /// Runs one merge of similarly sized layers, or a base swap, if one is due. Returns whether one was.
+    ///
+    /// Concurrent calls merge different layers, so a long merge does not delay short ones.
+    pub fn merge_deltas(&self) -> Result<bool> {
+        let mut state = self.state.lock();
+        let input_ids = if state.waiting_compaction_count == 0 { choose_merge(&state) } else { Vec::new() };
+        if input_ids.is_empty() {
+            return Ok(false);
+        }
+        let merge = Merge::claim(self, &mut state, |layer| input_ids.contains(&layer.id));
+        drop(state);
+        let row_count: usize = merge.inputs.iter().map(Layer::estimate_visible_rows).sum();
+        let is_output_on_disk =
+            row_count > self.options.max_memory_layer_rows || !merge.inputs.iter().all(Layer::is_in_memory);
+        merge.run(is_output_on_disk).map(|()| true)
+    }
+
+    /// Merges everything that was applied before the call into one base layer, then flushes.
+    pub fn compact(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        state.waiting_compaction_count += 1;
+        self.merge_ended.wait_while(&mut state, |state| !state.missed_loads.is_empty());
+        state.waiting_compaction_count -= 1;
+        let merge = Merge::claim(self, &mut state, |_| true);
+        drop(state);
+        merge.run(true)?;
+        self.flush().map(drop)
+    }
+}

@@ -1,0 +1,174 @@
+//! The store of one hash range of one dataset.
+//!
+//! Invariants:
+//! - For every retained sequence, the rows that are visible in the layers are exactly the events of the commits up to
+//!   it, each identity once. Merges, flushes, splits and installs never change that.
+//! - A hidden row is a copy of a visible row, so a probe for duplicates may ignore masks.
+//! - The applied sequence, the durable sequence and the floor only grow.
+//! - The manifest lists only synced files, and reproduces every retained snapshot up to the durable sequence. Later
+//!   commits are lost in a crash, and the caller applies them again.
+//! - The state lock is never held during I/O, encoding or probing, so maintenance does not delay commits or scans.
+
+mod apply;
+mod directory;
+mod flush;
+mod layer;
+mod manifest;
+mod merge;
+mod policy;
+mod state;
+mod transfer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Condvar, Mutex};
+use userseq_model::HashRange;
+
+pub use apply::PreparedLoad;
+use directory::MANIFEST_NAME;
+pub(crate) use directory::{Directory, RunFile, RunFileWriter};
+use flush::Checkpoint;
+use layer::Layer;
+use manifest::Manifest;
+use state::State;
+pub use transfer::{Export, Installer};
+
+use crate::error::WithPath;
+use crate::{Disk, Result, Snapshot, StorageError, StoreOptions};
+
+/// The size of a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    /// The events of the newest snapshot. After a split it is an estimate until the runs are merged.
+    pub event_count: u64,
+    /// The runs of the newest snapshot.
+    pub run_count: usize,
+    /// The layers of the newest snapshot, which bound the number of runs that hold one user.
+    pub layer_count: usize,
+    /// The size of the runs that the next flush writes.
+    pub memory_bytes: u64,
+    /// The size of the run files that retained snapshots read.
+    pub disk_bytes: u64,
+    /// The bytes written to disk since the store was opened.
+    pub written_bytes: u64,
+}
+
+/// The events of one hash range of one dataset, at every retained sequence.
+///
+/// All methods block and may be called concurrently. After a [`StorageError::Io`], stop using the store. A directory
+/// must have one owner: drop the store and its [`PreparedLoad`]s before opening, replacing or destroying it.
+#[derive(Debug)]
+pub struct Store {
+    directory: Directory,
+    hash_range: HashRange,
+    options: StoreOptions,
+    state: Mutex<State>,
+    merge_ended: Condvar,
+    /// Serializes commits.
+    apply_lock: Mutex<()>,
+    /// What the manifest on disk lists. The lock serializes flushes.
+    checkpoint: Mutex<Checkpoint>,
+    durable_sequence: AtomicU64,
+}
+
+impl Store {
+    /// Opens the store in `directory` at its durable sequence, with the hash range that it was created with.
+    /// If there is none, creates an empty store for `hash_range` at sequence 0.
+    pub fn open(disk: Arc<dyn Disk>, directory: &str, hash_range: HashRange, options: StoreOptions) -> Result<Self> {
+        let has_manifest = Self::exists(&*disk, directory)?;
+        let directory = Directory::create(disk, directory)?;
+        let path = directory.get_path(MANIFEST_NAME);
+        let bytes = has_manifest.then(|| directory.read_required(&path)).transpose()?;
+        let manifest = bytes.clone().map_or(Ok(Manifest::empty(hash_range)), |bytes| Manifest::decode(bytes, &path))?;
+        let state = manifest.open_state(&directory)?;
+        let checkpoint = Checkpoint::new(bytes.unwrap_or_default(), &state.layers);
+        directory.remove_unlisted_files(|number| checkpoint.files.contains_key(&number))?;
+        directory.next_file_number.store(checkpoint.files.keys().last().map_or(0, |last| last + 1), Ordering::Relaxed);
+        Ok(Self {
+            directory,
+            hash_range: manifest.hash_range,
+            options,
+            durable_sequence: state.sequences.applied().into(),
+            state: Mutex::new(state),
+            merge_ended: Condvar::new(),
+            apply_lock: Mutex::new(()),
+            checkpoint: Mutex::new(checkpoint),
+        })
+    }
+
+    /// Returns whether `directory` holds a store that was flushed at least once.
+    pub fn exists(disk: &dyn Disk, directory: &str) -> Result<bool> {
+        Ok(disk.list(directory).with_path(directory)?.iter().any(|name| name == MANIFEST_NAME))
+    }
+
+    /// Removes the store in `directory`, if any. After a crash it is either intact or absent. Snapshots stay readable.
+    pub fn destroy(disk: &dyn Disk, directory: &str) -> Result<()> {
+        if Self::exists(disk, directory)? {
+            let path = format!("{directory}/{MANIFEST_NAME}");
+            disk.remove_file(&path).with_path(&path)?;
+            disk.sync_directory(directory).with_path(directory)?;
+        }
+        disk.remove_directory(directory).with_path(directory)
+    }
+
+    /// Returns the hashes of the users that the store holds.
+    pub fn hash_range(&self) -> HashRange {
+        self.hash_range
+    }
+
+    /// Returns the sequence of the newest snapshot.
+    pub fn applied_sequence(&self) -> u64 {
+        self.state.lock().sequences.applied()
+    }
+
+    /// Returns the sequence at which the store would reopen after a crash.
+    pub fn durable_sequence(&self) -> u64 {
+        self.durable_sequence.load(Ordering::Acquire)
+    }
+
+    /// Returns the sequence of the oldest retained snapshot.
+    pub fn floor(&self) -> u64 {
+        self.state.lock().sequences.floor()
+    }
+
+    /// Releases the snapshots before `floor`, but never the newest. The next flush deletes their files.
+    pub fn set_floor(&self, floor: u64) {
+        let mut state = self.state.lock();
+        state.sequences.raise_floor(floor);
+        let expired_layers = state.remove_expired_layers();
+        drop(state);
+        drop(expired_layers);
+    }
+
+    /// Returns the events of the commits up to `sequence`, which must be retained and must not lie inside a group of
+    /// commits that was applied together.
+    pub fn snapshot(&self, sequence: u64) -> Result<Snapshot> {
+        let state = self.state.lock();
+        if !state.sequences.contains(sequence) {
+            let (floor, applied_sequence) = (state.sequences.floor(), state.sequences.applied());
+            return Err(StorageError::SnapshotUnavailable { sequence, floor, applied_sequence });
+        }
+        let layers: Vec<Layer> = state.layers.iter().filter(|layer| layer.is_visible_at(sequence)).cloned().collect();
+        drop(state);
+        let runs = layers.iter().flat_map(|layer| layer.iter_views(sequence)).collect::<Result<_>>()?;
+        Ok(Snapshot { hash_range: self.hash_range, runs })
+    }
+
+    /// Returns the store's size.
+    pub fn statistics(&self) -> StoreStatistics {
+        let state = self.state.lock();
+        let count_bytes = |is_in_memory: bool| {
+            let runs = state.layers.iter().flat_map(|layer| &layer.runs);
+            runs.filter(|run| run.file.is_none() == is_in_memory).map(|run| run.run.byte_count() as u64).sum()
+        };
+        StoreStatistics {
+            event_count: state.iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64).sum(),
+            run_count: state.iter_current_layers().map(|layer| layer.runs.len()).sum(),
+            layer_count: state.iter_current_layers().count(),
+            memory_bytes: count_bytes(true),
+            disk_bytes: count_bytes(false),
+            written_bytes: self.directory.written_bytes.load(Ordering::Relaxed),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The mutable state of a store. Every method is quick, because it runs under the store's lock.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::layer::Layer;
+use crate::RunView;
+
+/// The sequences for which a store can produce a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub(super) struct RetainedSequences {
+    /// Ascending, disjoint, inclusive intervals; never empty. A gap lies inside commits that were applied together.
+    intervals: Vec<(u64, u64)>,
+}
+
+impl Default for RetainedSequences {
+    fn default() -> Self {
+        Self { intervals: vec![(0, 0)] }
+    }
+}
+
+impl RetainedSequences {
+    pub fn is_valid(&self) -> bool {
+        !self.intervals.is_empty() && self.intervals.iter().flat_map(|&(first, last)| [first, last]).is_sorted()
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.intervals[0].0
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.intervals[self.intervals.len() - 1].1
+    }
+
+    pub fn contains(&self, sequence: u64) -> bool {
+        self.intervals.iter().rev().any(|&(first, last)| (first..=last).contains(&sequence))
+    }
+
+    /// Records that the commits up to `sequence` were applied. If they changed nothing, every sequence on the way is
+    /// a snapshot too.
+    pub fn advance(&mut self, sequence: u64, has_changes: bool) {
+        match self.intervals.last_mut() {
+            Some((_, last)) if !has_changes => *last = sequence,
+            _ => self.intervals.push((sequence, sequence)),
+        }
+    }
+
+    pub fn raise_floor(&mut self, floor: u64) {
+        let floor = floor.min(self.applied());
+        self.intervals.retain(|&(_, last)| last >= floor);
+        self.intervals[0].0 = self.floor().max(floor);
+    }
+
+    /// Keeps the sequences that `other`, which must have the same applied sequence, also retains.
+    pub fn intersect(&mut self, other: &Self) {
+        let pairs = self.intervals.iter().flat_map(|left| other.intervals.iter().map(move |right| (left, right)));
+        let overlaps = pairs.map(|(left, right)| (left.0.max(right.0), left.1.min(right.1)));
+        self.intervals = overlaps.filter(|(first, last)| first <= last).collect();
+    }
+}
+
+/// The sequence and the runs of a bulk load.
+pub(super) type CommittedLoad = (u64, Vec<RunView>);
+
+#[derive(Debug, Default)]
+pub(super) struct State {
+    pub sequences: RetainedSequences,
+    /// Current and retired layers, those of older commits first.
+    pub layers: Vec<Layer>,
+    /// For each running merge, by the id of its output: the loads that were committed since it read its inputs.
+    pub missed_loads: BTreeMap<u64, Vec<CommittedLoad>>,
+    /// The number of full compactions that wait for the running merges to end.
+    pub waiting_compaction_count: usize,
+    pub next_layer_id: u64,
+}
+
+impl State {
+    pub fn allocate_layer_id(&mut self) -> u64 {
+        self.next_layer_id += 1;
+        self.next_layer_id - 1
+    }
+
+    pub fn iter_current_layers(&self) -> impl DoubleEndedIterator<Item = &Layer> {
+        self.layers.iter().filter(|layer| layer.is_current())
+    }
+
+    pub fn find_layer(&mut self, id: u64) -> Option<&mut Layer> {
+        self.layers.iter_mut().find(|layer| layer.id == id)
+    }
+
+    /// Removes and returns the layers that no retained snapshot reads. Drop them after releasing the lock, because
+    /// that may unlink files.
+    #[must_use]
+    pub fn remove_expired_layers(&mut self) -> Vec<Layer> {
+        let floor = self.sequences.floor();
+        self.layers.iter_mut().for_each(|layer| layer.release_history(floor));
+        let is_expired = |layer: &mut Layer| layer.retired_at.is_some_and(|end| end <= floor.max(layer.sequences[0]));
+        self.layers.extract_if(.., is_expired).collect()
+    }
+}
