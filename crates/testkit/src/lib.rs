@@ -4,9 +4,11 @@
 //! - [`scenario`] runs random commits and queries on any [`TestDataset`] beside the reference, and shrinks failures.
 //! - [`cases`] holds scripted cases that comparable engines got wrong.
 //! - [`history`] checks a record of what clients sent and received against the guarantees.
+//! - [`cluster`] runs a local cluster of real processes.
 
 mod answer;
 pub mod cases;
+pub mod cluster;
 mod dataset;
 pub mod history;
 pub mod random;

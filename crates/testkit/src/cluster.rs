@@ -1,0 +1,198 @@
+//! A cluster of real node processes on loopback, which tests can kill, pause, restart and extend.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde::Deserialize;
+use tempfile::TempDir;
+
+/// Generous, because tests share their machine.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often a condition is tested.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Below the ephemeral ports, which an outgoing connection could take while a node is down.
+const PORTS: std::ops::Range<u16> = 10_000..20_000;
+
+/// Calls `test` until it returns true. Fails after [`WAIT_TIMEOUT`] with `description`.
+pub fn wait_until(description: &str, mut test: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !test()? {
+        ensure!(Instant::now() < deadline, "timed out after {WAIT_TIMEOUT:?} waiting until {description}");
+        sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+/// Returns the first of `port_count` consecutive ports that are free now.
+pub fn find_free_ports(port_count: u16) -> u16 {
+    let is_free = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    let mut candidates = std::iter::repeat_with(|| rand::random_range(PORTS));
+    candidates.find(|first| (*first..first + port_count).all(is_free)).expect("the candidates never end")
+}
+
+/// One entry of `cluster.json`.
+#[derive(Debug, Deserialize)]
+pub struct LocalNode {
+    /// The base URL.
+    pub url: String,
+    /// The failure domain.
+    pub zone: String,
+    /// The data directory.
+    pub data_dir: PathBuf,
+    /// The command that starts the node.
+    pub argv: Vec<String>,
+    /// `None` once the node has been killed.
+    pid: Option<i32>,
+    /// The process, if the fixture started it and not `cluster start`.
+    #[serde(skip)]
+    child: Option<Child>,
+}
+
+#[derive(Deserialize)]
+struct ClusterFile {
+    nodes: Vec<LocalNode>,
+}
+
+/// The processes of `userseq cluster start` and their directory. Dropping it kills them.
+pub struct LocalCluster {
+    /// Every node ever started, in the order of their creation.
+    pub nodes: Vec<LocalNode>,
+    launcher: Child,
+    directory: TempDir,
+}
+
+impl LocalCluster {
+    /// Starts `node_count` nodes with the `userseq` executable `binary`, and waits until they are ready.
+    pub fn start(binary: &Path, node_count: u16) -> Result<Self> {
+        let directory = TempDir::with_prefix("userseq-")?;
+        let mut command = Command::new(binary);
+        command.args(["cluster", "start", "--threads", "2", "--nodes", &node_count.to_string()]);
+        command.args(["--port", &find_free_ports(node_count).to_string(), "--data-dir"]).arg(directory.path());
+        let launcher = spawn_logged(&mut command, directory.path())?;
+        let mut cluster = Self { nodes: Vec::new(), launcher, directory };
+        let cluster_file = cluster.directory().join("cluster.json");
+        wait_until("cluster start writes cluster.json", || match cluster.launcher.try_wait()? {
+            Some(status) => bail!("cluster start ended with {status}: {}", cluster.read_log()?),
+            None => Ok(cluster_file.exists()),
+        })?;
+        cluster.nodes = serde_json::from_slice::<ClusterFile>(&fs::read(cluster_file)?)?.nodes;
+        Ok(cluster)
+    }
+
+    /// Returns the directory that holds the data directories and the log.
+    pub fn directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Keeps the directory after the cluster is dropped.
+    pub fn keep_directory(&mut self) {
+        self.directory.disable_cleanup(true);
+    }
+
+    /// Returns the URL of every node.
+    pub fn list_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.url.clone()).collect()
+    }
+
+    /// Returns what the processes wrote to standard output and standard error.
+    pub fn read_log(&self) -> Result<String> {
+        Ok(fs::read_to_string(self.directory().join(LOG_FILE_NAME))?)
+    }
+
+    /// Returns whether the process of the node `index` exists.
+    pub fn is_running(&mut self, index: usize) -> Result<bool> {
+        let node = &mut self.nodes[index];
+        let is_running = match &mut node.child {
+            Some(child) => child.try_wait()?.is_none(),
+            None => node.pid.and_then(Pid::from_raw).is_some_and(|pid| test_kill_process(pid).is_ok()),
+        };
+        // The pid of an ended process can be reused, so it must never be signalled again.
+        node.pid = node.pid.filter(|_| is_running);
+        Ok(is_running)
+    }
+
+    /// Kills the node `index`, if it is running, and waits until it has ended.
+    pub fn kill_node(&mut self, index: usize) -> Result<()> {
+        if self.is_running(index)? {
+            self.send_signal(index, Signal::KILL)?;
+        }
+        wait_until("the killed node ends", || Ok(!self.is_running(index)?))
+    }
+
+    /// Freezes the node `index`.
+    pub fn pause_node(&self, index: usize) -> Result<()> {
+        self.send_signal(index, Signal::STOP)
+    }
+
+    /// Wakes the paused node `index`.
+    pub fn resume_node(&self, index: usize) -> Result<()> {
+        self.send_signal(index, Signal::CONT)
+    }
+
+    /// Runs the command of the killed node `index` again. It does not wait until the node is ready.
+    pub fn restart_node(&mut self, index: usize) -> Result<()> {
+        ensure!(!self.is_running(index)?, "node {index} is still running");
+        let node = &mut self.nodes[index];
+        let child = spawn_logged(Command::new(&node.argv[0]).args(&node.argv[1..]), self.directory.path())?;
+        (node.pid, node.child) = (Some(child.id() as i32), Some(child));
+        Ok(())
+    }
+
+    /// Starts a new node in `zone` that joins the others, and returns its index.
+    pub fn add_node(&mut self, zone: &str) -> Result<usize> {
+        let index = self.nodes.len();
+        let address = format!("127.0.0.1:{}", find_free_ports(1));
+        let data_dir = self.directory().join(format!("added-{index}"));
+        let seeds = self.list_urls().join(",").replace("http://", "");
+        let argv = [
+            [self.nodes[0].argv[0].as_str(), "node"],
+            ["--data-dir", &data_dir.to_string_lossy()],
+            ["--listen", &address],
+            ["--advertise", &address],
+            ["--join", &seeds],
+            ["--zone", zone],
+            ["--threads", "2"],
+        ]
+        .as_flattened()
+        .iter()
+        .map(|argument| argument.to_string())
+        .collect();
+        let url = format!("http://{address}");
+        self.nodes.push(LocalNode { url, zone: zone.to_owned(), data_dir, argv, pid: None, child: None });
+        self.restart_node(index)?;
+        Ok(index)
+    }
+
+    fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+        let pid =
+            self.nodes[index].pid.and_then(Pid::from_raw).with_context(|| format!("node {index} is not running"))?;
+        kill_process(pid, signal).with_context(|| format!("cannot send {signal:?} to node {index}"))
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        // A failure here means that the process has already ended.
+        for index in 0..self.nodes.len() {
+            let _ = self.kill_node(index);
+        }
+        if let Ok(None) = self.launcher.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.launcher), Signal::TERM);
+            let _ = self.launcher.wait();
+        }
+    }
+}
+
+const LOG_FILE_NAME: &str = "processes.log";
+
+fn spawn_logged(command: &mut Command, directory: &Path) -> Result<Child> {
+    let log = File::options().create(true).append(true).open(directory.join(LOG_FILE_NAME))?;
+    let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+    child.with_context(|| format!("cannot run {:?}", command.get_program()))
+}
