@@ -13,7 +13,8 @@ use crate::ClientError;
 use crate::connection::{Connection, Json, Route, parse_header};
 use crate::wire::{
     ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
-    InitRequest, InitResponse, Load, NodeRemoval, QueryList, RunningQuery, SNAPSHOT_HEADER, SliceAddress, StagedSlice,
+    InitRequest, InitResponse, Load, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery, SNAPSHOT_HEADER,
+    SliceAddress, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -76,6 +77,11 @@ impl Client {
     /// Returns the state of the cluster.
     pub async fn get_cluster(&self) -> Result<ClusterStatus> {
         self.fetch((Method::GET, &["cluster"]), identity).await
+    }
+
+    /// Returns the partitions and their replicas.
+    pub async fn list_partitions(&self) -> Result<Vec<Partition>> {
+        Ok(self.fetch::<PartitionList>((Method::GET, &["cluster", "partitions"]), identity).await?.partitions)
     }
 
     /// Drains and removes the node with the id, URL or advertised address `node`.

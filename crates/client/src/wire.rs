@@ -164,12 +164,32 @@ pub struct NodeStatus {
     pub state: String,
     /// Whether it votes in the catalog.
     pub voter: bool,
+    /// Whether it leads the catalog.
+    pub leader: bool,
     /// The number of partitions of which it is a replica.
     pub partition_count: u64,
     /// The number of events in those replicas.
     pub event_count: u64,
     /// Their size on disk.
     pub disk_bytes: u64,
+}
+
+/// The placement of the hash space.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionList {
+    /// The partitions, in hash order.
+    pub partitions: Vec<Partition>,
+}
+
+/// A contiguous range of user hashes and the nodes that store it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partition {
+    /// The first and last hash in hexadecimal, joined by `-`.
+    pub range: String,
+    /// The URLs of its replicas, including those that are down.
+    pub replicas: Vec<String>,
+    /// The URLs of the nodes that are copying it.
+    pub incoming: Vec<String>,
 }
 
 /// Founds a cluster.
