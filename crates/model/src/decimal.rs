@@ -32,7 +32,8 @@ pub fn format_decimal(millionths: i64) -> String {
     Amount::from_millionths(millionths.into()).to_string()
 }
 
-fn parse_fixed_point(text: &str, place_count: u32) -> Option<i128> {
+/// Parses a number in plain or exponent notation into units of `10^-place_count`, rounding half away from zero.
+pub fn parse_fixed_point(text: &str, place_count: u32) -> Option<i128> {
     let (mantissa, exponent) = match text.split_once(['e', 'E']) {
         Some((mantissa, exponent)) => (mantissa, i64::from(exponent.parse::<i16>().ok()?)),
         None => (text, 0),

@@ -18,7 +18,7 @@ mod value;
 pub use batch::EventBatch;
 pub use column::{DictionaryBuilder, DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
-pub use decimal::{Amount, DECIMAL_SCALE, format_decimal, parse_decimal, round_to_decimal};
+pub use decimal::{Amount, DECIMAL_SCALE, format_decimal, parse_decimal, parse_fixed_point, round_to_decimal};
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
 pub use hash_range::HashRange;

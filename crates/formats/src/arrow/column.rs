@@ -1,0 +1,170 @@
+//! Presents an Arrow array of any type as [`Cell`]s.
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
+use arrow_array::{Array, ArrayRef, BooleanArray, DictionaryArray, Float64Array, Int64Array, StringArray};
+use arrow_cast::display::{ArrayFormatter, FormatOptions};
+use arrow_cast::{CastOptions, cast_with_options};
+use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
+use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
+use userseq_model::{MICROS_PER_DAY, PropertyType};
+
+use crate::parse::Cell;
+
+/// The decimal places of a `decimal` property.
+pub(crate) const DECIMAL_PLACES: i8 = userseq_model::DECIMAL_SCALE.ilog10() as i8;
+
+/// An array, cast to one of a few representations. Each yields the [`Cell`] variant of the same name.
+pub(crate) enum ArrowColumn {
+    Null,
+    Integer(Int64Array),
+    Float(Float64Array),
+    Decimal(Int64Array),
+    Boolean(BooleanArray),
+    Timestamp(Int64Array),
+    LocalTimestamp(Int64Array),
+    String(StringArray),
+    /// Strings whose dictionary has no nulls.
+    Dictionary(DictionaryArray<Int32Type>),
+    Number(StringArray),
+    Nested(StringArray),
+}
+
+impl ArrowColumn {
+    pub(crate) fn new(field: &Field, array: &ArrayRef) -> Result<Self, ArrowError> {
+        let cast =
+            |data_type| cast_with_options(array, &data_type, &CastOptions { safe: false, ..CastOptions::default() });
+        let get_integers = || Ok::<_, ArrowError>(cast(DataType::Int64)?.as_primitive::<Int64Type>().clone());
+        let get_strings = || Ok::<_, ArrowError>(cast(DataType::Utf8)?.as_string::<i32>().clone());
+        Ok(match array.data_type() {
+            DataType::Null => Self::Null,
+            DataType::Boolean => Self::Boolean(array.as_boolean().clone()),
+            DataType::UInt64 if array.as_primitive::<UInt64Type>().values().iter().any(|&value| value >> 63 == 1) => {
+                Self::Number(get_strings()?)
+            }
+            data_type if data_type.is_integer() => Self::Integer(get_integers()?),
+            DataType::Float64 => Self::Float(array.as_primitive().clone()),
+            // A narrow float is read by its shortest spelling: widening would turn 19.99 into 19.989999771.
+            DataType::Float16 | DataType::Float32 => Self::Number(get_strings()?),
+            data_type if data_type.is_decimal() => {
+                Self::convert_decimals(array).map_or_else(|| get_strings().map(Self::Number), Ok)?
+            }
+            DataType::Timestamp(unit, Some(_)) => Self::Timestamp(convert_to_microseconds(get_integers()?, *unit)),
+            DataType::Timestamp(unit, None) => Self::LocalTimestamp(convert_to_microseconds(get_integers()?, *unit)),
+            DataType::Date32 => Self::LocalTimestamp(get_integers()?.unary(|days| days.saturating_mul(MICROS_PER_DAY))),
+            DataType::Date64 => Self::LocalTimestamp(convert_to_microseconds(get_integers()?, TimeUnit::Millisecond)),
+            DataType::Dictionary(_, value_type)
+                if value_type.is_string() && array.as_any_dictionary().values().null_count() == 0 =>
+            {
+                Self::Dictionary(cast(get_dictionary_type())?.as_dictionary().clone())
+            }
+            DataType::Dictionary(_, value_type) => Self::new(field, &cast((**value_type).clone())?)?,
+            DataType::RunEndEncoded(_, values) => Self::new(field, &cast(values.data_type().clone())?)?,
+            DataType::FixedSizeBinary(16)
+                if field.metadata().get(EXTENSION_TYPE_NAME_KEY).is_some_and(|name| name == "arrow.uuid") =>
+            {
+                Self::String(format_uuids(array)?)
+            }
+            DataType::FixedSizeBinary(_) => Self::String(format_values(array)?),
+            data_type if data_type.is_nested() => Self::Nested(format_values(array)?),
+            _ => Self::String(get_strings()?),
+        })
+    }
+
+    /// Converts decimals that fit 64 bits exactly: as integers if they have no places, else as millionths.
+    fn convert_decimals(array: &ArrayRef) -> Option<Self> {
+        let decimals = array.as_primitive_opt::<Decimal128Type>()?;
+        let multiply = |factor: i64| {
+            decimals
+                .try_unary(|value| i64::try_from(value).ok().and_then(|value| value.checked_mul(factor)).ok_or(()))
+                .ok()
+        };
+        match decimals.scale() {
+            0 => multiply(1).map(Self::Integer),
+            scale @ 1..=DECIMAL_PLACES => multiply(10_i64.pow((DECIMAL_PLACES - scale) as u32)).map(Self::Decimal),
+            _ => None,
+        }
+    }
+
+    /// Calls `visit` for each row of `rows`, until it fails. The loop is compiled once per representation.
+    #[inline(always)]
+    pub(crate) fn visit_cells<'a, E>(
+        &'a self,
+        mut rows: std::ops::Range<usize>,
+        mut visit: impl FnMut(Cell<'a>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        macro_rules! visit_values {
+            ($array:expr, $convert:expr) => {
+                for row in rows {
+                    if $array.is_null(row) { visit(Cell::Null)? } else { visit($convert($array.value(row)))? }
+                }
+            };
+        }
+        match self {
+            Self::Null => rows.try_for_each(|_| visit(Cell::Null))?,
+            Self::Integer(array) => visit_values!(array, Cell::Integer),
+            Self::Float(array) => {
+                visit_values!(array, |value: f64| if value.is_nan() { Cell::Null } else { Cell::Float(value) })
+            }
+            Self::Decimal(array) => visit_values!(array, Cell::Decimal),
+            Self::Boolean(array) => visit_values!(array, Cell::Boolean),
+            Self::Timestamp(array) => visit_values!(array, Cell::Timestamp),
+            Self::LocalTimestamp(array) => visit_values!(array, Cell::LocalTimestamp),
+            Self::String(array) => visit_values!(array, Cell::String),
+            Self::Dictionary(array) => {
+                let values = array.values().as_string::<i32>();
+                visit_values!(array.keys(), |key| Cell::String(values.value(key as usize)))
+            }
+            Self::Number(array) => visit_values!(array, Cell::Number),
+            Self::Nested(array) => visit_values!(array, Cell::Nested),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_cell(&self, row: usize) -> Cell<'_> {
+        self.visit_cells(row..row + 1, Err).err().unwrap_or(Cell::Null)
+    }
+}
+
+/// The type in which string columns are read and written.
+pub(crate) fn get_dictionary_type() -> DataType {
+    DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
+}
+
+/// Returns the property type of a column of `data_type`, or `None` if it can hold only nulls.
+pub(crate) fn infer_property_type(data_type: &DataType) -> Option<PropertyType> {
+    Some(match data_type {
+        DataType::Null => return None,
+        DataType::Dictionary(_, value_type) => return infer_property_type(value_type),
+        DataType::RunEndEncoded(_, values) => return infer_property_type(values.data_type()),
+        DataType::Boolean => PropertyType::Boolean,
+        DataType::Decimal32(_, 0)
+        | DataType::Decimal64(_, 0)
+        | DataType::Decimal128(_, 0)
+        | DataType::Decimal256(_, 0) => PropertyType::Integer,
+        _ if data_type.is_integer() => PropertyType::Integer,
+        _ if data_type.is_numeric() => PropertyType::Decimal,
+        _ => PropertyType::String,
+    })
+}
+
+/// Values that overflow saturate, and are then rejected as out of range.
+fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
+    match unit {
+        TimeUnit::Second => values.unary(|value| value.saturating_mul(1_000_000)),
+        TimeUnit::Millisecond => values.unary(|value| value.saturating_mul(1000)),
+        TimeUnit::Microsecond => values,
+        TimeUnit::Nanosecond => values.unary(|value| value.div_euclid(1000)),
+    }
+}
+
+/// Formats each value as Arrow displays it: binary values in hexadecimal.
+fn format_values(array: &ArrayRef) -> Result<StringArray, ArrowError> {
+    let formatter = ArrayFormatter::try_new(array, &FormatOptions::default())?;
+    (0..array.len()).map(|row| array.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose()).collect()
+}
+
+fn format_uuids(array: &ArrayRef) -> Result<StringArray, ArrowError> {
+    let hyphenate = |hex: &str| [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-");
+    Ok(format_values(array)?.iter().map(|hex| hex.map(hyphenate)).collect())
+}

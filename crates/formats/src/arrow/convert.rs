@@ -1,0 +1,167 @@
+//! Converts an Arrow record batch to an [`EventBatch`]: by column, or by row to locate its invalid values.
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int32Type;
+use arrow_array::{Array, DictionaryArray, RecordBatch};
+use userseq_model::{
+    DictionaryBuilder, DictionaryColumn, EventBatch, Id, IdColumn, NumberColumn, PropertyColumn, PropertyType,
+};
+
+use super::{ArrowColumn, get_header};
+use crate::binding::{Binding, Target};
+use crate::builder::{BatchBuilder, wrap_numbers};
+use crate::names::Reserved;
+use crate::parse::{Cell, IdValue, Problem};
+use crate::{Error, Result};
+
+/// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
+pub(crate) fn convert_record_batch(
+    binding: &Binding,
+    targets: &[Target],
+    batch: &RecordBatch,
+    first_row: u64,
+) -> Result<EventBatch> {
+    let mut columns = Vec::new();
+    for ((field, array), &target) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(targets) {
+        let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
+        let describe = |cause| Error::from_input(&binding.input, format!("column {:?}: {cause}", field.name()));
+        columns.push(column.map_err(describe)?);
+    }
+    let converter =
+        Converter { binding, targets, header: get_header(batch.schema_ref()), columns, row_count: batch.num_rows() };
+    converter.convert_by_column().or_else(|_| converter.convert_by_row(first_row))
+}
+
+struct Converter<'a> {
+    binding: &'a Binding,
+    targets: &'a [Target],
+    header: Vec<String>,
+    columns: Vec<ArrowColumn>,
+    row_count: usize,
+}
+
+impl Converter<'_> {
+    fn convert_by_column(&self) -> Result<EventBatch, Problem> {
+        let mut batch = EventBatch {
+            user_ids: self.convert_ids(Reserved::UserId, |_| Err(Problem::Missing))?,
+            timestamps: Vec::with_capacity(self.row_count),
+            event_types: self.convert_event_types()?,
+            event_ids: self.convert_event_ids()?,
+            properties: Vec::new(),
+        };
+        self.get_column(Reserved::Timestamp).visit_cells(
+            0..self.row_count,
+            #[inline(always)]
+            |cell| cell.to_timestamp(&self.binding.conventions).map(|timestamp| batch.timestamps.push(timestamp)),
+        )?;
+        for (column_index, target) in self.targets.iter().enumerate() {
+            if let Target::Property(index) = *target {
+                let property = &self.binding.schema.properties[index];
+                batch
+                    .properties
+                    .push((property.name.clone(), self.convert_property(column_index, property.property_type)?));
+            }
+        }
+        Ok(batch)
+    }
+
+    fn convert_by_row(&self, first_row: u64) -> Result<EventBatch> {
+        let mut builder = BatchBuilder::new(self.binding);
+        for row in 0..self.row_count {
+            let cells = self.columns.iter().map(|column| column.get_cell(row)).enumerate();
+            let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
+            if let Err(problem) = builder.push_row(&self.header, cells.clone()) {
+                let record: serde_json::Value =
+                    cells.map(|(index, cell)| (self.header[index].clone(), cell.spell())).collect();
+                self.binding.reject_row(*problem, first_row + row as u64, &record.to_string())?;
+            }
+        }
+        Ok(builder.finish())
+    }
+
+    fn get_column(&self, reserved: Reserved) -> &ArrowColumn {
+        let index = self.targets.iter().position(|&target| target == Target::Reserved(reserved));
+        index.map_or(&ArrowColumn::Null, |index| &self.columns[index])
+    }
+
+    fn convert_event_ids(&self) -> Result<IdColumn, Problem> {
+        let mut occurrences = Vec::with_capacity(self.row_count);
+        self.get_column(Reserved::Occurrence).visit_cells(
+            0..self.row_count,
+            #[inline(always)]
+            |cell| cell.to_occurrence().map(|occurrence| occurrences.push(occurrence)),
+        )?;
+        self.convert_ids(Reserved::EventId, |row| Ok(Id::Derived(occurrences[row])))
+    }
+
+    /// `get_default` returns the id of a row that has none.
+    fn convert_ids(
+        &self,
+        reserved: Reserved,
+        get_default: impl Fn(usize) -> Result<Id<'static>, Problem>,
+    ) -> Result<IdColumn, Problem> {
+        let mut ids = IdColumn { words: Vec::with_capacity(self.row_count), ..IdColumn::default() };
+        self.get_column(reserved).visit_cells(
+            0..self.row_count,
+            #[inline(always)]
+            |cell| {
+                match cell.to_id()? {
+                    Some(id) => id.append_to(&mut ids),
+                    None => IdValue::Parsed(get_default(ids.len())?).append_to(&mut ids),
+                }
+                Ok(())
+            },
+        )?;
+        Ok(ids)
+    }
+
+    fn convert_event_types(&self) -> Result<DictionaryColumn, Problem> {
+        let column = match self.binding.get_constant_event_type() {
+            Cell::Null => self.convert_strings(self.get_column(Reserved::EventType))?,
+            name => DictionaryColumn { codes: vec![1; self.row_count], dictionary: name.spell().into_iter().collect() },
+        };
+        column.dictionary.iter().try_for_each(|name| Cell::String(name).to_event_type().map(drop))?;
+        if column.codes.contains(&0) { Err(Problem::Missing) } else { Ok(column) }
+    }
+
+    fn convert_property(&self, column_index: usize, property_type: PropertyType) -> Result<PropertyColumn, Problem> {
+        let (column, name) = (&self.columns[column_index], &self.header[column_index]);
+        if property_type == PropertyType::String {
+            return self.convert_strings(column).map(PropertyColumn::String);
+        }
+        let mut numbers =
+            NumberColumn { values: Vec::with_capacity(self.row_count), validity: Vec::with_capacity(self.row_count) };
+        column.visit_cells(
+            0..self.row_count,
+            #[inline(always)]
+            |cell| cell.to_number(property_type, name, &self.binding.conventions).map(|number| numbers.push(number)),
+        )?;
+        Ok(wrap_numbers(property_type, numbers))
+    }
+
+    fn convert_strings(&self, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {
+        // A dictionary larger than the batch would cost more to copy than its rows cost to look up.
+        if let ArrowColumn::Dictionary(array) = column
+            && array.values().len() <= self.row_count
+        {
+            return copy_dictionary(array);
+        }
+        let (mut dictionary, mut codes) = (DictionaryBuilder::default(), Vec::with_capacity(self.row_count));
+        column.visit_cells(0..self.row_count, |cell| {
+            cell.to_text().map(|text| codes.push(text.map_or(0, |text| dictionary.intern(&text))))
+        })?;
+        Ok(DictionaryColumn { codes, dictionary: dictionary.into_entries() })
+    }
+}
+
+fn copy_dictionary(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColumn, Problem> {
+    let entries = array.values().as_string::<i32>().iter().flatten();
+    let dictionary =
+        entries.map(|entry| Cell::String(entry).to_text().map(Option::unwrap_or_default)).collect::<Result<_, _>>()?;
+    let codes = array.keys().values().iter().map(|&key| (key as u32).wrapping_add(1));
+    let codes = match array.keys().nulls() {
+        Some(validity) => codes.zip(validity).map(|(code, is_valid)| code * u32::from(is_valid)).collect(),
+        None => codes.collect(),
+    };
+    Ok(DictionaryColumn { codes, dictionary })
+}

@@ -1,0 +1,18 @@
+//! Parquet files and Arrow streams, both of which decode to Arrow record batches.
+
+mod column;
+mod convert;
+mod ipc;
+mod parquet;
+
+pub(crate) use column::{ArrowColumn, DECIMAL_PLACES, get_dictionary_type, infer_property_type};
+pub(crate) use convert::convert_record_batch;
+pub(crate) use ipc::IpcReader;
+pub(crate) use parquet::ParquetFile;
+
+/// The key of the schema metadata in which a written file keeps its dataset's `event_order`, as a JSON list.
+pub(crate) const EVENT_ORDER_KEY: &str = "userseq.event_order";
+
+pub(crate) fn get_header(schema: &arrow_schema::Schema) -> Vec<String> {
+    schema.fields().iter().map(|field| field.name().clone()).collect()
+}

@@ -1,0 +1,115 @@
+//! Reads the row groups of a Parquet file, keeping dictionary-encoded strings as dictionaries.
+
+use std::fs::File;
+use std::sync::Arc;
+
+use arrow_array::RecordBatch;
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
+};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::reader::ChunkReader;
+
+use super::get_dictionary_type;
+use crate::source::Source;
+use crate::{Error, Result};
+
+/// A Parquet file whose footer has been read. Clones share it.
+#[derive(Clone)]
+pub(crate) struct ParquetFile {
+    input: Arc<str>,
+    source: Source,
+    metadata: ArrowReaderMetadata,
+}
+
+impl ParquetFile {
+    pub(crate) fn open(input: &str, source: Source) -> Result<Self> {
+        let metadata = match &source {
+            Source::File(path) => File::open(&**path).map_err(Into::into).and_then(|file| read_footer(&file)),
+            Source::Memory(bytes) => read_footer(bytes),
+        };
+        let describe =
+            |cause| Error::from_input(input, format!("not a complete Parquet file; it may be truncated ({cause})"));
+        Ok(Self { input: input.into(), source, metadata: metadata.map_err(describe)? })
+    }
+
+    pub(crate) fn schema(&self) -> SchemaRef {
+        self.metadata.schema().clone()
+    }
+
+    pub(crate) fn row_groups(&self) -> &[RowGroupMetaData] {
+        self.metadata.metadata().row_groups()
+    }
+
+    /// Returns the rows of one row group, in batches of `batch_row_count`.
+    pub(crate) fn read_row_group(
+        &self,
+        index: usize,
+        batch_row_count: usize,
+    ) -> Box<dyn Iterator<Item = Result<RecordBatch>> + Send> {
+        let reader = match &self.source {
+            Source::File(path) => {
+                File::open(&**path).map_err(Into::into).and_then(|file| self.build_reader(file, index, batch_row_count))
+            }
+            Source::Memory(bytes) => self.build_reader(bytes.clone(), index, batch_row_count),
+        };
+        let input = self.input.clone();
+        let describe =
+            move |cause: String| Error::from_input(&input, format!("Parquet row group {index} is corrupt: {cause}"));
+        let mut reader = match reader {
+            Ok(reader) => reader,
+            Err(cause) => return Box::new(std::iter::once(Err(describe(cause.to_string())))),
+        };
+        let mut unread_row_count = self.row_groups()[index].num_rows();
+        Box::new(std::iter::from_fn(move || match reader.next() {
+            Some(Ok(batch)) if batch.num_rows() as i64 <= unread_row_count => {
+                unread_row_count -= batch.num_rows() as i64;
+                Some(Ok(batch))
+            }
+            Some(Err(cause)) => Some(Err(describe(cause.to_string()))),
+            None if unread_row_count == 0 => None,
+            _ => Some(Err(describe("its row count differs from the footer's".to_owned()))),
+        }))
+    }
+
+    fn build_reader(
+        &self,
+        reader: impl ChunkReader + 'static,
+        index: usize,
+        batch_row_count: usize,
+    ) -> Result<ParquetRecordBatchReader, ParquetError> {
+        ParquetRecordBatchReaderBuilder::new_with_metadata(reader, self.metadata.clone())
+            .with_row_groups(vec![index])
+            .with_batch_size(batch_row_count)
+            .build()
+    }
+}
+
+fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {
+    let default = ArrowReaderMetadata::load(reader, ArrowReaderOptions::new())?;
+    let fields: Vec<Field> =
+        default.schema().fields().iter().map(|field| choose_string_type(field, default.metadata())).collect();
+    let schema = Schema::new_with_metadata(fields, default.schema().metadata().clone());
+    ArrowReaderMetadata::try_new(default.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(schema)))
+}
+
+/// Reads a string column as a dictionary only if all its pages are dictionary-encoded. The decoder would otherwise
+/// build one by hashing every value, which is wasted on ids.
+fn choose_string_type(field: &Field, metadata: &ParquetMetaData) -> Field {
+    let is_string = match field.data_type() {
+        DataType::Dictionary(_, value_type) => value_type.is_string(),
+        data_type => data_type.is_string(),
+    };
+    if !is_string {
+        return field.clone();
+    }
+    let chunks = metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns);
+    let is_dictionary = chunks.filter(|chunk| chunk.column_descr().name() == field.name()).all(|chunk| {
+        use parquet::basic::Encoding::{PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY};
+        chunk.encodings().any(|encoding| matches!(encoding, PLAIN_DICTIONARY | RLE_DICTIONARY))
+            && chunk.page_encoding_stats_mask().is_none_or(|encodings| !encodings.is_set(PLAIN))
+    });
+    field.clone().with_data_type(if is_dictionary { get_dictionary_type() } else { DataType::Utf8 })
+}

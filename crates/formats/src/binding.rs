@@ -1,0 +1,97 @@
+//! Binds the columns of one input to a dataset's schema.
+
+use userseq_model::Schema;
+
+use crate::error::{RowProblem, shorten_text};
+use crate::limits::MAX_COLUMN_COUNT;
+use crate::names::{ColumnNames, Reserved, Role, describe_missing_columns, is_same_name};
+use crate::parse::{Cell, Conventions, Problem};
+use crate::{Error, ReadOptions, Result};
+
+/// Where the values of a file's column go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Target {
+    Reserved(Reserved),
+    /// The index of a property in the schema.
+    Property(usize),
+    Dropped,
+}
+
+/// Everything needed to convert the rows of one input; shared by its units.
+pub(crate) struct Binding {
+    pub input: String,
+    pub schema: Schema,
+    pub names: ColumnNames,
+    pub conventions: Conventions,
+}
+
+impl Binding {
+    pub(crate) fn find_target(&self, column: &str) -> Result<Target, Problem> {
+        match self.names.get_role(column) {
+            Role::Reserved(Reserved::EventType) if self.conventions.options.event_type.is_some() => {
+                let message =
+                    "--event-type is for files without this column; omit it, or drop the column with --rename COLUMN=";
+                Err(Problem::Column(message.into()))
+            }
+            Role::Reserved(reserved) => Ok(Target::Reserved(reserved)),
+            Role::Dropped => Ok(Target::Dropped),
+            Role::Property { name, spelling } => self.find_property(&name, &spelling).map(Target::Property),
+        }
+    }
+
+    /// Returns the target of each column of a format whose rows all have the same columns. Empty names are dropped.
+    pub(crate) fn bind_header(&self, header: &[String]) -> Result<Vec<Target>> {
+        check_header(&self.input, header, &self.conventions.options)?;
+        let mut targets = Vec::new();
+        for column in header {
+            let fail =
+                |message| Error::from_input(&self.input, format!("column {:?}: {message}", shorten_text(column)));
+            let target = if column.is_empty() { Ok(Target::Dropped) } else { self.find_target(column) };
+            let target = target.map_err(|problem| fail(problem.to_string()))?;
+            if let Some(index) = targets.iter().position(|&other| other == target && target != Target::Dropped) {
+                return Err(fail(format!("repeats column {:?}", header[index])));
+            }
+            targets.push(target);
+        }
+        Ok(targets)
+    }
+
+    /// The type of every event, if the options give one.
+    pub(crate) fn get_constant_event_type(&self) -> Cell<'_> {
+        self.conventions.options.event_type.as_deref().map_or(Cell::Null, Cell::String)
+    }
+
+    /// Fails with `problem`, unless the options collect rejected rows.
+    pub(crate) fn reject_row(&self, problem: RowProblem, row: u64, record: &str) -> Result<()> {
+        let error = problem.locate(&self.input, row);
+        match &self.conventions.options.rejected_rows {
+            Some(rejected_rows) => rejected_rows.add(error, record),
+            None => Err(Error::Row(Box::new(error))),
+        }
+    }
+
+    fn find_property(&self, name: &str, spelling: &str) -> Result<usize, Problem> {
+        if let Some((index, _)) = self.schema.find_property(spelling).or_else(|| self.schema.find_property(name)) {
+            return Ok(index);
+        }
+        let properties = &self.schema.properties;
+        let mut similar = (0..properties.len()).filter(|&index| is_same_name(&properties[index].name, name));
+        if let (Some(index), None) = (similar.next(), similar.next()) {
+            return Ok(index);
+        }
+        let known: Vec<_> = properties.iter().take(40).map(|property| &property.name).collect();
+        let message = format!(
+            "unknown column; the dataset's properties are {known:?}; add it to the dataset, or map or drop it with --rename"
+        );
+        Err(Problem::Column(message.into()))
+    }
+}
+
+/// Checks that `header` has the required columns, and not too many others.
+pub(crate) fn check_header(input: &str, header: &[String], options: &ReadOptions) -> Result<()> {
+    if header.len() > MAX_COLUMN_COUNT {
+        let message = format!("{} columns exceed the limit of {MAX_COLUMN_COUNT}", header.len());
+        return Err(Error::TooLarge { input: input.to_owned(), message });
+    }
+    describe_missing_columns(header, options).map_or(Ok(()), |message| Err(Error::from_input(input, message)))
+}

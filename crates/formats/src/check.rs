@@ -1,0 +1,108 @@
+//! A dry run: reads inputs as a load would, and reports instead of loading.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use userseq_model::{EventBatch, PropertyType, Schema, Timestamp, format_timestamp};
+
+use crate::infer::infer_schema_with_notes;
+use crate::parallel::map_in_parallel;
+use crate::{Input, RejectedRows, Result};
+
+/// The number of event types that the text form of a report lists.
+const MAX_LISTED_TYPE_COUNT: usize = 20;
+
+/// What a load of some inputs would do.
+#[derive(Debug, Serialize)]
+pub struct CheckReport {
+    /// The dataset's properties, given or inferred.
+    pub properties: BTreeMap<String, PropertyType>,
+    /// The number of valid rows.
+    pub event_count: u64,
+    /// The number of valid rows of each event type.
+    pub event_types: BTreeMap<String, u64>,
+    /// The earliest and the latest timestamp, in RFC 3339.
+    pub time_range: Option<[String; 2]>,
+    /// Inferred types that may be unintended.
+    pub notes: Vec<String>,
+    /// The number of invalid rows, plus the number of inputs that cannot be read to their end.
+    pub problem_count: u64,
+    /// The first problems of each input.
+    pub problems: Vec<String>,
+}
+
+/// Reads `inputs` under `schema`, or under the one inferred from them, and goes on past invalid rows.
+/// It fails only if no schema can be inferred.
+pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckReport> {
+    let (schema, notes) = match schema {
+        Some(schema) => (schema.clone(), Vec::new()),
+        None => infer_schema_with_notes(inputs)?,
+    };
+    let (totals, mut problems, mut problem_count) = (Mutex::new(Totals::default()), Vec::new(), 0);
+    for input in inputs {
+        let rejected_rows = Arc::new(RejectedRows::default());
+        let mut input = input.clone();
+        input.descriptor.options.rejected_rows = Some(rejected_rows.clone());
+        let outcome = input.read_units(&schema).and_then(|units| {
+            map_in_parallel(units, |unit| {
+                unit?.read_batches().try_for_each(|batch| batch.map(|batch| totals.lock().add(&batch)))
+            })
+        });
+        problem_count += rejected_rows.finish()? + u64::from(outcome.is_err());
+        problems.extend(rejected_rows.get_examples().iter().map(ToString::to_string));
+        problems.extend(outcome.err().map(|error| error.to_string()));
+    }
+    let Totals { event_types, time_range } = totals.into_inner();
+    Ok(CheckReport {
+        properties: schema.properties.into_iter().map(|property| (property.name, property.property_type)).collect(),
+        event_count: event_types.values().sum(),
+        event_types,
+        time_range: time_range.map(|range| range.map(format_timestamp)),
+        notes,
+        problem_count,
+        problems,
+    })
+}
+
+#[derive(Default)]
+struct Totals {
+    event_types: BTreeMap<String, u64>,
+    time_range: Option<[Timestamp; 2]>,
+}
+
+impl Totals {
+    fn add(&mut self, batch: &EventBatch) {
+        let mut counts = vec![0; batch.event_types.dictionary.len()];
+        batch.event_types.codes.iter().for_each(|&code| counts[code as usize - 1] += 1);
+        for (name, count) in batch.event_types.dictionary.iter().zip(counts).filter(|(_, count)| *count > 0) {
+            *self.event_types.entry(name.to_owned()).or_default() += count;
+        }
+        let timestamps = batch.timestamps.iter().copied().chain(self.time_range.into_iter().flatten());
+        self.time_range = timestamps.clone().min().zip(timestamps.max()).map(Into::into);
+    }
+}
+
+impl fmt::Display for CheckReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Valid rows: {}", self.event_count)?;
+        if let Some([first, last]) = &self.time_range {
+            write!(formatter, ", from {first} to {last}")?;
+        }
+        writeln!(formatter, "\nProperties: {}", self.properties.len())?;
+        for (name, property_type) in &self.properties {
+            writeln!(formatter, "  {property_type:<8} {}", name.escape_debug())?;
+        }
+        writeln!(formatter, "Event types: {}", self.event_types.len())?;
+        let mut event_types = Vec::from_iter(&self.event_types);
+        event_types.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
+        for (name, count) in event_types.into_iter().take(MAX_LISTED_TYPE_COUNT) {
+            writeln!(formatter, "  {count:>12} {}", name.escape_debug())?;
+        }
+        self.notes.iter().try_for_each(|note| writeln!(formatter, "Note: {note}"))?;
+        write!(formatter, "Problems: {}", self.problem_count)?;
+        self.problems.iter().try_for_each(|problem| write!(formatter, "\n  {problem}"))
+    }
+}

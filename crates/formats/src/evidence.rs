@@ -1,0 +1,162 @@
+//! What the values of a column prove about its type and its decimal separator.
+
+use std::ops::{BitOr, BitOrAssign};
+
+use userseq_model::{PropertyType, parse_decimal};
+
+use crate::DecimalSeparator;
+use crate::parse::{Cell, NumberReadings, is_null_marker, parse_integer};
+
+/// A set of observations. It is a union over values, so no order or division of the rows changes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Evidence(u16);
+
+impl Evidence {
+    /// A value that only a `string` can hold unchanged.
+    const TEXT: Self = Self(1);
+    const BOOLEAN: Self = Self(1 << 1);
+    const NUMBER: Self = Self(1 << 2);
+    /// An integer too large for a `decimal`.
+    const LARGE_INTEGER: Self = Self(1 << 3);
+    /// A number that is valid under one separator only.
+    const POINT_ONLY: Self = Self(1 << 4);
+    const COMMA_ONLY: Self = Self(1 << 5);
+    /// A number that has a fraction or an exponent, if the separator is this one.
+    const POINT_FRACTION: Self = Self(1 << 6);
+    const COMMA_FRACTION: Self = Self(1 << 7);
+    /// A number that contains a comma.
+    const COMMA_CHARACTER: Self = Self(1 << 8);
+
+    pub(crate) fn from_type(property_type: PropertyType) -> Self {
+        match property_type {
+            PropertyType::String => Self::TEXT,
+            PropertyType::Integer => Self::NUMBER,
+            PropertyType::Decimal => Self::NUMBER | Self::POINT_FRACTION | Self::COMMA_FRACTION,
+            PropertyType::Boolean => Self::BOOLEAN,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn observe(cell: Cell<'_>, is_semicolon_delimited: bool) -> Self {
+        match cell {
+            Cell::Null => Self::default(),
+            Cell::Bare(text) => Self::observe_text(text.trim_ascii(), is_semicolon_delimited),
+            Cell::Quoted(text) => Self::observe_text(text, is_semicolon_delimited),
+            Cell::String(text) => Self::TEXT | Self::observe_text(text.trim_ascii(), is_semicolon_delimited),
+            Cell::Number(text) if is_null_marker(text) => Self::default(),
+            Cell::Number(text) => Self::observe_reading(text, Self::from_type(PropertyType::Decimal)),
+            Cell::Integer(value) => Self::observe_reading(itoa::Buffer::new().format(value), Self::default()),
+            Cell::Float(_) | Cell::Decimal(_) => Self::from_type(PropertyType::Decimal),
+            Cell::Boolean(_) => Self::BOOLEAN,
+            Cell::Timestamp(_) | Cell::LocalTimestamp(_) | Cell::Nested(_) => Self::TEXT,
+        }
+    }
+
+    #[inline]
+    fn observe_text(text: &str, is_semicolon_delimited: bool) -> Self {
+        let NumberReadings { point, comma } = NumberReadings::parse(text);
+        let has_comma = || text.contains(',');
+        let evidence = match (&point, &comma) {
+            (None, None) if is_null_marker(text) => return Self::default(),
+            (None, None) if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) => {
+                return Self::BOOLEAN;
+            }
+            (None, None) => return Self::TEXT,
+            // In other files, text such as 192.168.100.200 is more probably an address than a number.
+            (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT,
+            (None, Some(_)) => Self::COMMA_ONLY,
+            (Some(_), None) => Self::POINT_ONLY,
+            (Some(_), Some(_)) => Self::default(),
+        };
+        let observe = |plain: Option<&str>, fraction| {
+            plain.map_or(Self::default(), |plain| Self::observe_reading(plain, fraction))
+        };
+        evidence
+            | observe(point.as_deref(), Self::POINT_FRACTION)
+            | observe(comma.as_deref(), Self::COMMA_FRACTION)
+            | if has_comma() { Self::COMMA_CHARACTER } else { Self::default() }
+    }
+
+    /// Observes a plain number; `fraction` is the observation to add if it is not spelled as an integer.
+    #[inline]
+    fn observe_reading(plain: &str, fraction: Self) -> Self {
+        let is_integer = !plain.bytes().any(|byte| matches!(byte, b'.' | b'e' | b'E'));
+        // Leading zeros and plus signs mark postal codes, phone numbers and ids, which must keep them.
+        let is_code = matches!(plain.as_bytes(), [b'0', b'0'..=b'9', ..]) || (is_integer && plain.starts_with('+'));
+        match parse_decimal(plain) {
+            _ if is_code => Self::TEXT,
+            Some(_) if is_integer => Self::NUMBER,
+            Some(_) => Self::NUMBER | fraction,
+            None if is_integer && parse_integer(plain).is_some() => Self::NUMBER | Self::LARGE_INTEGER,
+            None => Self::TEXT,
+        }
+    }
+
+    fn has(self, observation: Self) -> bool {
+        self.0 & observation.0 != 0
+    }
+
+    pub(crate) fn has_text(self) -> bool {
+        self.has(Self::TEXT)
+    }
+
+    pub(crate) fn has_number(self) -> bool {
+        self.has(Self::NUMBER)
+    }
+
+    /// Returns the separator that the column's values prove, else the one that `file` (the evidence of the file's
+    /// numeric columns) proves, else a point where that is the only usual reading.
+    pub(crate) fn get_decimal_separator(self, file: Self, is_semicolon_delimited: bool) -> Option<DecimalSeparator> {
+        let decisive = if self.has(Self::POINT_ONLY | Self::COMMA_ONLY) { self } else { file };
+        match (decisive.has(Self::POINT_ONLY), decisive.has(Self::COMMA_ONLY)) {
+            (true, false) => Some(DecimalSeparator::Point),
+            (false, true) => Some(DecimalSeparator::Comma),
+            (false, false) if !is_semicolon_delimited && !self.has(Self::COMMA_CHARACTER) => {
+                Some(DecimalSeparator::Point)
+            }
+            _ => None,
+        }
+    }
+
+    /// Replaces the observations that depend on the separator, so that the evidence of several files can be joined.
+    /// An ambiguous number without a `separator` counts as a decimal; reading it is an error.
+    pub(crate) fn resolve(self, separator: Option<DecimalSeparator>) -> Self {
+        let (fraction, conflict) = match separator {
+            Some(DecimalSeparator::Point) => (Self::POINT_FRACTION, self.has(Self::COMMA_ONLY)),
+            Some(DecimalSeparator::Comma) => (Self::COMMA_FRACTION, self.has(Self::POINT_ONLY)),
+            None => {
+                (Self::POINT_FRACTION | Self::COMMA_FRACTION, self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY))
+            }
+        };
+        let kept = Self(self.0 & (Self::TEXT | Self::BOOLEAN | Self::NUMBER | Self::LARGE_INTEGER).0);
+        match (conflict, self.has(fraction)) {
+            (true, _) => kept | Self::TEXT,
+            (false, true) => kept | Self::from_type(PropertyType::Decimal),
+            (false, false) => kept,
+        }
+    }
+
+    /// Returns the narrowest type that holds every value of resolved evidence; `string` if there is no value.
+    pub(crate) fn get_property_type(self) -> PropertyType {
+        match (self.has(Self::TEXT), self.has(Self::BOOLEAN), self.has(Self::NUMBER)) {
+            (false, true, false) => PropertyType::Boolean,
+            (false, false, true) if !self.has(Self::POINT_FRACTION) => PropertyType::Integer,
+            (false, false, true) if !self.has(Self::LARGE_INTEGER) => PropertyType::Decimal,
+            _ => PropertyType::String,
+        }
+    }
+}
+
+impl BitOr for Evidence {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for Evidence {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}

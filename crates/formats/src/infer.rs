@@ -1,0 +1,121 @@
+//! Infers the schema of a new dataset from every value of its first load.
+
+use arrow_schema::DataType;
+use userseq_model::{PropertyType, Schema};
+
+use crate::arrow::{EVENT_ORDER_KEY, infer_property_type};
+use crate::binding::check_header;
+use crate::evidence::Evidence;
+use crate::names::{ColumnNames, Role, is_same_name};
+use crate::reader::Layout;
+use crate::survey::Survey;
+use crate::{Error, Input, Result};
+
+/// Returns the schema under which every value of `inputs` is read unchanged: each property gets the narrowest type
+/// that holds all its values. Text files are read whole for this; Parquet and Arrow declare their types.
+pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
+    infer_schema_with_notes(inputs).map(|(schema, _)| schema)
+}
+
+/// Also returns a note for each column that has numbers and is nevertheless a `string`.
+pub(crate) fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
+    let mut schema = Schema::default();
+    let mut properties: Vec<Candidate> = Vec::new();
+    for input in inputs {
+        let layout = input.open_reader()?.layout;
+        if let Layout::Arrow(arrow_schema) = &layout
+            && let Some(json) = arrow_schema.metadata().get(EVENT_ORDER_KEY)
+        {
+            let describe =
+                |cause| Error::from_input(input.name(), format!("invalid metadata {EVENT_ORDER_KEY}: {cause}"));
+            schema.event_order = serde_json::from_str(json).map_err(describe)?;
+        }
+        let candidates = list_candidates(input, &layout)?;
+        let names: Vec<String> = candidates.iter().map(|candidate| candidate.name.clone()).collect();
+        for candidate in candidates {
+            // Another file's spelling of a name is the same property, unless this file uses both.
+            let is_respelled =
+                |other: &Candidate| is_same_name(&other.name, &candidate.name) && !names.contains(&other.name);
+            let index = properties.iter().position(|other| other.name == candidate.name);
+            match index.or_else(|| properties.iter().position(is_respelled)) {
+                Some(index) => properties[index].merge(candidate),
+                None => properties.push(candidate),
+            }
+        }
+    }
+    let mut notes = Vec::new();
+    for Candidate { name, input, evidence, first_text } in properties {
+        let property_type = evidence.get_property_type();
+        schema.add_property(&name, property_type).map_err(|error| Error::from_input(&input, error))?;
+        if let Some(first_text) = first_text.filter(|_| evidence.has_number()) {
+            notes.push(format!("column {name:?} has numbers but is a string, because of {first_text}"));
+        }
+    }
+    Ok((schema, notes))
+}
+
+/// A property of the future schema.
+struct Candidate {
+    name: String,
+    /// The first input that has it.
+    input: String,
+    evidence: Evidence,
+    /// Where the first value is that only a `string` can hold.
+    first_text: Option<String>,
+}
+
+impl Candidate {
+    fn merge(&mut self, later: Self) {
+        self.evidence |= later.evidence;
+        self.first_text = self.first_text.take().or(later.first_text);
+    }
+}
+
+fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
+    let (header, options) = (layout.get_header(), &input.descriptor.options);
+    if layout.is_fixed() {
+        check_header(input.name(), &header, options)?;
+    }
+    let Layout::Arrow(schema) = layout else { return list_surveyed_candidates(input) };
+    let names = ColumnNames::new(&header, options);
+    let mut candidates = Vec::new();
+    for field in schema.fields().iter().filter(|field| !field.name().is_empty()) {
+        let Role::Property { name, .. } = names.get_role(field.name()) else { continue };
+        let property_type = infer_property_type(field.data_type());
+        let mut evidence = property_type.map(Evidence::from_type).unwrap_or_default();
+        // These types can hold integers past 64 bits; only the values tell whether they do.
+        if property_type == Some(PropertyType::Integer)
+            && matches!(field.data_type(), DataType::UInt64 | DataType::Decimal128(19.., _) | DataType::Decimal256(..))
+        {
+            let surveyed = get_survey(input)?.columns.iter().find(|column| column.name == *field.name());
+            evidence |= surveyed.map(|column| column.evidence).unwrap_or_default();
+        }
+        candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
+    }
+    Ok(candidates)
+}
+
+fn list_surveyed_candidates(input: &Input) -> Result<Vec<Candidate>> {
+    let survey = get_survey(input)?;
+    let candidates = survey.columns.iter().filter_map(|column| match &column.role {
+        Role::Property { name, .. } if !name.is_empty() => {
+            let separator =
+                input.descriptor.options.decimal_separator.or_else(|| survey.get_decimal_separator(&column.name));
+            Some(Candidate {
+                name: name.clone(),
+                input: input.name().to_owned(),
+                evidence: column.evidence.resolve(separator),
+                first_text: column
+                    .first_text
+                    .as_ref()
+                    .map(|(row, text)| format!("{text:?} in row {row} of {}", input.name())),
+            })
+        }
+        _ => None,
+    });
+    Ok(candidates.collect())
+}
+
+fn get_survey(input: &Input) -> Result<&Survey> {
+    (**input.survey).as_ref().map_err(Error::clone)
+}

@@ -1,0 +1,143 @@
+//! The three ways in which events arrive: a file, a stream and a request body.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use userseq_model::{EventBatch, Schema};
+
+use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
+use crate::reader::{BlockReader, Descriptor};
+use crate::source::{Source, decompress_bytes};
+use crate::survey::{LazySurvey, Survey};
+use crate::{Batches, Error, Format, ReadOptions, Result, Units};
+
+/// The bytes of text in a unit.
+const CHUNK_BYTES: usize = 4 << 20;
+const BODY_NAME: &str = "request body";
+
+/// A file, or bytes in memory, that can be read any number of times.
+#[derive(Clone)]
+pub struct Input {
+    pub(crate) descriptor: Descriptor,
+    source: Source,
+    byte_count: u64,
+    pub(crate) survey: LazySurvey,
+}
+
+impl Input {
+    /// Opens the file at `path`, or standard input for `-`. Standard input and pipes are copied to a temporary file.
+    /// The format and compression are recognised by content; the extension only tells CSV from NDJSON.
+    pub fn open(path: impl AsRef<Path>, options: &ReadOptions) -> Result<Self> {
+        let path = path.as_ref();
+        let (name, source) = match path.to_str() {
+            Some("-") => ("standard input".to_owned(), Source::spool(io::stdin().lock())),
+            _ => (path.display().to_string(), open_path(path)),
+        };
+        let source = source.map_err(|cause| Error::from_read(&name, cause))?;
+        let input = Self::new(name, source, find_format_by_extension(path), options)?;
+        if input.byte_count == 0 {
+            return Err(Error::from_input(input.name(), "the file is empty"));
+        }
+        Ok(input)
+    }
+
+    /// Wraps `bytes`, which errors call `name`. Without a `format`, the content decides.
+    pub fn from_bytes(name: &str, bytes: Bytes, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
+        Self::new(name.to_owned(), Source::Memory(bytes), format, options)
+    }
+
+    fn new(name: String, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
+        let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
+        let descriptor = Descriptor { name, format, options: options.clone(), min_chunk_bytes: CHUNK_BYTES };
+        let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
+        let survey: LazySurvey =
+            Arc::new(LazyLock::new(Box::new(move || Survey::run(&survey_descriptor, &survey_source))));
+        Ok(Self { descriptor, source, byte_count, survey })
+    }
+
+    /// The name by which errors refer to the input.
+    pub fn name(&self) -> &str {
+        &self.descriptor.name
+    }
+
+    /// The size of the input before decompression.
+    pub fn byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Checks the input's columns against `schema`, and returns its units for reading in parallel.
+    pub fn read_units(&self, schema: &Schema) -> Result<Units> {
+        Units::new(&self.descriptor, self.open_reader()?, Some(self.survey.clone()), schema)
+    }
+
+    /// Reads the input on the caller's thread.
+    pub fn read_batches(&self, schema: &Schema) -> Result<Batches> {
+        Ok(self.read_units(schema)?.into_batches())
+    }
+
+    pub(crate) fn open_reader(&self) -> Result<BlockReader> {
+        BlockReader::open_source(&self.descriptor, &self.source)
+    }
+}
+
+fn open_path(path: &Path) -> io::Result<Source> {
+    let file = File::open(path)?;
+    if file.metadata()?.is_file() { Ok(Source::File(Arc::new(path.to_owned()))) } else { Source::spool(file) }
+}
+
+fn find_format_by_extension(path: &Path) -> Option<Format> {
+    let parse_extension = |path: &Path| path.extension().and_then(OsStr::to_str)?.parse().ok();
+    parse_extension(path).or_else(|| parse_extension(path.file_stem()?.as_ref()))
+}
+
+/// Reads `reader` once, and returns a unit as soon as complete rows have arrived. Blocks until the header has.
+///
+/// The rest of a stream cannot settle an ambiguous date or number, as the rest of a file can; only `options` do.
+pub fn read_stream(name: &str, reader: Box<dyn Read + Send>, options: &ReadOptions, schema: &Schema) -> Result<Units> {
+    let descriptor = Descriptor { name: name.to_owned(), format: None, options: options.clone(), min_chunk_bytes: 1 };
+    Units::new(&descriptor, BlockReader::open(&descriptor, reader, None)?, None, schema)
+}
+
+/// The events of a request body.
+#[derive(Debug)]
+pub struct Body {
+    /// The events, in order.
+    pub batches: Vec<EventBatch>,
+    /// See [`Units::has_occurrence_column`].
+    pub has_occurrence_column: bool,
+}
+
+/// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
+pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
+    let bytes = decompress_bytes(bytes, MAX_BODY_BYTES).map_err(|cause| Error::from_read(BODY_NAME, cause))?;
+    let mut units = Input::from_bytes(BODY_NAME, bytes, Some(format), &ReadOptions::default())?.read_units(schema)?;
+    let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
+    for unit in &mut units {
+        for batch in unit?.read_batches() {
+            let batch = batch?;
+            cell_count += (batch.len() * (batch.properties.len() + 4)) as u64;
+            text_byte_count += count_text_bytes(&batch);
+            if cell_count > MAX_BODY_CELL_COUNT || text_byte_count > MAX_BODY_BYTES {
+                let message = format!(
+                    "exceeds the limit of {MAX_BODY_CELL_COUNT} values or {MAX_BODY_BYTES} bytes of text; send smaller batches"
+                );
+                return Err(Error::TooLarge { input: BODY_NAME.to_owned(), message });
+            }
+            batches.push(batch);
+        }
+    }
+    Ok(Body { batches, has_occurrence_column: units.has_occurrence_column() })
+}
+
+fn count_text_bytes(batch: &EventBatch) -> u64 {
+    let dictionaries = batch.properties.iter().filter_map(|(_, column)| match column {
+        userseq_model::PropertyColumn::String(column) => Some(&column.dictionary),
+        _ => None,
+    });
+    let texts = dictionaries.chain([&batch.user_ids.texts, &batch.event_ids.texts, &batch.event_types.dictionary]);
+    texts.map(|text| text.byte_count() as u64).sum()
+}

@@ -1,0 +1,38 @@
+//! Reads and writes events as Parquet, Arrow streams, CSV and NDJSON.
+//!
+//! An [`Input`] (a file), [`read_stream`] or [`read_body`] yields [`Unit`]s of consecutive rows, and each unit converts
+//! to [`EventBatch`](userseq_model::EventBatch)es under a dataset's schema, on any thread. [`infer_schema`] finds the
+//! schema of a new dataset, and [`check_inputs`] is a dry run. [`EventWriter`] writes what these read.
+//!
+//! A value is never guessed: one that can be read in two ways is settled by a [`ReadOptions`] field or by other values
+//! of the same file, or else is an error that names the option.
+
+mod arrow;
+mod binding;
+mod builder;
+mod check;
+mod error;
+mod evidence;
+mod infer;
+mod input;
+pub mod limits;
+mod names;
+mod options;
+mod parallel;
+mod parse;
+mod reader;
+mod rejected;
+mod source;
+mod survey;
+mod text;
+mod unit;
+mod write;
+
+pub use check::{CheckReport, check_inputs};
+pub use error::{Error, Result, RowError};
+pub use infer::infer_schema;
+pub use input::{Body, Input, read_body, read_stream};
+pub use options::{DateOrder, DecimalSeparator, Format, ReadOptions};
+pub use rejected::RejectedRows;
+pub use unit::{Batches, Unit, Units};
+pub use write::{EventWriter, WriteOptions, encode_batches};

@@ -1,0 +1,131 @@
+//! Maps the column names of a file to the event model's: renames first, then other spellings of the same name.
+
+use heck::ToSnakeCase;
+
+use crate::ReadOptions;
+
+/// The column in which pandas stores a data frame's unnamed index.
+const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
+
+/// A column that is not a property.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reserved {
+    UserId,
+    Timestamp,
+    EventType,
+    EventId,
+    Occurrence,
+}
+
+impl Reserved {
+    pub(crate) const ALL: [Self; 5] = [Self::UserId, Self::Timestamp, Self::EventType, Self::EventId, Self::Occurrence];
+
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::UserId => "user_id",
+            Self::Timestamp => "timestamp",
+            Self::EventType => "event_type",
+            Self::EventId => "event_id",
+            Self::Occurrence => "_occurrence",
+        }
+    }
+
+    fn find_exact(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|reserved| reserved.name() == name)
+    }
+
+    fn find_similar(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|&reserved| reserved != Self::Occurrence && is_same_name(reserved.name(), name))
+    }
+}
+
+/// What a column of a file holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Reserved(Reserved),
+    /// `name` is what a new dataset calls the property, and `spelling` what the file calls it after renames.
+    Property {
+        name: String,
+        spelling: String,
+    },
+    Dropped,
+}
+
+/// The naming rules of one input, fixed by its header (in NDJSON, the keys of its first row).
+#[derive(Clone, Debug)]
+pub(crate) struct ColumnNames {
+    renames: Vec<(String, String)>,
+    /// The reserved columns that the header spells exactly. A similar name beside one of them is a property.
+    exact_columns: Vec<Reserved>,
+    /// Whether the header spells reserved columns like `User ID`; properties then become snake case too.
+    is_restyled: bool,
+}
+
+impl ColumnNames {
+    pub(crate) fn new(header: &[String], options: &ReadOptions) -> Self {
+        let mut names = Self { renames: options.renames.clone(), exact_columns: Vec::new(), is_restyled: false };
+        names.exact_columns = header.iter().filter_map(|name| Reserved::find_exact(names.rename(name))).collect();
+        names.is_restyled = header.iter().any(|name| names.find_restyled(names.rename(name)).is_some());
+        names
+    }
+
+    pub(crate) fn get_role(&self, column: &str) -> Role {
+        let spelling = self.rename(column);
+        if let Some(reserved) = Reserved::find_exact(spelling).or_else(|| self.find_restyled(spelling)) {
+            return Role::Reserved(reserved);
+        }
+        let is_renamed = spelling != column.trim();
+        if (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
+            return Role::Dropped;
+        }
+        let restyled = (self.is_restyled && !is_renamed).then(|| spelling.to_snake_case());
+        let name = restyled.filter(|name| !name.is_empty()).unwrap_or_else(|| spelling.to_owned());
+        Role::Property { name, spelling: spelling.to_owned() }
+    }
+
+    pub(crate) fn has_column(&self, header: &[String], reserved: Reserved) -> bool {
+        header.iter().any(|column| self.get_role(column) == Role::Reserved(reserved))
+    }
+
+    fn rename<'a>(&'a self, column: &'a str) -> &'a str {
+        let column = column.trim();
+        let find = |is_match: fn(&str, &str) -> bool| self.renames.iter().find(|(from, _)| is_match(from, column));
+        find(|from, column| from == column).or_else(|| find(is_same_name)).map_or(column, |(_, to)| to)
+    }
+
+    fn find_restyled(&self, name: &str) -> Option<Reserved> {
+        Reserved::find_similar(name).filter(|reserved| !self.exact_columns.contains(reserved))
+    }
+}
+
+/// Returns the required columns that `header` lacks.
+pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> Vec<Reserved> {
+    let names = ColumnNames::new(header, options);
+    [Reserved::UserId, Reserved::Timestamp, Reserved::EventType]
+        .into_iter()
+        .filter(|&reserved| reserved != Reserved::EventType || options.event_type.is_none())
+        .filter(|&reserved| !names.has_column(header, reserved))
+        .collect()
+}
+
+/// Returns the message for a `header` that lacks a required column, if it does.
+pub(crate) fn describe_missing_columns(header: &[String], options: &ReadOptions) -> Option<String> {
+    let missing = find_missing_columns(header, options);
+    let mut fix = format!("map a column with --rename FROM={}", missing.first()?.name());
+    if missing.contains(&Reserved::EventType) {
+        fix.push_str(", or give a constant type with --event-type");
+    }
+    let missing: Vec<_> = missing.into_iter().map(Reserved::name).collect();
+    let found: Vec<_> = header.iter().take(40).map(|name| crate::error::shorten_text(name)).collect();
+    Some(format!("no column {}; the columns are {found:?}; {fix}", missing.join(" or ")))
+}
+
+/// Compares names without regard to letter case and word separators.
+pub(crate) fn is_same_name(left: &str, right: &str) -> bool {
+    fn fold(name: &str) -> impl Iterator<Item = char> {
+        name.chars()
+            .filter(|&character| !character.is_whitespace() && !"_-".contains(character))
+            .flat_map(char::to_lowercase)
+    }
+    fold(left).eq(fold(right))
+}

@@ -1,0 +1,127 @@
+//! The formats, and the options that adapt a file to the event model.
+
+use std::str::FromStr;
+use std::sync::Arc;
+
+use jiff::tz::TimeZone;
+
+use crate::RejectedRows;
+
+/// A file format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// Apache Parquet.
+    Parquet,
+    /// The Apache Arrow IPC stream format.
+    Arrow,
+    /// Delimited text.
+    Csv,
+    /// One JSON object per line.
+    Ndjson,
+}
+
+impl Format {
+    /// Every format.
+    pub const ALL: [Self; 4] = [Self::Parquet, Self::Arrow, Self::Csv, Self::Ndjson];
+
+    /// Returns the format of a `Content-Type` header, ignoring parameters such as `charset`.
+    pub fn from_content_type(content_type: &str) -> Option<Self> {
+        let media_type = content_type.split(';').next()?.trim();
+        Self::ALL.into_iter().find(|format| format.content_type().eq_ignore_ascii_case(media_type))
+    }
+
+    /// The media type.
+    pub fn content_type(self) -> &'static str {
+        match self {
+            Self::Parquet => "application/vnd.apache.parquet",
+            Self::Arrow => "application/vnd.apache.arrow.stream",
+            Self::Csv => "text/csv",
+            Self::Ndjson => "application/x-ndjson",
+        }
+    }
+
+    /// The usual file extension, without a dot.
+    pub fn extension(self) -> &'static str {
+        match self {
+            Self::Parquet => "parquet",
+            Self::Arrow => "arrow",
+            Self::Csv => "csv",
+            Self::Ndjson => "ndjson",
+        }
+    }
+}
+
+impl FromStr for Format {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name.to_ascii_lowercase().as_str() {
+            "parquet" => Ok(Self::Parquet),
+            "arrow" | "arrows" => Ok(Self::Arrow),
+            "csv" | "tsv" => Ok(Self::Csv),
+            "ndjson" | "jsonl" | "json" => Ok(Self::Ndjson),
+            _ => Err(format!("unknown format {name:?}: expected parquet, arrow, csv or ndjson")),
+        }
+    }
+}
+
+/// Which number of a date such as `01/02/2024` is the day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    /// `dmy`: 1 February.
+    DayFirst,
+    /// `mdy`: January 2.
+    MonthFirst,
+}
+
+impl FromStr for DateOrder {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name.to_ascii_lowercase().as_str() {
+            "dmy" => Ok(Self::DayFirst),
+            "mdy" => Ok(Self::MonthFirst),
+            _ => Err(format!("unknown date order {name:?}: expected dmy or mdy")),
+        }
+    }
+}
+
+/// The character before the fraction of a number written as text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DecimalSeparator {
+    /// `point`: `1,234.5`.
+    Point,
+    /// `comma`: `1.234,5`.
+    Comma,
+}
+
+impl FromStr for DecimalSeparator {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name.to_ascii_lowercase().as_str() {
+            "point" | "." => Ok(Self::Point),
+            "comma" | "," => Ok(Self::Comma),
+            _ => Err(format!("unknown decimal separator {name:?}: expected point or comma")),
+        }
+    }
+}
+
+/// How to read an input. The default suits any file that is not ambiguous.
+#[derive(Clone, Debug, Default)]
+pub struct ReadOptions {
+    /// `(from, to)` column names. An empty `to` drops the column.
+    pub renames: Vec<(String, String)>,
+    /// The column names of a CSV file that has no header.
+    pub header: Option<Vec<String>>,
+    /// The type of every event of a file that has no `event_type` column.
+    pub event_type: Option<String>,
+    /// The order of day and month; by default the one that the file's other dates prove.
+    pub date_order: Option<DateOrder>,
+    /// The decimal separator; by default the one that the file's other numbers prove.
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// The time zone of timestamps that have no offset; by default UTC.
+    pub timezone: Option<TimeZone>,
+    /// Where invalid rows go. By default the first one is an error.
+    pub rejected_rows: Option<Arc<RejectedRows>>,
+}

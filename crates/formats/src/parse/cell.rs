@@ -1,0 +1,218 @@
+//! A value as a file holds it, and its conversion to each column type.
+
+use std::borrow::Cow;
+
+use userseq_model::{DECIMAL_SCALE, Id, PropertyType, Timestamp};
+use userseq_model::{format_decimal, format_timestamp, parse_decimal, round_to_decimal};
+
+use super::number::{NumberReadings, parse_integer};
+use super::timestamp::{check_timestamp, convert_epoch, convert_local_time, parse_timestamp};
+use super::{Conventions, Problem};
+use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES};
+
+/// A float represents every integer below this magnitude, so an id below it has lost no digit.
+const MAX_EXACT_FLOAT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+/// What pandas, R, spreadsheets and databases write for a missing number. In a `string` column these stay text.
+const NULL_MARKERS: [&str; 7] = ["", "null", "none", "nan", "na", "n/a", "#n/a"];
+
+/// A value that is not yet converted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cell<'a> {
+    Null,
+    /// An unquoted CSV field. Spaces around it are dropped, except around an id.
+    Bare(&'a str),
+    /// A quoted CSV field.
+    Quoted(&'a str),
+    /// A JSON or Arrow string. Unlike a CSV field, it makes an inferred property a `string`.
+    String(&'a str),
+    /// A number in plain or exponent notation.
+    Number(&'a str),
+    Integer(i64),
+    Float(f64),
+    /// A decimal in millionths.
+    Decimal(i64),
+    Boolean(bool),
+    /// An Arrow timestamp that has a time zone.
+    Timestamp(Timestamp),
+    /// An Arrow timestamp without a time zone, or a date.
+    LocalTimestamp(Timestamp),
+    /// The text of a list or an object.
+    Nested(&'a str),
+}
+
+impl<'a> Cell<'a> {
+    /// Returns the value as text; `None` for null.
+    #[inline(always)]
+    pub(crate) fn spell(self) -> Option<Cow<'a, str>> {
+        Some(match self {
+            Self::Null => return None,
+            Self::Bare(text) => text.trim_ascii().into(),
+            Self::Quoted(text) | Self::String(text) | Self::Number(text) | Self::Nested(text) => text.into(),
+            Self::Integer(value) => value.to_string().into(),
+            Self::Float(value) => format!("{value:?}").into(),
+            Self::Decimal(millionths) => format_decimal(millionths).into(),
+            Self::Boolean(value) => if value { "true" } else { "false" }.into(),
+            Self::Timestamp(timestamp) | Self::LocalTimestamp(timestamp) => format_timestamp(timestamp).into(),
+        })
+    }
+
+    /// Converts to an id; `None` for null and for empty text.
+    #[inline(always)]
+    pub(crate) fn to_id(self) -> Result<Option<IdValue<'a>>, Problem> {
+        let integer = match self {
+            Self::Null | Self::String("") => return Ok(None),
+            Self::Integer(value) => value,
+            Self::Float(value) if value.fract() == 0.0 && value.abs() < MAX_EXACT_FLOAT => value as i64,
+            Self::Number(text) if text.bytes().any(|byte| matches!(byte, b'.' | b'e' | b'E')) => parse_integer(text)
+                .filter(|value| (*value as f64).abs() < MAX_EXACT_FLOAT && !text.contains(['e', 'E']))
+                .ok_or(Problem::InexactId)?,
+            Self::Bare(text) if is_spreadsheet_exponent(text) => return Err(Problem::InexactId),
+            Self::Bare(text) | Self::Quoted(text) | Self::String(text) | Self::Number(text) => {
+                return Ok(Some(IdValue::Parsed(Id::parse(check_length(text, MAX_KEY_BYTES)?))));
+            }
+            Self::Float(_) | Self::Decimal(_) => return Err(Problem::InexactId),
+            Self::Nested(_) => return Err(Problem::Nested),
+            Self::Boolean(_) | Self::Timestamp(_) | Self::LocalTimestamp(_) => return Err(Problem::NotText),
+        };
+        Ok(Some(IdValue::Integer(integer)))
+    }
+
+    #[inline(always)]
+    pub(crate) fn to_timestamp(self, conventions: &Conventions) -> Result<Timestamp, Problem> {
+        match self {
+            Self::Timestamp(timestamp) => check_timestamp(timestamp),
+            Self::LocalTimestamp(timestamp) if conventions.get_timezone().is_none() => check_timestamp(timestamp),
+            Self::LocalTimestamp(timestamp) => {
+                let instant = jiff::Timestamp::from_microsecond(timestamp).map_err(|_| Problem::TimestampOutOfRange)?;
+                convert_local_time(jiff::tz::Offset::UTC.to_datetime(instant), conventions.get_timezone())
+            }
+            Self::Integer(number) => convert_epoch(number),
+            _ => parse_timestamp(self.spell().ok_or(Problem::Missing)?.trim_ascii(), conventions),
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn to_event_type(self) -> Result<Cow<'a, str>, Problem> {
+        let name = self.to_text()?.filter(|name| !name.is_empty()).ok_or(Problem::Missing)?;
+        check_length(name, MAX_KEY_BYTES)
+    }
+
+    #[inline(always)]
+    pub(crate) fn to_occurrence(self) -> Result<u32, Problem> {
+        let occurrence = match self {
+            Self::Null => Some(0),
+            Self::Integer(value) => value.try_into().ok(),
+            _ => self.spell().and_then(|text| text.parse().ok()),
+        };
+        occurrence.ok_or(Problem::NotOccurrence)
+    }
+
+    /// Converts to the value of a `string` property.
+    #[inline(always)]
+    pub(crate) fn to_text(self) -> Result<Option<Cow<'a, str>>, Problem> {
+        match self {
+            Self::Nested(_) => Err(Problem::Nested),
+            _ => self.spell().map(|text| check_length(text, MAX_STRING_BYTES)).transpose(),
+        }
+    }
+
+    /// Converts to the stored value of an `integer`, `decimal` or `boolean` property of the file's `column`.
+    #[inline(always)]
+    pub(crate) fn to_number(
+        self,
+        property_type: PropertyType,
+        column: &str,
+        conventions: &Conventions,
+    ) -> Result<Option<i64>, Problem> {
+        let number = match (self, property_type) {
+            (Self::Null, _) => return Ok(None),
+            (Self::Integer(value), PropertyType::Integer) | (Self::Decimal(value), PropertyType::Decimal) => value,
+            (Self::Integer(value), PropertyType::Decimal) => {
+                value.checked_mul(DECIMAL_SCALE).ok_or(Problem::DecimalOutOfRange)?
+            }
+            (Self::Float(value), PropertyType::Decimal) => round_to_decimal(value).ok_or(Problem::DecimalOutOfRange)?,
+            (Self::Boolean(value), PropertyType::Boolean) => value.into(),
+            _ => return self.parse_number(property_type, column, conventions),
+        };
+        Ok(Some(number))
+    }
+
+    fn parse_number(
+        self,
+        property_type: PropertyType,
+        column: &str,
+        conventions: &Conventions,
+    ) -> Result<Option<i64>, Problem> {
+        let spelling = self.spell().unwrap_or_default();
+        let text = spelling.trim_ascii();
+        let wrong_type = Problem::WrongType(property_type);
+        let plain = match self {
+            _ if is_null_marker(text) => return Ok(None),
+            _ if property_type == PropertyType::Boolean => return parse_boolean(text).map(Some).ok_or(wrong_type),
+            Self::Number(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
+            _ => choose_reading(text, column, conventions)?,
+        };
+        match plain {
+            Some(plain) if property_type == PropertyType::Integer => parse_integer(&plain).map(Some).ok_or(wrong_type),
+            Some(plain) => parse_decimal(&plain).map(Some).ok_or(Problem::DecimalOutOfRange),
+            None => Err(wrong_type),
+        }
+    }
+}
+
+/// An id that is not yet in its canonical form, since a negative integer has no spelling to borrow.
+#[derive(Clone, Copy)]
+pub(crate) enum IdValue<'a> {
+    Integer(i64),
+    Parsed(Id<'a>),
+}
+
+impl IdValue<'_> {
+    #[inline(always)]
+    pub(crate) fn append_to(self, column: &mut userseq_model::IdColumn) {
+        match self {
+            Self::Integer(value) => column.push_integer(value),
+            Self::Parsed(id) => column.push(id),
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn is_null_marker(text: &str) -> bool {
+    !text.starts_with(|character: char| character.is_ascii_digit())
+        && NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+}
+
+/// Returns the plain spelling of `text`, or `None` if it is no number.
+fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) -> Result<Option<Cow<'a, str>>, Problem> {
+    let readings = NumberReadings::parse(text);
+    match (conventions.options.decimal_separator, &readings.point, &readings.comma) {
+        (Some(separator), ..) => Ok(readings.select(separator)),
+        (None, Some(point), Some(comma)) if point != comma => {
+            let separator = conventions.detect_decimal_separator(column, text).ok_or(Problem::AmbiguousNumber)?;
+            Ok(readings.select(separator))
+        }
+        _ => Ok(readings.point.or(readings.comma)),
+    }
+}
+
+fn parse_boolean(text: &str) -> Option<i64> {
+    let is_one_of = |words: [&str; 5]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
+    if is_one_of(["true", "t", "yes", "y", "1"]) {
+        Some(1)
+    } else {
+        is_one_of(["false", "f", "no", "n", "0"]).then_some(0)
+    }
+}
+
+/// Returns whether `text` looks like `1.23457E+18`, which is how a spreadsheet saves a long id.
+#[inline]
+fn is_spreadsheet_exponent(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'1'..=b'9', b'.' | b',' | b'E', ..] | [b'1'..=b'9', b'e', b'+', ..])
+        && matches!(text.as_bytes(), [.., b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'])
+}
+
+#[inline(always)]
+fn check_length<T: AsRef<str>>(text: T, max_byte_count: usize) -> Result<T, Problem> {
+    if text.as_ref().len() <= max_byte_count { Ok(text) } else { Err(Problem::TooLong(max_byte_count)) }
+}

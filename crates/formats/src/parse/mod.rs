@@ -1,0 +1,14 @@
+//! Converts single values to the types of the event model. Every format goes through [`Cell`], so all follow one rule.
+
+mod cell;
+mod conventions;
+mod date;
+mod number;
+mod problem;
+mod timestamp;
+
+pub(crate) use cell::{Cell, IdValue, is_null_marker};
+pub(crate) use conventions::Conventions;
+pub(crate) use date::DateReadings;
+pub(crate) use number::{NumberReadings, parse_integer};
+pub(crate) use problem::Problem;

@@ -1,0 +1,60 @@
+//! Everything that can be wrong with a value or a row.
+
+use userseq_model::PropertyType;
+
+/// The cause of a [`RowError`](crate::RowError), which adds the file, row, column and value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Problem {
+    #[error("a value is required")]
+    Missing,
+    #[error("exceeds the limit of {0} bytes")]
+    TooLong(usize),
+    #[error("expected a value of type {0}")]
+    WrongType(PropertyType),
+    #[error("outside the range of a decimal, about ±9.2e12")]
+    DecimalOutOfRange,
+    #[error("the number is ambiguous; pass --decimal-separator point or --decimal-separator comma")]
+    AmbiguousNumber,
+    #[error("a nested value cannot be loaded; flatten it into columns, or drop the column with --rename COLUMN=")]
+    Nested,
+    #[error("expected text or an integer")]
+    NotText,
+    #[error("an id written as a floating-point number may have lost digits; export the column as text")]
+    InexactId,
+    #[error("expected an occurrence number from 0 to {}", u32::MAX)]
+    NotOccurrence,
+    #[error("expected a timestamp, such as 2026-11-01T09:30:00Z, or an epoch number")]
+    NotTimestamp,
+    #[error("as an epoch number this is before 1980 or after 2100; the value may be cut off")]
+    EpochOutOfRange,
+    #[error("this looks like a spreadsheet's serial date; format the column as a date and time before saving")]
+    SpreadsheetSerial,
+    #[error("outside the years 1 to 9000")]
+    TimestampOutOfRange,
+    #[error("the date is ambiguous; pass --date-order dmy or --date-order mdy")]
+    AmbiguousDate,
+    #[error("not a valid date under the given --date-order")]
+    WrongDateOrder,
+    #[error("unknown or ambiguous time zone; use Z, an offset such as -05:00, or a name such as America/New_York")]
+    UnknownTimezone,
+    #[error("this local time is skipped or repeated by a clock change; add an offset such as -05:00")]
+    AmbiguousLocalTime,
+    #[error("{0}")]
+    Column(Box<str>),
+    #[error("the row has two values for this column")]
+    RepeatedColumn,
+    #[error("not valid UTF-8; save the file as UTF-8")]
+    NotUtf8,
+    #[error("a quoted field has no closing quote; the file may be truncated")]
+    UnclosedQuote,
+    #[error("text follows a closing quote; write a quote inside a quoted field as \"\"")]
+    TextAfterQuote,
+    #[error("the row has {found} fields and the header {expected}; it may be cut off")]
+    TooFewFields { found: usize, expected: usize },
+    #[error("field {0} has no column name in the header; quote values that contain the delimiter")]
+    UnnamedField(usize),
+    #[error("expected one JSON object per line; convert a JSON array with jq -c '.[]'")]
+    NotJsonObject,
+    #[error("invalid JSON ({0}); each line must be one complete object")]
+    InvalidJson(Box<str>),
+}

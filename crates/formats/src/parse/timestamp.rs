@@ -1,0 +1,165 @@
+//! Timestamps: epoch numbers, RFC 3339, and the spellings of warehouses and spreadsheets.
+
+use jiff::civil::{Date, DateTime, Time};
+use jiff::tz::{Offset, TimeZone};
+use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Timestamp, parse_fixed_point};
+
+use super::date::{DateReadings, Scanner};
+use super::number::is_plain_number;
+use super::{Conventions, Problem};
+
+/// The years 1980 to 2100. An epoch number outside them is more probably cut off or in another unit.
+const EPOCH_RANGE: std::ops::Range<Timestamp> = 315_532_800_000_000..4_133_980_800_000_000;
+/// Spreadsheets count days from 1900; these are the years 1980 to 2100.
+const SPREADSHEET_SERIAL_RANGE: std::ops::Range<i64> = 29_221..73_416;
+
+pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<Timestamp, Problem> {
+    if let Ok(number) = text.parse() {
+        return convert_epoch(number);
+    } else if is_plain_number(text) {
+        return parse_fractional_epoch(text);
+    }
+    let mut scanner = Scanner(text);
+    let date = choose_date(DateReadings::take(&mut scanner).ok_or(Problem::NotTimestamp)?, conventions)?;
+    let time = take_time(&mut scanner).ok_or(Problem::NotTimestamp)?;
+    let datetime = date.to_datetime(time);
+    scanner.skip_spaces();
+    if scanner.0.is_empty() {
+        return convert_local_time(datetime, conventions.get_timezone());
+    }
+    if let Some(offset) = parse_offset(scanner.0) {
+        return convert_with_offset(datetime, offset);
+    }
+    // Abbreviations such as CST or IST name several zones; only IANA names with an area are accepted.
+    let name = scanner.0.trim_matches(['[', ']']);
+    let timezone = TimeZone::get(name).ok().filter(|_| name.contains('/')).ok_or(Problem::UnknownTimezone)?;
+    convert_local_time(datetime, Some(&timezone))
+}
+
+/// Reads `number` as seconds, milliseconds, microseconds or nanoseconds since 1970, by its magnitude.
+#[inline]
+pub(crate) fn convert_epoch(number: i64) -> Result<Timestamp, Problem> {
+    let timestamp = match get_epoch_places(number) {
+        Some(place_count) => number.saturating_mul(10_i64.pow(place_count)),
+        None => number / 1000,
+    };
+    match timestamp {
+        _ if EPOCH_RANGE.contains(&timestamp) => Ok(timestamp),
+        _ if SPREADSHEET_SERIAL_RANGE.contains(&number) => Err(Problem::SpreadsheetSerial),
+        _ => Err(Problem::EpochOutOfRange),
+    }
+}
+
+/// Returns the decimal places from the unit of the epoch `number` to microseconds; `None` for nanoseconds.
+#[inline]
+fn get_epoch_places(number: i64) -> Option<u32> {
+    match number {
+        ..100_000_000_000 => Some(6),
+        100_000_000_000..100_000_000_000_000 => Some(3),
+        100_000_000_000_000..100_000_000_000_000_000 => Some(0),
+        _ => None,
+    }
+}
+
+fn parse_fractional_epoch(text: &str) -> Result<Timestamp, Problem> {
+    let parse = |place_count| parse_fixed_point(text, place_count).and_then(|number| i64::try_from(number).ok());
+    let whole = parse(0).ok_or(Problem::EpochOutOfRange)?;
+    let rounded = convert_epoch(whole)?;
+    Ok(get_epoch_places(whole).and_then(parse).unwrap_or(rounded))
+}
+
+#[inline]
+pub(crate) fn check_timestamp(timestamp: Timestamp) -> Result<Timestamp, Problem> {
+    if (MIN_TIMESTAMP..=MAX_TIMESTAMP).contains(&timestamp) { Ok(timestamp) } else { Err(Problem::TimestampOutOfRange) }
+}
+
+/// Converts a time without an offset, which is in `timezone` or else in UTC.
+pub(crate) fn convert_local_time(datetime: DateTime, timezone: Option<&TimeZone>) -> Result<Timestamp, Problem> {
+    let Some(timezone) = timezone else { return convert_with_offset(datetime, Offset::UTC) };
+    let timestamp = timezone.to_ambiguous_timestamp(datetime).unambiguous().map_err(|_| Problem::AmbiguousLocalTime)?;
+    check_timestamp(timestamp.as_microsecond())
+}
+
+#[inline]
+fn convert_with_offset(datetime: DateTime, offset: Offset) -> Result<Timestamp, Problem> {
+    check_timestamp(offset.to_timestamp(datetime).map_err(|_| Problem::TimestampOutOfRange)?.as_microsecond())
+}
+
+#[inline]
+fn choose_date(readings: DateReadings, conventions: &Conventions) -> Result<Date, Problem> {
+    if let Some(order) = conventions.get_declared_date_order() {
+        return readings.get(order).ok_or(Problem::WrongDateOrder);
+    }
+    match (readings.day_first, readings.month_first) {
+        _ if readings.has_short_year => Err(Problem::AmbiguousDate),
+        (Some(day_first), Some(month_first)) if day_first != month_first => {
+            conventions.detect_date_order().and_then(|order| readings.get(order)).ok_or(Problem::AmbiguousDate)
+        }
+        (day_first, month_first) => day_first.or(month_first).ok_or(Problem::NotTimestamp),
+    }
+}
+
+/// Takes the time that follows a date: midnight if the text ends there. Digits past microseconds are dropped.
+#[inline]
+fn take_time(scanner: &mut Scanner<'_>) -> Option<Time> {
+    if scanner.0.is_empty() {
+        return Some(Time::midnight());
+    }
+    scanner.take_one_of(b"Tt ,_:")?;
+    scanner.skip_spaces();
+    let (mut hour, _) = scanner.take_number(2)?;
+    let separator = scanner.take_one_of(b":.");
+    let take_two_digits = |scanner: &mut Scanner<'_>| scanner.take_number(2).filter(|(_, length)| *length == 2);
+    let (minute, _) = take_two_digits(scanner)?;
+    let has_seconds = match separator {
+        Some(separator) => scanner.take_one_of(&[separator]).is_some(),
+        None => scanner.0.starts_with(|character: char| character.is_ascii_digit()),
+    };
+    let second = if has_seconds { take_two_digits(scanner)?.0 } else { 0 };
+    let mut microsecond = 0;
+    if has_seconds && scanner.take_one_of(b".,").is_some() {
+        let (fraction, length) = scanner.take_number(6)?;
+        microsecond = fraction * 10_i32.pow(6 - length as u32);
+        scanner.take_while(usize::MAX, u8::is_ascii_digit);
+    }
+    scanner.skip_spaces();
+    if let Some(hour_offset) = take_meridiem(scanner) {
+        hour = (1..=12).contains(&hour).then_some(hour % 12 + hour_offset)?;
+    }
+    // A leap second is read as the second before it.
+    let second = if second == 60 { 59 } else { second };
+    Time::new(hour as i8, minute as i8, second as i8, microsecond * 1000).ok()
+}
+
+/// Takes `AM` or `PM`, but not the start of `America/Lima`; returns the hours to add.
+#[inline]
+fn take_meridiem(scanner: &mut Scanner<'_>) -> Option<i32> {
+    let [letter, b'M' | b'm', rest @ ..] = scanner.0.as_bytes() else { return None };
+    let hour_offset = match letter {
+        _ if rest.first().is_some_and(u8::is_ascii_alphabetic) => return None,
+        b'A' | b'a' => 0,
+        b'P' | b'p' => 12,
+        _ => return None,
+    };
+    scanner.0 = &scanner.0[2..];
+    Some(hour_offset)
+}
+
+/// Parses `Z`, `UTC`, `GMT` or an offset. A zone name after an offset is redundant and ignored.
+#[inline]
+fn parse_offset(text: &str) -> Option<Offset> {
+    let mut scanner = Scanner(text);
+    if ["Z", "UTC", "GMT"].iter().any(|name| scanner.take_word(name)) && matches!(scanner.0, "" | "[UTC]") {
+        return Some(Offset::UTC);
+    }
+    let sign = if scanner.take_one_of(b"+-")? == b'-' { -1 } else { 1 };
+    let (hours, _) = scanner.take_number(2)?;
+    let has_colon = scanner.take_one_of(b":").is_some();
+    let minutes = match scanner.take_number(2) {
+        Some((minutes @ ..60, 2)) => minutes,
+        None if !has_colon => 0,
+        _ => return None,
+    };
+    let is_complete = scanner.0.is_empty() || scanner.0.starts_with([' ', '[']);
+    Offset::from_seconds(sign * (hours * 3600 + minutes * 60)).ok().filter(|_| is_complete)
+}

@@ -1,0 +1,164 @@
+//! An input of any format whose header has been read, and its division into blocks of rows.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use arrow_array::RecordBatch;
+use arrow_schema::SchemaRef;
+
+use crate::arrow::{IpcReader, ParquetFile, get_header};
+use crate::source::{self, Content, Source};
+use crate::text::{Chunk, Syntax, TextReader};
+use crate::{Error, Format, ReadOptions, Result};
+
+/// The most rows of a batch decoded from Parquet or Arrow: enough to make copying its dictionaries cheap.
+const MAX_BATCH_ROW_COUNT: usize = 128 << 10;
+/// The most rows times columns of such a batch.
+const MAX_BATCH_CELL_COUNT: usize = 4 << 20;
+
+/// Consecutive rows that can be decoded independently of the others.
+pub(crate) enum Block {
+    Text {
+        syntax: Arc<Syntax>,
+        chunk: Chunk,
+    },
+    /// `batches` is lazy. `first_row` numbers the first row in its input, from 1.
+    Arrow {
+        batches: Box<dyn Iterator<Item = Result<RecordBatch>> + Send>,
+        first_row: u64,
+    },
+}
+
+/// The blocks of an input in order, each with the bytes of the input that it accounts for.
+pub(crate) type Blocks = Box<dyn Iterator<Item = Result<(Block, u64)>> + Send>;
+
+/// The columns of an input.
+pub(crate) enum Layout {
+    Text(Arc<Syntax>),
+    Arrow(SchemaRef),
+}
+
+impl Layout {
+    pub(crate) fn get_header(&self) -> Vec<String> {
+        match self {
+            Self::Text(syntax) => syntax.header().to_vec(),
+            Self::Arrow(schema) => get_header(schema),
+        }
+    }
+
+    /// Returns whether every row has the header's columns, which is not so in NDJSON.
+    pub(crate) fn is_fixed(&self) -> bool {
+        !matches!(self, Self::Text(syntax) if syntax.delimiter().is_none())
+    }
+
+    pub(crate) fn is_semicolon_delimited(&self) -> bool {
+        matches!(self, Self::Text(syntax) if syntax.delimiter() == Some(b';'))
+    }
+}
+
+/// What is known about an input before it is opened.
+#[derive(Clone)]
+pub(crate) struct Descriptor {
+    pub name: String,
+    /// The format that a file extension or a content type gives; the first bytes decide otherwise.
+    pub format: Option<Format>,
+    pub options: ReadOptions,
+    /// The bytes of text to gather into one block.
+    pub min_chunk_bytes: usize,
+}
+
+pub(crate) struct BlockReader {
+    pub layout: Layout,
+    pub blocks: Blocks,
+}
+
+impl BlockReader {
+    pub(crate) fn open_source(descriptor: &Descriptor, source: &Source) -> Result<Self> {
+        let reader = source.open().map_err(|cause| Error::from_read(&descriptor.name, cause))?;
+        Self::open(descriptor, reader, Some(source))
+    }
+
+    /// `source` holds the bytes of `reader`, if they can be read again.
+    pub(crate) fn open(descriptor: &Descriptor, reader: source::Reader, source: Option<&Source>) -> Result<Self> {
+        let name = &descriptor.name;
+        let content = Content::open(reader).map_err(|cause| Error::from_read(name, cause))?;
+        let (position, mut reported_byte_count) = (content.position.clone(), 0);
+        let add_byte_count = move |block: Result<Block>| {
+            let start = std::mem::replace(&mut reported_byte_count, position.load(Ordering::Relaxed));
+            Ok((block?, reported_byte_count - start))
+        };
+        match detect_format(descriptor, &content.magic)? {
+            Some(Format::Parquet) => Self::open_parquet(name, content, source),
+            Some(Format::Arrow) => {
+                let reader = IpcReader::open(name, content.reader)?;
+                let layout = Layout::Arrow(reader.schema());
+                Ok(Self { layout, blocks: Box::new(split_record_batches(reader).map(add_byte_count)) })
+            }
+            text_format => {
+                let reader = TextReader::open(name, content.reader, text_format, &descriptor.options)?;
+                let syntax = Arc::new(reader.syntax.clone());
+                let layout = Layout::Text(syntax.clone());
+                let chunks = reader.into_chunks(name, descriptor.min_chunk_bytes);
+                let blocks = chunks.map(move |chunk| Ok(Block::Text { syntax: syntax.clone(), chunk: chunk? }));
+                Ok(Self { layout, blocks: Box::new(blocks.map(add_byte_count)) })
+            }
+        }
+    }
+
+    fn open_parquet(name: &str, content: Content, source: Option<&Source>) -> Result<Self> {
+        let source = match source {
+            Some(source) if !content.is_compressed => Ok(source.clone()),
+            _ => Source::spool(content.reader),
+        };
+        let source = source.map_err(|cause| Error::from_read(name, cause))?;
+        let byte_count = match content.is_compressed {
+            true => content.position.load(Ordering::Relaxed),
+            false => source.get_byte_count().map_err(|cause| Error::from_read(name, cause))?,
+        };
+        let file = ParquetFile::open(name, source)?;
+        let (layout, batch_row_count) = (Layout::Arrow(file.schema()), get_batch_row_count(&file.schema()));
+        let (group_count, mut next_row) = (file.row_groups().len() as u64, 1_u64);
+        let blocks = (0..group_count).map(move |index| {
+            let first_row = next_row;
+            next_row = next_row.saturating_add_signed(file.row_groups()[index as usize].num_rows());
+            let block = Block::Arrow { batches: file.read_row_group(index as usize, batch_row_count), first_row };
+            Ok((block, byte_count / group_count + u64::from(index < byte_count % group_count)))
+        });
+        Ok(Self { layout, blocks: Box::new(blocks) })
+    }
+}
+
+/// Returns the format, or `None` for a text whose first line must decide.
+fn detect_format(descriptor: &Descriptor, magic: &[u8]) -> Result<Option<Format>> {
+    let unsupported = |kind| {
+        Err(Error::from_input(
+            &descriptor.name,
+            format!("{kind}; expected Parquet, Arrow, CSV or NDJSON, plain or with gzip or zstd"),
+        ))
+    };
+    match magic {
+        [b'P', b'A', b'R', b'1', ..] => Ok(Some(Format::Parquet)),
+        [0xff, 0xff, 0xff, 0xff, ..] | [b'A', b'R', b'R', b'O', b'W', b'1', ..] => Ok(Some(Format::Arrow)),
+        [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => unsupported("this is a workbook or a ZIP archive"),
+        [b'B', b'Z', b'h', b'1'..=b'9', b'1', ..] | [0xfd, b'7', b'z', b'X', b'Z', ..] => {
+            unsupported("this is a bzip2 or xz file")
+        }
+        _ => Ok(descriptor.format),
+    }
+}
+
+fn get_batch_row_count(schema: &arrow_schema::Schema) -> usize {
+    (MAX_BATCH_CELL_COUNT / schema.fields().len().max(1)).clamp(1, MAX_BATCH_ROW_COUNT)
+}
+
+/// Makes one block of each record batch, however large its writer made it, and slices that into bounded batches.
+fn split_record_batches(reader: IpcReader) -> impl Iterator<Item = Result<Block>> {
+    let (batch_row_count, mut next_row) = (get_batch_row_count(&reader.schema()), 1_u64);
+    reader.map(move |batch| {
+        let (batch, first_row) = (batch?, next_row);
+        next_row = next_row.saturating_add(batch.num_rows() as u64);
+        let starts = (0..batch.num_rows()).step_by(batch_row_count);
+        let batches = starts.map(move |start| Ok(batch.slice(start, batch_row_count.min(batch.num_rows() - start))));
+        Ok(Block::Arrow { batches: Box::new(batches), first_row })
+    })
+}

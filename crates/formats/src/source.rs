@@ -1,0 +1,108 @@
+//! Where an input's bytes come from, and their decompression.
+
+use std::fs::File;
+use std::io::{self, Cursor, Read};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use tempfile::NamedTempFile;
+
+/// Enough for the magic number of every format and compression.
+const MAGIC_LENGTH: u64 = 8;
+
+pub(crate) type Reader = Box<dyn Read + Send>;
+
+/// Bytes that can be read more than once. A file is opened for each read, so a load may have any number of inputs.
+#[derive(Clone)]
+pub(crate) enum Source {
+    /// A path, which may own a temporary file.
+    File(Arc<dyn AsRef<Path> + Send + Sync>),
+    Memory(Bytes),
+}
+
+impl Source {
+    /// Copies `reader` to a temporary file.
+    pub(crate) fn spool(mut reader: impl Read) -> io::Result<Self> {
+        let mut file = NamedTempFile::new()?;
+        io::copy(&mut reader, &mut file)?;
+        Ok(Self::File(Arc::new(file.into_temp_path())))
+    }
+
+    pub(crate) fn open(&self) -> io::Result<Reader> {
+        Ok(match self {
+            Self::File(path) => Box::new(File::open(&**path)?),
+            Self::Memory(bytes) => Box::new(Cursor::new(bytes.clone())),
+        })
+    }
+
+    pub(crate) fn get_byte_count(&self) -> io::Result<u64> {
+        Ok(match self {
+            Self::File(path) => std::fs::metadata(&**path)?.len(),
+            Self::Memory(bytes) => bytes.len() as u64,
+        })
+    }
+}
+
+/// The decompressed bytes of an input.
+pub(crate) struct Content {
+    pub reader: Reader,
+    /// The first bytes of `reader`.
+    pub magic: Vec<u8>,
+    pub is_compressed: bool,
+    /// The bytes read so far, before decompression.
+    pub position: Arc<AtomicU64>,
+}
+
+impl Content {
+    /// Wraps `reader` in the gzip or zstd decoder that its first bytes call for.
+    pub(crate) fn open(reader: Reader) -> io::Result<Self> {
+        let position = Arc::new(AtomicU64::new(0));
+        let (magic, reader) = peek_magic(Box::new(CountingReader { reader, position: position.clone() }))?;
+        let decoder: Reader = match magic[..] {
+            [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(reader)),
+            // A zstd frame, or the skippable frame with which parallel compressors start.
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Box::new(zstd::Decoder::new(reader)?),
+            _ => return Ok(Self { reader, magic, is_compressed: false, position }),
+        };
+        let (magic, reader) = peek_magic(decoder)?;
+        Ok(Self { reader, magic, is_compressed: true, position })
+    }
+}
+
+/// Returns the decompressed `bytes`, or `FileTooLarge` past `max_byte_count`.
+pub(crate) fn decompress_bytes(bytes: Bytes, max_byte_count: u64) -> io::Result<Bytes> {
+    let content = Content::open(Box::new(Cursor::new(bytes.clone())))?;
+    let decompressed = if content.is_compressed {
+        let mut buffer = Vec::new();
+        content.reader.take(max_byte_count + 1).read_to_end(&mut buffer)?;
+        buffer.into()
+    } else {
+        bytes
+    };
+    if decompressed.len() as u64 > max_byte_count {
+        let message = format!("exceeds the limit of {max_byte_count} bytes after decompression; send smaller batches");
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(decompressed)
+}
+
+fn peek_magic(mut reader: Reader) -> io::Result<(Vec<u8>, Reader)> {
+    let mut magic = Vec::new();
+    reader.by_ref().take(MAGIC_LENGTH).read_to_end(&mut magic)?;
+    Ok((magic.clone(), Box::new(Cursor::new(magic).chain(reader))))
+}
+
+struct CountingReader {
+    reader: Reader,
+    position: Arc<AtomicU64>,
+}
+
+impl Read for CountingReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.reader.read(buffer)?;
+        self.position.fetch_add(byte_count as u64, Ordering::Relaxed);
+        Ok(byte_count)
+    }
+}

@@ -1,0 +1,151 @@
+//! One pass over a whole input that records what its values prove: property types, date order, decimal separators.
+//!
+//! It runs at most once per input, and only to infer a schema or to settle an ambiguous value.
+
+use std::sync::{Arc, LazyLock};
+
+use crate::arrow::{ArrowColumn, get_header};
+use crate::error::shorten_text;
+use crate::evidence::Evidence;
+use crate::limits::MAX_COLUMN_COUNT;
+use crate::names::{ColumnNames, Reserved, Role};
+use crate::parallel::map_in_parallel;
+use crate::parse::{Cell, DateReadings};
+use crate::reader::{Block, BlockReader, Descriptor};
+use crate::source::Source;
+use crate::unit::stop_after_error;
+use crate::{DateOrder, DecimalSeparator, Error, Result};
+
+/// A survey that runs on first use.
+pub(crate) type LazySurvey = Arc<LazyLock<Result<Survey>, Box<dyn FnOnce() -> Result<Survey> + Send>>>;
+
+pub(crate) struct ColumnSurvey {
+    /// The column's name in the file.
+    pub name: String,
+    pub role: Role,
+    pub evidence: Evidence,
+    /// The row number and the start of the first value that only a `string` can hold.
+    pub first_text: Option<(u64, String)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    /// In order of first appearance.
+    pub columns: Vec<ColumnSurvey>,
+    /// Whether some date is valid only in this order.
+    has_day_first_date: bool,
+    has_month_first_date: bool,
+    is_semicolon_delimited: bool,
+}
+
+impl Survey {
+    /// Malformed rows are skipped; reading reports them.
+    pub(crate) fn run(descriptor: &Descriptor, source: &Source) -> Result<Self> {
+        let reader = BlockReader::open_source(descriptor, source)?;
+        let (header, is_semicolon_delimited) = (reader.layout.get_header(), reader.layout.is_semicolon_delimited());
+        let names = ColumnNames::new(&header, &descriptor.options);
+        let new_survey = || Self { is_semicolon_delimited, ..Self::default() };
+        let parts = map_in_parallel(stop_after_error(reader.blocks), |block| {
+            let mut part = new_survey();
+            part.add_block(&descriptor.name, &names, block?.0)?;
+            Ok(part)
+        })?;
+        let mut survey = new_survey();
+        survey.add_columns(&names, &header);
+        for part in parts {
+            survey.merge(part);
+            if survey.columns.len() > MAX_COLUMN_COUNT {
+                let message = format!("the rows exceed the limit of {MAX_COLUMN_COUNT} columns");
+                return Err(Error::TooLarge { input: descriptor.name.clone(), message });
+            }
+        }
+        Ok(survey)
+    }
+
+    pub(crate) fn get_date_order(&self) -> Option<DateOrder> {
+        match (self.has_day_first_date, self.has_month_first_date) {
+            (true, false) => Some(DateOrder::DayFirst),
+            (false, true) => Some(DateOrder::MonthFirst),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_decimal_separator(&self, column: &str) -> Option<DecimalSeparator> {
+        let numeric_columns = self.columns.iter().filter(|column| !column.evidence.has_text());
+        let file_evidence = numeric_columns.fold(Evidence::default(), |evidence, column| evidence | column.evidence);
+        let column = self.columns.iter().find(|other| other.name == column)?;
+        column.evidence.get_decimal_separator(file_evidence, self.is_semicolon_delimited)
+    }
+
+    fn add_block(&mut self, input: &str, names: &ColumnNames, block: Block) -> Result<()> {
+        match block {
+            Block::Text { syntax, chunk } => syntax.visit_records(&chunk, |record| {
+                if let Ok(row) = record.row {
+                    self.add_columns(names, row.header);
+                    row.cells().for_each(|(column_index, cell)| self.add_cell(column_index, cell, record.line));
+                }
+                Ok(())
+            }),
+            Block::Arrow { batches, mut first_row } => stop_after_error(batches).try_for_each(|batch| {
+                let batch = batch?;
+                self.add_columns(names, &get_header(batch.schema_ref()));
+                for (column_index, (field, array)) in
+                    batch.schema_ref().fields().iter().zip(batch.columns()).enumerate()
+                {
+                    if self.columns[column_index].role != Role::Dropped {
+                        let column = ArrowColumn::new(field, array).map_err(|cause| Error::from_input(input, cause))?;
+                        (0..batch.num_rows())
+                            .for_each(|row| self.add_cell(column_index, column.get_cell(row), first_row + row as u64));
+                    }
+                }
+                first_row += batch.num_rows() as u64;
+                Ok(())
+            }),
+        }
+    }
+
+    /// Adds the columns by which `header` has grown.
+    #[inline]
+    fn add_columns(&mut self, names: &ColumnNames, header: &[String]) {
+        for name in &header[self.columns.len()..] {
+            let (role, evidence) = (names.get_role(name), Evidence::default());
+            self.columns.push(ColumnSurvey { name: name.clone(), role, evidence, first_text: None });
+        }
+    }
+
+    #[inline]
+    fn add_cell(&mut self, column_index: usize, cell: Cell<'_>, row: u64) {
+        let column = &mut self.columns[column_index];
+        match (&column.role, cell) {
+            (Role::Property { .. }, _) => {
+                let evidence = Evidence::observe(cell, self.is_semicolon_delimited);
+                if evidence.has_text() && column.first_text.is_none() {
+                    column.first_text = cell.spell().map(|text| (row, shorten_text(&text)));
+                }
+                column.evidence |= evidence;
+            }
+            (Role::Reserved(Reserved::Timestamp), Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text)) => {
+                if let Some(readings) = DateReadings::parse(text.trim_ascii()) {
+                    self.has_day_first_date |= readings.month_first.is_none();
+                    self.has_month_first_date |= readings.day_first.is_none();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds the survey of later rows.
+    fn merge(&mut self, later: Self) {
+        self.has_day_first_date |= later.has_day_first_date;
+        self.has_month_first_date |= later.has_month_first_date;
+        for later_column in later.columns {
+            match self.columns.iter_mut().find(|column| column.name == later_column.name) {
+                Some(column) => {
+                    column.evidence |= later_column.evidence;
+                    column.first_text = column.first_text.take().or(later_column.first_text);
+                }
+                None => self.columns.push(later_column),
+            }
+        }
+    }
+}

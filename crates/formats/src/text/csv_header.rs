@@ -1,0 +1,51 @@
+//! Finds the header and the delimiter of a CSV file.
+//!
+//! The header is the first line that names the required columns under some delimiter, so neither is guessed from
+//! statistics, and titles above the table need no special case.
+
+use super::chunk::Chunker;
+use super::csv::{Dialect, split_line};
+use crate::limits::MAX_TITLE_LINE_COUNT;
+use crate::names::{describe_missing_columns, find_missing_columns};
+use crate::{Error, ReadOptions, Result};
+
+const DELIMITERS: [u8; 4] = [b',', b'\t', b';', b'|'];
+
+/// Consumes the lines up to and including the header; returns the dialect and the column names.
+pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOptions) -> Result<(Dialect, Vec<String>)> {
+    if let Some(header) = &options.header {
+        let line = chunker.peek_line().map_err(|cause| Error::from_read(input, cause))?.unwrap_or_default();
+        let delimiter = split_by_each_delimiter(line)
+            .min_by_key(|(_, fields)| fields.len().abs_diff(header.len()))
+            .map_or(b',', |(delimiter, _)| delimiter);
+        return Ok((Dialect { delimiter, is_padded: false }, header.clone()));
+    }
+    let mut closest: Option<(_, Vec<String>)> = None;
+    for _ in 0..=MAX_TITLE_LINE_COUNT {
+        let Some(line) = chunker.peek_line().map_err(|cause| Error::from_read(input, cause))? else { break };
+        let (line_length, candidates) = (line.len(), Vec::from_iter(split_by_each_delimiter(line)));
+        if closest.is_none() && str::from_utf8(line).is_err() {
+            let message = "the header is not UTF-8 text; save the file as UTF-8 CSV, NDJSON or Parquet";
+            return Err(Error::from_input(input, message));
+        }
+        chunker.skip_bytes(line_length);
+        for (delimiter, fields) in candidates {
+            let header: Vec<String> = fields.iter().map(|field| field.trim().to_owned()).collect();
+            let missing_count = find_missing_columns(&header, options).len();
+            if missing_count == 0 {
+                return Ok((Dialect { delimiter, is_padded: header != fields }, header));
+            }
+            let distance = (missing_count, header.len() == 1);
+            if closest.as_ref().is_none_or(|(closest_distance, _)| distance < *closest_distance) {
+                closest = Some((distance, header));
+            }
+        }
+    }
+    let message = describe_missing_columns(&closest.map(|(_, header)| header).unwrap_or_default(), options);
+    let message = message.unwrap_or_default() + "; if the file has no header, name its columns with --header";
+    Err(Error::from_input(input, message))
+}
+
+fn split_by_each_delimiter(line: &[u8]) -> impl Iterator<Item = (u8, Vec<String>)> {
+    DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, split_line(line, delimiter)?)))
+}

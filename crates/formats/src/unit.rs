@@ -1,0 +1,125 @@
+//! Units: consecutive rows of an input that convert to events independently of the others.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use userseq_model::{EventBatch, Schema};
+
+use crate::Result;
+use crate::arrow::convert_record_batch;
+use crate::binding::{Binding, Target};
+use crate::builder::BatchBuilder;
+use crate::names::{ColumnNames, Reserved};
+use crate::parse::Conventions;
+use crate::reader::{Block, BlockReader, Blocks, Descriptor};
+use crate::survey::LazySurvey;
+use crate::text::{Chunk, Syntax};
+
+/// The events of a unit or an input, in order. It ends after its first error.
+pub type Batches = Box<dyn Iterator<Item = Result<EventBatch>> + Send>;
+
+/// The state that the units of one input share.
+struct Shared {
+    binding: Binding,
+    /// The target of each column, for the formats whose columns are fixed.
+    targets: Vec<Target>,
+    has_occurrence_column: AtomicBool,
+}
+
+/// The units of an input, in row order. Producing one is cheap and sequential; reading it is the work, for any thread.
+/// The iterator ends after its first error.
+pub struct Units {
+    shared: Arc<Shared>,
+    blocks: Blocks,
+}
+
+impl Units {
+    pub(crate) fn new(
+        descriptor: &Descriptor,
+        reader: BlockReader,
+        survey: Option<LazySurvey>,
+        schema: &Schema,
+    ) -> Result<Self> {
+        let (header, options) = (reader.layout.get_header(), descriptor.options.clone());
+        let names = ColumnNames::new(&header, &options);
+        let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
+        let conventions =
+            Conventions { options, survey, is_semicolon_delimited: reader.layout.is_semicolon_delimited() };
+        let binding = Binding { input: descriptor.name.clone(), schema: schema.clone(), names, conventions };
+        let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
+        let shared = Arc::new(Shared { binding, targets, has_occurrence_column });
+        Ok(Self { shared, blocks: Box::new(stop_after_error(reader.blocks)) })
+    }
+
+    /// Returns whether the input numbers its identical rows itself, in the reserved column `_occurrence`. Without
+    /// that column every derived id has occurrence 0. In NDJSON it is known from the first row and the units read.
+    pub fn has_occurrence_column(&self) -> bool {
+        self.shared.has_occurrence_column.load(Ordering::Relaxed)
+    }
+
+    /// Reads the units one after another, on the caller's thread.
+    pub fn into_batches(self) -> Batches {
+        let batches =
+            self.flat_map(|unit| unit.map_or_else(|error| Box::new(std::iter::once(Err(error))), Unit::read_batches));
+        Box::new(stop_after_error(batches))
+    }
+}
+
+impl Iterator for Units {
+    type Item = Result<Unit>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.blocks.next()?.map(|(block, byte_count)| Unit { shared: self.shared.clone(), block, byte_count }))
+    }
+}
+
+/// A Parquet row group, an Arrow record batch or a few megabytes of text.
+pub struct Unit {
+    shared: Arc<Shared>,
+    block: Block,
+    byte_count: u64,
+}
+
+impl Unit {
+    /// The unit's share of the input's bytes, for reporting progress.
+    pub fn byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Decodes and validates the rows. No batch is empty.
+    pub fn read_batches(self) -> Batches {
+        let shared = self.shared;
+        let batches: Batches = match self.block {
+            Block::Text { syntax, chunk } => {
+                Box::new(std::iter::once_with(move || convert_chunk(&shared, &syntax, &chunk)))
+            }
+            Block::Arrow { batches, mut first_row } => Box::new(batches.map(move |batch| {
+                let batch = batch?;
+                let events = convert_record_batch(&shared.binding, &shared.targets, &batch, first_row);
+                first_row = first_row.saturating_add(batch.num_rows() as u64);
+                events
+            })),
+        };
+        Box::new(stop_after_error(batches).filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)))
+    }
+}
+
+fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Result<EventBatch> {
+    let mut builder = BatchBuilder::new(&shared.binding);
+    syntax.visit_records(chunk, |record| {
+        match record.row.and_then(|row| builder.push_row(row.header, row.cells())) {
+            Ok(()) => Ok(()),
+            Err(problem) => shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)),
+        }
+    })?;
+    shared.has_occurrence_column.fetch_or(builder.has_column(Reserved::Occurrence), Ordering::Relaxed);
+    Ok(builder.finish())
+}
+
+/// Ends `results` after the first error, without advancing it again.
+pub(crate) fn stop_after_error<T>(mut results: impl Iterator<Item = Result<T>>) -> impl Iterator<Item = Result<T>> {
+    let mut has_failed = false;
+    std::iter::from_fn(
+        move || if has_failed { None } else { results.next().inspect(|result| has_failed = result.is_err()) },
+    )
+}

@@ -1,0 +1,122 @@
+//! Converts events to Arrow record batches, for Parquet files and Arrow streams.
+
+use std::sync::Arc;
+
+use arrow_array::builder::StringBuilder;
+use arrow_array::{
+    ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Int32Array, Int64Array, RecordBatch, StringArray,
+    TimestampMicrosecondArray, UInt32Array, new_null_array,
+};
+use arrow_buffer::{BooleanBuffer, NullBuffer};
+use arrow_schema::{DataType, Field, SchemaRef, TimeUnit};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+use userseq_model::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Schema};
+
+use super::WriteOptions;
+use crate::arrow::{DECIMAL_PLACES, EVENT_ORDER_KEY, get_dictionary_type};
+use crate::names::Reserved;
+use crate::{Error, Result};
+
+/// The digits of the largest `decimal`.
+const DECIMAL_TYPE: DataType = DataType::Decimal128(i64::MAX.ilog10() as u8 + 1, DECIMAL_PLACES);
+const TIMEZONE: &str = "UTC";
+
+pub(super) fn get_parquet_properties() -> WriterProperties {
+    WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_column_dictionary_enabled(Reserved::Timestamp.name().into(), false)
+        .set_column_dictionary_enabled(Reserved::EventId.name().into(), false)
+        .build()
+}
+
+pub(super) struct RecordBatchEncoder {
+    arrow_schema: SchemaRef,
+    options: WriteOptions,
+}
+
+impl RecordBatchEncoder {
+    pub(super) fn new(schema: &Schema, options: WriteOptions) -> Self {
+        let timestamp_type = DataType::Timestamp(TimeUnit::Microsecond, Some(TIMEZONE.into()));
+        let mut fields = vec![
+            Field::new(Reserved::UserId.name(), DataType::Utf8, false),
+            Field::new(Reserved::Timestamp.name(), timestamp_type, false),
+            Field::new(Reserved::EventType.name(), get_dictionary_type(), false),
+            Field::new(Reserved::EventId.name(), DataType::Utf8, true),
+        ];
+        fields.extend(
+            options.occurrence_column.then(|| Field::new(Reserved::Occurrence.name(), DataType::UInt32, false)),
+        );
+        fields.extend(schema.properties.iter().map(|property| {
+            let data_type = match property.property_type {
+                PropertyType::String => get_dictionary_type(),
+                PropertyType::Integer => DataType::Int64,
+                PropertyType::Decimal => DECIMAL_TYPE,
+                PropertyType::Boolean => DataType::Boolean,
+            };
+            Field::new(&property.name, data_type, true)
+        }));
+        let metadata = [(EVENT_ORDER_KEY.to_owned(), serde_json::Value::from(schema.event_order.clone()).to_string())];
+        let metadata = std::collections::HashMap::from(metadata);
+        Self { arrow_schema: Arc::new(arrow_schema::Schema::new_with_metadata(fields, metadata)), options }
+    }
+
+    pub(super) fn arrow_schema(&self) -> SchemaRef {
+        self.arrow_schema.clone()
+    }
+
+    pub(super) fn encode(&self, batch: &EventBatch) -> Result<RecordBatch> {
+        let mut arrays: Vec<ArrayRef> = vec![
+            encode_ids(&batch.user_ids),
+            Arc::new(TimestampMicrosecondArray::from(batch.timestamps.clone()).with_timezone(TIMEZONE)),
+            encode_strings(&batch.event_types),
+            encode_ids(&batch.event_ids),
+        ];
+        if self.options.occurrence_column {
+            let occurrences = (0..batch.len()).map(|row| super::get_occurrence(batch, row));
+            arrays.push(Arc::new(UInt32Array::from_iter_values(occurrences)));
+        }
+        for field in &self.arrow_schema.fields()[arrays.len()..] {
+            let column = batch.find_property(field.name());
+            arrays.push(column.map_or_else(|| new_null_array(field.data_type(), batch.len()), encode_property));
+        }
+        RecordBatch::try_new(self.arrow_schema(), arrays).map_err(Error::from_write)
+    }
+}
+
+fn encode_ids(ids: &IdColumn) -> ArrayRef {
+    let (mut builder, mut buffer) = (StringBuilder::with_capacity(ids.len(), ids.len() * 16), itoa::Buffer::new());
+    for row in 0..ids.len() {
+        match ids.get(row) {
+            Id::Derived(_) => builder.append_null(),
+            Id::Integer(value) => builder.append_value(buffer.format(value)),
+            Id::Text(text) => builder.append_value(text),
+        }
+    }
+    Arc::new(builder.finish())
+}
+
+fn encode_strings(column: &DictionaryColumn) -> ArrayRef {
+    let validity = BooleanBuffer::collect_bool(column.codes.len(), |row| column.codes[row] != 0);
+    let keys =
+        Int32Array::new(column.codes.iter().map(|code| code.saturating_sub(1) as i32).collect(), Some(validity.into()));
+    Arc::new(DictionaryArray::new(keys, Arc::new(StringArray::from_iter_values(column.dictionary.iter()))))
+}
+
+fn encode_property(column: &PropertyColumn) -> ArrayRef {
+    let get_validity = |validity: &[bool]| Some(NullBuffer::from(validity));
+    match column {
+        PropertyColumn::String(strings) => encode_strings(strings),
+        PropertyColumn::Integer(numbers) => {
+            Arc::new(Int64Array::new(numbers.values.clone().into(), get_validity(&numbers.validity)))
+        }
+        PropertyColumn::Decimal(numbers) => {
+            let values = numbers.values.iter().map(|&value| i128::from(value)).collect();
+            Arc::new(Decimal128Array::new(values, get_validity(&numbers.validity)).with_data_type(DECIMAL_TYPE))
+        }
+        PropertyColumn::Boolean(numbers) => Arc::new(BooleanArray::new(
+            numbers.values.iter().map(|&value| value != 0).collect(),
+            get_validity(&numbers.validity),
+        )),
+    }
+}

@@ -1,0 +1,94 @@
+//! Writes events in each format, so that reading them back under the same schema gives the same events.
+
+mod arrow;
+mod text;
+
+use std::io::Write;
+
+use arrow_ipc::writer::StreamWriter;
+use parquet::arrow::ArrowWriter;
+use userseq_model::{EventBatch, Schema};
+
+use self::arrow::RecordBatchEncoder;
+use self::text::TextWriter;
+use crate::{Error, Format, Result};
+
+/// What to write besides the events.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteOptions {
+    /// Whether to add the column `_occurrence`, so that the reader keeps the occurrence numbers of derived ids.
+    pub occurrence_column: bool,
+}
+
+/// Writes batches that follow one schema. The output is complete only after [`Self::finish`].
+///
+/// CSV cannot tell an empty string from null; the other formats are lossless.
+pub struct EventWriter<W: Write + Send>(Encoder<W>);
+
+enum Encoder<W: Write + Send> {
+    Parquet(RecordBatchEncoder, Box<ArrowWriter<W>>),
+    Arrow(RecordBatchEncoder, Box<StreamWriter<W>>),
+    Text(TextWriter<W>),
+}
+
+impl<W: Write + Send> EventWriter<W> {
+    /// Writes the header of `format` to `output`, which needs no buffering.
+    pub fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> Result<Self> {
+        Ok(Self(match format {
+            Format::Parquet => {
+                let encoder = RecordBatchEncoder::new(schema, options);
+                let writer =
+                    ArrowWriter::try_new(output, encoder.arrow_schema(), Some(self::arrow::get_parquet_properties()));
+                Encoder::Parquet(encoder, Box::new(writer.map_err(Error::from_write)?))
+            }
+            Format::Arrow => {
+                let encoder = RecordBatchEncoder::new(schema, options);
+                let writer = StreamWriter::try_new(output, &encoder.arrow_schema()).map_err(Error::from_write)?;
+                Encoder::Arrow(encoder, Box::new(writer))
+            }
+            Format::Csv | Format::Ndjson => {
+                Encoder::Text(TextWriter::new(output, format, schema, options).map_err(Error::from_write)?)
+            }
+        }))
+    }
+
+    /// Appends the events of `batch`.
+    pub fn write(&mut self, batch: &EventBatch) -> Result<()> {
+        match &mut self.0 {
+            Encoder::Parquet(encoder, writer) => writer.write(&encoder.encode(batch)?).map_err(Error::from_write),
+            Encoder::Arrow(encoder, writer) => writer.write(&encoder.encode(batch)?).map_err(Error::from_write),
+            Encoder::Text(writer) => writer.write(batch).map_err(Error::from_write),
+        }
+    }
+
+    /// Writes the footer, flushes the output and returns it.
+    pub fn finish(self) -> Result<W> {
+        let mut output = match self.0 {
+            Encoder::Parquet(_, writer) => writer.into_inner().map_err(Error::from_write)?,
+            Encoder::Arrow(_, writer) => writer.into_inner().map_err(Error::from_write)?,
+            Encoder::Text(writer) => writer.into_inner(),
+        };
+        output.flush().map_err(Error::from_write)?;
+        Ok(output)
+    }
+}
+
+/// Returns `batches` as one complete file or request body.
+pub fn encode_batches(
+    batches: &[EventBatch],
+    format: Format,
+    schema: &Schema,
+    options: WriteOptions,
+) -> Result<Vec<u8>> {
+    let mut writer = EventWriter::new(Vec::new(), format, schema, options)?;
+    batches.iter().try_for_each(|batch| writer.write(batch))?;
+    writer.finish()
+}
+
+/// Returns the value of the column `_occurrence`: 0 for an event that has an `event_id`.
+fn get_occurrence(batch: &EventBatch, row: usize) -> u32 {
+    match batch.event_ids.get(row) {
+        userseq_model::Id::Derived(occurrence) => occurrence,
+        _ => 0,
+    }
+}

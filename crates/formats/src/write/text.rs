@@ -1,0 +1,151 @@
+//! Writes CSV and NDJSON.
+
+use std::io::{self, Write};
+
+use jiff::fmt::temporal::DateTimePrinter;
+use userseq_model::{EventBatch, Id, PropertyColumn, Schema, Timestamp, format_decimal};
+
+use super::{WriteOptions, get_occurrence};
+use crate::Format;
+use crate::names::Reserved;
+
+/// The bytes gathered before one write to the output.
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A value that is not null.
+#[derive(Clone, Copy)]
+enum Field<'a> {
+    Text(&'a str),
+    IntegerId(u64),
+    Timestamp(Timestamp),
+    Integer(i64),
+    Decimal(i64),
+    Boolean(bool),
+}
+
+pub(super) struct TextWriter<W> {
+    output: W,
+    is_csv: bool,
+    options: WriteOptions,
+    property_names: Vec<String>,
+    /// The `"name":` of each column.
+    json_keys: Vec<String>,
+}
+
+impl<W: Write> TextWriter<W> {
+    pub(super) fn new(mut output: W, format: Format, schema: &Schema, options: WriteOptions) -> io::Result<Self> {
+        let property_names: Vec<String> = schema.properties.iter().map(|property| property.name.clone()).collect();
+        let reserved =
+            Reserved::ALL.into_iter().filter(|&reserved| reserved != Reserved::Occurrence || options.occurrence_column);
+        let header: Vec<&str> =
+            reserved.map(|reserved| reserved.name()).chain(property_names.iter().map(String::as_str)).collect();
+        if format == Format::Csv {
+            let mut line = Vec::new();
+            write_csv_row(&mut line, header.iter().map(|name| Some(Field::Text(name))))?;
+            output.write_all(&line)?;
+        }
+        let json_keys = header.iter().map(|&name| format!("{}:", serde_json::Value::from(name))).collect();
+        Ok(Self { output, is_csv: format == Format::Csv, options, property_names, json_keys })
+    }
+
+    pub(super) fn write(&mut self, batch: &EventBatch) -> io::Result<()> {
+        let columns: Vec<_> = self.property_names.iter().map(|name| batch.find_property(name)).collect();
+        let mut buffer = Vec::new();
+        for row in 0..batch.len() {
+            let keys = [
+                get_id_field(batch.user_ids.get(row)),
+                Some(Field::Timestamp(batch.timestamps[row])),
+                batch.event_types.get(row).map(Field::Text),
+                get_id_field(batch.event_ids.get(row)),
+            ];
+            let occurrence =
+                self.options.occurrence_column.then(|| Some(Field::Integer(get_occurrence(batch, row).into())));
+            let properties = columns.iter().map(|column| get_property_field((*column)?, row));
+            let fields = keys.into_iter().chain(occurrence).chain(properties);
+            if self.is_csv {
+                write_csv_row(&mut buffer, fields)?
+            } else {
+                write_json_row(&mut buffer, &self.json_keys, fields)?
+            }
+            if buffer.len() >= BUFFER_BYTES {
+                self.output.write_all(&buffer)?;
+                buffer.clear();
+            }
+        }
+        self.output.write_all(&buffer)
+    }
+
+    pub(super) fn into_inner(self) -> W {
+        self.output
+    }
+}
+
+fn get_id_field(id: Id<'_>) -> Option<Field<'_>> {
+    match id {
+        Id::Derived(_) => None,
+        Id::Integer(value) => Some(Field::IntegerId(value)),
+        Id::Text(text) => Some(Field::Text(text)),
+    }
+}
+
+fn get_property_field(column: &PropertyColumn, row: usize) -> Option<Field<'_>> {
+    match column {
+        PropertyColumn::String(strings) => strings.get(row).map(Field::Text),
+        PropertyColumn::Integer(numbers) => numbers.get(row).map(Field::Integer),
+        PropertyColumn::Decimal(numbers) => numbers.get(row).map(Field::Decimal),
+        PropertyColumn::Boolean(numbers) => numbers.get(row).map(|value| Field::Boolean(value != 0)),
+    }
+}
+
+fn write_csv_row<'a>(buffer: &mut Vec<u8>, fields: impl Iterator<Item = Option<Field<'a>>>) -> io::Result<()> {
+    for (index, field) in fields.enumerate() {
+        buffer.extend((index > 0).then_some(b','));
+        match field {
+            // Quotes also protect what a reader interprets in a bare field: outer spaces, `\N` and ids like `1E+18`.
+            Some(Field::Text(text))
+                if text.bytes().any(|byte| matches!(byte, 0..=b' ' | b'"' | b',' | b'\\' | b'+')) =>
+            {
+                write!(buffer, "\"{}\"", text.replace('"', "\"\""))?;
+            }
+            Some(field) => write_bare(buffer, field)?,
+            None => {}
+        }
+    }
+    buffer.write_all(b"\n")
+}
+
+fn write_json_row<'a>(
+    buffer: &mut Vec<u8>,
+    keys: &[String],
+    fields: impl Iterator<Item = Option<Field<'a>>>,
+) -> io::Result<()> {
+    let present_fields = keys.iter().zip(fields).filter_map(|(key, field)| Some((key, field?)));
+    for (index, (key, field)) in present_fields.enumerate() {
+        buffer.push(if index == 0 { b'{' } else { b',' });
+        buffer.extend_from_slice(key.as_bytes());
+        match field {
+            Field::Text(text) => serde_json::to_writer(&mut *buffer, text)?,
+            // Ids are strings, since many JSON readers round integers above 2^53.
+            Field::IntegerId(_) | Field::Timestamp(_) => {
+                buffer.push(b'"');
+                write_bare(buffer, field)?;
+                buffer.push(b'"');
+            }
+            _ => write_bare(buffer, field)?,
+        }
+    }
+    buffer.write_all(b"}\n")
+}
+
+fn write_bare(buffer: &mut Vec<u8>, field: Field<'_>) -> io::Result<()> {
+    match field {
+        Field::Text(text) => buffer.write_all(text.as_bytes()),
+        Field::IntegerId(value) => buffer.write_all(itoa::Buffer::new().format(value).as_bytes()),
+        Field::Integer(value) => buffer.write_all(itoa::Buffer::new().format(value).as_bytes()),
+        Field::Decimal(millionths) => buffer.write_all(format_decimal(millionths).as_bytes()),
+        Field::Boolean(value) => write!(buffer, "{value}"),
+        Field::Timestamp(timestamp) => jiff::Timestamp::from_microsecond(timestamp)
+            .and_then(|instant| DateTimePrinter::new().print_timestamp(&instant, buffer))
+            .map_err(io::Error::other),
+    }
+}
