@@ -1,0 +1,85 @@
+//! The live feed and the nightly file. Each event is a function of the seed and its position in the feed.
+
+use std::ops::Range;
+
+use userseq_model::{EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND};
+
+use crate::batch::{BatchBuilder, GeneratedEvent};
+use crate::behavior::DEVICES;
+use crate::random::{Purpose, Random};
+use crate::{Generator, PART_EVENT_COUNT};
+
+const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
+/// A duplicate repeats one of this many preceding live events.
+const MAX_DUPLICATE_DISTANCE: u64 = 100_000;
+/// The share of nightly events that were not sent live.
+const NIGHTLY_ONLY_SHARE: f64 = 0.02;
+/// The share of the other nightly events whose properties differ from the live copy's.
+const CORRECTION_SHARE: f64 = 0.01;
+
+impl Generator {
+    /// Generates live batch `batch_index`. The feed never ends; its event time starts at the end of the history.
+    /// A duplicate is an exact copy of an event of this batch or an earlier one.
+    pub fn generate_live_batch(&self, batch_index: u64) -> EventBatch {
+        let batch_size = self.config.live_batch_size as u64;
+        self.generate_positions(batch_index * batch_size..(batch_index + 1) * batch_size, |mut position| {
+            while let Some(original_position) = self.find_original_position(position) {
+                position = original_position;
+            }
+            self.generate_feed_event(position, Purpose::Live)
+        })
+    }
+
+    /// Returns the number of parts of a nightly file of `event_count` events.
+    pub fn nightly_part_count(&self, event_count: u64) -> usize {
+        event_count.div_ceil(PART_EVENT_COUNT) as usize
+    }
+
+    /// Generates part `part_index` of the nightly file, which has `event_count` distinct events and covers as many
+    /// positions at the start of the live feed. About 97.5% of them are also sent live, and 1% of those are corrected.
+    pub fn generate_nightly_part(&self, event_count: u64, part_index: usize) -> EventBatch {
+        assert!(part_index < self.nightly_part_count(event_count), "nightly part {part_index} does not exist");
+        let start = part_index as u64 * PART_EVENT_COUNT;
+        self.generate_positions(start..event_count.min(start + PART_EVENT_COUNT), |position| {
+            let random = &mut Random::new(self.config.seed, Purpose::Nightly, position);
+            if random.draw_boolean(NIGHTLY_ONLY_SHARE) || self.find_original_position(position).is_some() {
+                return self.generate_feed_event(position, Purpose::NightlyOnly);
+            }
+            let mut event = self.generate_feed_event(position, Purpose::Live);
+            if random.draw_boolean(CORRECTION_SHARE) {
+                event.action = self.behavior.draw_correction(event.action, random);
+                event.device = (event.device + 1) % DEVICES.len() as u32;
+            }
+            event
+        })
+    }
+
+    fn generate_positions(&self, positions: Range<u64>, generate_event: impl Fn(u64) -> GeneratedEvent) -> EventBatch {
+        let mut builder = BatchBuilder::new(self, (positions.end - positions.start) as usize);
+        positions.for_each(|position| builder.push(generate_event(position)));
+        builder.finish()
+    }
+
+    /// Returns the earlier position that `position` repeats, if it is a duplicate.
+    fn find_original_position(&self, position: u64) -> Option<u64> {
+        let mut random = Random::new(self.config.seed, Purpose::Duplicate, position);
+        let is_duplicate = position > 0 && random.draw_boolean(self.config.duplicate_share);
+        is_duplicate.then(|| position - 1 - random.draw_below(position.min(MAX_DUPLICATE_DISTANCE)))
+    }
+
+    fn generate_feed_event(&self, position: u64, purpose: Purpose) -> GeneratedEvent {
+        let random = &mut Random::new(self.config.seed, purpose, position);
+        let user = self.population.draw_user(random);
+        let profile = self.behavior.get_profile(user);
+        let elapsed = (u128::from(position) * MICROS_PER_SECOND as u128 / u128::from(self.config.live_rate)) as i64;
+        let lateness =
+            if random.draw_boolean(self.config.late_share) { random.draw_below(MAX_LATENESS as u64) } else { 0 };
+        GeneratedEvent {
+            user,
+            timestamp: self.config.get_end() + elapsed - lateness as i64,
+            event_number: self.ids.get_live_number(position, matches!(purpose, Purpose::NightlyOnly)),
+            action: self.behavior.draw_independent_action(&profile, random),
+            device: self.behavior.draw_device(&profile, random),
+        }
+    }
+}

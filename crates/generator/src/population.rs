@@ -1,0 +1,111 @@
+//! How the events are divided among the users, without any table per user.
+//!
+//! People are numbered from the least to the most active, and the Lorenz curve of the log-normal distribution gives
+//! the number of events before each. Differences of that function are exact sizes that add up to the event count, and
+//! its inverse draws a user in proportion to their activity.
+
+use std::ops::Range;
+
+use crate::Config;
+use crate::random::Random;
+
+/// The standard deviation of the logarithm of a user's event count.
+const ACTIVITY_DEVIATION: f64 = 1.2;
+/// The curve is tabulated over this many standard deviations either side of the mean.
+const CURVE_RADIUS: f64 = 5.0;
+const CURVE_STEP_COUNT: u32 = 1024;
+/// The live feed comes from this share of new users, of whom there are as many again in proportion.
+const NEW_USER_SHARE: f64 = 0.02;
+/// The user index of the first bot; above that of any person.
+const FIRST_BOT_INDEX: u64 = 1 << 48;
+
+/// A user's index: a person's rank by activity, or [`FIRST_BOT_INDEX`] plus a bot's number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct User(pub u64);
+
+impl User {
+    pub(crate) fn from_bot_number(bot_number: u64) -> Self {
+        Self(FIRST_BOT_INDEX + bot_number)
+    }
+
+    pub(crate) fn get_bot_number(self) -> Option<u64> {
+        self.0.checked_sub(FIRST_BOT_INDEX)
+    }
+}
+
+pub(crate) struct Population {
+    pub person_count: u64,
+    pub person_event_count: u64,
+    pub bot_count: u64,
+    pub bot_event_count: u64,
+    /// The Lorenz curve: the cumulative share of users, and of events.
+    user_shares: Vec<f64>,
+    event_shares: Vec<f64>,
+}
+
+impl Population {
+    pub(crate) fn new(config: &Config) -> Self {
+        let bot_event_count = config.get_bot_event_count();
+        let bot_count = if bot_event_count == 0 { 0 } else { config.bot_count.into() };
+        let person_event_count = config.event_count - bot_count * bot_event_count;
+        Self {
+            person_count: (person_event_count / config.events_per_user).max(1),
+            person_event_count,
+            bot_count,
+            bot_event_count,
+            user_shares: tabulate_normal_distribution(0.0),
+            event_shares: tabulate_normal_distribution(ACTIVITY_DEVIATION),
+        }
+    }
+
+    /// Returns the indexes, among all history events, of those of `user`. It is never empty.
+    pub(crate) fn get_event_indexes(&self, user: User) -> Range<u64> {
+        match user.get_bot_number() {
+            Some(bot_number) => {
+                let start = self.person_event_count + bot_number * self.bot_event_count;
+                start..start + self.bot_event_count
+            }
+            None => self.count_events_before(user.0)..self.count_events_before(user.0 + 1),
+        }
+    }
+
+    /// Draws the user of a live event.
+    pub(crate) fn draw_user(&self, random: &mut Random) -> User {
+        let event_index = random.draw_below(self.person_event_count + self.bot_count * self.bot_event_count);
+        if let Some(bot_event_index) = event_index.checked_sub(self.person_event_count) {
+            User::from_bot_number(bot_event_index / self.bot_event_count)
+        } else if random.draw_boolean(NEW_USER_SHARE) {
+            User(self.person_count + random.draw_below((self.person_count as f64 * NEW_USER_SHARE) as u64 + 1))
+        } else {
+            let user_share = interpolate(&self.event_shares, &self.user_shares, random.draw_fraction());
+            User(((user_share * self.person_count as f64) as u64).min(self.person_count - 1))
+        }
+    }
+
+    /// Every person has one event, and the curve divides the rest.
+    fn count_events_before(&self, person_index: u64) -> u64 {
+        if person_index == self.person_count {
+            return self.person_event_count;
+        }
+        let event_share =
+            interpolate(&self.user_shares, &self.event_shares, person_index as f64 / self.person_count as f64);
+        person_index + (event_share * (self.person_event_count - self.person_count) as f64) as u64
+    }
+}
+
+/// Returns the cumulative normal distribution with this `mean`, cut to the tabulated range; from 0 to 1.
+fn tabulate_normal_distribution(mean: f64) -> Vec<f64> {
+    let evaluate = |step: u32| {
+        let deviation = CURVE_RADIUS * (2.0 * f64::from(step) / f64::from(CURVE_STEP_COUNT) - 1.0);
+        libm::erfc((mean - deviation) / std::f64::consts::SQRT_2)
+    };
+    let (first, last) = (evaluate(0), evaluate(CURVE_STEP_COUNT));
+    (0..=CURVE_STEP_COUNT).map(|step| (evaluate(step) - first) / (last - first)).collect()
+}
+
+/// Evaluates the increasing, piecewise linear function through (`inputs[i]`, `outputs[i]`) at `input`, which is below 1.
+fn interpolate(inputs: &[f64], outputs: &[f64], input: f64) -> f64 {
+    let end = inputs.partition_point(|&other| other <= input);
+    let fraction = (input - inputs[end - 1]) / (inputs[end] - inputs[end - 1]);
+    (outputs[end - 1] + fraction * (outputs[end] - outputs[end - 1])).min(outputs[end])
+}
