@@ -10,6 +10,8 @@ mod export;
 mod run_writer;
 mod source;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -122,7 +122,7 @@ impl Slice {
         Ok(table)
     }
 
-    fn encode(table: &Table, hash_range: HashRange) -> Result<Self> {
+    pub(crate) fn encode(table: &Table, hash_range: HashRange) -> Result<Self> {
         let groups = table.group_by_user();
         let mut writer = ContainerWriter::default();
         let (user_hashes, user_ids) = table.write_users(&mut writer, &groups.users);

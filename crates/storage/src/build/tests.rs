@@ -1,0 +1,44 @@
+use std::sync::Arc;
+
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+
+use super::Table;
+use crate::{MemoryDisk, Result, Slice, Store, StoreOptions};
+
+/// Returns a slice in which each of `user_ids` has the same event and the same hash.
+fn create_colliding_slice(user_ids: &[&str]) -> Result<Slice> {
+    let create_event = |user_id: &&str| Event {
+        user_id: OwnedId::parse(user_id),
+        timestamp: 5,
+        event_type: "click".into(),
+        event_id: OwnedId::Integer(1),
+        properties: Default::default(),
+    };
+    let events: Vec<Event> = user_ids.iter().map(create_event).collect();
+    let mut table = Table::new(Vec::new());
+    table.append_batch(&EventBatch::from_events(&Schema::default(), &events), 0)?;
+    table.users.hashes.fill(42);
+    Slice::encode(&table, HashRange::FULL)
+}
+
+#[test]
+fn users_with_one_hash_stay_distinct() -> Result<()> {
+    let schema = Schema::default();
+    let options = StoreOptions { block_rows: 2, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
+    store.apply_live(1, &schema, &[create_colliding_slice(&["d", "7", "b"])?])?;
+    store.apply_live(2, &schema, &[create_colliding_slice(&["d", "a"])?])?;
+    store.apply_load(3, store.prepare_load(&schema, &[create_colliding_slice(&["c", "7", "a"])?])?)?;
+    assert_eq!(store.snapshot(2)?.count_events()?, 4);
+    assert_eq!(store.snapshot(3)?.count_events()?, 5);
+
+    store.compact()?;
+    let snapshot = store.snapshot(3)?;
+    let mut user_ids = Vec::new();
+    for block in snapshot.runs()[0].run().find_blocks(HashRange::FULL) {
+        let ids = block.user_ids()?;
+        user_ids.extend((0..block.info().user_count).map(|user| ids.get(user).to_string()));
+    }
+    assert_eq!(user_ids, ["7", "a", "b", "c", "d"]);
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Files of every released format version stay readable.
+//!
+//! `tests/format-1` holds a store and a slice. `expected.txt` lists their events, one per line, after the sequence of
+//! each snapshot. When the version changes, add a directory with the ignored test below and keep the old ones.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store};
+
+use crate::corruption::recompute_checksums;
+use crate::model::{DIRECTORY, Model, create_full_schema, create_rng, create_schema, get_identity, open_store};
+use crate::scan::scan_snapshot;
+
+const SLICE_SEQUENCE: u64 = 10;
+
+fn get_sample_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1")
+}
+
+/// Applies `slice` and lists the events of every snapshot, each under the first sequence that has it.
+fn describe_store(store: &Store, slice: Slice) -> Result<String> {
+    store.apply_live(SLICE_SEQUENCE, &create_full_schema(), &[slice])?;
+    let (mut text, mut previous_events) = (String::new(), Vec::new());
+    for sequence in (2..=SLICE_SEQUENCE).step_by(2) {
+        let mut events = scan_snapshot(&store.snapshot(sequence)?)?;
+        events.sort_by_cached_key(get_identity);
+        text += &format!("snapshot {sequence}: {} events\n", events.len());
+        for event in events.iter().filter(|event| !previous_events.contains(*event)) {
+            let values = event.properties.iter().map(|(name, value)| format!(" {name}={value}"));
+            let (user_id, event_id) = (event.user_id.as_id(), event.event_id.as_id());
+            text += &format!(
+                "{user_id} {} {} {event_id:?}{}\n",
+                event.timestamp,
+                event.event_type,
+                String::from_iter(values)
+            );
+        }
+        previous_events = events;
+    }
+    Ok(text)
+}
+
+#[test]
+fn format_1_sample_is_readable() -> Result<()> {
+    let (sample, disk) = (get_sample_directory(), MemoryDisk::new());
+    disk.create_directory(DIRECTORY)?;
+    for entry in fs::read_dir(sample.join("store"))? {
+        let entry = entry?;
+        disk.write_atomic(&format!("{DIRECTORY}/{}", entry.file_name().display()), &fs::read(entry.path())?)?;
+    }
+    let store = open_store(&disk, DIRECTORY)?;
+    store.scrub()?;
+    let slice = Slice::decode(fs::read(sample.join("slice"))?.into())?;
+    assert_eq!(describe_store(&store, slice)?, fs::read_to_string(sample.join("expected.txt"))?);
+    Ok(())
+}
+
+#[test]
+fn newer_format_version_is_not_reported_as_corruption() -> Result<()> {
+    let mut bytes = Slice::from_batches(&[])?.as_bytes().to_vec();
+    let version_offset = bytes.len() - 12;
+    bytes[version_offset] = 2;
+    let error = Slice::decode(recompute_checksums(&bytes)).unwrap_err();
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 2, .. }));
+    Ok(())
+}
+
+#[test]
+#[ignore = "writes the sample of a new format version"]
+fn write_sample() -> Result<()> {
+    let (sample, disk) = (get_sample_directory(), MemoryDisk::new());
+    let (store, mut model, mut rng) = (open_store(&disk, DIRECTORY)?, Model::new(), create_rng(4));
+    for is_bulk in [true, true, false, false] {
+        let commit = model.generate_with_schema(&mut rng, is_bulk, create_schema(3 + model.commits.len()));
+        model.commit(commit).apply(&store)?;
+    }
+    let export = store.export()?;
+    fs::create_dir_all(sample.join("store"))?;
+    for (name, bytes) in export.files.into_iter().chain([("manifest".to_owned(), export.manifest)]) {
+        fs::write(sample.join("store").join(name), bytes)?;
+    }
+    let slice = model.generate_with_schema(&mut rng, false, create_full_schema()).encode_slices().remove(0);
+    fs::write(sample.join("slice"), slice.as_bytes())?;
+    model.check_store(&store)?;
+    Ok(fs::write(sample.join("expected.txt"), describe_store(&store, slice)?)?)
+}

@@ -1,0 +1,114 @@
+//! Damaged bytes cause a corruption error, never a panic or a wrong event.
+
+use anyhow::Result;
+use bytes::Bytes;
+use userseq_model::HashRange;
+use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store};
+
+use crate::histories::install_export;
+use crate::model::{DIRECTORY, Model, create_populated_store, create_rng, open_store};
+
+fn invert_byte(bytes: &[u8], offset: usize) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    bytes[offset] ^= 0xFF;
+    bytes.into()
+}
+
+#[test]
+fn every_damaged_byte_of_a_store_is_detected() -> Result<()> {
+    let intact_disk = MemoryDisk::new();
+    let (store, mut model, mut rng) = (open_store(&intact_disk, DIRECTORY)?, Model::new(), create_rng(3));
+    for is_bulk in [false, true] {
+        model.commit_random(&mut rng, is_bulk).apply(&store)?;
+    }
+    store.flush()?;
+    let mut failed_read_count = 0;
+    for path in intact_disk.list_all_files() {
+        for offset in 0..intact_disk.read(&path)?.len() {
+            let disk = intact_disk.fork();
+            let running_store = open_store(&disk, DIRECTORY)?;
+            disk.corrupt_byte(&path, offset)?;
+            assert!(running_store.scrub().unwrap_err().is_corruption());
+            match open_store(&disk.restart(), DIRECTORY) {
+                Err(error) => assert!(error.is_corruption() && error.to_string().contains(&path), "{error}"),
+                Ok(store) => {
+                    if let Err(error) = model.check_store(&store) {
+                        assert!(error.downcast::<StorageError>()?.is_corruption());
+                        failed_read_count += 1;
+                    }
+                }
+            }
+        }
+    }
+    assert!(failed_read_count > 100);
+    Ok(())
+}
+
+#[test]
+fn missing_or_swapped_run_file_is_corruption() -> Result<()> {
+    let disk = MemoryDisk::new();
+    create_populated_store(&disk)?;
+    let paths = disk.list_all_files();
+    disk.write_atomic(&paths[0], &disk.read(&paths[1])?)?;
+    assert!(open_store(&disk, DIRECTORY).unwrap_err().is_corruption());
+    disk.remove_file(&paths[0])?;
+    assert!(open_store(&disk, DIRECTORY).unwrap_err().is_corruption());
+    Ok(())
+}
+
+#[test]
+fn damaged_export_is_not_installed() -> Result<()> {
+    let mut export = create_populated_store(&MemoryDisk::new())?.0.export()?;
+    export.files[0].1 = invert_byte(&export.files[0].1, 0);
+    let disk = MemoryDisk::new();
+    assert!(install_export(&disk, DIRECTORY, &export, HashRange::FULL).unwrap_err().is_corruption());
+    assert!(!Store::exists(&disk, DIRECTORY)?);
+    export.files[0].0 = "../manifest".into();
+    assert!(matches!(install_export(&disk, DIRECTORY, &export, HashRange::FULL), Err(StorageError::Invalid(_))));
+    Ok(())
+}
+
+#[test]
+fn damaged_or_truncated_slice_is_rejected() {
+    let slice = Model::new().generate_commit(&mut create_rng(5), false).encode_slices().remove(0);
+    let bytes = slice.as_bytes();
+    for offset in 0..bytes.len() {
+        assert!(Slice::decode(invert_byte(bytes, offset)).unwrap_err().is_corruption());
+        assert!(Slice::decode(bytes.slice(..offset)).unwrap_err().is_corruption());
+    }
+}
+
+/// Recomputes both checksums of the trailer, as a faulty encoder would.
+pub fn recompute_checksums(bytes: &[u8]) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    let trailer = bytes.len() - 24;
+    let column_bytes = u64::from_le_bytes(bytes[trailer..][..8].try_into().unwrap()) as usize;
+    let columns_checksum = crc32c::crc32c(&bytes[..column_bytes]);
+    bytes[trailer + 8..][..4].copy_from_slice(&columns_checksum.to_le_bytes());
+    let footer_checksum = crc32c::crc32c(&bytes[column_bytes..trailer + 20]);
+    bytes[trailer + 20..].copy_from_slice(&footer_checksum.to_le_bytes());
+    bytes.into()
+}
+
+#[test]
+fn malformed_slice_with_valid_checksums_is_rejected_or_harmless() -> Result<()> {
+    let (_, model) = create_populated_store(&MemoryDisk::new())?;
+    let commit = &model.commits[model.commits.len() - 1];
+    let bytes = commit.encode_slices()[0].as_bytes().to_vec();
+    let mut rejected_count = 0;
+    for (offset, flipped_bits) in (0..bytes.len() - 24).flat_map(|offset| [(offset, 1), (offset, 0x40), (offset, 0xFF)])
+    {
+        let mut malformed = bytes.clone();
+        malformed[offset] ^= flipped_bits;
+        let Ok(slice) = Slice::decode(recompute_checksums(&malformed)) else { continue };
+        if slice.validate(&commit.schema).is_err() {
+            rejected_count += 1;
+            continue;
+        }
+        let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
+        store.apply_live(1, &commit.schema, &[slice])?;
+        assert_eq!(crate::scan::scan_snapshot(&store.snapshot(1)?)?.len() as u64, store.statistics().event_count);
+    }
+    assert!(rejected_count > 100);
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Random sequences of every store operation, checked against the model. `USERSEQ_SEED_COUNT` runs more seeds.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use userseq_model::HashRange;
+use userseq_storage::{Disk, Export, Installer, MemoryDisk, PreparedLoad, Store};
+
+use crate::model::{Commit, Model, create_rng, create_small_options, open_store};
+
+const STEP_COUNT: usize = 40;
+
+/// Copies `export` in small chunks into a new store.
+pub fn install_export(
+    disk: &MemoryDisk,
+    directory: &str,
+    export: &Export,
+    range: HashRange,
+) -> userseq_storage::Result<Store> {
+    let mut installer = Installer::begin(Arc::new(disk.clone()), directory)?;
+    for (name, bytes) in &export.files {
+        bytes.chunks(1000).try_for_each(|chunk| installer.append(name, chunk))?;
+    }
+    installer.finish(&export.manifest, range, create_small_options())
+}
+
+struct History {
+    rng: ChaCha8Rng,
+    disk: MemoryDisk,
+    directory: String,
+    store: Store,
+    model: Model,
+    pending_load: Option<(Commit, PreparedLoad)>,
+}
+
+impl History {
+    fn run_step(&mut self, step: usize) -> Result<()> {
+        match self.rng.random_range(0..24) {
+            0..10 => self.model.commit_random(&mut self.rng, false).apply(&self.store)?,
+            10..13 => self.advance_load()?,
+            13..17 => while self.store.merge_deltas()? && self.rng.random() {},
+            17 => assert_eq!(self.store.flush()?, self.model.last_sequence()),
+            18 => self.store.compact()?,
+            19 | 20 => self.store.set_floor(self.model.last_sequence().saturating_sub(self.rng.random_range(0..12))),
+            21 => self.crash()?,
+            22 => self.split_and_join(step)?,
+            _ => {
+                let directory = format!("stores/{step}");
+                let store = install_export(&self.disk, &directory, &self.store.export()?, HashRange::FULL)?;
+                self.replace_store(store, directory)?;
+            }
+        }
+        self.model.check_store(&self.store)
+    }
+
+    /// Prepares a load, or commits the one that was prepared some steps earlier.
+    fn advance_load(&mut self) -> Result<()> {
+        if let Some((commit, load)) = self.pending_load.take() {
+            return Ok(self.store.apply_load(self.model.commit(commit).sequence, load)?);
+        }
+        let commit = self.model.generate_commit(&mut self.rng, true);
+        let load = self.store.prepare_load(&commit.schema, &commit.encode_slices())?;
+        self.pending_load = Some((commit, load));
+        Ok(())
+    }
+
+    fn crash(&mut self) -> Result<()> {
+        let (floor, durable_sequence) = (self.store.floor(), self.store.durable_sequence());
+        self.disk = self.disk.lose_power_partially(|count| self.rng.random_range(0..=count));
+        self.pending_load = None;
+        self.store = open_store(&self.disk, &self.directory)?;
+        assert_eq!(self.store.applied_sequence(), durable_sequence);
+        assert!(self.store.floor() <= floor);
+        self.model.check_store(&self.store)?;
+        Ok(self.model.replay(&self.store)?)
+    }
+
+    /// Splits the store, lets the halves diverge in layout, and joins them again.
+    fn split_and_join(&mut self, step: usize) -> Result<()> {
+        let boundary = self.rng.random_range(0..u64::MAX);
+        let low = Store::derive(&[&self.store], "low", HashRange::new(0, boundary))?;
+        let high = Store::derive(&[&self.store], "high", HashRange::new(boundary + 1, u64::MAX))?;
+        for _ in 0..self.rng.random_range(0..3) {
+            let is_bulk = self.rng.random();
+            self.model.commit_random(&mut self.rng, is_bulk);
+        }
+        for half in [&low, &high] {
+            self.model.replay(half)?;
+            if self.rng.random() {
+                half.compact()?;
+            }
+            self.model.check_store(half)?;
+        }
+        let directory = format!("stores/{step}");
+        self.replace_store(Store::derive(&[&high, &low], &directory, HashRange::FULL)?, directory)
+    }
+
+    fn replace_store(&mut self, store: Store, directory: String) -> Result<()> {
+        assert_eq!(store.applied_sequence(), self.model.last_sequence());
+        assert_eq!(store.floor(), self.store.floor());
+        self.pending_load = None;
+        self.store = store;
+        Ok(Store::destroy(&self.disk, &std::mem::replace(&mut self.directory, directory))?)
+    }
+
+    /// Checks that compaction leaves one layer and no other file, and that earlier snapshots stay readable.
+    fn check_final_compaction(mut self) -> Result<()> {
+        self.pending_load = None;
+        let sequence = self.model.last_sequence();
+        let pinned_snapshot = self.store.snapshot(sequence)?;
+        self.store.set_floor(sequence);
+        self.store.compact()?;
+        let statistics = self.store.statistics();
+        assert!(statistics.layer_count <= 1);
+        assert_eq!(statistics.event_count, pinned_snapshot.count_events()?);
+        assert_eq!(self.disk.list(&self.directory)?.len(), statistics.run_count + 1);
+        self.store.scrub()?;
+        self.model.check_snapshot(&pinned_snapshot, sequence)?;
+        self.model.check_store(&self.store)
+    }
+}
+
+fn run_history(seed: u64) -> Result<()> {
+    let (disk, directory) = (MemoryDisk::new(), "stores/initial".to_owned());
+    let store = open_store(&disk, &directory)?;
+    let mut history =
+        History { rng: create_rng(seed), disk, directory, store, model: Model::new(), pending_load: None };
+    (0..STEP_COUNT).try_for_each(|step| history.run_step(step).with_context(|| format!("step {step}")))?;
+    history.check_final_compaction()
+}
+
+#[test]
+fn every_retained_snapshot_matches_the_model() -> Result<()> {
+    let seed_count = std::env::var("USERSEQ_SEED_COUNT").map_or(Ok(25), |text| text.parse())?;
+    (0..seed_count).try_for_each(|seed| run_history(seed).with_context(|| format!("seed {seed}")))
+}

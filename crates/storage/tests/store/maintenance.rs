@@ -1,0 +1,111 @@
+//! Retention, merge policy and the arguments that a store rejects.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::Result;
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+use userseq_storage::{MemoryDisk, Slice, StorageError, Store, StoreOptions};
+
+use crate::model::{DIRECTORY, create_populated_store, open_store};
+
+/// Returns one event for each of `event_ids`, spread over `user_count` users.
+fn create_slices(event_ids: Range<u64>, user_count: u64) -> Result<[Slice; 1]> {
+    let create_event = |event_id: u64| Event {
+        user_id: OwnedId::Integer(event_id % user_count),
+        timestamp: event_id as i64,
+        event_type: "click".into(),
+        event_id: OwnedId::Integer(event_id),
+        properties: Default::default(),
+    };
+    let events: Vec<Event> = event_ids.map(create_event).collect();
+    Ok([Slice::from_batches(&[EventBatch::from_events(&Schema::default(), &events)])?])
+}
+
+fn create_store_with_base(event_count: u64, user_count: u64) -> Result<(MemoryDisk, Store)> {
+    let disk = MemoryDisk::new();
+    let store = Store::open(Arc::new(disk.clone()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+    store.apply_load(1, store.prepare_load(&Schema::default(), &create_slices(0..event_count, user_count)?)?)?;
+    store.flush()?;
+    Ok((disk, store))
+}
+
+#[test]
+fn only_retained_commit_boundaries_are_snapshots() -> Result<()> {
+    let (_, store) = create_store_with_base(10, 2)?;
+    store.apply_live(5, &Schema::default(), &create_slices(5..20, 2)?)?;
+    store.apply_live(8, &Schema::default(), &[])?;
+    store.apply_live(8, &Schema::default(), &create_slices(20..30, 2)?)?;
+    store.set_floor(1);
+    let counts = (0..10).map(|sequence| store.snapshot(sequence).and_then(|snapshot| snapshot.count_events()).ok());
+    assert_eq!(
+        Vec::from_iter(counts),
+        [None, Some(10), None, None, None, Some(20), Some(20), Some(20), Some(20), None]
+    );
+    store.set_floor(100);
+    assert_eq!(store.floor(), 8);
+    Ok(())
+}
+
+#[test]
+fn steady_feed_keeps_few_layers_and_never_rewrites_a_large_user() -> Result<()> {
+    let (_, store) = create_store_with_base(300_000, 1)?;
+    let base = store.snapshot(1)?.runs()[0].run().clone();
+    for epoch in 0..500 {
+        let (sequence, first_id) = (epoch + 2, 300_000 + epoch * 100);
+        store.apply_live(sequence, &Schema::default(), &create_slices(first_id..first_id + 100, 1)?)?;
+        store.set_floor(sequence.saturating_sub(10));
+        while store.merge_deltas()? {}
+        if epoch % 20 == 0 {
+            store.flush()?;
+        }
+        assert!(store.statistics().layer_count <= 14);
+    }
+    assert!(Arc::ptr_eq(&base, store.snapshot(501)?.runs()[0].run()));
+    assert_eq!(store.statistics().event_count, 350_000);
+    Ok(())
+}
+
+#[test]
+fn load_that_replaces_the_delta_triggers_a_swap_that_frees_the_disk() -> Result<()> {
+    let (disk, store) = create_store_with_base(10_000, 50)?;
+    let nightly_slices = create_slices(10_000..11_000, 50)?;
+    store.apply_live(2, &Schema::default(), &nightly_slices)?;
+    store.flush()?;
+    assert!(!store.merge_deltas()?);
+    store.apply_load(3, store.prepare_load(&Schema::default(), &nightly_slices)?)?;
+    assert!(store.merge_deltas()?);
+    store.flush()?;
+    assert_eq!((store.statistics().layer_count, disk.list_all_files().len()), (1, 4));
+    store.set_floor(3);
+    store.flush()?;
+    assert_eq!((store.statistics().event_count, disk.list_all_files().len()), (11_000, 2));
+    Ok(())
+}
+
+#[test]
+fn abandoned_load_leaves_no_file() -> Result<()> {
+    let (disk, store) = create_store_with_base(10, 2)?;
+    let files = disk.list_all_files();
+    let load = store.prepare_load(&Schema::default(), &create_slices(0..30, 2)?)?;
+    assert_eq!((load.event_count(), disk.list_all_files().len()), (30, files.len() + 1));
+    drop(load);
+    assert_eq!(disk.list_all_files(), files);
+    Ok(())
+}
+
+#[test]
+fn derive_rejects_gaps_and_unequal_sequences() -> Result<()> {
+    let disk = MemoryDisk::new();
+    let (store, _) = create_populated_store(&disk)?;
+    let low = Store::derive(&[&store], "low", HashRange::new(0, 99))?;
+    let high = Store::derive(&[&store], "high", HashRange::new(100, u64::MAX))?;
+    high.apply_live(1000, &Schema::default(), &[])?;
+    for sources in [&[][..], &[&low], &[&low, &store], &[&low, &high]] {
+        assert!(matches!(Store::derive(sources, "joined", HashRange::FULL), Err(StorageError::Invalid(_))));
+        assert!(!Store::exists(&disk, "joined")?);
+    }
+    let foreign_load = open_store(&disk, "other")?.prepare_load(&Schema::default(), &[])?;
+    assert!(matches!(store.apply_load(1000, foreign_load), Err(StorageError::Invalid(_))));
+    Ok(())
+}

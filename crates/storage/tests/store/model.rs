@@ -1,0 +1,213 @@
+//! A map that says what a store must contain, and random commits with many ties and duplicates.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
+use userseq_storage::{MemoryDisk, Result, Slice, Snapshot, Store, StoreOptions};
+
+use crate::scan::scan_snapshot;
+
+pub const DIRECTORY: &str = "stores/first";
+
+const PROPERTIES: [(&str, PropertyType); 5] = [
+    ("page", PropertyType::String),
+    ("revenue", PropertyType::Decimal),
+    ("is_new", PropertyType::Boolean),
+    ("campaign", PropertyType::String),
+    ("quantity", PropertyType::Integer),
+];
+
+pub fn create_schema(property_count: usize) -> Schema {
+    Schema::with_properties(PROPERTIES.into_iter().take(property_count)).unwrap()
+}
+
+pub fn create_full_schema() -> Schema {
+    create_schema(PROPERTIES.len())
+}
+
+pub fn create_rng(seed: u64) -> ChaCha8Rng {
+    ChaCha8Rng::seed_from_u64(seed)
+}
+
+/// Returns sizes at which a few dozen events span several blocks, time slices and runs.
+pub fn create_small_options() -> StoreOptions {
+    StoreOptions { parallelism: 1, block_rows: 12, run_rows: 50, max_memory_layer_rows: 100 }
+}
+
+pub fn open_store(disk: &MemoryDisk, directory: &str) -> Result<Store> {
+    Store::open(Arc::new(disk.clone()), directory, HashRange::FULL, create_small_options())
+}
+
+fn generate_value(rng: &mut impl Rng, property_type: PropertyType) -> Value {
+    match property_type {
+        PropertyType::String => ["", "a", "b", "/caf\u{e9}"].choose(rng).copied().unwrap().into(),
+        PropertyType::Decimal => Value::Decimal(rng.random_range(-1..3) * 10_000),
+        PropertyType::Boolean => Value::Boolean(rng.random()),
+        PropertyType::Integer => Value::Integer(*[i64::MIN, 0, 7, i64::MAX].choose(rng).unwrap()),
+    }
+}
+
+fn generate_event(rng: &mut impl Rng, schema: &Schema) -> Event {
+    let user_id = match rng.random_range(0..6) {
+        0 | 1 => "bot".to_owned(),
+        2 => format!("0{}", rng.random_range(0..4)),
+        _ => rng.random_range(0..12).to_string(),
+    };
+    let event_id = match rng.random_range(0..3) {
+        0 => OwnedId::Derived(rng.random_range(0..2)),
+        _ => OwnedId::parse(["1", "10", "9223372036854775807", "a", "07"].choose(rng).unwrap()),
+    };
+    let mut properties = BTreeMap::new();
+    for property in &schema.properties {
+        if rng.random_bool(0.25) {
+            properties.insert(property.name.clone(), generate_value(rng, property.property_type));
+        }
+    }
+    let event_type = ["impression", "impression", "click", "custom"].choose(rng).unwrap().to_string();
+    Event {
+        user_id: OwnedId::parse(&user_id),
+        timestamp: rng.random_range(-2..6) * 1000,
+        event_type,
+        event_id,
+        properties,
+    }
+}
+
+/// The identity of an event. Its order within a user and a type is the order of storage.
+pub type Identity = (u64, OwnedId, String, i64, bool, BTreeMap<String, Value>, OwnedId);
+
+pub fn get_identity(event: &Event) -> Identity {
+    let is_derived = matches!(event.event_id, OwnedId::Derived(_));
+    let values = if is_derived { event.properties.clone() } else { BTreeMap::new() };
+    let Event { user_id, timestamp, event_type, event_id, .. } = event.clone();
+    (user_id.as_id().hash_user(), user_id, event_type, timestamp, !is_derived, values, event_id)
+}
+
+/// One bulk load, or the live commits of one epoch.
+#[derive(Clone)]
+pub struct Commit {
+    pub sequence: u64,
+    pub is_bulk: bool,
+    pub schema: Schema,
+    pub batches: Vec<Vec<Event>>,
+}
+
+impl Commit {
+    pub fn encode_slices(&self) -> Vec<Slice> {
+        let batches: Vec<_> = self.batches.iter().map(|events| EventBatch::from_events(&self.schema, events)).collect();
+        batches.chunks(2).map(|batches| Slice::from_batches(batches).unwrap()).collect()
+    }
+
+    pub fn apply(&self, store: &Store) -> Result<()> {
+        if self.is_bulk {
+            store.apply_load(self.sequence, store.prepare_load(&self.schema, &self.encode_slices())?)
+        } else {
+            store.apply_live(self.sequence, &self.schema, &self.encode_slices())
+        }
+    }
+}
+
+/// The commit log and the events of each snapshot.
+pub struct Model {
+    pub commits: Vec<Commit>,
+    snapshots: BTreeMap<u64, BTreeMap<Identity, Event>>,
+}
+
+impl Model {
+    pub fn new() -> Self {
+        Self { commits: Vec::new(), snapshots: [(0, BTreeMap::new())].into() }
+    }
+
+    pub fn last_sequence(&self) -> u64 {
+        self.commits.last().map_or(0, |commit| commit.sequence)
+    }
+
+    /// Generates a commit, without a sequence, that repeats some earlier rows. The schema grows over time.
+    pub fn generate_commit(&self, rng: &mut impl Rng, is_bulk: bool) -> Commit {
+        self.generate_with_schema(rng, is_bulk, create_schema(1 + self.commits.len() / 2))
+    }
+
+    pub fn generate_with_schema(&self, rng: &mut impl Rng, is_bulk: bool, schema: Schema) -> Commit {
+        let mut batches = vec![Vec::new(); rng.random_range(1..5)];
+        for index in 0..batches.len() {
+            for _ in 0..rng.random_range(0..20) {
+                let earlier = self.commits.choose(rng).map_or(&batches, |commit| &commit.batches);
+                let candidates = if rng.random() { earlier } else { &batches }.choose(rng).unwrap();
+                let repeated = candidates.choose(rng).filter(|_| rng.random_bool(0.3)).cloned();
+                batches[index].push(repeated.unwrap_or_else(|| generate_event(rng, &schema)));
+            }
+        }
+        Commit { sequence: 0, is_bulk, schema, batches }
+    }
+
+    /// Appends `commit` to the log under the next even sequence.
+    pub fn commit(&mut self, mut commit: Commit) -> &Commit {
+        let mut events = self.snapshots[&self.last_sequence()].clone();
+        let mut committed = BTreeMap::new();
+        for mut event in commit.batches.iter().flatten().cloned() {
+            if commit.is_bulk && matches!(event.event_id, OwnedId::Derived(_)) {
+                let mut copies =
+                    (0..).map(|occurrence| Event { event_id: OwnedId::Derived(occurrence), ..event.clone() });
+                event = copies.find(|copy| !committed.contains_key(&get_identity(copy))).unwrap();
+            }
+            committed.entry(get_identity(&event)).or_insert(event);
+        }
+        committed.retain(|identity, _| commit.is_bulk || !events.contains_key(identity));
+        events.extend(committed);
+        commit.sequence = self.last_sequence() + 2;
+        self.snapshots.insert(commit.sequence, events);
+        self.commits.push(commit);
+        &self.commits[self.commits.len() - 1]
+    }
+
+    pub fn commit_random(&mut self, rng: &mut impl Rng, is_bulk: bool) -> &Commit {
+        self.commit(self.generate_commit(rng, is_bulk))
+    }
+
+    /// Applies the commits that `store` lacks.
+    pub fn replay(&self, store: &Store) -> Result<()> {
+        self.commits
+            .iter()
+            .filter(|commit| commit.sequence > store.applied_sequence())
+            .try_for_each(|commit| commit.apply(store))
+    }
+
+    /// Checks `snapshot` through both the scan interface and the export.
+    pub fn check_snapshot(&self, snapshot: &Snapshot, sequence: u64) -> anyhow::Result<()> {
+        let events =
+            self.snapshots[&sequence].iter().filter(|(identity, _)| snapshot.hash_range().contains(identity.0));
+        let expected: Vec<Event> = events.map(|(_, event)| event.clone()).collect();
+        let mut exported = Vec::new();
+        for batch in snapshot.read_batches(HashRange::FULL) {
+            exported.extend(batch?.iter_events());
+        }
+        assert!(exported.is_sorted_by_key(|event| event.user_id.as_id().hash_user()));
+        for mut found in [scan_snapshot(snapshot)?, exported] {
+            found.sort_by_cached_key(get_identity);
+            ensure!(found == expected, "snapshot {sequence} has {found:?} instead of {expected:?}");
+        }
+        ensure!(snapshot.count_events()? == expected.len() as u64, "snapshot {sequence} has a wrong count");
+        Ok(())
+    }
+
+    /// Checks every snapshot from the floor of `store` to its applied sequence.
+    pub fn check_store(&self, store: &Store) -> anyhow::Result<()> {
+        let mut sequences = self.snapshots.range(store.floor()..=store.applied_sequence()).map(|entry| *entry.0);
+        sequences.try_for_each(|sequence| self.check_snapshot(&store.snapshot(sequence)?, sequence))
+    }
+}
+
+/// Returns a flushed store with a base, replaced rows, merged live commits and retired layers.
+pub fn create_populated_store(disk: &MemoryDisk) -> anyhow::Result<(Store, Model)> {
+    let (store, mut model, mut rng) = (open_store(disk, DIRECTORY)?, Model::new(), create_rng(7));
+    for is_bulk in [true, false, false, true, false, false, false, false, false] {
+        model.commit_random(&mut rng, is_bulk).apply(&store)?;
+    }
+    store.flush()?;
+    Ok((store, model))
+}
