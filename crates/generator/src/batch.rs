@@ -9,7 +9,8 @@ use crate::Generator;
 use crate::behavior::{Action, DEVICES};
 use crate::population::User;
 
-const CHANNELS: [&str; 8] = ["display", "video", "search", "social", "native", "email", "affiliate", "ctv"];
+/// The values of the property `channel`.
+pub const CHANNELS: [&str; 8] = ["display", "video", "search", "social", "native", "email", "affiliate", "ctv"];
 const PROPERTIES: [(&str, PropertyType); 5] = [
     ("campaign", PropertyType::String),
     ("channel", PropertyType::String),

@@ -8,7 +8,8 @@ use crate::Config;
 use crate::population::User;
 use crate::random::{Purpose, Random, Zipf, mix_bits};
 
-pub(crate) const DEVICES: [&str; 3] = ["mobile", "desktop", "tablet"];
+/// The values of the property `device`.
+pub const DEVICES: [&str; 3] = ["mobile", "desktop", "tablet"];
 /// Half of a user's ads come from this many campaigns that target that user.
 const TARGETING_CAMPAIGN_COUNT: u64 = 8;
 const MEAN_CLICK_RATE: f64 = 0.0275;

@@ -15,6 +15,8 @@ mod random;
 
 use std::ops::Range;
 
+pub use batch::CHANNELS;
+pub use behavior::DEVICES;
 pub use config::{Config, IdStyle};
 use userseq_model::{Result, Schema, Timestamp};
 

@@ -1,6 +1,6 @@
 //! Replays commits: decides which copy of each event is in each snapshot.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use userseq_model::{Event, EventBatch, Id, Query, QueryResult, Schema, Timestamp};
 
@@ -83,6 +83,18 @@ impl<'a> Dataset<'a> {
     /// Returns the number of events in `snapshot`.
     pub fn count_events(&self, snapshot: u64) -> u64 {
         self.iter_versions(snapshot).count() as u64
+    }
+
+    /// Returns, for each sequence, the number of events that its commit added rather than replaced.
+    pub fn count_added_events(&self) -> BTreeMap<u64, u64> {
+        let mut counts = BTreeMap::new();
+        for version in self.users.iter().flatten() {
+            *counts.entry(version.committed_at).or_default() += 1;
+        }
+        for sequence in self.users.iter().flatten().filter_map(|version| version.replaced_at) {
+            counts.entry(sequence).and_modify(|count| *count -= 1);
+        }
+        counts
     }
 
     /// Returns the event types in `snapshot`.

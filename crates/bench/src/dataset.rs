@@ -1,0 +1,193 @@
+//! A benchmark's dataset, and the record of which generated events it holds.
+//!
+//! The record is stored in the cluster, in a second dataset, so a run needs only URLs and can follow another.
+//!
+//! - The dataset holds the history and everything in `committed`, and nothing outside `reserved`.
+//! - Events are reserved before they are sent. After an interrupted run, the next one sends the difference again,
+//!   which is idempotent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::sync::Mutex;
+use userseq_client::wire::DatasetDefinition;
+use userseq_client::{Client, ClientOptions};
+use userseq_formats::Format;
+use userseq_generator::{Config, Generator};
+use userseq_model::{CountRow, ErrorCode, PropertyType, Value};
+
+use crate::bulk::{load_history, load_nightly_file};
+use crate::{BenchError, LoadReport, Result, feed};
+
+/// Commits are retried for as long as visibility may lag under a survivable fault.
+pub const WRITE_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_CLIENT_COUNT: usize = 64;
+const FAILOVER_URL_COUNT: usize = 8;
+const MAX_REVISION_COUNT: usize = 100_000;
+const RECOVERY_CONCURRENCY: usize = 32;
+
+/// The cluster and the dataset to benchmark.
+#[derive(Clone)]
+pub struct Target {
+    /// Nodes of the cluster. Requests are spread over them.
+    pub urls: Vec<String>,
+    /// The bearer token of a cluster that has a secret.
+    pub token: Option<String>,
+    /// The name of the dataset. Its record is the dataset `NAME_state`.
+    pub dataset: String,
+}
+
+impl Target {
+    /// Creates clients that start at different URLs and fail over to the following ones.
+    fn create_clients(&self, retry_timeout: Duration) -> Result<Vec<Client>> {
+        let options = ClientOptions { token: self.token.clone(), retry_timeout };
+        let create_client = |first_index| {
+            let urls = self.urls.iter().cycle().skip(first_index).take(self.urls.len().min(FAILOVER_URL_COUNT));
+            Ok(Client::new(&urls.collect::<Vec<_>>(), &options)?)
+        };
+        let stride = self.urls.len().div_ceil(MAX_CLIENT_COUNT).max(1);
+        (0..self.urls.len().max(1)).step_by(stride).map(create_client).collect()
+    }
+}
+
+/// The generated events beyond the history.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Extent {
+    /// The live batches with indexes below this.
+    pub live_batch_count: u64,
+    /// The size of each nightly file, in commit order.
+    pub nightly_event_counts: Vec<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct State {
+    revision: u64,
+    config: Config,
+    has_history: bool,
+    committed: Extent,
+    reserved: Extent,
+}
+
+/// A dataset whose every event the generator can reproduce.
+pub struct BenchDataset {
+    pub(crate) name: String,
+    pub(crate) generator: Arc<Generator>,
+    /// Clients that retry, for commits and control requests.
+    pub(crate) writers: Vec<Client>,
+    /// Clients that try each URL once, for timed queries.
+    pub(crate) readers: Vec<Client>,
+    state: Mutex<State>,
+}
+
+impl BenchDataset {
+    /// Opens the dataset. `config` applies only if it is new. `is_history_loaded` declares that a new one was
+    /// already loaded from the files that `config` generates.
+    pub async fn open(target: &Target, config: Config, is_history_loaded: bool) -> Result<Self> {
+        let (writers, readers) = (target.create_clients(WRITE_RETRY_TIMEOUT)?, target.create_clients(Duration::ZERO)?);
+        let is_present = match readers[0].get_dataset(&target.dataset).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => false,
+            outcome => outcome.map(|_| true)?,
+        };
+        let state = match read_state(&writers[0], &target.dataset).await? {
+            Some(state) => state,
+            None if is_present == is_history_loaded => {
+                let (committed, reserved) = Default::default();
+                State { revision: 0, config, has_history: is_history_loaded, committed, reserved }
+            }
+            None => {
+                let problem = if is_present { "was not created by a benchmark" } else { "does not exist" };
+                return Err(BenchError::Configuration(format!("dataset {:?} {problem}", target.dataset)));
+            }
+        };
+        let generator = Arc::new(Generator::new(state.config.clone())?);
+        Ok(Self { name: target.dataset.clone(), generator, writers, readers, state: Mutex::new(state) })
+    }
+
+    /// Returns the configuration of the generator.
+    pub fn get_config(&self) -> &Config {
+        self.generator.config()
+    }
+
+    /// Loads the history if it is missing, and completes what an interrupted run began. Returns the history's load.
+    pub async fn prepare(&self, progress: &ProgressBar) -> Result<Option<LoadReport>> {
+        let client = &self.writers[0];
+        let State { has_history, committed, reserved, .. } = self.update_state(|_| {}).await?;
+        let history_load =
+            if has_history { None } else { Some(load_history(client, &self.name, &self.generator, progress).await?) };
+        stream::iter(committed.live_batch_count..reserved.live_batch_count)
+            .map(|index| feed::send_batch(self, index, Format::Arrow, None))
+            .buffer_unordered(RECOVERY_CONCURRENCY)
+            .try_for_each(async |_| Ok(()))
+            .await?;
+        for &event_count in &reserved.nightly_event_counts[committed.nightly_event_counts.len()..] {
+            load_nightly_file(client, &self.name, &self.generator, event_count, progress).await?;
+        }
+        self.record_commits(reserved.live_batch_count).await?;
+        Ok(history_load)
+    }
+
+    /// Returns the events that earlier runs added.
+    pub(crate) async fn get_committed_extent(&self) -> Extent {
+        self.state.lock().await.committed.clone()
+    }
+
+    /// Records events that are about to be sent.
+    pub(crate) async fn reserve(&self, extend: impl FnOnce(&mut Extent)) -> Result<()> {
+        self.update_state(|state| extend(&mut state.reserved)).await.map(drop)
+    }
+
+    /// Records that the history, every reserved nightly file and exactly `live_batch_count` batches are committed.
+    /// Returns once all of them are visible.
+    pub(crate) async fn record_commits(&self, live_batch_count: u64) -> Result<()> {
+        let update = |state: &mut State| {
+            state.has_history = true;
+            state.reserved.live_batch_count = live_batch_count;
+            state.committed = state.reserved.clone();
+        };
+        self.update_state(update).await?;
+        read_state(&self.writers[0], &self.name).await.map(drop)
+    }
+
+    async fn update_state(&self, update: impl FnOnce(&mut State)) -> Result<State> {
+        let mut state = self.state.lock().await;
+        update(&mut state);
+        state.revision += 1;
+        append_state(&self.writers[0], &self.name, Some(serde_json::to_string(&*state)?)).await?;
+        Ok(state.clone())
+    }
+}
+
+/// Commits one event to the record of `dataset` and returns its sequence.
+async fn append_state(client: &Client, dataset: &str, state_json: Option<String>) -> Result<u64> {
+    let event = json!({"user_id": "bench", "timestamp": "2026-01-01", "event_type": "state", "state": state_json});
+    let (name, body) = (format!("{dataset}_state"), event.to_string().into());
+    Ok(client.send_events(&name, Format::Ndjson.content_type(), body, None).await?.sequence)
+}
+
+/// Returns the newest record of `dataset`, after waiting until every earlier commit is visible.
+async fn read_state(client: &Client, dataset: &str) -> Result<Option<State>> {
+    #[derive(Deserialize)]
+    struct Response {
+        rows: Vec<CountRow>,
+    }
+    let name = format!("{dataset}_state");
+    let properties = [("state".to_owned(), PropertyType::String)].into();
+    client.put_dataset(&name, &DatasetDefinition { properties, event_order: None }).await?;
+    let query = json!({
+        "type": "count",
+        "breakdown": ["state"],
+        "limit": MAX_REVISION_COUNT,
+        "min_snapshot": append_state(client, dataset, None).await?,
+        "timeout": format!("{}s", WRITE_RETRY_TIMEOUT.as_secs()),
+    });
+    let Response { rows } = serde_json::from_str(&client.query(&name, &query.to_string()).await?)?;
+    let states = rows.iter().filter_map(|row| match &row.group[..] {
+        [Value::String(json)] => Some(serde_json::from_str::<State>(json)),
+        _ => None,
+    });
+    Ok(states.collect::<serde_json::Result<Vec<_>>>()?.into_iter().max_by_key(|state| state.revision))
+}

@@ -1,0 +1,170 @@
+//! The figures of a run.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use userseq_formats::Format;
+
+use crate::analyst_mix::SHAPES;
+use crate::feed::Acknowledgement;
+use crate::queries::Measurement;
+use crate::visibility::SnapshotHistory;
+
+/// Everything that one run measured.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The wall time of the workload.
+    pub elapsed_seconds: f64,
+    /// The CPU time of this process during the workload, which matters if it shares a machine with nodes.
+    pub driver_cpu_seconds: f64,
+    /// The number of events in the dataset after the run.
+    pub event_count: u64,
+    /// Each query shape, then `all`.
+    pub queries: Vec<QueryReport>,
+    /// The number of failed queries with each message.
+    pub query_errors: BTreeMap<String, u64>,
+    /// The live feed, once for each format.
+    pub feeds: Vec<FeedReport>,
+    /// The nightly load, if there was one.
+    pub nightly_load: Option<LoadReport>,
+    /// The check of the answers, unless it was skipped.
+    pub verification: Option<Verification>,
+}
+
+/// Nearest-rank percentiles of durations, in seconds. A miss is slower than any duration, and appears as `None`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Percentiles {
+    /// The median.
+    pub p50: Option<f64>,
+    /// The 99th percentile.
+    pub p99: Option<f64>,
+    /// The maximum.
+    pub max: Option<f64>,
+}
+
+impl FromIterator<Option<f64>> for Percentiles {
+    fn from_iter<I: IntoIterator<Item = Option<f64>>>(durations: I) -> Self {
+        let mut sorted: Vec<f64> = durations.into_iter().map(|seconds| seconds.unwrap_or(f64::INFINITY)).collect();
+        sorted.sort_by(f64::total_cmp);
+        let [p50, p99, max] = [50, 99, 100].map(|percent| {
+            let rank = (sorted.len() * percent).div_ceil(100);
+            sorted.get(rank.saturating_sub(1)).copied().filter(|seconds| seconds.is_finite())
+        });
+        Self { p50, p99, max }
+    }
+}
+
+/// The queries of one shape.
+#[derive(Debug, Serialize)]
+pub struct QueryReport {
+    /// The name of the shape.
+    pub shape: &'static str,
+    /// The number sent.
+    pub query_count: u64,
+    /// The number that failed.
+    pub error_count: u64,
+    /// From the scheduled send to the end of the response.
+    pub latency_seconds: Percentiles,
+    /// The mean CPU time of the scans of an answered query, over all nodes.
+    pub mean_cpu_seconds: f64,
+    /// The largest partial aggregate that one node sent for one query, in bytes.
+    pub max_reply_bytes: u64,
+}
+
+impl QueryReport {
+    /// Summarises each shape that has queries, then all of them.
+    pub(crate) fn summarize_shapes(measurements: &[Measurement]) -> Vec<Self> {
+        let shapes = SHAPES.iter().enumerate().map(|(index, (name, _))| {
+            Self::summarize(name, measurements.iter().filter(|measurement| measurement.shape_index == index).collect())
+        });
+        let all = Self::summarize("all", measurements.iter().collect());
+        shapes.chain([all]).filter(|report| report.query_count > 0).collect()
+    }
+
+    fn summarize(shape: &'static str, measurements: Vec<&Measurement>) -> Self {
+        let answer_count = measurements.iter().filter(|measurement| measurement.latency_seconds.is_some()).count();
+        let stats = || measurements.iter().map(|measurement| measurement.stats);
+        Self {
+            shape,
+            query_count: measurements.len() as u64,
+            error_count: (measurements.len() - answer_count) as u64,
+            latency_seconds: measurements.iter().map(|measurement| measurement.latency_seconds).collect(),
+            mean_cpu_seconds: stats().map(|stats| stats.cpu_seconds).sum::<f64>() / answer_count.max(1) as f64,
+            max_reply_bytes: stats().map(|stats| stats.largest_reply_bytes).max().unwrap_or(0),
+        }
+    }
+}
+
+/// The live batches of one format.
+#[derive(Debug, Serialize)]
+pub struct FeedReport {
+    /// The format of the request bodies.
+    pub format: &'static str,
+    /// The number of batches.
+    pub batch_count: u64,
+    /// The number of rows in them, duplicates included.
+    pub event_count: u64,
+    /// Rows divided by the time from the first send to the last acknowledgement.
+    pub events_per_second: f64,
+    /// From the scheduled send to the acknowledgement, retries included.
+    pub acknowledgement_seconds: Percentiles,
+    /// From the acknowledgement until queries read the batch.
+    pub visibility_seconds: Percentiles,
+}
+
+impl FeedReport {
+    /// Returns `None` if no batch was sent.
+    pub(crate) fn summarize(format: Format, batches: &[Acknowledgement], history: &SnapshotHistory) -> Option<Self> {
+        let start_time = batches.iter().map(|batch| batch.scheduled_at).min()?;
+        let end_time = batches.iter().map(|batch| batch.acknowledged_at).max()?;
+        let event_count = batches.iter().map(|batch| batch.event_count).sum();
+        let latencies = batches.iter().map(|batch| Some((batch.acknowledged_at - batch.scheduled_at).as_secs_f64()));
+        Some(Self {
+            format: format.extension(),
+            batch_count: batches.len() as u64,
+            event_count,
+            events_per_second: event_count as f64 / (end_time - start_time).as_secs_f64(),
+            acknowledgement_seconds: latencies.collect(),
+            visibility_seconds: batches.iter().map(|batch| history.measure_lag(batch)).collect(),
+        })
+    }
+}
+
+/// A bulk load.
+#[derive(Debug, Serialize)]
+pub struct LoadReport {
+    /// The sequence of the commit.
+    pub sequence: u64,
+    /// The number of rows, duplicates included.
+    pub event_count: u64,
+    /// The time to generate, sort and stage them.
+    pub staging_seconds: f64,
+    /// The time that the commit took.
+    pub commit_seconds: f64,
+    /// The time that the base swap after it took, if one was requested.
+    pub compaction_seconds: Option<f64>,
+}
+
+/// The comparison with the reference engine. Any mismatch voids the run.
+#[derive(Debug, Serialize)]
+pub struct Verification {
+    /// The number of answers compared row by row.
+    pub answer_count: u64,
+    /// The number of snapshots whose event counts were compared.
+    pub snapshot_count: u64,
+    /// A description of each difference.
+    pub mismatches: Vec<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn percentiles_use_the_nearest_rank_and_count_misses_as_slowest() {
+        let summarize = |miss_count| (1..=100).map(|rank| (rank > miss_count).then_some(f64::from(rank))).collect();
+        assert_eq!(Percentiles { p50: Some(50.0), p99: Some(99.0), max: Some(100.0) }, summarize(0));
+        assert_eq!(Percentiles { p50: Some(51.0), p99: Some(100.0), max: None }, summarize(1));
+        assert_eq!(Percentiles { p50: Some(52.0), p99: None, max: None }, summarize(2));
+    }
+}

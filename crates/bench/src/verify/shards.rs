@@ -1,0 +1,151 @@
+//! Regenerates the commits of a benchmark, split by shard of users.
+//!
+//! The generator yields the history shard by shard, but live batches and nightly parts mix all users. Those are
+//! regenerated in passes, each of which keeps the rows of as many shards as fit in a fixed amount of memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rayon::prelude::*;
+use userseq_generator::Generator;
+use userseq_model::{EventBatch, IdColumn, PropertyColumn};
+use userseq_reference::{Commit, CommitKind};
+
+use crate::dataset::Extent;
+use crate::feed::Acknowledgement;
+
+/// About 5 GB of rows.
+const PASS_ROW_COUNT: u64 = 100_000_000;
+/// The live batches that one task generates and splits.
+const CHUNK_BATCH_COUNT: usize = 1_000;
+const HISTORY_SEQUENCE: u64 = 1;
+
+/// Generated rows and the commit that holds them.
+#[derive(Clone, Copy)]
+pub struct Source {
+    sequence: u64,
+    /// An estimate, for sizing the passes.
+    row_count: u64,
+    rows: Rows,
+}
+
+#[derive(Clone, Copy)]
+enum Rows {
+    LiveBatch { index: u64 },
+    NightlyPart { event_count: u64, index: usize },
+}
+
+/// Lists in commit order what earlier runs committed, then this run's `live_commits` and its nightly load, given as
+/// sequence and event count.
+pub fn list_sources<'a>(
+    generator: &Generator,
+    earlier_extent: &Extent,
+    live_commits: impl Iterator<Item = &'a Acknowledgement>,
+    nightly_commit: Option<(u64, u64)>,
+) -> Vec<Source> {
+    // No query of this run saw a snapshot between the earlier commits, and a bulk copy wins over a live one in either
+    // order, so the lowest sequences can stand in for theirs.
+    let earlier_batches = (0..earlier_extent.live_batch_count).map(|index| (HISTORY_SEQUENCE + 1, index));
+    let earlier_loads = (HISTORY_SEQUENCE + 2..).zip(earlier_extent.nightly_event_counts.iter().copied());
+    let row_count = generator.config().live_batch_size as u64;
+    let mut sources: Vec<Source> = earlier_batches
+        .chain(live_commits.map(|commit| (commit.sequence, commit.batch_index)))
+        .map(|(sequence, index)| Source { sequence, row_count, rows: Rows::LiveBatch { index } })
+        .collect();
+    for (sequence, event_count) in earlier_loads.chain(nightly_commit) {
+        let part_count = generator.nightly_part_count(event_count);
+        sources.extend((0..part_count).map(|index| Source {
+            sequence,
+            row_count: event_count / part_count as u64,
+            rows: Rows::NightlyPart { event_count, index },
+        }));
+    }
+    sources.sort_by_key(|source| source.sequence);
+    sources
+}
+
+/// Yields passes, which together yield the commits of each shard once. Live batches that no member of `snapshots`
+/// separates may be joined into one commit.
+pub fn iter_shard_commits<'a>(
+    generator: &'a Generator,
+    sources: &'a [Source],
+    snapshots: &BTreeSet<u64>,
+) -> impl Iterator<Item = impl ParallelIterator<Item = Vec<Commit>>> {
+    let can_join = |earlier: &Source, later: &Source| {
+        matches!((earlier.rows, later.rows), (Rows::LiveBatch { .. }, Rows::LiveBatch { .. }))
+            && snapshots.range(earlier.sequence..later.sequence).next().is_none()
+    };
+    let chunks: Vec<&[Source]> = sources.chunk_by(can_join).flat_map(|run| run.chunks(CHUNK_BATCH_COUNT)).collect();
+    let shard_count = generator.user_shard_count();
+    let pass_count = sources.iter().map(|source| source.row_count).sum::<u64>() / PASS_ROW_COUNT + 1;
+    let shards_per_pass = shard_count.div_ceil(pass_count as usize).max(1);
+    (0..shard_count).step_by(shards_per_pass).map(move |first_shard| {
+        let shards = first_shard..shard_count.min(first_shard + shards_per_pass);
+        let later_commits = collect_commits(generator, &chunks, &shards);
+        // Single shards are the unit of stealing, because a bot's shard is ten times larger than the others.
+        shards.into_par_iter().zip(later_commits).with_max_len(1).map(|(shard, mut commits)| {
+            let batches = generator.generate_shard_history(shard).collect();
+            commits.push(Commit { sequence: HISTORY_SEQUENCE, kind: CommitKind::Bulk, batches });
+            commits
+        })
+    })
+}
+
+/// Returns the commits of `chunks` for each of `shards`.
+fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &Range<usize>) -> Vec<Vec<Commit>> {
+    let split_chunks: Vec<_> = chunks.par_iter().map(|chunk| split_chunk(generator, chunk, shards)).collect();
+    let mut commits_by_shard: Vec<Vec<Commit>> = vec![Vec::new(); shards.len()];
+    for (chunk, batches) in chunks.iter().zip(split_chunks) {
+        let Source { sequence, rows, .. } = chunk[0];
+        let kind = if matches!(rows, Rows::LiveBatch { .. }) { CommitKind::Live } else { CommitKind::Bulk };
+        for (shard, batch) in batches {
+            let commits = &mut commits_by_shard[shard - shards.start];
+            match commits.last_mut() {
+                Some(commit) if commit.sequence == sequence => commit.batches.push(batch),
+                _ => commits.push(Commit { sequence, kind, batches: vec![batch] }),
+            }
+        }
+    }
+    commits_by_shard
+}
+
+/// Generates `chunk` and returns the rows, in order, of each of `shards` that has any.
+fn split_chunk(generator: &Generator, chunk: &[Source], shards: &Range<usize>) -> Vec<(usize, EventBatch)> {
+    let generate_rows = |source: &Source| match source.rows {
+        Rows::LiveBatch { index } => generator.generate_live_batch(index),
+        Rows::NightlyPart { event_count, index } => generator.generate_nightly_part(event_count, index),
+    };
+    let batches: Vec<EventBatch> = chunk.iter().map(generate_rows).collect();
+    let mut rows_by_shard: BTreeMap<usize, Vec<(&EventBatch, usize)>> = BTreeMap::new();
+    for batch in &batches {
+        for row in 0..batch.len() {
+            let shard = generator.find_user_shard(batch.user_ids.get(row));
+            if shards.contains(&shard) {
+                rows_by_shard.entry(shard).or_default().push((batch, row));
+            }
+        }
+    }
+    rows_by_shard.into_iter().map(|(shard, rows)| (shard, gather_rows(generator, &rows))).collect()
+}
+
+fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBatch {
+    let gather_ids = |get_column: fn(&EventBatch) -> &IdColumn| {
+        let mut ids = IdColumn::default();
+        rows.iter().for_each(|&(batch, row)| ids.push(get_column(batch).get(row)));
+        ids
+    };
+    let properties = generator.schema().properties.into_iter().map(|property| {
+        let get_value = |&(batch, row): &(&EventBatch, usize)| {
+            batch.find_property(&property.name).map_or(userseq_model::Value::Null, |column| column.get(row))
+        };
+        let values: Vec<_> = rows.iter().map(get_value).collect();
+        (property.name, PropertyColumn::from_values(property.property_type, values.iter()))
+    });
+    EventBatch {
+        user_ids: gather_ids(|batch| &batch.user_ids),
+        timestamps: rows.iter().map(|&(batch, row)| batch.timestamps[row]).collect(),
+        event_types: rows.iter().map(|&(batch, row)| batch.event_types.get(row)).collect(),
+        event_ids: gather_ids(|batch| &batch.event_ids),
+        properties: properties.collect(),
+    }
+}

@@ -1,0 +1,247 @@
+//! One run: the traffic of a workload, then the check of its answers.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, Stream, StreamExt, stream, try_join};
+use indicatif::ProgressBar;
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::json;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use userseq_formats::Format;
+
+use crate::analyst_mix::{AnalystMix, MixQuery};
+use crate::bulk::load_nightly_file;
+use crate::feed::{Acknowledgement, run_feed, schedule_evenly};
+use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
+use crate::verify::{Evidence, list_sources, verify_run};
+use crate::visibility::SnapshotHistory;
+use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
+
+/// Bounds the driver's memory while the cluster takes no writes. Delayed batches still count from their due times.
+const MAX_FEED_CONCURRENCY: usize = 1_024;
+
+/// The traffic that decides how long a run lasts. The analyst mix and the live feed run beside it.
+#[derive(Clone, Debug)]
+pub enum Workload {
+    /// The analyst mix.
+    Mix {
+        /// The number of queries.
+        query_count: usize,
+    },
+    /// Queries sent all at once, in place of the analyst mix.
+    Dashboard {
+        /// The number of queries.
+        query_count: usize,
+        /// The number of different ones among them.
+        distinct_count: usize,
+    },
+    /// Live batches sent as fast as the cluster acknowledges them, in place of the live feed.
+    Ingest {
+        /// The formats, which are measured one after another.
+        formats: Vec<Format>,
+        /// The number of events in each format.
+        event_count: u64,
+        /// The number of batches in flight.
+        concurrency: usize,
+    },
+    /// A nightly load, then the base swap.
+    Nightly {
+        /// The number of events in the file.
+        event_count: u64,
+    },
+}
+
+/// The settings that all workloads share.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// Seeds the queries, their arrival times and the sample that is checked.
+    pub seed: u64,
+    /// The queries a second of the analyst mix; zero sends none.
+    pub query_rate: f64,
+    /// The events a second of the live feed; zero sends none.
+    pub live_rate: f64,
+    /// The format of the live feed.
+    pub live_format: Format,
+    /// Whether queries may be answered from caches.
+    pub is_cache_allowed: bool,
+    /// Whether to compare answers and event counts with the reference engine.
+    pub is_verified: bool,
+}
+
+/// What was sent and received.
+struct Traffic {
+    queries: QueryLog,
+    feeds: Vec<(Format, Vec<Acknowledgement>)>,
+    nightly_load: Option<LoadReport>,
+}
+
+struct Run<'a> {
+    dataset: &'a BenchDataset,
+    options: &'a RunOptions,
+    first_batch_index: u64,
+    batch_size: u64,
+    /// Becomes true when the workload's own traffic has ended.
+    is_finished: watch::Sender<bool>,
+}
+
+impl BenchDataset {
+    /// Runs `workload` on the dataset, which must have been prepared and must have no other writer.
+    pub async fn run(&self, workload: &Workload, options: &RunOptions, progress: &ProgressBar) -> Result<Report> {
+        let earlier_extent = self.get_committed_extent().await;
+        let run = Run {
+            dataset: self,
+            options,
+            first_batch_index: earlier_extent.live_batch_count,
+            batch_size: self.get_config().live_batch_size as u64,
+            is_finished: watch::Sender::new(false),
+        };
+        let (start_time, start_cpu_seconds) = (Instant::now(), read_cpu_seconds());
+        let send_until_visible = async {
+            let traffic = run.send_traffic(workload, progress).await?;
+            let durations = (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu_seconds);
+            let batch_count: usize = traffic.feeds.iter().map(|(_, batches)| batches.len()).sum();
+            self.record_commits(run.first_batch_index + batch_count as u64).await?;
+            Result::Ok((traffic, durations))
+        };
+        let (outcome, snapshots) = SnapshotHistory::record(&self.readers[0], send_until_visible).await;
+        let (Traffic { mut queries, feeds, nightly_load }, (elapsed_seconds, driver_cpu_seconds)) = outcome?;
+
+        let final_count = self.count_events().await?;
+        let event_count = userseq_model::QueryResponse::from_json(
+            userseq_model::query::QueryType::Count,
+            &final_count.response_json,
+        )?
+        .stats
+        .event_count;
+        let mut report = Report {
+            elapsed_seconds,
+            driver_cpu_seconds,
+            event_count,
+            queries: QueryReport::summarize_shapes(&queries.measurements),
+            query_errors: std::mem::take(&mut queries.error_counts),
+            feeds: feeds
+                .iter()
+                .flat_map(|(format, batches)| FeedReport::summarize(*format, batches, &snapshots))
+                .collect(),
+            nightly_load,
+            verification: None,
+        };
+        if options.is_verified {
+            let nightly_commit = match (workload, &report.nightly_load) {
+                (&Workload::Nightly { event_count }, Some(load)) => Some((load.sequence, event_count)),
+                _ => None,
+            };
+            let live_commits = feeds.iter().flat_map(|(_, batches)| batches);
+            let evidence = Evidence {
+                sources: list_sources(&self.generator, &earlier_extent, live_commits, nightly_commit),
+                answers: queries.take_samples().into_iter().chain([final_count]).collect(),
+                event_counts: queries.event_counts,
+            };
+            let (generator, progress) = (Arc::clone(&self.generator), progress.clone());
+            let task = tokio::task::spawn_blocking(move || verify_run(&generator, &evidence, &progress));
+            report.verification = Some(task.await??);
+        }
+        Ok(report)
+    }
+
+    /// Counts every event with a query of its own, which the reference checks like the sampled ones.
+    async fn count_events(&self) -> Result<Answer> {
+        let query_json = json!({"type": "count", "breakdown": ["event_type"], "sum": "revenue"}).to_string();
+        Ok(Answer { response_json: self.writers[0].query(&self.name, &query_json).await?, query_json })
+    }
+}
+
+fn read_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}
+
+impl Run<'_> {
+    async fn send_traffic(&self, workload: &Workload, progress: &ProgressBar) -> Result<Traffic> {
+        let (queries, feeds, nightly_load) = match *workload {
+            Workload::Mix { query_count } => {
+                start_phase(progress, "Querying", query_count as u64);
+                let queries = run_queries(self.dataset, self.schedule_mix().take(query_count), progress);
+                try_join!(self.finish_after(queries), self.run_background_feed(), async { Ok(None) })?
+            }
+            Workload::Dashboard { query_count, distinct_count } => {
+                start_phase(progress, "Querying", query_count as u64);
+                let distinct_queries: Vec<MixQuery> = self.create_mix().take(distinct_count).collect();
+                let due_time = Instant::now();
+                let arrivals = distinct_queries.into_iter().cycle().take(query_count).map(|query| (query, due_time));
+                let queries = run_queries(self.dataset, stream::iter(arrivals), progress);
+                try_join!(self.finish_after(queries), self.run_background_feed(), async { Ok(None) })?
+            }
+            Workload::Ingest { ref formats, event_count, concurrency } => {
+                let feeds = self.ingest_formats(formats, event_count, concurrency, progress);
+                try_join!(self.run_background_queries(), self.finish_after(feeds), async { Ok(None) })?
+            }
+            Workload::Nightly { event_count } => {
+                let load = self.finish_after(self.load_and_compact(event_count, progress)).map(|load| load.map(Some));
+                try_join!(self.run_background_queries(), self.run_background_feed(), load)?
+            }
+        };
+        Ok(Traffic { queries, feeds, nightly_load })
+    }
+
+    async fn finish_after<T>(&self, work: impl Future<Output = T>) -> T {
+        let outcome = work.await;
+        self.is_finished.send_replace(true);
+        outcome
+    }
+
+    async fn wait_until_finished(&self) {
+        self.is_finished.subscribe().wait_for(|is_finished| *is_finished).await.expect("the run holds the sender");
+    }
+
+    fn create_mix(&self) -> AnalystMix {
+        AnalystMix::new(self.options.seed, self.dataset.generator.history_range(), self.options.is_cache_allowed)
+    }
+
+    fn schedule_mix(&self) -> impl Stream<Item = (MixQuery, Instant)> {
+        schedule_randomly(self.create_mix(), self.options.query_rate, self.options.seed)
+    }
+
+    async fn run_background_queries(&self) -> Result<QueryLog> {
+        let arrivals = self.schedule_mix().take_until(self.wait_until_finished());
+        run_queries(self.dataset, arrivals, &ProgressBar::hidden()).await
+    }
+
+    async fn run_background_feed(&self) -> Result<Vec<(Format, Vec<Acknowledgement>)>> {
+        let (format, batch_rate) = (self.options.live_format, self.options.live_rate / self.batch_size as f64);
+        let schedule = schedule_evenly(batch_rate).take_until(self.wait_until_finished());
+        Ok(vec![(
+            format,
+            run_feed(self.dataset, self.first_batch_index, format, schedule, MAX_FEED_CONCURRENCY).await?,
+        )])
+    }
+
+    async fn ingest_formats(
+        &self,
+        formats: &[Format],
+        event_count: u64,
+        concurrency: usize,
+        progress: &ProgressBar,
+    ) -> Result<Vec<(Format, Vec<Acknowledgement>)>> {
+        let batch_count = event_count.div_ceil(self.batch_size);
+        start_phase(progress, "Ingesting", batch_count * formats.len() as u64);
+        let mut feeds = Vec::new();
+        for &format in formats {
+            let first_index = self.first_batch_index + batch_count * feeds.len() as u64;
+            let schedule = stream::repeat(None).take(batch_count as usize).inspect(|_| progress.inc(1));
+            feeds.push((format, run_feed(self.dataset, first_index, format, schedule, concurrency).await?));
+        }
+        Ok(feeds)
+    }
+
+    async fn load_and_compact(&self, event_count: u64, progress: &ProgressBar) -> Result<LoadReport> {
+        let BenchDataset { name, generator, writers, .. } = self.dataset;
+        self.dataset.reserve(|extent| extent.nightly_event_counts.push(event_count)).await?;
+        let load = load_nightly_file(&writers[0], name, generator, event_count, progress).await?;
+        progress.set_prefix("Compacting");
+        let start_time = Instant::now();
+        writers[0].compact(name).await?;
+        Ok(LoadReport { compaction_seconds: Some(start_time.elapsed().as_secs_f64()), ..load })
+    }
+}

@@ -1,0 +1,87 @@
+//! The client side of a bulk load: cuts batches into slices, sorts them in parallel and uploads them.
+//!
+//! Slices are numbered in input order, which decides the copy that wins among duplicates. Nothing is visible before
+//! the commit, and the memory in use depends on the concurrency, not on the size of the input.
+
+mod grouping;
+
+use std::pin::pin;
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::task::JoinError;
+use userseq_client::wire::{Commit, FinishedPart, SLICE_CONTENT_TYPE, SliceAddress};
+use userseq_client::{Client, ClientError};
+use userseq_model::EventBatch;
+use userseq_storage::{Slice, StorageError};
+
+pub use grouping::{group_into_slices, take_batches};
+
+/// The reason that a part was not staged. The load stays open, and the part can be sent again.
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// The events cannot be encoded as a slice.
+    #[error(transparent)]
+    Encoding(#[from] StorageError),
+    /// The cluster refused a slice or did not answer.
+    #[error(transparent)]
+    Request(#[from] ClientError),
+    /// A background task panicked.
+    #[error(transparent)]
+    Task(#[from] JoinError),
+}
+
+/// A bulk load that has been begun.
+pub struct Loader<'a> {
+    /// The cluster.
+    pub client: &'a Client,
+    /// The name of the dataset.
+    pub dataset: &'a str,
+    /// The id that [`Client::begin_load`] returned.
+    pub load_id: u64,
+}
+
+impl Loader<'_> {
+    /// Stages each of `groups` as one slice, with up to `concurrency` being sorted or sent at a time.
+    /// `report_progress` receives the number of events staged so far. Pass the totals to [`Self::finish_part`].
+    pub async fn stage_part<E: From<LoadError>>(
+        &self,
+        part: u32,
+        groups: impl Stream<Item = Result<Vec<EventBatch>, E>>,
+        concurrency: usize,
+        report_progress: impl Fn(u64),
+    ) -> Result<FinishedPart, E> {
+        let attempt = rand::random();
+        let uploads = groups.zip(stream::iter(0..)).map(|(group, slice_index)| {
+            let address = SliceAddress { part, attempt, slice_index };
+            group.map(|batches| async move { Ok(self.stage_slice(address, batches).await?) })
+        });
+        let mut row_counts = pin!(uploads.try_buffer_unordered(concurrency));
+        let mut totals = FinishedPart { attempt, slice_count: 0, event_count: 0 };
+        while let Some(row_count) = row_counts.try_next().await? {
+            totals.slice_count += 1;
+            totals.event_count += row_count;
+            report_progress(totals.event_count);
+        }
+        Ok(totals)
+    }
+
+    async fn stage_slice(&self, address: SliceAddress, batches: Vec<EventBatch>) -> Result<u64, LoadError> {
+        let body = tokio::task::spawn_blocking(move || Slice::from_batches(&batches)).await??.as_bytes().clone();
+        Ok(self.client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
+    }
+
+    /// Adds a staged part to the load.
+    pub async fn finish_part(&self, part: u32, totals: FinishedPart) -> Result<(), ClientError> {
+        self.client.finish_load_part(self.dataset, self.load_id, part, totals).await
+    }
+
+    /// Commits the finished parts atomically.
+    pub async fn commit(&self) -> Result<Commit, ClientError> {
+        self.client.commit_load(self.dataset, self.load_id).await
+    }
+
+    /// Discards the load. The cluster also does so for a load that stays idle.
+    pub async fn abort(&self) -> Result<(), ClientError> {
+        self.client.abort_load(self.dataset, self.load_id).await
+    }
+}
