@@ -1,0 +1,148 @@
+//! `userseq bench`.
+
+use std::num::NonZeroUsize;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use serde_json::json;
+use userseq_bench::{BenchDataset, Report, RunOptions, Target, Workload};
+use userseq_formats::Format;
+use userseq_generator::Config;
+
+use super::generate::{DataArguments, parse_count};
+use crate::connection::{ClientArguments, read_token};
+use crate::output::{OutputFormat, print_json, print_text};
+use crate::progress::start_bar;
+use crate::render::{render_load, render_report};
+
+const DASHBOARD_QUERY_COUNT: usize = 600;
+const MIX_QUERY_COUNT: usize = 3_000;
+/// A nightly file is one day of a 30-day history.
+const HISTORY_TO_NIGHTLY_RATIO: u64 = 30;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Mode {
+    /// The analyst mix, open loop, with the live feed on
+    Mix,
+    /// Many queries at once, few of them distinct, with the live feed on
+    Dashboard,
+    /// Live batches as fast as they are acknowledged, in each format, with the analyst mix on
+    Ingest,
+    /// A nightly load and the base swap, with the analyst mix and the live feed on
+    Nightly,
+    /// Only load the dataset, as the other modes do if it is missing
+    Load,
+}
+
+#[derive(Args)]
+pub struct BenchArguments {
+    /// What to measure
+    #[arg(value_enum, default_value = "mix")]
+    mode: Mode,
+    /// The dataset. The data options apply only when it is created; NAME_state records them
+    #[arg(long, value_name = "NAME", default_value = "bench")]
+    dataset: String,
+    /// Use a dataset that was loaded from `userseq generate` with the same data options
+    #[arg(long)]
+    already_loaded: bool,
+    /// Queries a second, on average; 0 sends none
+    #[arg(long = "rate", value_name = "RATE", default_value = "10", value_parser = parse_rate)]
+    query_rate: f64,
+    /// The number of queries [default: 3000 in mix mode, 600 in dashboard mode]
+    #[arg(long = "queries", value_name = "COUNT")]
+    query_count: Option<usize>,
+    /// The number of distinct queries in dashboard mode
+    #[arg(long = "distinct-queries", value_name = "COUNT", default_value = "30")]
+    distinct_count: NonZeroUsize,
+    /// Seeds the queries and their arrival times [default: random, and printed]
+    #[arg(long, value_name = "SEED")]
+    query_seed: Option<u64>,
+    /// Live events a second; 0 sends none [default: the dataset's --live-rate]
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    feed_rate: Option<f64>,
+    /// The formats of live batches. Ingest mode measures each; the other modes use the first
+    #[arg(long, value_name = "FORMAT,...", value_delimiter = ',', default_value = "arrow,ndjson,csv,parquet")]
+    feed_formats: Vec<Format>,
+    /// The number of events sent in each format in ingest mode
+    #[arg(long = "ingest-events", value_name = "COUNT", default_value = "10e6", value_parser = parse_count)]
+    ingest_event_count: u64,
+    /// The number of batches in flight in ingest mode
+    #[arg(long, value_name = "COUNT", default_value = "128")]
+    concurrency: NonZeroUsize,
+    /// The number of events in the nightly file [default: a thirtieth of the history]
+    #[arg(long = "nightly-events", value_name = "COUNT", value_parser = parse_count)]
+    nightly_event_count: Option<u64>,
+    /// Bypass every cache of results
+    #[arg(long)]
+    no_cache: bool,
+    /// Skip the comparison with the reference engine
+    #[arg(long)]
+    no_verify: bool,
+    #[command(flatten)]
+    data: DataArguments,
+}
+
+fn parse_rate(text: &str) -> Result<f64> {
+    let rate: f64 = text.parse()?;
+    ensure!(rate == 0.0 || (1e-3..1e10).contains(&rate), "expected 0, or a rate from 0.001 to 1e10");
+    Ok(rate)
+}
+
+impl BenchArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let target =
+            Target { urls: arguments.get_urls()?.to_vec(), token: read_token(), dataset: self.dataset.clone() };
+        let dataset = BenchDataset::open(&target, self.data.create_config(), self.already_loaded).await?;
+        let progress = start_bar("Preparing", 0);
+        let history_load = dataset.prepare(&progress).await?;
+        let config = dataset.get_config();
+        let options = RunOptions {
+            seed: self.query_seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            query_rate: self.query_rate,
+            live_rate: self.feed_rate.unwrap_or(config.live_rate as f64),
+            live_format: self.feed_formats[0],
+            is_cache_allowed: !self.no_cache,
+            is_verified: !self.no_verify,
+        };
+        let report = match self.create_workload(config) {
+            Some(workload) => Some(dataset.run(&workload, &options, &progress).await?),
+            None => None,
+        };
+        drop(progress);
+        match arguments.format {
+            OutputFormat::Json => print_json(
+                &json!({"data": config, "history_load": history_load, "query_seed": options.seed, "run": report}),
+            )?,
+            OutputFormat::Table => {
+                print_text(history_load.map(|load| render_load("History", &load)).unwrap_or_default())?;
+                print_text(report.as_ref().map(|report| render_report(report, options.seed)).unwrap_or_default())?;
+            }
+        }
+        report.as_ref().map_or(Ok(()), check_report)
+    }
+
+    fn create_workload(&self, config: &Config) -> Option<Workload> {
+        Some(match self.mode {
+            Mode::Mix => Workload::Mix { query_count: self.query_count.unwrap_or(MIX_QUERY_COUNT) },
+            Mode::Dashboard => Workload::Dashboard {
+                query_count: self.query_count.unwrap_or(DASHBOARD_QUERY_COUNT),
+                distinct_count: self.distinct_count.get(),
+            },
+            Mode::Ingest => Workload::Ingest {
+                formats: self.feed_formats.clone(),
+                event_count: self.ingest_event_count,
+                concurrency: self.concurrency.get(),
+            },
+            Mode::Nightly => Workload::Nightly {
+                event_count: self.nightly_event_count.unwrap_or(config.event_count / HISTORY_TO_NIGHTLY_RATIO),
+            },
+            Mode::Load => return None,
+        })
+    }
+}
+
+fn check_report(report: &Report) -> Result<()> {
+    let mismatch_count = report.verification.as_ref().map_or(0, |verification| verification.mismatches.len());
+    ensure!(mismatch_count == 0, "the run is void: {mismatch_count} results differ from the reference");
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! `userseq cluster`.
+
+use std::fs;
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+
+use super::status::print_status;
+use crate::connection::ClientArguments;
+use crate::local_cluster::LocalCluster;
+use crate::output::print_text;
+use crate::progress::start_spinner;
+use crate::signals::TerminationSignals;
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Run node processes on loopback, in three zones, until interrupted. Running it again on DIR reopens the cluster
+    Start(StartArguments),
+    /// Found a cluster, once, on the first node of --url. The other nodes join it through their --join addresses
+    Init {
+        /// Wait for this many nodes before placing partitions, which saves moving them as the nodes join
+        #[arg(long, value_name = "N", default_value = "1")]
+        nodes: NonZeroUsize,
+    },
+    /// Move a node's data to the other nodes, then remove it from the cluster
+    RemoveNode {
+        /// The node's URL, advertised HOST:PORT or id
+        node: String,
+    },
+    /// Resume commits when a majority of the catalog's voters is lost for good
+    OverrideQuorum {
+        /// Confirm that commits known only to the lost voters may be lost, and that those voters stay off
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+}
+
+impl ClusterCommand {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        match self {
+            Self::Start(start) => return start.run().await,
+            // Failing over after a lost reply could found a second cluster on another node.
+            Self::Init { nodes } => {
+                let is_new = arguments.select_first_url().create_writer()?.init_cluster(nodes.get()).await?;
+                eprintln!("{}", if is_new { "Founded the cluster." } else { "The cluster already exists." });
+                return Ok(());
+            }
+            Self::OverrideQuorum { .. } => arguments.create_reader()?.override_quorum().await?,
+            Self::RemoveNode { node } => {
+                let _spinner = start_spinner("Draining the node");
+                arguments.create_writer()?.remove_node(&node).await?;
+            }
+        }
+        print_status(&arguments.create_writer()?, arguments.format).await
+    }
+}
+
+#[derive(Args)]
+pub struct StartArguments {
+    /// The number of nodes
+    #[arg(long, value_name = "N", default_value = "3")]
+    nodes: NonZeroU16,
+    /// The directory for the nodes' data and logs, and for cluster.json, which lists the nodes once they are ready
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The port of node 0; node i uses P+i
+    #[arg(long, value_name = "P", default_value = "7700")]
+    port: NonZeroU16,
+    /// The number of threads that scan, in each node [default: the number of cores divided by N]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZeroUsize>,
+}
+
+impl StartArguments {
+    async fn run(self) -> Result<()> {
+        let ports: Vec<u16> = (self.port.get()..=u16::MAX).take(self.nodes.get().into()).collect();
+        ensure!(
+            ports.len() == usize::from(self.nodes.get()),
+            "{} nodes from port {} exceed port 65535",
+            self.nodes,
+            self.port
+        );
+        let mut signals = TerminationSignals::install()?;
+        let mut cluster = LocalCluster::spawn(&self.data_dir, &ports, self.threads.map(usize::from))?;
+        // The file exists only while the cluster is ready, so that a script can wait for it.
+        let description_path = self.data_dir.join("cluster.json");
+        remove_description(&description_path)?;
+        let outcome = tokio::select! {
+            outcome = supervise_nodes(&mut cluster, &description_path) => outcome,
+            () = signals.wait() => Ok(()),
+        };
+        cluster.stop().await;
+        outcome.and(remove_description(&description_path))
+    }
+}
+
+fn remove_description(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Publishes the description once the nodes are ready, then reports each node that ends. It returns only on an error.
+async fn supervise_nodes(cluster: &mut LocalCluster, description_path: &Path) -> Result<()> {
+    cluster.wait_until_ready().await?;
+    let temporary_path = description_path.with_extension("json.tmp");
+    fs::write(&temporary_path, format!("{:#}\n", json!({"nodes": cluster.get_nodes()})))
+        .and_then(|()| fs::rename(&temporary_path, description_path))
+        .with_context(|| format!("cannot write {}", description_path.display()))?;
+    let urls = cluster.list_urls().join(",");
+    print_text(format!(
+        "The cluster is ready; Ctrl-C stops it. In another terminal:\n\n  export USERSEQ_URL={urls}\n\n"
+    ))?;
+    loop {
+        let (index, status) = cluster.wait_for_exit().await;
+        let log_path = cluster.get_log_path(index);
+        print_text(format!("Node {index} ended ({}); its log is {}\n", status?, log_path.display()))?;
+    }
+}

@@ -1,0 +1,80 @@
+//! `userseq dataset`.
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList};
+use userseq_model::PropertyType;
+
+use crate::connection::ClientArguments;
+use crate::output::{OutputFormat, print_json, print_text};
+use crate::progress::start_spinner;
+use crate::render::{Table, escape_text};
+
+#[derive(Subcommand)]
+pub enum DatasetCommand {
+    /// List the datasets and their properties
+    List,
+    /// Create a dataset, or add properties to it
+    Put {
+        /// The name of the dataset
+        dataset: String,
+        /// A property and its type: string, integer, decimal or boolean
+        #[arg(value_name = "PROPERTY=TYPE", value_parser = parse_property)]
+        properties: Vec<(String, PropertyType)>,
+        /// The order of event types that share a timestamp. It is fixed when the dataset is created
+        #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+        event_order: Option<Vec<String>>,
+    },
+    /// Fold a dataset's delta into its base now, instead of waiting for background compaction
+    Compact {
+        /// The name of the dataset
+        dataset: String,
+    },
+}
+
+fn parse_property(text: &str) -> Result<(String, PropertyType)> {
+    let (name, type_name) = text.rsplit_once('=').context("expected PROPERTY=TYPE")?;
+    Ok((name.to_owned(), serde_json::from_value(type_name.into())?))
+}
+
+impl DatasetCommand {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        match self {
+            Self::List => {
+                let datasets = arguments.create_reader()?.list_datasets().await?;
+                match arguments.format {
+                    OutputFormat::Json => print_json(&DatasetList { datasets }),
+                    OutputFormat::Table => print_text(build_property_table(&datasets)),
+                }
+            }
+            Self::Put { dataset, properties, event_order } => {
+                let definition = DatasetDefinition { properties: properties.into_iter().collect(), event_order };
+                let dataset = arguments.create_writer()?.put_dataset(&dataset, &definition).await?;
+                match arguments.format {
+                    OutputFormat::Json => print_json(&dataset),
+                    OutputFormat::Table => print_text(build_property_table(&[dataset])),
+                }
+            }
+            Self::Compact { dataset } => {
+                let _spinner = start_spinner("Compacting");
+                Ok(arguments.create_writer()?.compact(&dataset).await?)
+            }
+        }
+    }
+}
+
+fn build_property_table(datasets: &[Dataset]) -> Table {
+    let mut table = Table::default();
+    table.add_text_columns(["dataset", "property", "type"]);
+    for dataset in datasets {
+        // Only the first row names the dataset.
+        let mut name = escape_text(&dataset.name);
+        if dataset.properties.is_empty() {
+            table.add_row([name.clone()]);
+        }
+        for (property, property_type) in &dataset.properties {
+            table.add_row([std::mem::take(&mut name), escape_text(property), property_type.to_string()]);
+        }
+    }
+    table
+}

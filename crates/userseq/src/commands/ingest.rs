@@ -1,0 +1,151 @@
+//! `userseq ingest`.
+//!
+//! Batches are committed one after another, so the first copy of an event in the input wins. Each batch holds the
+//! rows that arrived during the previous commit: a slow stream is sent at once, and a fast one in large batches.
+
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver};
+use std::{iter, thread};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use clap::Args;
+use indicatif::ProgressBar;
+use serde::Serialize;
+use userseq_client::Client;
+use userseq_formats::{Format, Input, ReadOptions, Units, WriteOptions, encode_batches, read_stream};
+use userseq_loader::take_batches;
+use userseq_model::{EventBatch, OccurrenceCounter, Schema};
+
+use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::inputs::{InputArguments, count_cores, parse_inputs, start_input_bar};
+use crate::output::print_json;
+use crate::progress::start_spinner;
+use crate::render::format_count;
+
+const BATCH_ROW_COUNT: usize = 100_000;
+const BATCH_BYTE_COUNT: usize = 16 << 20;
+/// A stream yields many small batches, and this many can wait for the next commit.
+const QUEUED_BATCH_COUNT: usize = 64;
+
+#[derive(Args)]
+pub struct IngestArguments {
+    /// The name of an existing dataset
+    dataset: String,
+    /// The events. A file is validated before any of it is sent; standard input is sent as it arrives
+    #[arg(default_value = "-")]
+    file: PathBuf,
+    #[command(flatten)]
+    input: InputArguments,
+}
+
+/// What has been committed so far.
+#[derive(Default, Serialize)]
+struct Summary {
+    /// The sequence of the last batch.
+    sequence: Option<u64>,
+    event_count: u64,
+    batch_count: u64,
+}
+
+impl IngestArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let client = arguments.create_writer()?;
+        let schema = find_schema(&client, &self.dataset).await?.with_context(|| {
+            format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
+        })?;
+        let options = self.input.create_read_options()?;
+        let (units, progress) = open_units(&self.file, &options, &schema)?;
+        let batches = start_reader(units, progress.clone());
+        let mut summary = Summary::default();
+        let outcome = send_batches(&client, &self.dataset, &schema, batches, &mut summary, &progress).await;
+        progress.finish_and_clear();
+        self.input.report_rejected_rows(&options)?;
+        outcome.with_context(|| {
+            format!("stopped after {} events; sending the same input again adds no duplicates", summary.event_count)
+        })?;
+        if let Some(sequence) = summary.sequence {
+            wait_until_visible(&client, sequence).await;
+        }
+        print_json(&summary)
+    }
+}
+
+fn open_units(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Units, ProgressBar)> {
+    if path == "-" {
+        let units = read_stream("standard input", Box::new(std::io::stdin()), options, schema)?;
+        return Ok((units, start_spinner("Sending")));
+    }
+    let inputs = vec![Input::open(path, options)?];
+    if options.rejected_rows.is_none() {
+        let progress = start_input_bar("Validating", &inputs);
+        parse_inputs(inputs.clone(), schema.clone(), count_cores(), progress.clone())
+            .try_for_each(|batch| batch.map(drop))?;
+        progress.finish_and_clear();
+    }
+    Ok((inputs[0].read_units(schema)?, start_input_bar("Sending", &inputs)))
+}
+
+/// Parses `units` on a thread, and numbers identical rows without an `event_id` over the whole input.
+fn start_reader(mut units: Units, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
+    let (sender, receiver) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
+    thread::spawn(move || {
+        let mut counter = OccurrenceCounter::default();
+        let mut forward_batches = || -> Result<()> {
+            while let Some(unit) = units.next().transpose()? {
+                progress.inc(unit.byte_count());
+                for batch in unit.read_batches() {
+                    let mut batch = batch?;
+                    if !units.has_occurrence_column() {
+                        counter.assign(&mut batch);
+                    }
+                    sender.send(Ok(batch))?;
+                }
+            }
+            Ok(())
+        };
+        if let Err(error) = forward_batches() {
+            // The receiver is gone only if the command has already failed.
+            let _ = sender.send(Err(error));
+        }
+    });
+    receiver
+}
+
+async fn send_batches(
+    client: &Client,
+    dataset: &str,
+    schema: &Schema,
+    batches: Receiver<Result<EventBatch>>,
+    summary: &mut Summary,
+    progress: &ProgressBar,
+) -> Result<()> {
+    // Encoding the next body overlaps with the commit of the previous one.
+    let (sender, mut bodies) = tokio::sync::mpsc::channel(1);
+    let schema = schema.clone();
+    thread::spawn(move || {
+        batches.iter().try_for_each(|first| sender.blocking_send(encode_body(first, &batches, &schema)))
+    });
+    while let Some(body) = bodies.recv().await {
+        let Some(body) = body? else { continue };
+        let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
+        summary.sequence = Some(commit.sequence);
+        summary.event_count += commit.event_count;
+        summary.batch_count += 1;
+        progress.set_message(format!("{} events", format_count(summary.event_count)));
+    }
+    Ok(())
+}
+
+/// Encodes `first` and the batches that are already waiting behind it. Returns `None` if they have no rows.
+fn encode_body(
+    first: Result<EventBatch>,
+    waiting: &Receiver<Result<EventBatch>>,
+    schema: &Schema,
+) -> Result<Option<Bytes>> {
+    let batches = take_batches(&mut iter::once(first).chain(waiting.try_iter()), BATCH_ROW_COUNT, BATCH_BYTE_COUNT)?;
+    if batches.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(encode_batches(&batches, Format::Arrow, schema, WriteOptions { occurrence_column: true })?.into()))
+}

@@ -1,0 +1,91 @@
+//! `userseq load`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use userseq_client::Client;
+use userseq_client::wire::{Commit, DatasetDefinition};
+use userseq_formats::check_inputs;
+use userseq_loader::Loader;
+
+use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::inputs::{InputArguments, infer_schema, open_inputs};
+use crate::output::{OutputFormat, print_json, print_text};
+use crate::progress::start_spinner;
+use crate::render::escape_text;
+use crate::signals::TerminationSignals;
+use crate::upload::{FileArguments, commit_load};
+
+const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Args)]
+pub struct LoadArguments {
+    /// The name of the dataset. If it is missing, its properties are inferred from the files
+    dataset: String,
+    #[command(flatten)]
+    source: FileArguments,
+    /// Repeating the command with the same key returns the first commit instead of loading again
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// Only show the columns and any invalid rows. With --url, the files are checked against the dataset
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    input: InputArguments,
+}
+
+impl LoadArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        if self.dry_run {
+            return self.check_files(arguments).await;
+        }
+        let client = arguments.create_writer()?;
+        let commit = self.load_files(&client).await?;
+        wait_until_visible(&client, commit.sequence).await;
+        print_json(&commit)
+    }
+
+    async fn load_files(&self, client: &Client) -> Result<Commit> {
+        let options = self.input.create_read_options()?;
+        let inputs = open_inputs(&self.source.files, &options)?;
+        let existing_schema = find_schema(client, &self.dataset).await?;
+        let schema = existing_schema.clone().map_or_else(|| infer_schema(&inputs), Ok)?;
+        let part = self.source.read_part(inputs, &schema).await?;
+        if existing_schema.is_none() {
+            client.put_dataset(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+        }
+        let load = client.begin_load(&self.dataset, self.idempotency_key.as_deref()).await?;
+        if let Some(commit) = load.committed {
+            return Ok(commit);
+        }
+        let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
+        let mut signals = TerminationSignals::install()?;
+        let upload = part.upload(&loader, 0, || self.input.report_rejected_rows(&options));
+        if let Err(error) = signals.run_interruptibly(upload).await {
+            // If the cluster is unreachable, it discards the load by itself once the load has been idle.
+            let _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
+            return Err(error);
+        }
+        signals.run_interruptibly(commit_load(&loader)).await
+    }
+
+    async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {
+        let inputs = open_inputs(&self.source.files, &self.input.create_read_options()?)?;
+        let schema = match arguments.get_urls() {
+            Ok(_) => find_schema(&arguments.create_reader()?, &self.dataset).await?,
+            Err(_) => None,
+        };
+        let spinner = start_spinner("Checking");
+        let report = check_inputs(&inputs, schema.as_ref())?;
+        drop(spinner);
+        match arguments.format {
+            OutputFormat::Json => print_json(&report)?,
+            OutputFormat::Table => {
+                print_text(report.to_string().lines().map(|line| escape_text(line) + "\n").collect::<String>())?;
+            }
+        }
+        ensure!(report.problem_count == 0, "the files have {} problems", report.problem_count);
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! `userseq load-begin`, `load-add`, `load-commit` and `load-abort`: one bulk load from many processes.
+//!
+//! A load is named by its idempotency key, so that machines can agree on a name beforehand, such as the date.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use serde_json::json;
+use userseq_client::wire::{DatasetDefinition, Load};
+use userseq_client::{Client, generate_idempotency_key};
+use userseq_loader::Loader;
+
+use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::inputs::{InputArguments, infer_schema, open_inputs};
+use crate::output::print_json;
+use crate::upload::{FileArguments, commit_load};
+
+const EXAMPLE: &str = "Example:
+  userseq load-begin ads --idempotency-key 2026-11-30
+  userseq load-add ads --load 2026-11-30 --part 0 a.parquet     # on one machine
+  userseq load-add ads --load 2026-11-30 --part 1 b.parquet     # on another
+  userseq load-commit ads --load 2026-11-30 --parts 2";
+
+#[derive(Args)]
+#[command(after_help = EXAMPLE)]
+pub struct BeginArguments {
+    /// The name of the dataset
+    dataset: String,
+    /// Files from which to infer the properties if the dataset is missing. They are not loaded
+    #[arg(value_name = "FILE")]
+    sample_files: Vec<PathBuf>,
+    /// The name of the load. Repeating the command reports its progress [default: random]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    input: InputArguments,
+}
+
+impl BeginArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let client = arguments.create_writer()?;
+        if find_schema(&client, &self.dataset).await?.is_none() {
+            ensure!(
+                !self.sample_files.is_empty(),
+                "dataset {:?} does not exist; pass a FILE to infer its properties from, or run `userseq dataset put`",
+                self.dataset
+            );
+            let schema = infer_schema(&open_inputs(&self.sample_files, &self.input.create_read_options()?)?)?;
+            client.put_dataset(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+        }
+        let key = self.idempotency_key.unwrap_or_else(generate_idempotency_key);
+        let load = client.begin_load(&self.dataset, Some(&key)).await?;
+        print_json(&json!({"load": key, "finished_parts": load.finished_parts, "committed": load.committed}))
+    }
+}
+
+/// The arguments that identify a load.
+#[derive(Args)]
+pub struct LoadName {
+    /// The name of the dataset
+    dataset: String,
+    /// The name that load-begin printed
+    #[arg(long = "load", alias = "idempotency-key", value_name = "KEY")]
+    key: String,
+}
+
+impl LoadName {
+    async fn open_load<'a>(&'a self, client: &'a Client) -> Result<(Loader<'a>, Load)> {
+        let load = client.begin_load(&self.dataset, Some(&self.key)).await?;
+        Ok((Loader { client, dataset: &self.dataset, load_id: load.load_id }, load))
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = EXAMPLE)]
+pub struct AddArguments {
+    #[command(flatten)]
+    name: LoadName,
+    /// The number of the part. Lower parts come earlier in the input, and a finished part is never sent again
+    #[arg(long, value_name = "N")]
+    part: u32,
+    #[command(flatten)]
+    source: FileArguments,
+    #[command(flatten)]
+    input: InputArguments,
+}
+
+impl AddArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let client = arguments.create_writer()?;
+        let options = self.input.create_read_options()?;
+        let inputs = open_inputs(&self.source.files, &options)?;
+        let (loader, load) = self.name.open_load(&client).await?;
+        if load.finished_parts.contains(&self.part) {
+            return print_json(&json!({"part": self.part, "already_finished": true}));
+        }
+        ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
+        let schema = client.get_dataset(loader.dataset).await?.to_schema();
+        let part = self.source.read_part(inputs, &schema).await?;
+        let totals = part.upload(&loader, self.part, || self.input.report_rejected_rows(&options)).await?;
+        print_json(&json!({"part": self.part, "already_finished": false, "event_count": totals.event_count}))
+    }
+}
+
+#[derive(Args)]
+#[command(after_help = EXAMPLE)]
+pub struct CommitArguments {
+    #[command(flatten)]
+    name: LoadName,
+    /// The number of parts. Nothing is committed unless exactly this many are finished
+    #[arg(long = "parts", value_name = "COUNT")]
+    part_count: usize,
+}
+
+impl CommitArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let client = arguments.create_writer()?;
+        let (loader, Load { finished_parts, committed, .. }) = self.name.open_load(&client).await?;
+        ensure!(
+            committed.is_some() || finished_parts.len() == self.part_count,
+            "expected {} parts in load {:?}, but the finished ones are {finished_parts:?}",
+            self.part_count,
+            self.name.key
+        );
+        let commit = commit_load(&loader).await?;
+        wait_until_visible(&client, commit.sequence).await;
+        print_json(&commit)
+    }
+}
+
+pub async fn abort_load(name: &LoadName, arguments: &ClientArguments) -> Result<()> {
+    let client = arguments.create_writer()?;
+    let (loader, load) = name.open_load(&client).await?;
+    ensure!(load.committed.is_none(), "load {:?} is already committed", name.key);
+    Ok(loader.abort().await?)
+}

@@ -1,0 +1,133 @@
+//! The command line, with one module for each command.
+
+mod bench;
+mod cluster;
+mod dataset;
+mod demo;
+mod export;
+mod generate;
+mod ingest;
+mod load;
+mod load_parts;
+mod node;
+mod query;
+mod reference;
+mod security;
+mod status;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
+
+use crate::connection::ClientArguments;
+use crate::output::print_text;
+
+const EXAMPLES: &str = r#"Examples:
+  userseq demo
+  userseq cluster start --nodes 3 --data-dir data --port 7700
+  export USERSEQ_URL=http://127.0.0.1:7700
+  userseq load ads events.csv --rename event=event_type
+  echo '{"type": "funnel", "steps": [{"event": "click"}, {"event": "purchase"}]}' | userseq query ads -"#;
+
+/// Exact funnels, retention, paths and attribution over per-user event sequences
+#[derive(Parser)]
+#[command(name = "userseq", version, max_term_width = 120, after_help = EXAMPLES)]
+pub struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a local cluster, load generated data, feed live events and run the four analyses
+    Demo(demo::DemoArguments),
+    /// Start a local cluster, found a cluster or remove a node
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Run one node
+    Node(node::NodeArguments),
+    /// Show the nodes, replication and lag of the cluster
+    Status,
+    /// List, declare or compact datasets
+    #[command(subcommand)]
+    Dataset(dataset::DatasetCommand),
+    /// Load files in one atomic commit, creating the dataset if it is missing
+    Load(load::LoadArguments),
+    /// Begin a load that many machines add to
+    LoadBegin(load_parts::BeginArguments),
+    /// Add one numbered part to a load
+    LoadAdd(load_parts::AddArguments),
+    /// Commit all the parts of a load atomically
+    LoadCommit(load_parts::CommitArguments),
+    /// Discard an uncommitted load
+    LoadAbort(load_parts::LoadName),
+    /// Send a file or standard input as live batches
+    Ingest(ingest::IngestArguments),
+    /// Run a JSON query
+    Query(query::QueryArguments),
+    /// Run a JSON query on plain files with the single-machine reference engine
+    Reference(reference::ReferenceArguments),
+    /// Write one snapshot of a dataset as Parquet
+    Export(export::ExportArguments),
+    /// Write seeded test data
+    Generate(generate::GenerateArguments),
+    /// Benchmark a cluster with generated data, and check its answers
+    Bench(bench::BenchArguments),
+    /// Create a cluster secret, or print its certificate
+    #[command(subcommand)]
+    Secret(security::SecretCommand),
+    /// Create a bearer token for clients
+    #[command(subcommand)]
+    Token(security::TokenCommand),
+    /// Print a shell completion script
+    Completions {
+        /// The shell that will source the script
+        shell: Shell,
+    },
+}
+
+impl CommandLine {
+    /// Runs the command.
+    pub async fn run(self) -> Result<()> {
+        let client = &self.client;
+        match self.command {
+            Command::Demo(arguments) => arguments.run().await,
+            Command::Cluster(command) => command.run(client).await,
+            Command::Node(arguments) => arguments.run().await,
+            Command::Status => status::print_status(&client.create_reader()?, client.format).await,
+            Command::Dataset(command) => command.run(client).await,
+            Command::Load(arguments) => arguments.run(client).await,
+            Command::LoadBegin(arguments) => arguments.run(client).await,
+            Command::LoadAdd(arguments) => arguments.run(client).await,
+            Command::LoadCommit(arguments) => arguments.run(client).await,
+            Command::LoadAbort(name) => load_parts::abort_load(&name, client).await,
+            Command::Ingest(arguments) => arguments.run(client).await,
+            Command::Query(arguments) => arguments.run(client).await,
+            Command::Reference(arguments) => arguments.run(client.format),
+            Command::Export(arguments) => arguments.run(client).await,
+            Command::Generate(arguments) => arguments.run(),
+            Command::Bench(arguments) => arguments.run(client).await,
+            Command::Secret(command) => command.run(),
+            Command::Token(command) => command.run(),
+            Command::Completions { shell } => print_completions(shell),
+        }
+    }
+}
+
+fn print_completions(shell: Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut CommandLine::command(), "userseq", &mut script);
+    print_text(String::from_utf8(script)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        CommandLine::command().debug_assert();
+    }
+}

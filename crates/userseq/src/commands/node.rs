@@ -1,0 +1,67 @@
+//! `userseq node`.
+
+use std::io::IsTerminal;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use tracing_subscriber::EnvFilter;
+use userseq_server::{NodeConfig, run_node};
+
+use crate::signals::TerminationSignals;
+
+const DEFAULT_LOG_FILTER: &str = "warn,userseq=info,openraft=off";
+
+#[derive(Args)]
+#[command(after_help = "Logs go to standard error. USERSEQ_LOG sets their level, for example `debug`.")]
+pub struct NodeArguments {
+    /// The directory for all of this node's files
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The address for clients and other nodes. Anything but loopback requires --secret-file
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700")]
+    listen: String,
+    /// The address at which others reach this node [default: the value of --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The advertised addresses of some nodes of the cluster; this node may be among them
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    join: Vec<String>,
+    /// The failure domain; the replicas of a partition are placed in different zones
+    #[arg(long, default_value = "default")]
+    zone: String,
+    /// The number of threads that scan [default: the number of cores]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZeroUsize>,
+    /// The memory that the node may use, such as 512MiB or 64GB
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
+    /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+}
+
+impl NodeArguments {
+    pub async fn run(self) -> Result<()> {
+        let filter = std::env::var("USERSEQ_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.to_owned());
+        tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_new(filter)?)
+            .with_writer(std::io::stderr)
+            .with_ansi(std::io::stderr().is_terminal())
+            .init();
+        let config = NodeConfig {
+            data_directory: self.data_dir,
+            advertise: self.advertise.unwrap_or_else(|| self.listen.clone()),
+            listen: self.listen,
+            join: self.join,
+            zone: self.zone,
+            thread_count: self.threads.map(usize::from),
+            memory_limit: self.memory_limit.map(|size| size.as_u64()),
+            secret_file: self.secret_file,
+        };
+        let mut signals = TerminationSignals::install()?;
+        Ok(run_node(config, async move { signals.wait().await }).await?)
+    }
+}

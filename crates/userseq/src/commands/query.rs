@@ -1,0 +1,62 @@
+//! `userseq query`.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use userseq_client::Client;
+use userseq_model::{Query, QueryResponse};
+
+use crate::connection::ClientArguments;
+use crate::output::{OutputFormat, print_text};
+use crate::progress::start_spinner;
+use crate::render::render_response;
+
+const EXAMPLES: &str = r#"Queries:
+  {"type": "count", "breakdown": ["event_type"], "interval": "day"}
+  {"type": "funnel", "steps": [{"event": "impression"}, {"event": "click"}, {"event": "purchase"}], "window": "7d"}
+  {"type": "retention", "start": {"event": "click"}, "return": {"event": "page_view"}, "interval": "week"}
+  {"type": "paths", "anchor": {"event": "purchase"}, "direction": "backward", "depth": 3}
+  {"type": "attribution", "conversion": {"event": "purchase"}, "value": "revenue", "touches": [{"event": "click"}],
+   "models": ["last_touch", "linear"], "breakdown": ["campaign"]}"#;
+
+#[derive(Args)]
+#[command(after_help = EXAMPLES)]
+pub struct QueryArguments {
+    /// The name of the dataset
+    dataset: String,
+    /// The query as JSON; - is standard input
+    file: PathBuf,
+    /// Show every row and period of a long table
+    #[arg(long)]
+    full: bool,
+}
+
+impl QueryArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let client = arguments.create_reader()?;
+        let query_json = read_json_text(&self.file)?;
+        let spinner = start_spinner("Running the query");
+        let text = match arguments.format {
+            OutputFormat::Json => client.query(&self.dataset, &query_json).await?.trim_end().to_owned() + "\n",
+            OutputFormat::Table => render_query(&client, &self.dataset, &query_json, self.full).await?,
+        };
+        drop(spinner);
+        print_text(text)
+    }
+}
+
+/// Runs a query and renders its response.
+pub async fn render_query(client: &Client, dataset: &str, query_json: &str, is_full: bool) -> Result<String> {
+    let response_json = client.query(dataset, query_json).await?;
+    let query = Query::parse(query_json, &client.get_dataset(dataset).await?.to_schema())?;
+    Ok(render_response(&query, &QueryResponse::from_json(query.query_type(), &response_json)?, is_full))
+}
+
+/// Reads a JSON file, or standard input for `-`, without the byte-order mark that some editors write.
+pub fn read_json_text(path: &Path) -> Result<String> {
+    let text = if path == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}

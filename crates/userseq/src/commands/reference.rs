@@ -1,0 +1,146 @@
+//! `userseq reference`.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde::Deserialize;
+use userseq_client::wire::DatasetDefinition;
+use userseq_formats::Input;
+use userseq_model::{Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
+use userseq_reference::{Commit, CommitKind, Dataset};
+
+use super::query::read_json_text;
+use crate::inputs::{InputArguments, count_cores, infer_schema, open_inputs, parse_inputs, start_input_bar};
+use crate::output::{OutputFormat, print_json, print_text};
+use crate::progress::start_spinner;
+use crate::render::render_response;
+
+const COMMITS_HELP: &str = r#"The file of --commits lists commits in order; paths are relative to it, and sequences default to 1, 2, ...:
+  [{"kind": "bulk", "files": ["monday.parquet"]}, {"kind": "live", "files": ["batch.ndjson"], "sequence": 7}]
+A query's "snapshot" then selects the commits up to that sequence."#;
+
+#[derive(Args)]
+#[command(after_help = COMMITS_HELP)]
+pub struct ReferenceArguments {
+    /// The query as JSON; - is standard input
+    query_file: PathBuf,
+    /// The events, read as one bulk load. They must fit in memory
+    #[arg(value_name = "FILE", required_unless_present = "commits", conflicts_with = "commits")]
+    files: Vec<PathBuf>,
+    /// Replay a JSON list of live and bulk commits instead
+    #[arg(long, value_name = "FILE")]
+    commits: Option<PathBuf>,
+    /// The dataset's definition, as JSON with `properties` and `event_order` [default: inferred from the events]
+    #[arg(long, value_name = "FILE")]
+    schema: Option<PathBuf>,
+    /// The time, in RFC 3339, up to which retention periods are complete [default: now]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    watermark: Option<Timestamp>,
+    /// Show every row and period of a long table
+    #[arg(long)]
+    full: bool,
+    #[command(flatten)]
+    input: InputArguments,
+}
+
+/// An entry of the list of commits.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CommitEntry {
+    kind: EntryKind,
+    files: Vec<PathBuf>,
+    sequence: Option<u64>,
+}
+
+#[derive(Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+enum EntryKind {
+    Live,
+    Bulk,
+}
+
+impl ReferenceArguments {
+    pub fn run(self, format: OutputFormat) -> Result<()> {
+        let query_json = read_json_text(&self.query_file)?;
+        let entries = match &self.commits {
+            Some(path) => read_commit_entries(path)?,
+            None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, sequence: None }],
+        };
+        let options = self.input.create_read_options()?;
+        let paths: Vec<PathBuf> = entries.iter().flat_map(|entry| entry.files.clone()).collect();
+        let inputs = open_inputs(&paths, &options)?;
+        let schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs), read_schema)?;
+        let query = Query::parse(&query_json, &schema)?;
+        let commits = read_commits(&entries, inputs, &schema)?;
+        self.input.report_rejected_rows(&options)?;
+        let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
+        let response = answer_query(&query, &schema, &commits, watermark);
+        match format {
+            OutputFormat::Json => print_json(&response),
+            OutputFormat::Table => print_text(render_response(&query, &response, self.full)),
+        }
+    }
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_json_text(path)?).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+fn read_commit_entries(path: &Path) -> Result<Vec<CommitEntry>> {
+    let mut entries: Vec<CommitEntry> = read_json(path)?;
+    for file in entries.iter_mut().flat_map(|entry| &mut entry.files) {
+        *file = path.parent().unwrap_or(path).join(&file);
+    }
+    Ok(entries)
+}
+
+fn read_schema(path: &Path) -> Result<Schema> {
+    let DatasetDefinition { properties, event_order } = read_json(path)?;
+    let mut schema = Schema::with_properties(properties.iter().map(|(name, kind)| (name.as_str(), *kind)))?;
+    schema.event_order = event_order.unwrap_or(schema.event_order);
+    Ok(schema)
+}
+
+/// Reads the events of each entry. `inputs` are the opened files of all entries, in order.
+fn read_commits(entries: &[CommitEntry], inputs: Vec<Input>, schema: &Schema) -> Result<Vec<Commit>> {
+    let progress = start_input_bar("Reading", &inputs);
+    let mut inputs = inputs.into_iter();
+    let mut commits: Vec<Commit> = Vec::new();
+    for entry in entries {
+        let previous_sequence = commits.last().map_or(0, |commit| commit.sequence);
+        let sequence = entry.sequence.unwrap_or(previous_sequence.saturating_add(1));
+        ensure!(sequence > previous_sequence, "sequences must increase, but {sequence} follows {previous_sequence}");
+        let entry_inputs = inputs.by_ref().take(entry.files.len()).collect();
+        let batches = parse_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone());
+        let kind = if entry.kind == EntryKind::Live { CommitKind::Live } else { CommitKind::Bulk };
+        commits.push(Commit { sequence, kind, batches: batches.collect::<Result<_>>()? });
+    }
+    progress.finish_and_clear();
+    Ok(commits)
+}
+
+fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: Timestamp) -> QueryResponse {
+    let _spinner = start_spinner("Running the query");
+    let start_time = Instant::now();
+    let dataset = Dataset::replay(schema, commits);
+    let snapshot = query.snapshot.unwrap_or_else(|| commits.last().map_or(0, |commit| commit.sequence));
+    let result = dataset.run_query(query, snapshot, watermark);
+    let event_types = dataset.list_event_types(snapshot);
+    let named_types = query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten());
+    let unknown_types: std::collections::BTreeSet<_> =
+        named_types.filter(|name| !event_types.contains(name.as_str())).collect();
+    QueryResponse {
+        snapshot,
+        watermark,
+        lag_seconds: 0.0,
+        result,
+        warnings: unknown_types.iter().map(|name| format!("no event has the type {name:?}")).collect(),
+        stats: QueryStats {
+            elapsed_seconds: start_time.elapsed().as_secs_f64(),
+            event_count: dataset.count_events(snapshot),
+            ..QueryStats::default()
+        },
+    }
+}

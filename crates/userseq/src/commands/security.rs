@@ -1,0 +1,64 @@
+//! `userseq secret` and `userseq token`. Neither contacts a cluster.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Subcommand;
+use userseq_model::parse_duration;
+use userseq_server::security::{Claims, ClusterSecret, Role};
+
+use crate::output::print_text;
+
+#[derive(Subcommand)]
+pub enum SecretCommand {
+    /// Write a new random secret, readable only by its owner. Every node of a cluster needs the same file
+    Create {
+        /// The file to create
+        file: PathBuf,
+    },
+    /// Print the certificate of the cluster's authority as PEM, for clients such as `curl --cacert`
+    Certificate {
+        /// The cluster's secret
+        file: PathBuf,
+    },
+}
+
+impl SecretCommand {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Create { file } => Ok(ClusterSecret::create_file(&file).map(drop)?),
+            Self::Certificate { file } => print_text(ClusterSecret::read_file(&file)?.get_authority_pem()),
+        }
+    }
+}
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Print a token for USERSEQ_TOKEN
+    Create {
+        /// The cluster's secret
+        #[arg(long, value_name = "FILE")]
+        secret_file: PathBuf,
+        /// Who uses the token, as the audit log will name them
+        #[arg(long)]
+        name: String,
+        /// What the token allows
+        #[arg(long, value_name = "read|write|admin", default_value = "read")]
+        role: Role,
+        /// Restrict the token to this dataset (repeatable) [default: all datasets]
+        #[arg(long = "dataset", value_name = "NAME")]
+        datasets: Vec<String>,
+        /// How long the token is valid, such as 90d [default: no limit]
+        #[arg(long = "expires-in", value_name = "DURATION", value_parser = parse_duration)]
+        lifetime_micros: Option<i64>,
+    },
+}
+
+impl TokenCommand {
+    pub fn run(self) -> Result<()> {
+        let Self::Create { secret_file, name, role, datasets, lifetime_micros } = self;
+        let expires_at = lifetime_micros.map(|micros| jiff::Timestamp::now().as_microsecond() + micros);
+        let claims = Claims { name, role, datasets, expires_at };
+        print_text(ClusterSecret::read_file(&secret_file)?.issue_token(&claims) + "\n")
+    }
+}

@@ -1,0 +1,38 @@
+//! `userseq status`.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use userseq_client::Client;
+use userseq_client::wire::ClusterStatus;
+
+use crate::output::{OutputFormat, print_json, print_text};
+use crate::render::{Table, escape_text, format_count};
+
+pub async fn print_status(client: &Client, format: OutputFormat) -> Result<()> {
+    let cluster = client.get_cluster().await?;
+    match format {
+        OutputFormat::Json => print_json(&cluster),
+        OutputFormat::Table => print_text(render_status(&cluster)),
+    }
+}
+
+fn render_status(cluster: &ClusterStatus) -> String {
+    let mut table = Table::default();
+    table.add_text_columns(["node", "zone", "state", "voter"]);
+    table.add_number_columns(["partitions", "events", "disk"]);
+    for node in &cluster.nodes {
+        let texts =
+            [node.url.as_str(), &node.zone, &node.state, if node.voter { "yes" } else { "no" }].map(escape_text);
+        let counts = [node.partition_count, node.event_count].map(format_count);
+        table.add_row(texts.into_iter().chain(counts).chain([ByteSize(node.disk_bytes).to_string()]));
+    }
+    format!(
+        "{table}\n{} partitions, {} under-replicated, {} unavailable\nsnapshot {}, watermark {} (lag {:.1} s)\n",
+        cluster.partition_count,
+        cluster.under_replicated_partitions,
+        cluster.unavailable_partitions,
+        cluster.snapshot,
+        escape_text(&cluster.watermark),
+        cluster.lag_seconds,
+    )
+}

@@ -1,0 +1,131 @@
+//! The options that describe input files, and parsing those files in parallel.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use indicatif::ProgressBar;
+use jiff::tz::TimeZone;
+use rayon::iter::Either;
+use userseq_formats::{DateOrder, DecimalSeparator, Input, ReadOptions, RejectedRows, Unit};
+use userseq_model::{EventBatch, Schema};
+
+use crate::progress::{start_bar, start_spinner};
+
+/// Lets a parser run about a million rows ahead of the consumer, which covers a typical Parquet row group.
+const BUFFERED_BATCHES_PER_UNIT: usize = 32;
+
+/// How to read the columns and values of input files.
+#[derive(Args)]
+#[command(next_help_heading = "Input options")]
+pub struct InputArguments {
+    /// Read the column FROM as TO, or drop it if TO is empty (repeatable)
+    #[arg(long = "rename", value_name = "FROM=TO", value_parser = parse_rename)]
+    renames: Vec<(String, String)>,
+    /// The column names of files that have no header row
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    header: Option<Vec<String>>,
+    /// The event type of every row
+    #[arg(long, value_name = "NAME")]
+    event_type: Option<String>,
+    /// The order of day and month in dates such as 03/04/2026
+    #[arg(long, value_name = "dmy|mdy")]
+    date_order: Option<DateOrder>,
+    /// The decimal separator of numbers such as 1,500
+    #[arg(long, value_name = "point|comma")]
+    decimal_separator: Option<DecimalSeparator>,
+    /// The IANA time zone of timestamps that have no offset [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    timezone: Option<TimeZone>,
+    /// Skip invalid rows and write them to FILE, instead of failing
+    #[arg(long, value_name = "FILE")]
+    rejected_rows: Option<PathBuf>,
+}
+
+fn parse_rename(text: &str) -> Result<(String, String)> {
+    let (from, to) = text.rsplit_once('=').context("expected FROM=TO")?;
+    Ok((from.to_owned(), to.to_owned()))
+}
+
+impl InputArguments {
+    /// Returns the options for readers, creating the file of rejected rows if one was requested.
+    pub fn create_read_options(&self) -> Result<ReadOptions> {
+        Ok(ReadOptions {
+            renames: self.renames.clone(),
+            header: self.header.clone(),
+            event_type: self.event_type.clone(),
+            date_order: self.date_order,
+            decimal_separator: self.decimal_separator,
+            timezone: self.timezone.clone(),
+            rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
+        })
+    }
+
+    /// Completes the file of rejected rows and reports their number.
+    pub fn report_rejected_rows(&self, options: &ReadOptions) -> Result<()> {
+        if let (Some(path), Some(rejected_rows)) = (&self.rejected_rows, &options.rejected_rows) {
+            let row_count = rejected_rows.finish()?;
+            if row_count > 0 {
+                eprintln!("warning: skipped {row_count} invalid rows; they are listed in {}", path.display());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Opens every file, so that a missing one is reported before any work is done.
+pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
+    paths.iter().map(|path| Ok(Input::open(path, options)?)).collect()
+}
+
+/// Infers the properties of a new dataset from `inputs`.
+pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
+    let _spinner = start_spinner("Inferring column types");
+    Ok(userseq_formats::infer_schema(inputs)?)
+}
+
+/// Starts a bar that [`parse_inputs`] advances.
+pub fn start_input_bar(label: &'static str, inputs: &[Input]) -> ProgressBar {
+    start_bar(label, inputs.iter().map(Input::byte_count).sum())
+}
+
+/// Returns the number of cores.
+pub fn count_cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Parses `inputs` on `thread_count` threads and yields their batches in argument and row order. The threads run a
+/// bounded distance ahead of the consumer and stop when the iterator is dropped.
+pub fn parse_inputs(
+    inputs: Vec<Input>,
+    schema: Schema,
+    thread_count: usize,
+    progress: ProgressBar,
+) -> impl Iterator<Item = Result<EventBatch>> + Send + 'static {
+    let (sender, receiver) = mpsc::sync_channel(thread_count.saturating_sub(1));
+    thread::spawn(move || {
+        let mut units = inputs.iter().flat_map(|input| match input.read_units(&schema) {
+            Ok(units) => Either::Left(units),
+            Err(error) => Either::Right(std::iter::once(Err(error))),
+        });
+        units.try_for_each(|unit| sender.send(start_parser(unit, progress.clone())).ok())
+    });
+    receiver.into_iter().flatten()
+}
+
+fn start_parser(unit: userseq_formats::Result<Unit>, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
+    let (sender, receiver) = mpsc::sync_channel(BUFFERED_BATCHES_PER_UNIT);
+    thread::spawn(move || match unit {
+        Ok(unit) => {
+            let byte_count = unit.byte_count();
+            let outcome = unit.read_batches().try_for_each(|batch| sender.send(batch.map_err(Into::into)).ok());
+            progress.inc(byte_count);
+            outcome
+        }
+        Err(error) => sender.send(Err(error.into())).ok(),
+    });
+    receiver
+}

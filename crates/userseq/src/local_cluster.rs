@@ -1,0 +1,186 @@
+//! A cluster of child processes on loopback.
+//!
+//! - A directory's cluster is founded once. The marker file that records this lies outside every node's directory,
+//!   so emptying those can never lead to a second founding.
+//! - No node outlives the process that started it.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, select_all};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Serialize;
+use tokio::process::{Child, Command};
+use userseq_client::{Client, ClientOptions};
+
+use crate::connection::wait_until;
+use crate::inputs::count_cores;
+use crate::progress::start_spinner;
+
+const ZONES: [&str; 3] = ["zone-a", "zone-b", "zone-c"];
+const FOUNDING_MARKER: &str = "founded";
+const MAX_JOIN_ADDRESSES: usize = 9;
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A node as `cluster.json` lists it.
+#[derive(Serialize)]
+pub struct NodeDescription {
+    pub url: String,
+    pub pid: u32,
+    pub zone: &'static str,
+    pub data_dir: String,
+    pub argv: Vec<String>,
+}
+
+/// The node processes of one directory.
+pub struct LocalCluster {
+    directory: PathBuf,
+    nodes: Vec<NodeDescription>,
+    /// The processes that have not been seen to exit, with their indexes in `nodes`.
+    processes: Vec<(usize, Child)>,
+}
+
+impl LocalCluster {
+    /// Starts one node for each of `ports`. By default the nodes share the machine's cores equally.
+    pub fn spawn(directory: &Path, ports: &[u16], thread_count: Option<usize>) -> Result<Self> {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+        let thread_count = thread_count.unwrap_or_else(|| count_cores().div_ceil(ports.len()));
+        let addresses: Vec<String> = ports.iter().map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST)).collect();
+        // Otherwise another process on one of the ports could answer the readiness checks in place of a node.
+        for address in &addresses {
+            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        }
+        let mut cluster = Self { directory: directory.canonicalize()?, nodes: Vec::new(), processes: Vec::new() };
+        for index in 0..ports.len() {
+            cluster.spawn_node(index, &addresses, thread_count)?;
+        }
+        Ok(cluster)
+    }
+
+    fn spawn_node(&mut self, index: usize, addresses: &[String], thread_count: usize) -> Result<()> {
+        let (address, zone) = (&addresses[index], ZONES[index % ZONES.len()]);
+        let data_dir = convert_path(self.directory.join(format!("node-{index}")))?;
+        let join = addresses[..addresses.len().min(MAX_JOIN_ADDRESSES)].join(",");
+        let options = [
+            ["--data-dir", &data_dir],
+            ["--listen", address],
+            ["--advertise", address],
+            ["--join", &join],
+            ["--zone", zone],
+            ["--threads", &thread_count.to_string()],
+        ];
+        let mut argv = vec![convert_path(std::env::current_exe()?)?, "node".to_owned()];
+        argv.extend(options.as_flattened().iter().map(ToString::to_string));
+        let process = spawn_process(&argv, &self.get_log_path(index))?;
+        let pid = process.id().context("a node has no process id")?;
+        self.nodes.push(NodeDescription { url: format!("http://{address}"), pid, zone, data_dir, argv });
+        self.processes.push((index, process));
+        Ok(())
+    }
+
+    /// Returns the nodes, running or not.
+    pub fn get_nodes(&self) -> &[NodeDescription] {
+        &self.nodes
+    }
+
+    /// Returns the URL of every node.
+    pub fn list_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.url.clone()).collect()
+    }
+
+    /// Returns the file that receives the output of node `index`.
+    pub fn get_log_path(&self, index: usize) -> PathBuf {
+        self.directory.join(format!("node-{index}.log"))
+    }
+
+    /// Founds the cluster if the directory is new, and waits until every node is a member that answers queries.
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
+        let _spinner = start_spinner("Starting the nodes");
+        let formation = form_cluster(self.list_urls(), self.directory.join(FOUNDING_MARKER));
+        tokio::select! {
+            outcome = formation => outcome.with_context(|| format!("see the logs in {}", self.directory.display())),
+            (index, status) = self.wait_for_exit() => {
+                let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
+                bail!("node {index} ended during startup ({}): {}", status?, log.lines().last().unwrap_or_default())
+            }
+        }
+    }
+
+    /// Waits until a node ends, reaps it and returns its index. It never returns if no node is running.
+    pub async fn wait_for_exit(&mut self) -> (usize, std::io::Result<ExitStatus>) {
+        if self.processes.is_empty() {
+            return std::future::pending().await;
+        }
+        let (status, position, _) =
+            select_all(self.processes.iter_mut().map(|(_, process)| Box::pin(process.wait()))).await;
+        (self.processes.remove(position).0, status)
+    }
+
+    /// Stops the running nodes and waits for them to end.
+    pub async fn stop(mut self) {
+        join_all(self.processes.iter_mut().map(|(_, process)| stop_process(process))).await;
+    }
+}
+
+/// Returns `count` loopback ports that are free at the moment.
+pub fn find_free_ports(count: usize) -> Result<Vec<u16>> {
+    let listeners = (0..count).map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).collect::<Result<Vec<_>, _>>()?;
+    listeners.iter().map(|listener| Ok(listener.local_addr()?.port())).collect()
+}
+
+fn convert_path(path: PathBuf) -> Result<String> {
+    path.to_str().map(str::to_owned).with_context(|| format!("path {} is not valid UTF-8", path.display()))
+}
+
+fn spawn_process(argv: &[String], log_path: &Path) -> Result<Child> {
+    let log = File::options().create(true).append(true).open(log_path);
+    let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
+    let mut command = Command::new(&argv[0]);
+    command.args(&argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
+    // SAFETY: the closure makes one system call and allocates nothing, so it is safe between fork and exec.
+    #[cfg(target_os = "linux")]
+    unsafe {
+        command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?));
+    }
+    command.spawn().with_context(|| format!("cannot run {}", argv[0]))
+}
+
+/// Sends SIGTERM, then SIGKILL to a process that is paused or slow. A node loses no commit either way.
+async fn stop_process(process: &mut Child) {
+    if let Some(pid) = process.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+        // Signals fail only for a process that has already ended.
+        let _ = kill_process(pid, Signal::TERM);
+        if tokio::time::timeout(SHUTDOWN_TIMEOUT, process.wait()).await.is_err() {
+            let _ = process.kill().await;
+        }
+    }
+}
+
+async fn form_cluster(urls: Vec<String>, marker_path: PathBuf) -> Result<()> {
+    if !marker_path.exists() {
+        let founder = Client::new(&urls[..1], &ClientOptions { token: None, retry_timeout: STARTUP_TIMEOUT })?;
+        founder.init_cluster(urls.len()).await.context("cannot found the cluster")?;
+        File::create(&marker_path)?.sync_all()?;
+    }
+    for url in &urls {
+        let client = Client::new(&[url], &ClientOptions { token: None, retry_timeout: Duration::ZERO })?;
+        let is_ready = wait_until(STARTUP_TIMEOUT, async || is_node_ready(&client, urls.len()).await).await;
+        ensure!(is_ready, "the node at {url} was not ready within {STARTUP_TIMEOUT:?}");
+    }
+    Ok(())
+}
+
+async fn is_node_ready(client: &Client, node_count: usize) -> bool {
+    client.check_readiness().await.is_ok()
+        && client.get_cluster().await.is_ok_and(|cluster| {
+            let live_nodes = || cluster.nodes.iter().filter(|node| node.state == "up");
+            live_nodes().count() >= node_count
+                && live_nodes().filter(|node| node.voter).count() >= if node_count < 3 { 1 } else { 3 }
+                && cluster.under_replicated_partitions + cluster.unavailable_partitions == 0
+        })
+}

@@ -1,0 +1,36 @@
+//! The `userseq` command: nodes, local clusters and every client operation.
+
+mod commands;
+mod connection;
+mod inputs;
+mod local_cluster;
+mod output;
+mod progress;
+mod render;
+mod signals;
+mod upload;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match run_command(commands::CommandLine::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {}", render::escape_text(&format!("{error:#}")));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command_line: commands::CommandLine) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(command_line.run());
+    // Dropping the runtime would wait for blocking tasks, such as a read of standard input, that may never end.
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,31 @@
+//! Standard output carries a command's result and nothing else; notices and progress go to standard error.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use serde::Serialize;
+
+/// How a command prints its result.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum OutputFormat {
+    /// Tables for reading in a terminal
+    Table,
+    /// The HTTP response, on one line
+    Json,
+}
+
+/// Writes `text` to standard output. A reader that has closed the pipe, such as `head`, is not an error.
+pub fn print_text(text: impl Display) -> Result<()> {
+    let mut stdout = io::stdout().lock();
+    match stdout.write_all(text.to_string().as_bytes()).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.context("cannot write to standard output"),
+    }
+}
+
+/// Writes `value` to standard output as one line of JSON.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_text(serde_json::to_string(value)? + "\n")
+}

@@ -1,0 +1,143 @@
+//! The tables of counts, funnels, paths and attribution.
+
+use jiff::civil::Date;
+use userseq_model::query::{Attribution, AttributionModel, Count, Direction, Funnel, Paths};
+use userseq_model::{AttributionRow, CountRow, Credit, FunnelRow, PathRow, Query, Value};
+
+use super::matcher::describe_matcher;
+use super::table::Table;
+use super::text::{escape_text, format_amount, format_bar, format_count, format_percentage, group_digits};
+
+/// Starts a table with one column for each breakdown property and, if `period_header` is given, one for the period.
+pub fn create_group_table(query: &Query, period_header: Option<&str>) -> Table {
+    let mut table = Table::default();
+    table.add_text_columns(query.breakdown.iter().map(|field| escape_text(&field.name)));
+    table.add_text_columns(period_header);
+    table
+}
+
+/// Returns the cells for the columns of [`create_group_table`].
+pub fn format_group(group: &[Value], period: Option<Date>) -> Vec<String> {
+    let values = group.iter().map(|value| match value {
+        Value::Null => "(null)".to_owned(),
+        value => escape_text(&value.to_string()),
+    });
+    values.chain(period.map(|date| date.to_string())).collect()
+}
+
+/// One row for each group and period, with its share of the listed events.
+pub fn build_count_table(query: &Query, count: &Count, rows: &[CountRow]) -> Table {
+    let mut table = create_group_table(query, count.interval.map(|_| "period"));
+    table.add_number_columns(["events", "users"]);
+    table.add_number_columns(count.sum.iter().map(|field| format!("sum of {}", escape_text(&field.name))));
+    if rows.len() > 1 {
+        table.add_number_columns(["of listed events"]);
+        table.add_text_columns([""]);
+    }
+    let total = rows.iter().map(|row| row.events).sum::<u64>() as f64;
+    let largest = rows.iter().map(|row| row.events).max().unwrap_or(0) as f64;
+    for row in rows {
+        let mut cells = format_group(&row.group, row.period);
+        cells.extend([row.events, row.users].map(format_count));
+        cells.extend(row.sum.map(|sum| group_digits(&sum.to_string())));
+        if rows.len() > 1 {
+            cells.extend([format_percentage(row.events as f64, total), format_bar(row.events as f64, largest)]);
+        }
+        table.add_row(cells);
+    }
+    table
+}
+
+/// One row for each step of each group and period.
+pub fn build_funnel_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow]) -> Table {
+    let mut table = create_group_table(query, funnel.interval.map(|_| "period"));
+    table.add_text_columns(["step"]);
+    table.add_number_columns(["users", "of previous", "of first"]);
+    table.add_text_columns([""]);
+    for row in rows {
+        let mut group_cells = format_group(&row.group, row.period);
+        let first_count = row.users.first().copied().unwrap_or(0) as f64;
+        let mut previous_count = None;
+        for (index, (step, &user_count)) in funnel.steps.iter().zip(&row.users).enumerate() {
+            let reached = user_count as f64;
+            let step_cells = [
+                format!("{}. {}", index + 1, describe_matcher(step)),
+                format_count(user_count),
+                previous_count
+                    .replace(reached)
+                    .map(|previous| format_percentage(reached, previous))
+                    .unwrap_or_default(),
+                format_percentage(reached, first_count),
+                format_bar(reached, first_count),
+            ];
+            // Only the first step names the group.
+            table.add_row(group_cells.iter_mut().map(std::mem::take).chain(step_cells));
+        }
+    }
+    table
+}
+
+/// One row for each path. Arrows point from the earlier event to the later one.
+pub fn build_paths_table(paths: &Paths, rows: &[PathRow], total_users: u64) -> Table {
+    let mut table = Table::default();
+    table.add_number_columns(["users", "share"]);
+    table.add_text_columns(["", "path"]);
+    let arrow = if paths.direction == Direction::Forward { " → " } else { " ← " };
+    for row in rows {
+        let user_count = row.users as f64;
+        table.add_row([
+            format_count(row.users),
+            format_percentage(user_count, total_users as f64),
+            format_bar(user_count, rows[0].users as f64),
+            escape_text(&row.path.join(arrow)),
+        ]);
+    }
+    table
+}
+
+/// One table for each model, with each group's share of all conversions.
+pub fn build_attribution_tables(
+    query: &Query,
+    attribution: &Attribution,
+    rows: &[AttributionRow],
+    total: &Credit,
+) -> Vec<Table> {
+    let build_table = |rows: &[AttributionRow]| {
+        let mut table = Table::default();
+        table.add_text_columns(["model"]);
+        table.add_text_columns(query.breakdown.iter().map(|field| escape_text(&field.name)));
+        table.add_number_columns(attribution.value.iter().map(|field| escape_text(&field.name)));
+        table.add_number_columns(["conversions", "share"]);
+        table.add_text_columns([""]);
+        for row in rows {
+            let conversions = row.conversions.to_f64();
+            let mut cells = vec![get_model_name(row.model)];
+            cells.extend(format_group(&row.group, None));
+            cells.extend(attribution.value.iter().map(|_| format_amount(row.value.to_f64())));
+            cells.extend([
+                format_amount(conversions),
+                format_percentage(conversions, total.conversions.to_f64()),
+                format_bar(conversions, rows[0].conversions.to_f64()),
+            ]);
+            table.add_row(cells);
+        }
+        table
+    };
+    rows.chunk_by(|left, right| left.model == right.model).map(build_table).collect()
+}
+
+fn get_model_name(model: AttributionModel) -> String {
+    serde_json::json!(model).as_str().expect("a model serializes as its name").to_owned()
+}
+
+/// States the totals of an attribution in one sentence.
+pub fn describe_conversions(attribution: &Attribution, total: &Credit, unattributed: &Credit) -> String {
+    let [total, unattributed] = [total, unattributed].map(|credit| {
+        let count = group_digits(&credit.conversions.to_string());
+        match attribution.value {
+            Some(_) => format!("{count} worth {}", format_amount(credit.value.to_f64())),
+            None => count,
+        }
+    });
+    format!("Conversions: {total}. Without a touch: {unattributed}.")
+}

@@ -1,0 +1,77 @@
+//! Results as text for a terminal.
+
+mod analyses;
+mod bench;
+mod matcher;
+mod retention;
+mod table;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use console::style;
+use userseq_model::query::Analysis;
+use userseq_model::{MICROS_PER_SECOND, Query, QueryResponse, QueryResult, format_timestamp};
+
+pub use bench::{render_load, render_report};
+pub use table::Table;
+pub use text::{escape_text, format_count};
+
+/// The number of rows that a table shows without `--full`.
+const SUMMARY_ROW_COUNT: usize = 50;
+
+/// Renders `result` as tables. Unless `is_full`, long tables are cut short, and say so.
+pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> String {
+    let (tables, notes, is_truncated) = match (&query.analysis, result) {
+        (Analysis::Count(count), QueryResult::Count { rows, truncated }) => {
+            (vec![analyses::build_count_table(query, count, rows)], Vec::new(), truncated)
+        }
+        (Analysis::Funnel(funnel), QueryResult::Funnel { rows, truncated }) => {
+            (vec![analyses::build_funnel_table(query, funnel, rows)], Vec::new(), truncated)
+        }
+        (Analysis::Retention(retention), QueryResult::Retention { rows, truncated }) => {
+            let (table, notes) = retention::build_retention_table(query, retention, rows, is_full);
+            (vec![table], notes, truncated)
+        }
+        (Analysis::Paths(paths), QueryResult::Paths { rows, truncated, total_users }) => {
+            let note = format!("{} users have a path.", format_count(*total_users));
+            (vec![analyses::build_paths_table(paths, rows, *total_users)], vec![note], truncated)
+        }
+        (Analysis::Attribution(attribution), QueryResult::Attribution { rows, truncated, total, unattributed }) => {
+            let tables = analyses::build_attribution_tables(query, attribution, rows, total);
+            (tables, vec![analyses::describe_conversions(attribution, total, unattributed)], truncated)
+        }
+        _ => unreachable!("a result has the type of its query"),
+    };
+    let row_limit = if is_full { usize::MAX } else { SUMMARY_ROW_COUNT };
+    let mut text = tables.into_iter().map(|table| render_table(table, row_limit)).collect::<Vec<_>>().join("\n");
+    text.extend(notes.into_iter().map(|note| note + "\n"));
+    if *is_truncated {
+        text += &format!("Only the top {} are included; raise \"limit\" for more.\n", query.limit);
+    }
+    text
+}
+
+fn render_table(mut table: Table, row_limit: usize) -> String {
+    match table.truncate(row_limit) {
+        0 => table.to_string(),
+        hidden_count => format!("{table}... and {} more rows; --full shows them.\n", format_count(hidden_count as u64)),
+    }
+}
+
+/// Renders the result of `response`, followed by its warnings, snapshot, watermark and cost.
+pub fn render_response(query: &Query, response: &QueryResponse, is_full: bool) -> String {
+    let mut text = render_result(query, &response.result, is_full);
+    for warning in &response.warnings {
+        text += &format!("{} {}\n", style("warning:").yellow(), escape_text(warning));
+    }
+    let footer = format!(
+        "snapshot {}, watermark {} (lag {:.1} s), {} events, {:.0} ms",
+        response.snapshot,
+        format_timestamp(response.watermark - response.watermark.rem_euclid(MICROS_PER_SECOND)),
+        response.lag_seconds,
+        format_count(response.stats.event_count),
+        response.stats.elapsed_seconds * 1e3,
+    );
+    format!("{text}{}\n", style(footer).dim())
+}

@@ -1,0 +1,69 @@
+//! The cohort table of a retention analysis.
+
+use userseq_model::query::{Interval, Retention};
+use userseq_model::{Query, RetentionRow};
+
+use super::analyses::{create_group_table, format_group};
+use super::table::Table;
+use super::text::{format_count, format_percentage};
+
+/// Without `--full`, a table shows this many consecutive periods, then up to `SAMPLED_PERIOD_COUNT` later ones.
+const LEADING_PERIOD_COUNT: usize = 8;
+const SAMPLED_PERIOD_COUNT: usize = 4;
+const INCOMPLETE_MARK: char = '*';
+
+/// Returns one row for each group and cohort, and the notes that explain the table.
+pub fn build_retention_table(
+    query: &Query,
+    retention: &Retention,
+    rows: &[RetentionRow],
+    is_full: bool,
+) -> (Table, Vec<String>) {
+    let periods = if is_full { (0..=retention.periods).collect() } else { select_periods(retention.periods) };
+    let unit = match retention.interval {
+        Interval::Day => "day",
+        Interval::Week => "week",
+        Interval::Month => "month",
+    };
+    let mut table = create_group_table(query, Some("cohort"));
+    table.add_number_columns(["users"]);
+    table.add_number_columns(periods.iter().map(|period| format!("{unit} {period} ")));
+    let mut has_incomplete_period = false;
+    for row in rows {
+        let mut cells = format_group(&row.group, Some(row.cohort));
+        cells.push(format_count(row.cohort_size));
+        let period_cells: Vec<String> = periods.iter().map(|&period| format_period(row, period)).collect();
+        has_incomplete_period |= period_cells.iter().any(|cell| cell.ends_with(INCOMPLETE_MARK));
+        table.add_row(cells.into_iter().chain(period_cells));
+    }
+    let mut notes = Vec::new();
+    if has_incomplete_period {
+        notes.push(format!("{INCOMPLETE_MARK} The {unit} had not ended at the watermark."));
+    }
+    if periods.len() <= retention.periods {
+        notes.push(format!("--full shows every {unit}."));
+    }
+    (table, notes)
+}
+
+/// Chooses few enough of the periods `0..=last_period` to fit a terminal, the first ones and the last among them.
+fn select_periods(last_period: usize) -> Vec<usize> {
+    let last_leading_period = LEADING_PERIOD_COUNT - 1;
+    let stride = last_period.saturating_sub(last_leading_period).div_ceil(SAMPLED_PERIOD_COUNT).max(1);
+    let is_shown = |period: &usize| {
+        *period <= last_leading_period
+            || *period == last_period
+            || (period - last_leading_period).is_multiple_of(stride)
+    };
+    (0..=last_period).filter(is_shown).collect()
+}
+
+/// A period that begins after the watermark is blank, unless it has events with timestamps in the future.
+fn format_period(row: &RetentionRow, period: usize) -> String {
+    let user_count = row.users.get(period).copied().unwrap_or(0);
+    if period > row.complete_periods && user_count == 0 {
+        return String::new();
+    }
+    let mark = if period < row.complete_periods { ' ' } else { INCOMPLETE_MARK };
+    format!("{}{mark}", format_percentage(user_count as f64, row.cohort_size as f64))
+}

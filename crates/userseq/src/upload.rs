@@ -1,0 +1,75 @@
+//! Turns files into one part of a bulk load.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::stream::{self, BoxStream, StreamExt};
+use indicatif::ProgressBar;
+use userseq_client::wire::{Commit, FinishedPart};
+use userseq_formats::Input;
+use userseq_loader::{Loader, group_into_slices};
+use userseq_model::{EventBatch, Schema};
+
+use crate::inputs::{count_cores, parse_inputs, start_input_bar};
+use crate::progress::start_spinner;
+use crate::render::format_count;
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+
+/// The files of a load or of one part.
+#[derive(Args)]
+pub struct FileArguments {
+    /// Parquet, Arrow, CSV or NDJSON files, optionally compressed with gzip or zstd; - is standard input. Of two
+    /// copies of an event, the earlier one wins
+    #[arg(value_name = "FILE", required = true)]
+    pub files: Vec<PathBuf>,
+    /// The number of slices parsed and sent at a time; each takes about 200 MB [default: the cores, up to 16]
+    #[arg(long, value_name = "T")]
+    threads: Option<NonZeroUsize>,
+}
+
+/// Files that are being parsed.
+pub struct Part {
+    groups: BoxStream<'static, Result<Vec<EventBatch>>>,
+    concurrency: usize,
+    progress: ProgressBar,
+}
+
+impl FileArguments {
+    /// Starts to parse `inputs`, and returns once the first slice is valid. Most mistakes show in the first rows, so
+    /// a caller that creates the dataset after this rarely leaves an empty one behind.
+    pub async fn read_part(&self, inputs: Vec<Input>, schema: &Schema) -> Result<Part> {
+        let concurrency = self.threads.map_or_else(|| count_cores().min(MAX_DEFAULT_THREAD_COUNT), usize::from);
+        let progress = start_input_bar("Loading", &inputs);
+        let batches = parse_inputs(inputs, schema.clone(), concurrency, progress.clone());
+        let mut groups = group_into_slices(batches).fuse().boxed();
+        let first_group = groups.next().await.transpose()?;
+        Ok(Part { groups: stream::iter(first_group.map(Ok)).chain(groups).boxed(), concurrency, progress })
+    }
+}
+
+impl Part {
+    /// Stages every slice and then, if `before_finishing` succeeds, adds them to the load as part `number`.
+    pub async fn upload(
+        self,
+        loader: &Loader<'_>,
+        number: u32,
+        before_finishing: impl FnOnce() -> Result<()>,
+    ) -> Result<FinishedPart> {
+        let report_progress = |event_count| self.progress.set_message(format!("{} events", format_count(event_count)));
+        let totals = loader.stage_part(number, self.groups, self.concurrency, report_progress).await;
+        self.progress.finish_and_clear();
+        let totals = totals?;
+        before_finishing()?;
+        loader.finish_part(number, totals).await?;
+        Ok(totals)
+    }
+}
+
+/// Commits the finished parts of a load.
+pub async fn commit_load(loader: &Loader<'_>) -> Result<Commit> {
+    let _spinner = start_spinner("Committing");
+    loader.commit().await.context("the load may or may not be committed; repeating the command adds no duplicates")
+}
