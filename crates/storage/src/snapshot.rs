@@ -36,14 +36,20 @@ impl RunView {
         mask.find_bitmap(block_index, self.run.read_block(block_index).ok()?.find_section(type_code)?)
     }
 
-    fn count_events(&self) -> Result<u64> {
+    fn count_events(&self, range: HashRange) -> Result<u64> {
+        let Some(range) = range.intersect(self.hash_range) else { return Ok(0) };
         let mut event_count = 0;
-        for block in self.run.find_blocks(self.hash_range) {
-            let users = block.find_users(self.hash_range)?;
+        for block in self.run.find_blocks(range) {
+            let info = block.info();
+            if self.mask.is_none() && range.contains(info.first_hash) && range.contains(info.last_hash) {
+                event_count += info.event_count as u64;
+                continue;
+            }
+            let users = block.find_users(range)?;
             for section in block.sections() {
                 let rows = section.user_offsets()?.get_offset_range(section.find_entries(users.clone())?);
                 event_count += match self.hidden_rows(block.index(), section.type_code()) {
-                    Some(hidden) => hidden.iter_range(rows).filter(|&is_hidden| is_hidden == 0).count(),
+                    Some(hidden) => rows.len() - hidden.count_ones(rows),
                     None => rows.len(),
                 } as u64;
             }
@@ -57,6 +63,7 @@ impl RunView {
 /// Cloning is cheap. The data stays readable whatever happens to the store.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
+    pub(crate) sequence: u64,
     pub(crate) hash_range: HashRange,
     pub(crate) runs: Arc<[RunView]>,
 }
@@ -67,7 +74,7 @@ impl Snapshot {
         let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
         let plan = BuildPlan::for_slices(schema, &slices, DuplicatePolicy::RenumberDerived);
         let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
-        Ok(Self { hash_range: HashRange::FULL, runs: runs.into_iter().map(|(view, _)| view).collect() })
+        Ok(Self { sequence: 1, hash_range: HashRange::FULL, runs: runs.into_iter().map(|(view, _)| view).collect() })
     }
 
     /// Returns the hashes that the snapshot covers.
@@ -84,7 +91,17 @@ impl Snapshot {
 
     /// Counts the visible events exactly.
     pub fn count_events(&self) -> Result<u64> {
-        self.runs.iter().map(RunView::count_events).sum()
+        self.count_events_in(self.hash_range)
+    }
+
+    /// Counts the visible events of the users in `range` exactly.
+    pub fn count_events_in(&self, range: HashRange) -> Result<u64> {
+        self.runs.iter().map(|view| view.count_events(range)).sum()
+    }
+
+    /// Returns the last sequence that the snapshot contains.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
     }
 
     /// Reads the visible events of the users in `range`, in ascending order of user hash and in bounded batches.

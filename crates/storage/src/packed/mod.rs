@@ -167,6 +167,17 @@ impl<'a> PackedColumn<'a> {
         start..self.partition_point(start..self.len, |hash| hash as u64 <= range.last)
     }
 
+    /// Counts the ones at the indexes in `range` of a column of zeros and ones.
+    pub(crate) fn count_ones(&self, range: Range<usize>) -> usize {
+        let whole_bytes = range.start.div_ceil(8)..range.end / 8;
+        if self.width == 0 || whole_bytes.is_empty() {
+            return self.iter_range(range).sum::<i64>() as usize;
+        }
+        let edges =
+            self.count_ones(range.start..whole_bytes.start * 8) + self.count_ones(whole_bytes.end * 8..range.end);
+        edges + self.bytes[whole_bytes].iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
+    }
+
     /// Reads the column as offsets, and returns the items that belong to the entries in `entries`.
     #[inline]
     pub(crate) fn get_offset_range(&self, entries: Range<usize>) -> Range<usize> {

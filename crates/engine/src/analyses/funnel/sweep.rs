@@ -1,0 +1,237 @@
+//! One backward pass over a user's later steps and exclusions.
+//!
+//! For each event, the pass computes the earliest time at which a chain through it reaches each later step. The
+//! results for the second step tell [`Starts`] how deep any start event gets. A start event whose type another step
+//! accepts could be needed twice, so it takes part in the pass instead. Events are merged in slabs of bounded size.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use userseq_model::Timestamp;
+
+use super::Steps;
+use super::matching::Matching;
+use super::starts::Starts;
+use super::sweep_state::{FinishTimes, UNREACHABLE, ValueNumbers};
+use crate::control::get_heap_bytes;
+use crate::scan::{EventId, Piece, Plan, SortedRuns, User};
+
+/// A slab takes about this many rows from each piece at most.
+const SLAB_ROWS: usize = 4096;
+/// The value of an item whose step is not held, and of a chain that has not reached a held step.
+const NO_VALUE: u32 = u32::MAX;
+
+/// An event in the role of one step, or of an exclusion after that step.
+#[derive(Clone, Copy)]
+struct Item {
+    time: Timestamp,
+    event: EventId,
+    /// The number of the held value, or [`NO_VALUE`].
+    value: u32,
+    /// The group of a start event.
+    group: u32,
+    step: u8,
+    is_exclusion: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Sweep {
+    items: SortedRuns<Item>,
+    chains: Chains,
+    /// Whether start events of each type id take part in the pass.
+    is_swept_start: Vec<bool>,
+    has_swept_starts: bool,
+}
+
+#[derive(Clone)]
+struct Chains {
+    steps: Arc<Steps>,
+    state: FinishTimes,
+    values: ValueNumbers,
+    matching: Matching,
+    /// The first items of the chains at the current time. They join `state` when all of them are computed.
+    pending_items: Vec<Item>,
+    /// Their finish times, one row per item.
+    pending_times: Vec<Timestamp>,
+}
+
+impl Sweep {
+    pub fn new(plan: &Plan, steps: &Arc<Steps>) -> Self {
+        let is_swept =
+            |type_id| plan.accepts_type(0, type_id) && (1..steps.count).any(|step| plan.accepts_type(step, type_id));
+        let is_swept_start: Vec<bool> = (0..=plan.event_types.len() as u32).map(is_swept).collect();
+        let chains = Chains {
+            steps: steps.clone(),
+            state: FinishTimes::new(steps.count),
+            values: ValueNumbers::default(),
+            matching: Matching::default(),
+            pending_items: Vec::new(),
+            pending_times: Vec::new(),
+        };
+        Self { items: SortedRuns::default(), chains, has_swept_starts: is_swept_start.contains(&true), is_swept_start }
+    }
+
+    pub fn scan_user(&mut self, user: User, starts: &mut Starts) {
+        let steps = &self.chains.steps;
+        let start_pieces = user.get_series(0).pieces;
+        let first_time =
+            start_pieces.iter().map(|piece| piece.first_time).min().unwrap_or(0).max(steps.start_times.start);
+        let last_time = start_pieces.iter().map(|piece| piece.last_time).max().unwrap_or(0).min(steps.start_times.end);
+        let mut times = first_time..last_time + steps.window + 1;
+        // No chain passes a step that has no events.
+        let reachable_count = (0..steps.count).take_while(|step| !user.get_series(*step).has_no_rows()).count();
+        (0..steps.count).for_each(|step| self.chains.state.clear_step(step));
+        self.chains.values.clear();
+        while !times.is_empty() {
+            times.end = self.collect_slab(user, reachable_count, times.clone(), starts);
+            for tied_items in
+                self.items.merge(|item| item.time).chunk_by_mut(|left, right| left.time == right.time).rev()
+            {
+                self.chains.add_items(user, tied_items, starts);
+            }
+        }
+        starts.add_user(user, &self.is_swept_start);
+    }
+
+    /// Collects the items of the last part of `times`, and returns the start of that part.
+    fn collect_slab(
+        &mut self,
+        user: User,
+        step_count: usize,
+        mut times: Range<Timestamp>,
+        starts: &mut Starts,
+    ) -> Timestamp {
+        let Self { items, chains: Chains { steps, values, .. }, is_swept_start, has_swept_starts } = self;
+        let for_each_piece = |visit: &mut dyn FnMut(&Piece, usize, bool)| {
+            for step in usize::from(!*has_swept_starts)..step_count {
+                let pieces = user.get_series(step).pieces.iter();
+                pieces
+                    .filter(|piece| step > 0 || is_swept_start[piece.source.type_id as usize])
+                    .for_each(|piece| visit(piece, step, false));
+                steps.get_exclusions(user, step).pieces.iter().for_each(|piece| visit(piece, step, true));
+            }
+        };
+        for_each_piece(&mut |piece, _, _| {
+            if piece.rows().len() > SLAB_ROWS && piece.seek(times.end) - piece.rows().start > SLAB_ROWS {
+                times.start = times.start.max(piece.get_event(piece.seek(times.end) - SLAB_ROWS).time);
+            }
+        });
+        items.clear();
+        for_each_piece(&mut |piece, step, is_exclusion| {
+            let (is_start, is_held) = (step == 0 && !is_exclusion, steps.held.contains(&step) && !is_exclusion);
+            let end = if is_start { times.end.min(steps.start_times.end) } else { times.end };
+            piece.for_each_chunk(piece.find_rows(&(times.start..end)), |chunk| {
+                items.extend(chunk.iter_events().map(|event| Item {
+                    time: event.time,
+                    event: event.id(),
+                    value: if is_held { values.get_number(starts.get_held_group(&event)) } else { NO_VALUE },
+                    group: if is_start { starts.get_group(&event) } else { 0 },
+                    step: step as u8,
+                    is_exclusion,
+                }));
+            });
+            items.end_run();
+        });
+        times.start
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let Chains { state, values, pending_items, pending_times, .. } = &self.chains;
+        self.items.memory_bytes()
+            + state.memory_bytes()
+            + values.memory_bytes()
+            + get_heap_bytes(pending_items)
+            + get_heap_bytes(pending_times)
+    }
+}
+
+impl Chains {
+    /// Advances the pass over all the `items` of one timestamp.
+    #[inline]
+    fn add_items(&mut self, user: User, items: &mut [Item], starts: &mut Starts) {
+        self.pending_items.clear();
+        self.pending_times.clear();
+        if items.iter().all(|item| item.event == items[0].event) {
+            // One event fills one step, so every chain continues at a later time.
+            items.iter().filter(|item| !item.is_exclusion).for_each(|item| _ = self.open_chain(item));
+        } else {
+            self.open_tied_chains(items);
+        }
+        // An exclusion separates earlier times from later ones, but not from its own.
+        for exclusion in items.iter().filter(|item| item.is_exclusion) {
+            self.state.clear_step(exclusion.step as usize + 1);
+        }
+        for (item, finish_times) in self.pending_items.iter().zip(self.pending_times.chunks_exact(self.steps.count)) {
+            let step = item.step as usize;
+            if step == 0 {
+                starts.add_swept_start(
+                    item.group,
+                    finish_times.partition_point(|time| time - self.steps.window <= item.time),
+                );
+                continue;
+            }
+            if step == 1 {
+                let held_group = self.steps.continues_hold(1).then(|| self.values.get_group(item.value));
+                starts.add_second_step(user, held_group, &finish_times[1..]);
+            }
+            self.state.add_chain(&self.steps, step, item.value, finish_times);
+        }
+    }
+
+    /// Adds the pending chain that starts at `item` and continues at a later time. Returns the offset of its times.
+    #[inline]
+    fn open_chain(&mut self, item: &Item) -> usize {
+        let (offset, step) = (self.pending_times.len(), item.step as usize);
+        self.pending_items.push(*item);
+        self.pending_times
+            .extend((0..self.steps.count).map(|index| if index <= step { item.time } else { UNREACHABLE }));
+        self.state.continue_chains(&self.steps, step + 1, item.value, &mut self.pending_times[offset..]);
+        offset
+    }
+
+    /// Adds the pending chains of several events that share a timestamp, and may fill several steps at it.
+    #[cold]
+    fn open_tied_chains(&mut self, items: &mut [Item]) {
+        items.sort_unstable_by_key(|item| (item.is_exclusion, item.step, item.value));
+        let items = &items[..items.partition_point(|item| !item.is_exclusion)];
+        for alike_items in items.chunk_by(|left, right| (left.step, left.value) == (right.step, right.value)) {
+            // Each start event has its own group. For later steps, only the best of alike events matters.
+            let alternative_count = if alike_items[0].step == 0 { 1 } else { alike_items.len() };
+            for first_items in alike_items.chunks(alternative_count) {
+                let offset = self.open_chain(&first_items[0]);
+                self.extend_tied_chain(items, first_items, first_items[0].value, offset);
+            }
+        }
+    }
+
+    /// Improves the pending chain at `offset`, which starts with one of `first_items`, by filling as many further
+    /// steps as possible from the sorted `items`.
+    fn extend_tied_chain(&mut self, items: &[Item], first_items: &[Item], value: u32, offset: usize) {
+        let Item { time, step: first_step, .. } = first_items[0];
+        self.matching.clear();
+        self.matching.add_step(first_items.iter().map(|item| item.event), self.steps.count);
+        for step in first_step as usize + 1..self.steps.count {
+            let mut candidates = find_equal_range(items, |item| item.step as usize, step);
+            if self.steps.held.contains(&step) {
+                if value == NO_VALUE {
+                    for alike_items in candidates.chunk_by(|left, right| left.value == right.value) {
+                        self.extend_tied_chain(items, first_items, alike_items[0].value, offset);
+                    }
+                    return;
+                }
+                candidates = find_equal_range(candidates, |item| item.value, value);
+            }
+            if !self.matching.add_step(candidates.iter().map(|item| item.event), self.steps.count) {
+                return;
+            }
+            let finish_times = &mut self.pending_times[offset..];
+            finish_times[step] = time;
+            self.state.continue_chains(&self.steps, step + 1, value, finish_times);
+        }
+    }
+}
+
+fn find_equal_range<K: Ord>(items: &[Item], get_key: impl Fn(&Item) -> K, key: K) -> &[Item] {
+    let items = &items[items.partition_point(|item| get_key(item) < key)..];
+    &items[..items.partition_point(|item| get_key(item) == key)]
+}

@@ -1,0 +1,39 @@
+//! The five analyses. Each has the same three parts: `describe_reads` names the events that it needs, a
+//! [`Scanner`](crate::scan::Scanner) folds users into counters, and a last function turns merged counters into rows.
+
+pub(crate) mod attribution;
+pub(crate) mod count;
+pub(crate) mod funnel;
+pub(crate) mod paths;
+pub(crate) mod retention;
+
+use jiff::civil::Date;
+use userseq_model::query::{Field, Interval};
+use userseq_model::{Amount, PropertyType};
+
+use crate::calendar::get_first_date;
+
+/// Returns `states` with at least `len` elements, since groups may be numbered while a scan runs.
+#[inline]
+fn grow_to<T: Clone + Default>(states: &mut Vec<T>, len: usize) -> &mut [T] {
+    if states.len() < len {
+        states.resize(len, T::default());
+    }
+    states
+}
+
+/// Converts a sum of the stored values of a numeric `field`.
+fn to_amount(sum: i128, field: &Field) -> Amount {
+    if field.property_type == PropertyType::Decimal { Amount::from_millionths(sum) } else { Amount::from_integer(sum) }
+}
+
+fn name_period(interval: Option<Interval>, ordinal: Option<i32>) -> Option<Date> {
+    Some(get_first_date(interval?, ordinal?))
+}
+
+/// Turns counts of users who stop at each index into counts of users who reach it.
+fn accumulate_from_end(counts: &[i128]) -> Vec<u64> {
+    let mut sums: Vec<u64> = counts.iter().map(|count| *count as u64).collect();
+    (1..sums.len()).rev().for_each(|index| sums[index - 1] += sums[index]);
+    sums
+}

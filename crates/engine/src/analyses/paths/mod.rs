@@ -1,0 +1,26 @@
+//! Paths: [`walk`] follows each user's path, [`counts`] counts them on a node, and [`rounds`] finds the exact top
+//! paths of the cluster without sending them all.
+
+mod counts;
+mod rounds;
+mod walk;
+
+use userseq_model::Query;
+use userseq_model::query::{Direction, Paths};
+
+pub(crate) use self::rounds::{Conclusion, PathCache, PathPartial, PathRound};
+pub(crate) use self::walk::PathScanner;
+use crate::scan::{Reads, Selection};
+
+const ANCHOR: usize = 0;
+const EVENTS: usize = 1;
+
+pub(crate) fn describe_reads(query: &Query, paths: &Paths) -> Reads {
+    let event_times = match paths.direction {
+        Direction::Forward => query.range.start..query.range.end + paths.window,
+        Direction::Backward => query.range.start - paths.window..query.range.end,
+    };
+    let selections =
+        vec![Selection::new(&paths.anchor, query.range.clone()), Selection::new(&paths.events, event_times)];
+    Reads { selections, operand: Some(paths.label.clone()), interval: None }
+}

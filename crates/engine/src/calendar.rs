@@ -1,0 +1,123 @@
+//! Calendar periods in a time zone. A period runs from the first instant of its first date to that of the next
+//! period, and is identified on every node by its ordinal: its distance from a fixed period.
+
+use std::ops::{Range, RangeInclusive};
+
+use jiff::ToSpan;
+use jiff::civil::{Date, date};
+use jiff::tz::TimeZone;
+use userseq_model::Timestamp;
+use userseq_model::query::Interval;
+
+/// A Monday and the first day of a month, so it starts a period of every interval.
+const ORIGIN: Date = date(2001, 1, 1);
+/// A bucket of 2^35 microseconds (9.5 hours) is shorter than any day that has a length.
+const BUCKET_SHIFT: u32 = 35;
+
+/// Returns the first date of the period `ordinal`.
+pub(crate) fn get_first_date(interval: Interval, ordinal: i32) -> Date {
+    ORIGIN
+        + match interval {
+            Interval::Day => ordinal.days(),
+            Interval::Week => ordinal.weeks(),
+            Interval::Month => ordinal.months(),
+        }
+}
+
+fn get_period_start(interval: Interval, timezone: &TimeZone, ordinal: i32) -> Timestamp {
+    let midnight = get_first_date(interval, ordinal).into();
+    timezone.to_timestamp(midnight).expect("periods of events lie within the calendar").as_microsecond()
+}
+
+/// Returns the ordinal of the period that contains `timestamp`.
+pub(crate) fn find_ordinal(interval: Interval, timezone: &TimeZone, timestamp: Timestamp) -> i32 {
+    let instant = jiff::Timestamp::from_microsecond(timestamp).expect("timestamps lie within the calendar");
+    let local_date = timezone.to_datetime(instant).date();
+    let day_count = (local_date - ORIGIN).get_days();
+    let ordinal = match interval {
+        Interval::Day => day_count,
+        Interval::Week => day_count.div_euclid(7),
+        Interval::Month => i32::from(local_date.year() - ORIGIN.year()) * 12 + i32::from(local_date.month() - 1),
+    };
+    // Where clocks go back across midnight, the earlier date recurs inside the next period.
+    ordinal + i32::from(get_period_start(interval, timezone, ordinal + 1) <= timestamp)
+}
+
+/// The periods that overlap a span of time, indexed from 0, with constant-time look-up.
+pub(crate) struct Calendar {
+    first_ordinal: i32,
+    /// The start of each period, and the end of the last.
+    starts: Vec<Timestamp>,
+    buckets: Vec<Bucket>,
+}
+
+/// A bucket overlaps at most two periods.
+#[derive(Clone, Copy)]
+struct Bucket {
+    boundary: Timestamp,
+    /// The periods before and from `boundary`. They are not adjacent where a zone skipped a date.
+    periods: [u32; 2],
+}
+
+impl Calendar {
+    pub fn new(interval: Interval, timezone: &TimeZone, span: RangeInclusive<Timestamp>) -> Self {
+        let [first_ordinal, last_ordinal] =
+            [span.start(), span.end()].map(|time| find_ordinal(interval, timezone, *time));
+        let starts: Vec<Timestamp> =
+            (first_ordinal..=last_ordinal + 1).map(|ordinal| get_period_start(interval, timezone, ordinal)).collect();
+        let search_period = |time: Timestamp| starts.partition_point(|start| *start <= time) - 1;
+        let buckets = (starts[0]..=*span.end()).step_by(1 << BUCKET_SHIFT).map(|bucket_start| {
+            let period = search_period(bucket_start);
+            let boundary = starts[period + 1];
+            Bucket { boundary, periods: [period as u32, search_period(boundary) as u32] }
+        });
+        Self { first_ordinal, buckets: buckets.collect(), starts }
+    }
+
+    pub fn period_count(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// Returns the index of the period that contains `timestamp`, which must be in the calendar's span.
+    #[inline]
+    pub fn find_period(&self, timestamp: Timestamp) -> usize {
+        let bucket = &self.buckets[((timestamp - self.starts[0]) >> BUCKET_SHIFT) as usize];
+        bucket.periods[usize::from(timestamp >= bucket.boundary)] as usize
+    }
+
+    /// Returns the times of the period `index`. Periods after the calendar's span are empty.
+    #[inline]
+    pub fn get_times(&self, index: usize) -> Range<Timestamp> {
+        self.starts[index.min(self.period_count())]..self.starts[(index + 1).min(self.period_count())]
+    }
+
+    pub fn get_ordinal(&self, index: usize) -> i32 {
+        self.first_ordinal + index as i32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_model::parse_timestamp;
+
+    use super::*;
+
+    #[test]
+    fn look_up_agrees_with_the_time_zone_around_clock_changes() {
+        let cases =
+            [("Pacific/Apia", "2011-12-27"), ("America/St_Johns", "2010-11-04"), ("America/Santiago", "2025-09-04")];
+        for (zone, first_date) in cases {
+            let timezone = TimeZone::get(zone).unwrap();
+            let start = parse_timestamp(&format!("{first_date}T00:00:00Z")).unwrap();
+            let span = start..=start + 7 * userseq_model::MICROS_PER_DAY;
+            for interval in [Interval::Day, Interval::Week, Interval::Month] {
+                let calendar = Calendar::new(interval, &timezone, span.clone());
+                for time in span.clone().step_by(600_000_000) {
+                    let period = calendar.find_period(time);
+                    assert!(calendar.get_times(period).contains(&time));
+                    assert_eq!(calendar.get_ordinal(period), find_ordinal(interval, &timezone, time));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! Answers queries by scanning snapshots user by user. It knows nothing of the network.
+//!
+//! A coordinator builds a [`ScanRequest`], has an [`Engine`] on each node scan part of the hash space into a
+//! [`Partial`], merges the partials in any order, and calls [`ScanRequest::finish`]. Partials hold only integers, so
+//! the result does not depend on how users are divided among nodes, threads or runs.
+
+mod analyses;
+mod calendar;
+mod control;
+mod dictionary;
+mod engine;
+mod group_table;
+mod pool;
+mod request;
+mod scan;
+
+pub use control::{ScanControl, ScanError};
+pub use engine::Engine;
+pub use request::{Outcome, Partial, ScanRequest};

@@ -1,0 +1,170 @@
+//! The scan threads, shared fairly between queries.
+//!
+//! A job is a list of small tasks. A free thread takes the next task of the job with the lowest priority value: the
+//! pool's total service time when the job arrived, plus a multiple of the service that the job has received. So a new
+//! query overtakes a long one, queries of similar cost finish in arrival order, and none starves.
+
+use std::any::Any;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+/// How much faster a job's priority value grows with its own service than that of a later arrival.
+const SERVICE_WEIGHT: u32 = 2;
+
+/// Runs the task with the given index on the thread with the given index.
+type Task = dyn Fn(usize, usize) + Send + Sync;
+
+pub(crate) struct Pool {
+    shared: Arc<Shared>,
+    thread_count: usize,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: Vec<QueuedJob>,
+    total_service: Duration,
+    is_closed: bool,
+}
+
+struct QueuedJob {
+    job: Arc<Job>,
+    remaining_tasks: std::ops::Range<usize>,
+    priority: Duration,
+}
+
+struct Job {
+    task: Box<Task>,
+    /// Carries panics to the caller. It disconnects when the last task has ended.
+    panics: mpsc::Sender<Box<dyn Any + Send>>,
+}
+
+impl Pool {
+    /// Starts `thread_count` threads. With none, jobs run on the caller's thread.
+    pub fn new(thread_count: usize) -> Self {
+        let shared = Arc::<Shared>::default();
+        for thread_index in 0..thread_count {
+            let shared = shared.clone();
+            let builder = std::thread::Builder::new().name(format!("scan-{thread_index}"));
+            builder.spawn(move || shared.run_tasks(thread_index)).expect("cannot start a scan thread");
+        }
+        Self { shared, thread_count }
+    }
+
+    pub fn has_threads(&self) -> bool {
+        self.thread_count > 0
+    }
+
+    /// Returns the number of distinct thread indexes that tasks can see.
+    pub fn worker_count(&self) -> usize {
+        self.thread_count.max(1)
+    }
+
+    /// Calls `task(task_index, thread_index)` for every index below `task_count`, and waits for all of them.
+    pub fn run(&self, task_count: usize, task: impl Fn(usize, usize) + Send + Sync + 'static) {
+        if !self.has_threads() || task_count == 0 {
+            return (0..task_count).for_each(|task_index| task(task_index, 0));
+        }
+        let (panics, panic_receiver) = mpsc::channel();
+        let job = Arc::new(Job { task: Box::new(task), panics });
+        let mut queue = self.shared.queue.lock();
+        let priority = queue.total_service;
+        queue.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count, priority });
+        drop(queue);
+        for _ in 0..task_count.min(self.thread_count) {
+            self.shared.has_work.notify_one();
+        }
+        if let Ok(payload) = panic_receiver.recv() {
+            resume_unwind(payload);
+        }
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.shared.queue.lock().is_closed = true;
+        self.shared.has_work.notify_all();
+    }
+}
+
+impl Shared {
+    fn run_tasks(&self, thread_index: usize) {
+        let mut queue = self.queue.lock();
+        while !queue.is_closed {
+            let Some((job, task_index)) = queue.take_task() else {
+                self.has_work.wait(&mut queue);
+                continue;
+            };
+            let job_address = Arc::as_ptr(&job);
+            let service = MutexGuard::unlocked(&mut queue, move || {
+                let start = Instant::now();
+                if let Err(payload) = catch_unwind(AssertUnwindSafe(|| (job.task)(task_index, thread_index))) {
+                    // The caller stops listening after the first panic.
+                    job.panics.send(payload).ok();
+                }
+                start.elapsed()
+            });
+            queue.total_service += service;
+            if let Some(queued) = queue.jobs.iter_mut().find(|queued| Arc::as_ptr(&queued.job) == job_address) {
+                queued.priority += service * SERVICE_WEIGHT;
+            }
+        }
+    }
+}
+
+impl Queue {
+    fn take_task(&mut self) -> Option<(Arc<Job>, usize)> {
+        let (index, queued) = self.jobs.iter_mut().enumerate().min_by_key(|(_, queued)| queued.priority)?;
+        let task_index = queued.remaining_tasks.next()?;
+        let job = if queued.remaining_tasks.is_empty() { self.jobs.remove(index).job } else { queued.job.clone() };
+        Some((job, task_index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn runs_every_task_once() {
+        for thread_count in [0, 3] {
+            let sum = Arc::new(AtomicUsize::new(0));
+            let task_sum = sum.clone();
+            Pool::new(thread_count).run(100, move |index, _| _ = task_sum.fetch_add(index, Ordering::Relaxed));
+            assert_eq!(sum.load(Ordering::Relaxed), 4950);
+        }
+    }
+
+    #[test]
+    fn a_short_job_overtakes_a_long_one() {
+        const LONG_TASK_COUNT: usize = 100_000;
+        let pool = Pool::new(1);
+        let is_short_job_done = Arc::new(AtomicBool::new(false));
+        let (started, start_receiver) = mpsc::channel();
+        std::thread::scope(|scope| {
+            let is_done = is_short_job_done.clone();
+            scope.spawn(|| {
+                pool.run(LONG_TASK_COUNT, move |_, _| {
+                    if !is_done.load(Ordering::Relaxed) {
+                        started.send(()).unwrap();
+                        std::thread::sleep(Duration::from_millis(1));
+                    }
+                })
+            });
+            start_receiver.recv().unwrap();
+            let is_done = is_short_job_done.clone();
+            pool.run(1, move |_, _| is_done.store(true, Ordering::Relaxed));
+        });
+        assert!(start_receiver.iter().count() < LONG_TASK_COUNT / 2);
+    }
+}

@@ -1,0 +1,116 @@
+//! What travels between nodes, the request and the partial aggregate, and how the last partial becomes a result.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use userseq_model::query::Analysis;
+use userseq_model::{Query, QueryResult, Result, Schema, Timestamp};
+
+use crate::analyses::paths::{self, PathPartial, PathRound};
+use crate::analyses::{attribution, count, funnel, retention};
+use crate::group_table::{GroupTable, add_counters};
+
+/// One round of a query, as sent to every node that scans.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanRequest {
+    pub(crate) query_id: u128,
+    query_json: Arc<str>,
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) path_round: PathRound,
+    #[serde(skip)]
+    parsed_query: Arc<OnceLock<Result<Query>>>,
+}
+
+/// The aggregate of the users in some hash ranges.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partial {
+    pub(crate) groups: GroupTable,
+    /// Counters that belong to no group.
+    pub(crate) totals: Vec<i128>,
+    pub(crate) paths: PathPartial,
+    /// The number of events in the hash ranges, whether or not the query read them.
+    pub(crate) event_count: u64,
+    /// The event types that the query names and the scanned runs hold.
+    pub(crate) known_event_types: BTreeSet<String>,
+}
+
+/// What follows a round.
+#[derive(Debug)]
+pub enum Outcome {
+    /// The query is answered.
+    Done {
+        /// The answer.
+        result: QueryResult,
+        /// Remarks on the query.
+        warnings: Vec<String>,
+        /// The number of events in the snapshot.
+        event_count: u64,
+    },
+    /// Scan the same snapshot again with this request, and call [`ScanRequest::finish`] on it.
+    NextRound(ScanRequest),
+}
+
+impl Partial {
+    /// Adds the aggregate of other users for the same request.
+    pub fn merge(&mut self, other: Self) {
+        self.groups.merge(other.groups);
+        add_counters(&mut self.totals, &other.totals);
+        self.paths.merge(other.paths);
+        self.event_count += other.event_count;
+        self.known_event_types.extend(other.known_event_types);
+    }
+}
+
+impl ScanRequest {
+    /// Validates `query_json`. Nodes keep the work of a round for the next one under `query_id`, so it must differ
+    /// between queries.
+    pub fn new(query_id: u128, query_json: &str, schema: &Schema) -> Result<Self> {
+        let request = Self {
+            query_id,
+            query_json: query_json.into(),
+            schema: Arc::new(schema.clone()),
+            path_round: PathRound::default(),
+            parsed_query: Arc::default(),
+        };
+        request.parse_query()?;
+        Ok(request)
+    }
+
+    /// Returns the query of a request that was built by [`Self::new`].
+    pub fn query(&self) -> &Query {
+        self.parse_query().expect("the constructor validated the query")
+    }
+
+    pub(crate) fn parse_query(&self) -> Result<&Query> {
+        self.parsed_query.get_or_init(|| Query::parse(&self.query_json, &self.schema)).as_ref().map_err(Clone::clone)
+    }
+
+    /// Concludes a round from the aggregate of all users.
+    pub fn finish(&self, partial: Partial, watermark: Timestamp) -> Result<Outcome> {
+        let query = self.parse_query()?;
+        let result = match &query.analysis {
+            Analysis::Count(analysis) => count::build_result(query, analysis, partial.groups),
+            Analysis::Funnel(analysis) => funnel::build_result(query, analysis, partial.groups),
+            Analysis::Retention(analysis) => retention::build_result(query, analysis, &partial.groups, watermark),
+            Analysis::Attribution(analysis) => {
+                attribution::build_result(query, analysis, partial.groups, partial.totals)?
+            }
+            Analysis::Paths(_) => match self.path_round.conclude(partial.paths, query.limit) {
+                paths::Conclusion::Done(result) => result,
+                paths::Conclusion::NextRound(path_round) => {
+                    return Ok(Outcome::NextRound(Self { path_round, ..self.clone() }));
+                }
+            },
+        };
+        let unknown_types =
+            list_event_types(query).into_iter().filter(|name| !partial.known_event_types.contains(*name));
+        let warnings = unknown_types.map(|name| format!("the dataset has no events of type {name:?}")).collect();
+        Ok(Outcome::Done { result, warnings, event_count: partial.event_count })
+    }
+}
+
+/// Returns the event types that the matchers of `query` name.
+pub(crate) fn list_event_types(query: &Query) -> BTreeSet<&String> {
+    query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten()).collect()
+}

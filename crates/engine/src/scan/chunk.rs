@@ -1,0 +1,133 @@
+//! Streams the matching rows of a piece in batches that fit the first-level cache.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+use userseq_storage::PackedColumn;
+
+use super::filter::MASK_ROWS;
+use super::source::{FieldColumn, Source};
+use super::{EventRef, Piece, simd};
+
+const CHUNK_ROWS: usize = 1024;
+
+/// Holds one column of a chunk.
+#[derive(Clone)]
+pub(crate) struct ChunkBuffer<T>(Box<[T; CHUNK_ROWS + simd::OUTPUT_SLACK]>);
+
+impl<T: Copy + Default> Default for ChunkBuffer<T> {
+    fn default() -> Self {
+        Self(Box::new([T::default(); _]))
+    }
+}
+
+impl<T> ChunkBuffer<T> {
+    /// Returns one element for each event of `chunk`.
+    #[inline]
+    pub fn get_slice(&mut self, chunk: &Chunk) -> &mut [T] {
+        &mut self.0[..chunk.len]
+    }
+}
+
+/// The matches among consecutive rows. There is at least one.
+pub(crate) struct Chunk<'a, 'mask> {
+    pub source: &'a Source<'a>,
+    rows: Range<usize>,
+    /// One bit per row; `None` if all match.
+    mask: Option<&'mask [u64]>,
+    len: usize,
+}
+
+impl<'a> Piece<'a> {
+    /// Passes the matches among `rows` to `visit`, in order.
+    #[inline]
+    pub fn for_each_chunk(&self, rows: Range<usize>, mut visit: impl FnMut(&Chunk<'a, '_>)) {
+        let mut words = [0; CHUNK_ROWS / MASK_ROWS];
+        for rows in split_rows(rows, CHUNK_ROWS) {
+            let mut chunk = Chunk { source: self.source, len: rows.len(), rows, mask: None };
+            if !self.is_unfiltered() {
+                chunk.len = 0;
+                for (word, rows) in words.iter_mut().zip(split_rows(chunk.rows.clone(), MASK_ROWS)) {
+                    *word = self.source.test.match_rows(rows);
+                    chunk.len += word.count_ones() as usize;
+                }
+                chunk.mask = Some(&words);
+            }
+            if chunk.len > 0 {
+                visit(&chunk);
+            }
+        }
+    }
+}
+
+#[inline]
+fn split_rows(rows: Range<usize>, row_count: usize) -> impl Iterator<Item = Range<usize>> {
+    rows.clone().step_by(row_count).map(move |start| start..(start + row_count).min(rows.end))
+}
+
+impl<'a> Chunk<'a, '_> {
+    /// Returns the number of matches.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn read_timestamps<'b>(&self, buffer: &'b mut ChunkBuffer<Timestamp>) -> &'b [Timestamp] {
+        self.read_column(&self.source.timestamps, buffer)
+    }
+
+    #[inline]
+    fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
+        simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut *buffer.0);
+        buffer.get_slice(self)
+    }
+
+    /// Returns the ids of a text field.
+    #[inline]
+    pub(super) fn read_ids<'b>(&self, field: &FieldColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
+        match field {
+            FieldColumn::ConstantText(id) => buffer.get_slice(self).fill(*id),
+            FieldColumn::Text { codes, ids } => {
+                simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut *buffer.0);
+                buffer.get_slice(self).iter_mut().for_each(|code| *code = ids[*code as usize]);
+            }
+            FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
+        }
+        buffer.get_slice(self)
+    }
+
+    /// Returns the values of the plan's numeric operand, with 0 for null.
+    pub fn read_operands<'b>(&self, buffer: &'b mut ChunkBuffer<i64>, scratch: &mut ChunkBuffer<i64>) -> &'b [i64] {
+        let FieldColumn::Numbers { values, validity } = self.source.get_operand() else {
+            unreachable!("the operand is numeric");
+        };
+        let values = self.read_column(values, buffer);
+        values.iter_mut().zip(self.read_column(validity, scratch)).for_each(|(value, is_valid)| *value *= *is_valid);
+        values
+    }
+
+    /// Iterates over the matching rows.
+    #[inline]
+    pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
+        let (start, mask) = (self.rows.start, self.mask);
+        let mut offset = 0;
+        (0..self.len).map(move |_| {
+            if let Some(mask) = mask {
+                while mask[offset / MASK_ROWS] >> (offset % MASK_ROWS) == 0 {
+                    offset = (offset + 1).next_multiple_of(MASK_ROWS);
+                }
+                offset += (mask[offset / MASK_ROWS] >> (offset % MASK_ROWS)).trailing_zeros() as usize;
+            }
+            offset += 1;
+            start + offset - 1
+        })
+    }
+
+    /// Iterates over the matches.
+    #[inline]
+    pub fn iter_events(&self) -> impl Iterator<Item = EventRef<'a>> {
+        let source = self.source;
+        self.iter_rows().map(move |row| EventRef { source, row, time: source.timestamps.get(row) })
+    }
+}

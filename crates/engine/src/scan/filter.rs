@@ -1,0 +1,205 @@
+//! Turns the conditions of a query into tests on packed columns.
+
+use std::cmp::Ordering;
+use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
+
+use foldhash::HashSet;
+use userseq_model::query::{Condition, Predicate};
+use userseq_model::{Amount, PropertyType, Value};
+use userseq_storage::{PackedColumn, Section, StorageError};
+
+use super::plan::FieldPlan;
+use super::simd;
+
+/// The most rows that [`RowTest::match_rows`] takes.
+pub(super) const MASK_ROWS: usize = 64;
+const SMALL_CODE_COUNT: usize = 32;
+
+/// A condition, evaluated in advance as far as possible.
+pub(super) struct ConditionPlan {
+    field: FieldPlan,
+    accepted: AcceptedValues,
+}
+
+enum AcceptedValues {
+    Text {
+        by_id: Vec<bool>,
+        by_run_and_code: Vec<OnceLock<Box<[bool]>>>,
+    },
+    /// The values in the sorted `ranges`; or, if `is_negated`, all others and null.
+    Numbers {
+        ranges: Vec<RangeInclusive<i64>>,
+        is_negated: bool,
+    },
+}
+
+/// A test of the rows of one section.
+pub(super) enum RowTest<'a> {
+    Constant(bool),
+    SmallCodes { codes: PackedColumn<'a>, accepted: u32 },
+    Codes { codes: PackedColumn<'a>, accepted: &'a [bool] },
+    Numbers { values: PackedColumn<'a>, ranges: &'a [RangeInclusive<i64>] },
+    All(Vec<RowTest<'a>>),
+    Not(Box<RowTest<'a>>),
+}
+
+impl ConditionPlan {
+    pub fn new(condition: &Condition, field: FieldPlan, run_count: usize) -> Self {
+        let accepted = match field.dictionary() {
+            Some(dictionary) => AcceptedValues::Text {
+                by_id: evaluate_texts(&condition.predicate, dictionary.read().entries().iter()),
+                by_run_and_code: (0..run_count).map(|_| OnceLock::new()).collect(),
+            },
+            None => AcceptedValues::Numbers {
+                ranges: build_number_ranges(&condition.predicate, condition.field.property_type),
+                is_negated: matches!(condition.predicate, Predicate::NotIn(_) | Predicate::IsNull),
+            },
+        };
+        Self { field, accepted }
+    }
+
+    /// Returns the test for a section of the run `run_index` whose type has the id `type_id`.
+    pub fn bind<'a>(
+        &'a self,
+        run_index: usize,
+        section: &Section<'a>,
+        type_id: u32,
+    ) -> Result<RowTest<'a>, StorageError> {
+        let Some(property_index) = self.field.property_index else {
+            let is_accepted = matches!(&self.accepted, AcceptedValues::Text { by_id, .. } if by_id[type_id as usize]);
+            return Ok(RowTest::Constant(is_accepted));
+        };
+        let property = section.property(property_index)?;
+        Ok(match &self.accepted {
+            AcceptedValues::Text { by_id, by_run_and_code } => {
+                let translate = || self.field.code_maps[run_index].iter().map(|id| by_id[*id as usize]).collect();
+                RowTest::from_codes(property.values, by_run_and_code[run_index].get_or_init(translate))
+            }
+            AcceptedValues::Numbers { ranges, is_negated } => {
+                let is_valid = RowTest::from_codes(property.validity, &[false, true]);
+                let test = RowTest::all([is_valid, RowTest::Numbers { values: property.values, ranges }]);
+                if *is_negated { test.negate() } else { test }
+            }
+        })
+    }
+}
+
+/// Evaluates `predicate` on null and then on each of `texts`.
+fn evaluate_texts<'a>(predicate: &Predicate, texts: impl Iterator<Item = &'a str>) -> Vec<bool> {
+    let operands: HashSet<String> = match predicate {
+        Predicate::In(values) | Predicate::NotIn(values) => values.iter().map(Value::to_string).collect(),
+        _ => HashSet::default(),
+    };
+    let compare = |text: &str, operand: &Value| match operand {
+        Value::String(operand) => text.cmp(operand),
+        _ => Ordering::Equal,
+    };
+    let results = texts.map(|text| match predicate {
+        Predicate::In(_) => operands.contains(text),
+        Predicate::NotIn(_) => !operands.contains(text),
+        Predicate::Less(operand) => compare(text, operand).is_lt(),
+        Predicate::LessOrEqual(operand) => compare(text, operand).is_le(),
+        Predicate::Greater(operand) => compare(text, operand).is_gt(),
+        Predicate::GreaterOrEqual(operand) => compare(text, operand).is_ge(),
+        Predicate::Contains(part) => text.contains(part.as_str()),
+        Predicate::StartsWith(prefix) => text.starts_with(prefix.as_str()),
+        Predicate::Regex(regex) => regex.is_match(text),
+        Predicate::IsNull => false,
+        Predicate::IsNotNull => true,
+    });
+    std::iter::once(matches!(predicate, Predicate::NotIn(_) | Predicate::IsNull)).chain(results).collect()
+}
+
+/// Returns the stored values that pass `predicate`, or for `NotIn` and `IsNull` those that fail it.
+fn build_number_ranges(predicate: &Predicate, property_type: PropertyType) -> Vec<RangeInclusive<i64>> {
+    let unit = if property_type == PropertyType::Decimal { Amount::from_millionths(1).0 } else { Amount::SCALE };
+    let get_amount = |operand: &Value| {
+        operand.to_amount().map_or(i128::from(*operand == Value::Boolean(true)) * unit, |amount| amount.0)
+    };
+    let round_down = |operand: &Value| get_amount(operand).div_euclid(unit);
+    let round_up = |operand: &Value| -(-get_amount(operand)).div_euclid(unit);
+    let bounds = match predicate {
+        Predicate::In(operands) | Predicate::NotIn(operands) => {
+            operands.iter().map(|operand| (round_up(operand), round_down(operand))).collect()
+        }
+        Predicate::Less(operand) => vec![(i128::MIN, round_up(operand) - 1)],
+        Predicate::LessOrEqual(operand) => vec![(i128::MIN, round_down(operand))],
+        Predicate::Greater(operand) => vec![(round_down(operand) + 1, i128::MAX)],
+        Predicate::GreaterOrEqual(operand) => vec![(round_up(operand), i128::MAX)],
+        Predicate::IsNull | Predicate::IsNotNull => vec![(i128::MIN, i128::MAX)],
+        Predicate::Contains(_) | Predicate::StartsWith(_) | Predicate::Regex(_) => Vec::new(),
+    };
+    let clamped = bounds.into_iter().map(|(min, max)| (min.max(i64::MIN.into()), max.min(i64::MAX.into())));
+    let mut ranges: Vec<_> =
+        clamped.filter(|(min, max)| min <= max).map(|(min, max)| min as i64..=max as i64).collect();
+    ranges.sort_by_key(|range| *range.start());
+    ranges
+}
+
+impl<'a> RowTest<'a> {
+    /// Accepts the rows whose code indexes a true entry of `accepted`.
+    pub fn from_codes(codes: PackedColumn<'a>, accepted: &'a [bool]) -> Self {
+        if codes.width() == 0 {
+            Self::Constant(accepted[codes.base() as usize])
+        } else if accepted.len() <= SMALL_CODE_COUNT {
+            Self::SmallCodes { codes, accepted: accepted.iter().rfold(0, |bits, flag| bits << 1 | u32::from(*flag)) }
+        } else {
+            Self::Codes { codes, accepted }
+        }
+    }
+
+    pub fn all(tests: impl IntoIterator<Item = Self>) -> Self {
+        let mut tests: Vec<Self> = tests.into_iter().filter(|test| !test.accepts_all()).collect();
+        if tests.iter().any(Self::rejects_all) {
+            Self::Constant(false)
+        } else if tests.len() > 1 {
+            Self::All(tests)
+        } else {
+            tests.pop().unwrap_or(Self::Constant(true))
+        }
+    }
+
+    pub fn negate(self) -> Self {
+        match self {
+            Self::Constant(result) => Self::Constant(!result),
+            test => Self::Not(Box::new(test)),
+        }
+    }
+
+    #[inline]
+    pub fn accepts_all(&self) -> bool {
+        matches!(self, Self::Constant(true))
+    }
+
+    pub fn rejects_all(&self) -> bool {
+        matches!(self, Self::Constant(false))
+    }
+
+    /// Returns one bit for each of 1 to [`MASK_ROWS`] `rows`, set if the row passes. Higher bits are clear.
+    pub fn match_rows(&self, rows: Range<usize>) -> u64 {
+        let all_rows = u64::MAX >> (MASK_ROWS - rows.len());
+        let matches = match self {
+            Self::Constant(result) => u64::from(*result) * u64::MAX,
+            Self::SmallCodes { codes, accepted } => simd::match_small_codes(codes, rows, *accepted),
+            Self::Codes { codes, accepted } => {
+                let mut buffer = [0; MASK_ROWS + simd::OUTPUT_SLACK];
+                let count = simd::unpack_codes(codes, rows, None, &mut buffer);
+                buffer[..count].iter().rfold(0, |bits, code| bits << 1 | u64::from(accepted[*code as usize]))
+            }
+            Self::Numbers { values, ranges: [range] } => {
+                simd::match_number_range(values, rows, *range.start(), *range.end())
+            }
+            Self::Numbers { values, ranges } => rows.rfold(0, |bits, row| {
+                let value = values.get(row);
+                let index = ranges.partition_point(|range| *range.end() < value);
+                bits << 1 | u64::from(ranges.get(index).is_some_and(|range| range.contains(&value)))
+            }),
+            Self::All(tests) => tests
+                .iter()
+                .fold(u64::MAX, |bits, test| if bits == 0 { 0 } else { bits & test.match_rows(rows.clone()) }),
+            Self::Not(test) => !test.match_rows(rows),
+        };
+        matches & all_rows
+    }
+}

@@ -1,0 +1,219 @@
+//! Gives each combination of field values and period a small integer, so that analyses count in arrays.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use hashbrown::HashTable;
+use userseq_model::Timestamp;
+use userseq_model::query::MAX_BREAKDOWN_FIELDS;
+
+use super::source::Source;
+use super::{Chunk, ChunkBuffer, EventRef, Plan};
+use crate::Partial;
+use crate::control::get_heap_bytes;
+use crate::group_table::{GroupKey, GroupValue, add_counters};
+
+/// The most memory that one thread spends on counters for groups that may never occur.
+const MAX_DIRECT_BYTES: usize = 16 << 20;
+
+/// A group in the terms of one scan: the number or text id of each field, and the index of the period.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+struct LocalKey {
+    values: [i64; MAX_BREAKDOWN_FIELDS],
+    /// One bit per field.
+    validity: u32,
+    period: u32,
+}
+
+#[derive(Clone)]
+pub(crate) struct Grouper {
+    plan: Arc<Plan>,
+    /// Indexes into the fields of a source.
+    fields: Range<usize>,
+    has_period: bool,
+    numbering: Numbering,
+    groups: ChunkBuffer<u32>,
+    ids: ChunkBuffer<u32>,
+    timestamps: ChunkBuffer<Timestamp>,
+}
+
+#[derive(Clone)]
+enum Numbering {
+    /// The group is a mixed-radix number whose digits are the text ids and, last, the period.
+    Direct { radixes: Vec<u32> },
+    /// Groups are numbered as they occur.
+    Hashed { keys: Vec<LocalKey>, groups: HashTable<u32>, hasher: foldhash::fast::RandomState },
+}
+
+impl Grouper {
+    /// Groups by the plan's breakdown and periods, for an analysis that keeps `bytes_per_group`.
+    pub fn for_breakdown(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
+        Self::new(plan, 0..plan.breakdown.len(), plan.calendar.is_some(), bytes_per_group)
+    }
+
+    /// Groups by the plan's operand, if it has one.
+    pub fn for_operand(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
+        let index = plan.breakdown.len();
+        Self::new(plan, index..index + usize::from(plan.operand.is_some()), false, bytes_per_group)
+    }
+
+    fn new(plan: &Arc<Plan>, fields: Range<usize>, has_period: bool, bytes_per_group: usize) -> Self {
+        let field_plans = plan.breakdown.iter().chain(&plan.operand).skip(fields.start).take(fields.len());
+        let period_count = plan.calendar.iter().filter(|_| has_period).map(|calendar| Some(calendar.period_count()));
+        let radixes: Option<Vec<usize>> = field_plans.map(|field| field.id_count()).chain(period_count).collect();
+        let numbering = match radixes {
+            Some(radixes)
+                if radixes.iter().fold(bytes_per_group, |bytes, radix| bytes.saturating_mul(*radix))
+                    <= MAX_DIRECT_BYTES =>
+            {
+                Numbering::Direct { radixes: radixes.into_iter().map(|radix| radix as u32).collect() }
+            }
+            _ => Numbering::Hashed { keys: Vec::new(), groups: HashTable::new(), hasher: Default::default() },
+        };
+        let (groups, ids, timestamps) = Default::default();
+        Self { plan: plan.clone(), fields, has_period, numbering, groups, ids, timestamps }
+    }
+
+    /// Returns whether all events fall in group 0.
+    #[inline]
+    pub fn is_trivial(&self) -> bool {
+        self.fields.is_empty() && !self.has_period
+    }
+
+    /// Returns a bound on the groups returned so far.
+    #[inline]
+    pub fn group_count(&self) -> usize {
+        match &self.numbering {
+            Numbering::Direct { radixes } => radixes.iter().product::<u32>() as usize,
+            Numbering::Hashed { keys, .. } => keys.len(),
+        }
+    }
+
+    #[inline]
+    fn find_period(&self, time: Timestamp) -> u32 {
+        self.plan.calendar.as_ref().filter(|_| self.has_period).map_or(0, |calendar| calendar.find_period(time) as u32)
+    }
+
+    #[inline]
+    pub fn get_group(&mut self, event: &EventRef) -> usize {
+        let period = self.find_period(event.time);
+        self.numbering.get_group(event.source, self.fields.clone(), event.row, period) as usize
+    }
+
+    /// Returns the group of each event of `chunk`, and [`Self::group_count`].
+    #[inline]
+    pub fn read_groups(&mut self, chunk: &Chunk) -> (&[u32], usize) {
+        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period);
+        let timestamps = if self.has_period { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
+        let get_period = |index: usize| calendar.map_or(0, |calendar| calendar.find_period(timestamps[index]) as u32);
+        let fields = &chunk.source.fields[self.fields.clone()];
+        if let Numbering::Direct { radixes } = &self.numbering {
+            match fields.first() {
+                Some(field) => _ = chunk.read_ids(field, &mut self.groups),
+                None => self.groups.get_slice(chunk).fill(0),
+            }
+            let groups = self.groups.get_slice(chunk);
+            for (field, radix) in fields.iter().zip(radixes).skip(1) {
+                groups
+                    .iter_mut()
+                    .zip(chunk.read_ids(field, &mut self.ids))
+                    .for_each(|(group, id)| *group = *group * radix + *id);
+            }
+            if let Some(radix) = radixes.get(fields.len()) {
+                groups.iter_mut().enumerate().for_each(|(index, group)| *group = *group * radix + get_period(index));
+            }
+        } else {
+            for (index, (group, row)) in self.groups.get_slice(chunk).iter_mut().zip(chunk.iter_rows()).enumerate() {
+                *group = self.numbering.get_group(chunk.source, self.fields.clone(), row, get_period(index));
+            }
+        }
+        let group_count = self.group_count();
+        (self.groups.get_slice(chunk), group_count)
+    }
+
+    /// Adds `counters` to the node's sums for `group`.
+    pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
+        let key = match &self.numbering {
+            Numbering::Hashed { keys, .. } => keys[group],
+            Numbering::Direct { radixes } => {
+                let (mut key, mut remainder) = (LocalKey::default(), group as u32);
+                for (index, radix) in radixes.iter().enumerate().rev() {
+                    match remainder % radix {
+                        period if index == self.fields.len() => key.period = period,
+                        id => key.set_value(index, (id != 0).then_some(id.into())),
+                    }
+                    remainder /= radix;
+                }
+                key
+            }
+        };
+        add_counters(sums.groups.entry(key).or_default(), counters);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match &self.numbering {
+            Numbering::Direct { .. } => 0,
+            Numbering::Hashed { keys, groups, .. } => get_heap_bytes(keys) + groups.allocation_size(),
+        }
+    }
+}
+
+impl Numbering {
+    #[inline]
+    fn get_group(&mut self, source: &Source, fields: Range<usize>, row: usize, period: u32) -> u32 {
+        let values = source.fields[fields].iter().map(|field| field.get(row));
+        match self {
+            Self::Direct { radixes } => {
+                let digits = values.map(|id| id.unwrap_or(0) as u32).chain([period]);
+                digits.zip(radixes).fold(0, |group, (digit, radix)| group * *radix + digit)
+            }
+            Self::Hashed { keys, groups, hasher } => {
+                let mut key = LocalKey { period, ..LocalKey::default() };
+                values.enumerate().for_each(|(index, value)| key.set_value(index, value));
+                let hash = hasher.hash_one(key);
+                groups.find(hash, |group| keys[*group as usize] == key).copied().unwrap_or_else(|| {
+                    keys.push(key);
+                    *groups
+                        .insert_unique(hash, keys.len() as u32 - 1, |group| hasher.hash_one(keys[*group as usize]))
+                        .get()
+                })
+            }
+        }
+    }
+}
+
+impl LocalKey {
+    #[inline]
+    fn set_value(&mut self, index: usize, value: Option<i64>) {
+        self.values[index] = value.unwrap_or(0);
+        self.validity |= u32::from(value.is_some()) << index;
+    }
+}
+
+/// The counters of all threads of one scan.
+#[derive(Default)]
+pub(crate) struct GroupSums {
+    groups: HashMap<LocalKey, Vec<i128>>,
+    pub totals: Vec<i128>,
+}
+
+impl GroupSums {
+    /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
+    pub fn into_partial(self, plan: &Plan) -> Partial {
+        let get_value = |key: &LocalKey, index: usize| match plan.breakdown[index].dictionary() {
+            _ if key.validity & (1 << index) == 0 => GroupValue::Null,
+            Some(dictionary) => {
+                GroupValue::Text(dictionary.read().entries().get(key.values[index] as usize - 1).to_owned())
+            }
+            None => GroupValue::Number(key.values[index]),
+        };
+        let groups = self.groups.into_iter().map(|(key, counters)| {
+            let values = (0..plan.breakdown.len()).map(|index| get_value(&key, index)).collect();
+            let period = plan.calendar.as_ref().map(|calendar| calendar.get_ordinal(key.period as usize));
+            (GroupKey { values, period }, counters)
+        });
+        Partial { groups: groups.collect(), totals: self.totals, ..Partial::default() }
+    }
+}

@@ -1,0 +1,72 @@
+//! Merges sorted runs of items without allocating once its buffers have grown.
+
+use crate::control::get_heap_bytes;
+
+/// Collects runs that are each sorted, and merges them in time linear in the items and logarithmic in the runs.
+#[derive(Clone)]
+pub(crate) struct SortedRuns<T> {
+    items: Vec<T>,
+    run_ends: Vec<usize>,
+    merged: Vec<T>,
+}
+
+impl<T> Default for SortedRuns<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), run_ends: Vec::new(), merged: Vec::new() }
+    }
+}
+
+impl<T: Copy> SortedRuns<T> {
+    pub fn clear(&mut self) {
+        self.items.clear();
+        self.run_ends.clear();
+    }
+
+    /// Appends to the current run.
+    #[inline]
+    pub fn extend(&mut self, items: impl Iterator<Item = T>) {
+        self.items.extend(items);
+    }
+
+    #[inline]
+    pub fn end_run(&mut self) {
+        if self.run_ends.last().copied().unwrap_or(0) < self.items.len() {
+            self.run_ends.push(self.items.len());
+        }
+    }
+
+    /// Returns the items of all ended runs, sorted by `get_key`. Equal keys keep the order of their runs.
+    #[inline]
+    pub fn merge(&mut self, get_key: impl Fn(&T) -> i64) -> &mut [T] {
+        while self.run_ends.len() > 1 {
+            self.merged.clear();
+            let mut start = 0;
+            for index in 0..self.run_ends.len().div_ceil(2) {
+                let middle = self.run_ends[2 * index];
+                let end = self.run_ends.get(2 * index + 1).copied().unwrap_or(middle);
+                merge_pair(&self.items[start..middle], &self.items[middle..end], &mut self.merged, &get_key);
+                (self.run_ends[index], start) = (end, end);
+            }
+            self.run_ends.truncate(self.run_ends.len().div_ceil(2));
+            std::mem::swap(&mut self.items, &mut self.merged);
+        }
+        &mut self.items
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        get_heap_bytes(&self.items) + get_heap_bytes(&self.merged)
+    }
+}
+
+#[inline]
+fn merge_pair<T: Copy>(left: &[T], right: &[T], output: &mut Vec<T>, get_key: impl Fn(&T) -> i64) {
+    let (mut left_index, mut right_index) = (0, 0);
+    while let (Some(left_item), Some(right_item)) = (left.get(left_index), right.get(right_index)) {
+        let is_left_first = get_key(left_item) <= get_key(right_item);
+        output.push(*std::hint::select_unpredictable(is_left_first, left_item, right_item));
+        left_index += usize::from(is_left_first);
+        right_index += usize::from(!is_left_first);
+    }
+    output.extend_from_slice(&left[left_index..]);
+    output.extend_from_slice(&right[right_index..]);
+}

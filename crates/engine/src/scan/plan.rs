@@ -1,0 +1,223 @@
+//! Everything about a scan that is computed once per node, before any user is read.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+
+use userseq_model::query::{Field, Interval, Matcher};
+use userseq_model::{HashRange, PropertyType, Query, Schema, Timestamp};
+use userseq_storage::{RunView, Snapshot, StorageError};
+
+use super::filter::ConditionPlan;
+use crate::calendar::Calendar;
+use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
+
+/// What an analysis reads.
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// The kinds of events; [`User::get_series`](super::User::get_series) takes an index into them.
+    pub selections: Vec<Selection>,
+    /// The one field besides the breakdown whose values the analysis uses.
+    pub operand: Option<Field>,
+    /// The calendar periods that the analysis uses.
+    pub interval: Option<Interval>,
+}
+
+/// A kind of event.
+pub(crate) struct Selection {
+    pub matcher: Matcher,
+    /// Events that pass any of these are left out.
+    pub excluded: Vec<Matcher>,
+    /// The analysis reads no event outside these times, so pieces that lie outside them are dropped.
+    pub times: Range<Timestamp>,
+}
+
+impl Selection {
+    pub fn new(matcher: &Matcher, times: Range<Timestamp>) -> Self {
+        Self { matcher: matcher.clone(), excluded: Vec::new(), times }
+    }
+}
+
+pub(crate) struct Plan {
+    /// The query's `from` and `to`.
+    pub range: Range<Timestamp>,
+    /// The event types of all runs, in event order. The id of a type is its index plus one.
+    pub event_types: Vec<String>,
+    pub breakdown: Vec<FieldPlan>,
+    pub operand: Option<FieldPlan>,
+    pub calendar: Option<Calendar>,
+    pub(super) inputs: Vec<(Snapshot, HashRange)>,
+    pub(super) runs: Vec<RunPlan>,
+    /// The selections of the analysis, then one for each user filter.
+    pub(super) selections: Vec<SelectionPlan>,
+    /// The match counts that each user filter accepts.
+    pub(super) user_filter_counts: Vec<RangeInclusive<u64>>,
+}
+
+pub(super) struct RunPlan {
+    pub view: RunView,
+    pub input_index: usize,
+    /// The users to read from this run.
+    pub hash_range: HashRange,
+    /// Maps the run's type codes to type ids.
+    pub type_ids: Vec<u32>,
+}
+
+#[derive(Clone)]
+pub(crate) struct FieldPlan {
+    pub property_type: PropertyType,
+    /// `None` for `event_type`.
+    pub(super) property_index: Option<usize>,
+    /// The strings of a text field, and how many ids the scanned runs can yield.
+    strings: Option<(SharedDictionary, usize)>,
+    /// For a text property, one per run.
+    pub(super) code_maps: Vec<CodeMap>,
+}
+
+pub(super) struct SelectionPlan {
+    pub matcher: MatcherPlan,
+    pub excluded: Vec<MatcherPlan>,
+    pub times: Range<Timestamp>,
+}
+
+pub(super) struct MatcherPlan {
+    /// Indexed by type id.
+    pub accepts_type: Vec<bool>,
+    pub conditions: Vec<ConditionPlan>,
+}
+
+impl FieldPlan {
+    /// Returns the strings that the ids of a text field stand for.
+    pub fn dictionary(&self) -> Option<&SharedDictionary> {
+        self.strings.as_ref().map(|(dictionary, _)| dictionary)
+    }
+
+    /// Returns a bound on the ids of a text field.
+    pub fn id_count(&self) -> Option<usize> {
+        self.strings.as_ref().map(|(_, id_count)| *id_count)
+    }
+
+    pub fn is_same_field(&self, other: &Self) -> bool {
+        self.property_index == other.property_index
+    }
+}
+
+impl Plan {
+    pub fn new(
+        query: &Query,
+        schema: &Schema,
+        mut reads: Reads,
+        inputs: &[(Snapshot, HashRange)],
+        dictionaries: &DictionaryCache,
+    ) -> Result<Self, StorageError> {
+        let (event_types, runs) = plan_runs(schema, inputs);
+        let mut planner = Planner { runs: &runs, event_types: &event_types, dictionaries, fields: Vec::new() };
+        let filter_selections =
+            query.user_filters.iter().map(|filter| Selection::new(&filter.matcher, query.range.clone()));
+        reads.selections.extend(filter_selections);
+        let time_ranges = || runs.iter().map(|run| run.view.run().time_range());
+        let span = time_ranges().map(|times| times.0).min().unwrap_or(0)
+            ..=time_ranges().map(|times| times.1).max().unwrap_or(0);
+        Ok(Self {
+            range: query.range.clone(),
+            breakdown: query.breakdown.iter().map(|field| planner.plan_field(field)).collect::<Result<_, _>>()?,
+            operand: reads.operand.map(|field| planner.plan_field(&field)).transpose()?,
+            calendar: reads.interval.map(|interval| Calendar::new(interval, &query.timezone, span)),
+            selections: reads
+                .selections
+                .iter()
+                .map(|selection| planner.plan_selection(selection))
+                .collect::<Result<_, _>>()?,
+            user_filter_counts: query.user_filters.iter().map(|filter| filter.counts.clone()).collect(),
+            inputs: inputs.to_vec(),
+            event_types,
+            runs,
+        })
+    }
+
+    /// Returns whether the selections `left` and `right` both accept some event type, so may share an event.
+    pub fn may_overlap(&self, left: usize, right: usize) -> bool {
+        (1..=self.event_types.len() as u32)
+            .any(|type_id| self.accepts_type(left, type_id) && self.accepts_type(right, type_id))
+    }
+
+    pub fn accepts_type(&self, selection_index: usize, type_id: u32) -> bool {
+        self.selections[selection_index].matcher.accepts_type[type_id as usize]
+    }
+
+    /// Returns the number of events of the scanned users.
+    pub fn count_events(&self) -> Result<u64, StorageError> {
+        self.inputs.iter().map(|(snapshot, hash_range)| snapshot.count_events_in(*hash_range)).sum()
+    }
+}
+
+fn plan_runs(schema: &Schema, inputs: &[(Snapshot, HashRange)]) -> (Vec<String>, Vec<RunPlan>) {
+    let mut runs = Vec::new();
+    for (input_index, (snapshot, input_range)) in inputs.iter().enumerate() {
+        assert!(snapshot.hash_range().covers(*input_range), "the snapshot does not hold the hash range {input_range}");
+        for view in snapshot.runs() {
+            if let Some(hash_range) = view.hash_range().intersect(*input_range) {
+                runs.push(RunPlan { view: view.clone(), input_index, hash_range, type_ids: Vec::new() });
+            }
+        }
+    }
+    let names: BTreeSet<&String> = runs.iter().flat_map(|run| run.view.run().event_types()).collect();
+    let mut event_types: Vec<String> = names.into_iter().cloned().collect();
+    event_types.sort_by(|left, right| schema.compare_event_types(left, right));
+    let type_ids: foldhash::HashMap<&String, u32> = event_types.iter().zip(1..).collect();
+    for run in &mut runs {
+        run.type_ids = run.view.run().event_types().iter().map(|name| type_ids[name]).collect();
+    }
+    (event_types, runs)
+}
+
+struct Planner<'a> {
+    runs: &'a [RunPlan],
+    event_types: &'a [String],
+    dictionaries: &'a DictionaryCache,
+    /// The fields planned so far, so that every use of a field sees the same ids.
+    fields: Vec<FieldPlan>,
+}
+
+impl Planner<'_> {
+    fn plan_field(&mut self, field: &Field) -> Result<FieldPlan, StorageError> {
+        let &Field { property_index, property_type, .. } = field;
+        if let Some(plan) = self.fields.iter().find(|plan| plan.property_index == property_index) {
+            return Ok(plan.clone());
+        }
+        let (dictionary, code_maps) = match property_index {
+            None => {
+                let dictionary = SharedDictionary::default();
+                self.event_types.iter().for_each(|name| _ = dictionary.write().intern(name));
+                (Some(dictionary), Vec::new())
+            }
+            Some(index) if property_type == PropertyType::String => {
+                let runs = self.runs.iter().map(|run| run.view.run());
+                let (dictionary, code_maps) = self.dictionaries.translate_runs(&field.name, index, runs)?;
+                (Some(dictionary), code_maps)
+            }
+            Some(_) => (None, Vec::new()),
+        };
+        let strings = dictionary.map(|dictionary| (dictionary.clone(), dictionary.read().entries().len() + 1));
+        let plan = FieldPlan { property_type, property_index, strings, code_maps };
+        self.fields.push(plan.clone());
+        Ok(plan)
+    }
+
+    fn plan_selection(&mut self, selection: &Selection) -> Result<SelectionPlan, StorageError> {
+        Ok(SelectionPlan {
+            matcher: self.plan_matcher(&selection.matcher)?,
+            excluded: selection.excluded.iter().map(|matcher| self.plan_matcher(matcher)).collect::<Result<_, _>>()?,
+            times: selection.times.clone(),
+        })
+    }
+
+    fn plan_matcher(&mut self, matcher: &Matcher) -> Result<MatcherPlan, StorageError> {
+        let is_accepted = |name| matcher.event_types.as_ref().is_none_or(|names| names.contains(name));
+        let accepts_type = std::iter::once(false).chain(self.event_types.iter().map(is_accepted)).collect();
+        let mut conditions = Vec::new();
+        for condition in &matcher.conditions {
+            conditions.push(ConditionPlan::new(condition, self.plan_field(&condition.field)?, self.runs.len()));
+        }
+        Ok(MatcherPlan { accepts_type, conditions })
+    }
+}

@@ -1,0 +1,103 @@
+//! Loads a user's rows into the cache while earlier users are scanned.
+//!
+//! A search costs a few nanoseconds of work but a hundred of waiting for memory. Rows are guessed from the first and
+//! last time of a piece alone, so a wrong guess costs only that wait.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+
+use super::filter::RowTest;
+use super::simd::{interpolate_row, prefetch_rows};
+use super::source::FieldColumn;
+use super::{Piece, Series};
+
+/// The rows to load on each side of the guessed result of a search.
+const SEARCH_MARGIN_ROWS: usize = 40;
+/// The rows to load at the start of a stream. The processor's own prefetcher follows longer ones.
+const STREAM_ROWS: usize = 256;
+
+impl Series<'_> {
+    /// Prepares for a search for `time`, and for reading the event found.
+    #[inline]
+    pub fn prefetch_search(self, time: Timestamp) {
+        for piece in self.pieces {
+            let (rows, row) = (piece.rows(), piece.guess_row(time));
+            let is_at_end = row == rows.start || row == rows.end;
+            let margin = if is_at_end { 1 } else { SEARCH_MARGIN_ROWS };
+            let rows = row.saturating_sub(margin).max(rows.start)..(row + margin).min(rows.end);
+            if !is_at_end || !piece.is_unfiltered() {
+                prefetch_rows(&piece.source.timestamps, rows.clone());
+            }
+            piece.prefetch_values(rows);
+        }
+    }
+
+    /// Prepares for reading the events in `times`.
+    #[inline]
+    pub fn prefetch_stream(self, times: &Range<Timestamp>, reads_timestamps: bool) {
+        for piece in self.pieces {
+            let rows = piece.guess_stream(times);
+            if reads_timestamps {
+                prefetch_rows(&piece.source.timestamps, rows.clone());
+            }
+            piece.prefetch_values(rows);
+        }
+        for time in [times.start, times.end] {
+            self.prefetch_search(time);
+        }
+    }
+
+    /// Prepares for reading only the timestamps of the events in `times`.
+    #[inline]
+    pub fn prefetch_timestamps(self, times: &Range<Timestamp>) {
+        self.pieces.iter().for_each(|piece| prefetch_rows(&piece.source.timestamps, piece.guess_stream(times)));
+    }
+}
+
+impl Piece<'_> {
+    #[inline]
+    fn guess_row(&self, time: Timestamp) -> usize {
+        if time <= self.first_time {
+            self.rows().start
+        } else if time > self.last_time {
+            self.rows().end
+        } else {
+            interpolate_row(&self.rows(), &(self.first_time..self.last_time), time).min(self.rows().end)
+        }
+    }
+
+    #[inline]
+    fn guess_stream(&self, times: &Range<Timestamp>) -> Range<usize> {
+        let start = self.guess_row(times.start);
+        start..self.guess_row(times.end).min(start + STREAM_ROWS)
+    }
+
+    /// Loads the fields of `rows`, and the columns that decide whether they match.
+    #[inline]
+    fn prefetch_values(&self, rows: Range<usize>) {
+        for field in &self.source.fields {
+            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
+                prefetch_rows(column, rows.clone());
+            }
+        }
+        if !self.is_unfiltered() {
+            self.source.test.prefetch(rows);
+        }
+    }
+}
+
+impl RowTest<'_> {
+    fn prefetch(&self, rows: Range<usize>) {
+        match self {
+            Self::Constant(_) => {}
+            Self::SmallCodes { codes: column, .. }
+            | Self::Codes { codes: column, .. }
+            | Self::Numbers { values: column, .. } => {
+                prefetch_rows(column, rows);
+            }
+            Self::All(tests) => tests.iter().for_each(|test| test.prefetch(rows.clone())),
+            Self::Not(test) => test.prefetch(rows),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! One user's events of one selection, searched across all their pieces.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+
+use super::{Chunk, EventRef, Piece};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Series<'a> {
+    /// In no particular order; they may overlap in time.
+    pub pieces: &'a [Piece<'a>],
+}
+
+impl<'a> Series<'a> {
+    /// Returns whether it is known without a search that there is no event.
+    #[inline]
+    pub fn has_no_rows(self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Returns the first event in `times`.
+    #[inline]
+    pub fn find_first(self, times: Range<Timestamp>) -> Option<EventRef<'a>> {
+        self.find_first_except(times, None)
+    }
+
+    /// Returns the last event in `times`.
+    #[inline]
+    pub fn find_last(self, times: Range<Timestamp>) -> Option<EventRef<'a>> {
+        self.find_last_except(times, None)
+    }
+
+    /// Returns the first event in `times` other than `skipped`.
+    #[inline]
+    pub fn find_first_except(self, mut times: Range<Timestamp>, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
+        let mut first: Option<EventRef> = None;
+        for piece in self.pieces {
+            if piece.first_time >= times.end {
+                continue;
+            }
+            let mut found = piece.find_next(piece.seek(times.start));
+            if let Some(event) = found.filter(|event| is_same_event(event, skipped)) {
+                found = piece.find_next(event.row + 1);
+            }
+            if let Some(event) = found.filter(|event| event.time < times.end)
+                && first.is_none_or(|first| event.compare(&first).is_lt())
+            {
+                (first, times.end) = (Some(event), event.time + 1);
+            }
+        }
+        first
+    }
+
+    /// Returns the last event in `times` other than `skipped`.
+    #[inline]
+    pub fn find_last_except(self, mut times: Range<Timestamp>, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
+        let mut last: Option<EventRef> = None;
+        for piece in self.pieces.iter().rev() {
+            if piece.last_time < times.start {
+                continue;
+            }
+            let mut found = piece.find_previous(piece.seek(times.end));
+            if let Some(event) = found.filter(|event| is_same_event(event, skipped)) {
+                found = piece.find_previous(event.row);
+            }
+            if let Some(event) = found.filter(|event| event.time >= times.start)
+                && last.is_none_or(|last| event.compare(&last).is_gt())
+            {
+                (last, times.start) = (Some(event), event.time);
+            }
+        }
+        last
+    }
+
+    /// Returns whether `event`, which may come from another selection, is in the series.
+    #[inline]
+    pub fn contains(self, event: &EventRef) -> bool {
+        self.pieces.iter().any(|piece| piece.contains(event))
+    }
+
+    /// Passes the events in `times` to `visit`, in no particular order.
+    #[inline]
+    pub fn for_each_chunk(self, times: &Range<Timestamp>, mut visit: impl FnMut(&Chunk)) {
+        self.pieces.iter().for_each(|piece| piece.for_each_chunk(piece.find_rows(times), &mut visit));
+    }
+
+    /// Returns the number of events in `times`.
+    pub fn count_events(self, times: &Range<Timestamp>) -> usize {
+        let mut count = 0;
+        for piece in self.pieces {
+            match piece.find_rows(times) {
+                rows if piece.is_unfiltered() => count += rows.len(),
+                rows => piece.for_each_chunk(rows, |chunk| count += chunk.len()),
+            }
+        }
+        count
+    }
+}
+
+#[inline]
+fn is_same_event(event: &EventRef, other: Option<&EventRef>) -> bool {
+    other.is_some_and(|other| other.id() == event.id())
+}

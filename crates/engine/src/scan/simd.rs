@@ -1,0 +1,190 @@
+//! Vector kernels over packed columns. The instruction set is chosen at run time.
+
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i64x8, mask32x16, mask64x8, u8x64, u32x16, u64x8};
+use userseq_storage::PackedColumn;
+
+/// Kernels write whole vectors, so an output needs this many elements beyond the rows asked for.
+pub(crate) const OUTPUT_SLACK: usize = 16;
+/// The number of rows that [`search_rows`] compares at once.
+const SEARCH_WINDOW: usize = 32;
+/// A value can start at any bit of a byte, so a lane holds up to 7 bits fewer than its size.
+const MAX_NARROW_WIDTH: u32 = 25;
+const MAX_WIDE_WIDTH: u32 = 57;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// Runs `kernel` compiled for the best instruction set, so that its plain loops are vectorised.
+#[inline(always)]
+pub(crate) fn vectorize<T>(kernel: impl FnOnce() -> T) -> T {
+    dispatch!(Level::new(), _ => kernel())
+}
+
+/// Defines a reader of consecutive vectors of values.
+///
+/// Eight values span a whole number of bytes, so the byte permutation and the shifts are the same for every vector.
+macro_rules! define_unpacker {
+    ($name:ident, $vector:ident, $lane:ty, $lane_count:literal, $max_width:ident) => {
+        struct $name<'a, S: Simd> {
+            column: &'a PackedColumn<'a>,
+            row: usize,
+            byte_indexes: u8x64<S>,
+            shifts: $vector<S>,
+        }
+
+        impl<'a, S: Simd> $name<'a, S> {
+            #[inline(always)]
+            fn new(simd: S, column: &'a PackedColumn<'a>, row: usize) -> Self {
+                let lanes = $vector::from_fn(simd, |lane| lane as $lane);
+                let bit_offsets = lanes * column.width() as $lane + (row * column.width() as usize % 8) as $lane;
+                let byte_ones = <$lane>::MAX / 0xff;
+                let byte_steps = <$lane>::from_le_bytes(std::array::from_fn(|index| index as u8));
+                let byte_indexes = ((bit_offsets >> 3) * byte_ones + byte_steps).bitcast();
+                Self { column, row, byte_indexes, shifts: bit_offsets & 7 }
+            }
+
+            /// Returns the next values. The first must be within the column; those past its end are unspecified.
+            #[inline(always)]
+            fn read_next(&mut self) -> $vector<S> {
+                let (simd, column, row) = (self.shifts.simd, self.column, self.row);
+                self.row += $lane_count;
+                if column.width() > $max_width {
+                    return $vector::from_fn(simd, |lane| column.get(row + lane) as $lane);
+                }
+                let bytes = u8x64::from_slice(simd, &column.bytes()[row * column.width() as usize / 8..][..64]);
+                let words: $vector<S> = bytes.swizzle_dyn(self.byte_indexes).bitcast();
+                let raw = (words >> self.shifts) & ((1 << column.width()) - 1);
+                raw * column.scale() as $lane + column.base() as $lane
+            }
+        }
+    };
+}
+
+define_unpacker!(NarrowUnpacker, u32x16, u32, 16, MAX_NARROW_WIDTH);
+define_unpacker!(WideUnpacker, u64x8, u64, 8, MAX_WIDE_WIDTH);
+
+/// Defines a kernel that decodes `rows`, or those whose bit in `mask` is set, and returns how many it wrote.
+macro_rules! define_unpack {
+    ($name:ident, $unpacker:ident, $lane:ty, $vector:ident, $mask:ident, $lane_count:literal) => {
+        pub(crate) fn $name(
+            column: &PackedColumn,
+            rows: Range<usize>,
+            mask: Option<&[u64]>,
+            output: &mut [$lane],
+        ) -> usize {
+            let column = *column;
+            dispatch!(Level::new(), simd => {
+                let mut unpacker = $unpacker::new(simd, &column, rows.start);
+                let Some(mask) = mask else {
+                    for values in output[..rows.len().next_multiple_of($lane_count)].chunks_exact_mut($lane_count) {
+                        unpacker.read_next().bitcast::<$vector<_>>().store_slice(values);
+                    }
+                    return rows.len();
+                };
+                let mut count = 0;
+                for offset in (0..rows.len()).step_by($lane_count) {
+                    let bits = (mask[offset / 64] >> (offset % 64)) & ((1 << $lane_count) - 1);
+                    let values = unpacker.read_next().bitcast::<$vector<_>>();
+                    values.compress($mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..$lane_count]);
+                    count += bits.count_ones() as usize;
+                }
+                count
+            })
+        }
+    };
+}
+
+define_unpack!(unpack_codes, NarrowUnpacker, u32, u32x16, mask32x16, 16);
+define_unpack!(unpack_numbers, WideUnpacker, i64, i64x8, mask64x8, 8);
+
+/// Returns a bit for each of up to 64 `rows`: whether the bit of `accepted` that its code, below 32, selects is set.
+pub(crate) fn match_small_codes(column: &PackedColumn, rows: Range<usize>, accepted: u32) -> u64 {
+    dispatch!(Level::new(), simd => {
+        let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
+        let mut matches = 0;
+        for offset in (0..rows.len()).step_by(16) {
+            let flags = (u32x16::splat(simd, accepted) >> (unpacker.read_next() & 31)) & 1;
+            matches |= flags.simd_eq(1).to_bitmask() << offset;
+        }
+        matches
+    })
+}
+
+/// Returns a bit for each of up to 64 `rows`: whether its value is from `min` to `max`.
+pub(crate) fn match_number_range(column: &PackedColumn, rows: Range<usize>, min: i64, max: i64) -> u64 {
+    dispatch!(Level::new(), simd => {
+        let mut unpacker = WideUnpacker::new(simd, column, rows.start);
+        let mut matches = 0;
+        for offset in (0..rows.len()).step_by(8) {
+            let values: i64x8<_> = unpacker.read_next().bitcast();
+            matches |= (values.simd_ge(min) & values.simd_le(max)).to_bitmask() << offset;
+        }
+        matches
+    })
+}
+
+/// Estimates the row of `target` among `rows`, whose values span `values`, as if they were evenly spaced.
+#[inline]
+pub(crate) fn interpolate_row(rows: &Range<usize>, values: &Range<i64>, target: i64) -> usize {
+    let fraction = (target - values.start) as f32 / (values.end - values.start) as f32;
+    rows.start + (fraction * rows.len() as u32 as f32) as u32 as usize
+}
+
+/// Returns the first of the sorted `rows` whose value is at least `target`, or their end.
+///
+/// `values` estimates the span of their values; it affects only the speed. Interpolation finds evenly spread values
+/// in one or two probes, and bisection takes over where it does not.
+pub(crate) fn search_rows(column: &PackedColumn, mut rows: Range<usize>, mut values: Range<i64>, target: i64) -> usize {
+    const INTERPOLATION_PROBE_COUNT: usize = 3;
+    if column.len() < SEARCH_WINDOW {
+        return column.partition_point(rows, |value| value < target);
+    }
+    dispatch!(Level::new(), simd => {
+        let mut probe_count = 0;
+        while rows.len() > SEARCH_WINDOW {
+            let guess = if probe_count < INTERPOLATION_PROBE_COUNT {
+                interpolate_row(&rows, &values, target)
+            } else {
+                rows.start + rows.len() / 2
+            };
+            let start = guess.saturating_sub(SEARCH_WINDOW / 2).clamp(rows.start, rows.end - SEARCH_WINDOW);
+            match compare_window(simd, column, start, target).count_ones() as usize {
+                0 => (rows.end, values.end) = (start, column.get(start)),
+                SEARCH_WINDOW => {
+                    (rows.start, values.start) = (start + SEARCH_WINDOW, column.get(start + SEARCH_WINDOW - 1));
+                }
+                count => return start + count,
+            }
+            probe_count += 1;
+        }
+        let start = rows.start.min(column.len() - SEARCH_WINDOW);
+        let is_below = compare_window(simd, column, start, target) >> (rows.start - start);
+        rows.start + (is_below & ((1 << rows.len()) - 1)).count_ones() as usize
+    })
+}
+
+/// Returns a bit for each row of the window at `start`: whether its value is below `target`.
+#[inline(always)]
+fn compare_window<S: Simd>(simd: S, column: &PackedColumn, start: usize, target: i64) -> u64 {
+    let mut unpacker = WideUnpacker::new(simd, column, start);
+    let mut is_below = 0;
+    for offset in (0..SEARCH_WINDOW).step_by(8) {
+        is_below |= unpacker.read_next().bitcast::<i64x8<S>>().simd_lt(target).to_bitmask() << offset;
+    }
+    is_below
+}
+
+/// Starts loading `rows` into the cache. It has no effect on other architectures than x86-64.
+#[inline]
+pub(crate) fn prefetch_rows(column: &PackedColumn, rows: Range<usize>) {
+    let [start, end] = [rows.start, rows.end].map(|row| row * column.width() as usize / 8);
+    for offset in (start..end + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
+        let _address = column.bytes().as_ptr().wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+        }
+    }
+}
