@@ -1,0 +1,160 @@
+//! Measures the CPU time and the bytes of each stage of the write path, for one replica on one thread.
+//!
+//! ```text
+//! write_path load FILE...                 a bulk load of the files into 16 stores
+//! write_path live RATE SECONDS [CONFIG]   a live feed of RATE events/s into one store, a nightly load and its swap;
+//!                                         CONFIG is the generator's JSON configuration
+//! ```
+//!
+//! Files are written below `TMPDIR`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use rustix::time::{ClockId, clock_gettime};
+use userseq_formats::{Input, ReadOptions, infer_schema};
+use userseq_generator::{Config, Generator};
+use userseq_model::{EventBatch, HashRange};
+use userseq_storage::{Disk, LocalDisk, Slice, Store, StoreOptions};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const PARTITION_COUNT: usize = 16;
+const BULK_SLICE_ROWS: usize = 1_000_000;
+const BATCHES_PER_SEGMENT: usize = 2;
+const FLUSH_INTERVAL_EPOCHS: u64 = 60;
+
+/// The CPU time of each stage, in order of first use.
+#[derive(Default)]
+struct Stages(Vec<(&'static str, Duration)>);
+
+impl Stages {
+    fn measure<T>(&mut self, name: &'static str, run: impl FnOnce() -> T) -> T {
+        let read_clock = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let start = read_clock();
+        let result = run();
+        let elapsed = read_clock() - start;
+        match self.0.iter_mut().find(|stage| stage.0 == name) {
+            Some(stage) => stage.1 += elapsed,
+            None => self.0.push((name, elapsed)),
+        }
+        result
+    }
+
+    /// Prints and resets the times.
+    fn report(&mut self, event_count: u64) {
+        let total = ("total", self.0.iter().map(|stage| stage.1).sum());
+        let format_stage =
+            |(name, time): (_, Duration)| format!("{name} {:.1}", time.as_nanos() as f64 / event_count as f64);
+        println!("ns/event: {}", Vec::from_iter(self.0.drain(..).chain([total]).map(format_stage)).join(", "));
+    }
+}
+
+fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
+    let inputs: Vec<Input> =
+        paths.iter().map(|path| Input::open(path, &ReadOptions::default())).collect::<Result<_, _>>()?;
+    let (schema, mut stages) = (infer_schema(&inputs)?, Stages::default());
+    let mut staged_slices = vec![Vec::new(); PARTITION_COUNT];
+    let mut batches =
+        inputs.iter().map(|input| input.read_batches(&schema)).collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+    loop {
+        let mut part: Vec<EventBatch> = Vec::new();
+        while part.iter().map(EventBatch::len).sum::<usize>() < BULK_SLICE_ROWS {
+            let Some(batch) = stages.measure("read", || batches.next()) else { break };
+            part.push(batch?);
+        }
+        if part.is_empty() {
+            break;
+        }
+        let slice = stages.measure("slice", || Slice::from_batches(&part))?;
+        stages.measure("validate", || slice.validate(&schema))?;
+        for (range, slices) in HashRange::FULL.split(PARTITION_COUNT).zip(&mut staged_slices) {
+            let (cut, path) = (stages.measure("cut", || slice.cut(range))?, format!("{range}-{}", slices.len()));
+            stages.measure("stage", || disk.write_atomic(&path, cut.as_bytes()))?;
+            slices.push(stages.measure("stage", || anyhow::Ok(Slice::decode(disk.read(&path)?)?))?);
+        }
+    }
+    let (mut event_count, mut disk_bytes) = (0, 0);
+    for (range, slices) in HashRange::FULL.split(PARTITION_COUNT).zip(&staged_slices) {
+        let store = Store::open(disk.clone(), &range.to_string(), range, StoreOptions::default())?;
+        stages.measure("build", || store.apply_load(1, store.prepare_load(&schema, slices)?))?;
+        event_count += store.statistics().event_count;
+        disk_bytes += store.statistics().disk_bytes;
+    }
+    stages.report(event_count);
+    let staged_bytes: usize = staged_slices.iter().flatten().map(|slice| slice.as_bytes().len()).sum();
+    let [stored, staged] = [disk_bytes, staged_bytes as u64].map(|bytes| bytes as f64 / event_count as f64);
+    println!("{event_count} events; bytes/event: stored {stored:.2}, staged {staged:.2}");
+    Ok(())
+}
+
+fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) -> Result<()> {
+    let (schema, config, mut stages) = (generator.schema(), generator.config(), Stages::default());
+    let store = Store::open(disk, "store", HashRange::FULL, StoreOptions::default())?;
+    let parts =
+        (0..generator.history_part_count()).map(|part| Slice::from_batches(&[generator.generate_history_part(part)]));
+    store.apply_load(1, store.prepare_load(&schema, &parts.collect::<Result<Vec<_>, _>>()?)?)?;
+    let base = store.statistics();
+
+    let batches_per_epoch = config.live_rate.div_ceil(config.live_batch_size as u64);
+    let (mut layer_count_sum, mut peak_memory_bytes) = (0, 0);
+    for epoch in 0..epoch_count {
+        let indexes = epoch * batches_per_epoch..(epoch + 1) * batches_per_epoch;
+        let batches: Vec<_> = indexes.map(|index| generator.generate_live_batch(index)).collect();
+        let segments = batches.chunks(BATCHES_PER_SEGMENT).map(Slice::from_batches);
+        let slices = stages.measure("slice", || segments.collect::<Result<Vec<_>, _>>())?;
+        stages.measure("apply", || store.apply_live(epoch + 2, &schema, &slices))?;
+        store.set_floor(epoch.saturating_sub(FLUSH_INTERVAL_EPOCHS));
+        while stages.measure("merge", || store.merge_deltas())? {}
+        layer_count_sum += store.statistics().layer_count;
+        peak_memory_bytes = peak_memory_bytes.max(store.statistics().memory_bytes);
+        if (epoch + 1) % FLUSH_INTERVAL_EPOCHS == 0 {
+            stages.measure("flush", || store.flush())?;
+        }
+    }
+    let live_event_count = epoch_count * batches_per_epoch * config.live_batch_size as u64;
+    stages.report(live_event_count);
+    store.set_floor(u64::MAX);
+    store.flush()?;
+    let end = store.statistics();
+    let delta_bytes = (end.disk_bytes - base.disk_bytes) as f64;
+    println!(
+        "bytes/event: base {:.2}, delta {:.2}; write amplification {:.2}; mean layers {:.1}; peak memory {} MB",
+        base.disk_bytes as f64 / base.event_count as f64,
+        delta_bytes / (end.event_count - base.event_count) as f64,
+        (end.written_bytes - base.written_bytes) as f64 / delta_bytes,
+        layer_count_sum as f64 / epoch_count as f64,
+        peak_memory_bytes >> 20,
+    );
+    measure_nightly_load(&store, generator, live_event_count / 3)
+}
+
+fn measure_nightly_load(store: &Store, generator: &Generator, event_count: u64) -> Result<()> {
+    let (mut stages, sequence) = (Stages::default(), store.applied_sequence() + 1);
+    let parts =
+        (0..generator.nightly_part_count(event_count)).map(|part| generator.generate_nightly_part(event_count, part));
+    let slices: Vec<Slice> = parts.map(|batch| Slice::from_batches(&[batch])).collect::<Result<_, _>>()?;
+    let load = stages.measure("prepare", || store.prepare_load(&generator.schema(), &slices))?;
+    stages.measure("commit", || store.apply_load(sequence, load))?;
+    stages.report(event_count);
+    let expected_count = store.snapshot(sequence)?.count_events()?;
+    stages.measure("swap", || store.compact())?;
+    stages.report(expected_count);
+    ensure!(store.snapshot(sequence)?.count_events()? == expected_count, "the swap changed the event count");
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let disk = Arc::new(LocalDisk::open(directory.path())?);
+    match &Vec::from_iter(std::env::args().skip(1))[..] {
+        [mode, paths @ ..] if mode == "load" => measure_load(disk, paths),
+        [mode, rate, seconds, config @ ..] if mode == "live" => {
+            let config = config.first().map_or(Ok(Config::default()), |json| serde_json::from_str(json))?;
+            measure_live(disk, seconds.parse()?, &Generator::new(Config { live_rate: rate.parse()?, ..config })?)
+        }
+        _ => bail!("usage: write_path load FILE... | write_path live RATE SECONDS [CONFIG]"),
+    }
+}
