@@ -1,0 +1,66 @@
+//! The settings of the catalog on one node.
+
+use std::time::Duration;
+
+/// The identity of a node, and the intervals and thresholds that it applies. Use the same thresholds on every node.
+#[derive(Debug, Clone)]
+pub struct CatalogConfig {
+    /// The addresses of nodes to ask for the cluster. It may include this node's own.
+    pub join: Vec<String>,
+    /// The failure zone of this node.
+    pub zone: String,
+    /// The machine of this node. `None` means the host part of its advertised address.
+    pub machine: Option<String>,
+    /// The number of partitions of a new cluster, raised to `partitions_per_group` for each replica group.
+    pub initial_partition_count: usize,
+    /// Partitions are split until each replica group can hold about this many.
+    pub partitions_per_group: usize,
+    /// A partition with more events is split.
+    pub max_partition_event_count: u64,
+    /// The number of moves that one node receives at a time.
+    pub max_moves_per_node: usize,
+    /// A cluster with at least this many nodes has five voters instead of three.
+    pub five_voter_node_count: usize,
+    /// The time between epochs.
+    pub epoch_interval: Duration,
+    /// The time between Raft heartbeats. A dead leader is replaced after about ten of them.
+    pub heartbeat_interval: Duration,
+    /// A node that is silent for this long is probed, and declared down if the probes fail.
+    pub failure_timeout: Duration,
+    /// How long a node may be down before its replicas are rebuilt elsewhere and it stops holding the log floor.
+    pub repair_delay: Duration,
+    /// Replaces `repair_delay` for the nodes of a partition that has one live replica left.
+    pub last_copy_repair_delay: Duration,
+    /// How long a snapshot stays readable after a newer one is published.
+    pub snapshot_retention: Duration,
+    /// An uncommitted load without activity for this long is aborted.
+    pub load_timeout: Duration,
+    /// How long a command is retried before it fails with `no_quorum`.
+    pub proposal_timeout: Duration,
+    /// The number of Raft entries after which the state is saved and the Raft log truncated.
+    pub checkpoint_entry_count: u64,
+}
+
+impl Default for CatalogConfig {
+    fn default() -> Self {
+        Self {
+            join: Vec::new(),
+            zone: "default".to_owned(),
+            machine: None,
+            initial_partition_count: 16,
+            partitions_per_group: 4,
+            max_partition_event_count: 1_000_000_000,
+            max_moves_per_node: 2,
+            five_voter_node_count: 15,
+            epoch_interval: Duration::from_secs(1),
+            heartbeat_interval: Duration::from_millis(150),
+            failure_timeout: Duration::from_secs(2),
+            repair_delay: Duration::from_secs(300),
+            last_copy_repair_delay: Duration::from_secs(5),
+            snapshot_retention: Duration::from_secs(75),
+            load_timeout: Duration::from_secs(3600),
+            proposal_timeout: Duration::from_secs(10),
+            checkpoint_entry_count: 20_000,
+        }
+    }
+}

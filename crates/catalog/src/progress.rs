@@ -1,0 +1,41 @@
+//! What a node reports about its replicas.
+
+use serde::{Deserialize, Serialize};
+use userseq_model::HashRange;
+
+use crate::Sequence;
+
+/// The state of all replicas and move targets on one node.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The [`crate::Placement::version`] that the node has acted on: `ranges` omits whatever that version released.
+    pub placement_version: u64,
+    /// Disjoint ranges. A partition counts as reported if one of them covers it.
+    pub ranges: Vec<RangeProgress>,
+    /// The free space of the node's disk.
+    pub available_bytes: u64,
+}
+
+/// The state of one hash range on one node, over all datasets.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeProgress {
+    /// The user hashes concerned.
+    pub range: HashRange,
+    /// The newest snapshot that the node can answer for.
+    pub applied_sequence: Sequence,
+    /// The newest snapshot that survives a power loss without the log.
+    pub durable_sequence: Sequence,
+    /// The number of stored events.
+    pub event_count: u64,
+    /// The size on disk.
+    pub byte_count: u64,
+    /// Whether the range is still being copied from a peer. It then holds the log floor and counts as no copy.
+    pub is_recovering: bool,
+}
+
+impl Progress {
+    /// Returns the reported range that covers `range`.
+    pub fn find_range(&self, range: HashRange) -> Option<&RangeProgress> {
+        self.ranges.iter().find(|progress| progress.range.covers(range))
+    }
+}

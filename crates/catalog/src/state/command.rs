@@ -1,0 +1,87 @@
+//! The list of all commands.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use userseq_runtime::frame;
+
+use super::*;
+use crate::Rejection;
+
+/// A command with a typed reply.
+pub trait Proposal: Into<Command> + Send {
+    /// What a successful command returns.
+    type Reply: Serialize + DeserializeOwned + Send;
+    /// Whether [`crate::Catalog::propose`] waits until the local state includes the command.
+    const WAITS_FOR_LOCAL_STATE: bool = true;
+
+    /// Applies the command. If it fails, the caller discards `state`.
+    fn apply(&self, state: &mut CatalogState) -> Result<Self::Reply, Rejection>;
+}
+
+impl CatalogState {
+    /// Applies `command` to this copy of the state, wholly or not at all.
+    pub fn apply<P: Proposal>(&mut self, command: &P) -> Result<P::Reply, Rejection> {
+        let mut next_state = self.clone();
+        let reply = command.apply(&mut next_state)?;
+        *self = next_state;
+        Ok(reply)
+    }
+}
+
+macro_rules! define_commands {
+    ($($name:ident),* $(,)?) => {
+        /// Any command, as stored in the Raft log.
+        #[derive(Debug, Clone, Serialize, Deserialize)]
+        pub enum Command {
+            $(#[doc = concat!("See [`", stringify!($name), "`].")] $name($name),)*
+        }
+
+        $(impl From<$name> for Command {
+            fn from(command: $name) -> Self {
+                Self::$name(command)
+            }
+        })*
+
+        impl Command {
+            /// Applies the command and returns the encoded reply.
+            pub fn apply(&self, state: &mut CatalogState) -> Result<Bytes, Rejection> {
+                match self {
+                    $(Self::$name(command) => Ok(frame::encode(&state.apply(command)?).into()),)*
+                }
+            }
+        }
+
+        impl std::fmt::Display for Command {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.write_str(match self {
+                    $(Self::$name(_) => stringify!($name),)*
+                })
+            }
+        }
+    };
+}
+
+// The index in this list is the tag on disk: append only.
+define_commands![
+    RegisterMember,
+    MarkDown,
+    DrainMember,
+    RetireMember,
+    PutDataset,
+    OpenLease,
+    CloseLease,
+    CommitSegments,
+    SetSegmentHolders,
+    BeginLoad,
+    FinishPart,
+    TouchLoad,
+    SealLoad,
+    CommitLoad,
+    AbortLoad,
+    ExpireLoads,
+    CloseEpoch,
+    PublishSnapshot,
+    AdvanceLogFloor,
+    ChangePlacement,
+];

@@ -1,0 +1,98 @@
+//! Datasets and their schemas.
+//!
+//! Invariant: a schema only gains properties, so a batch that was valid once stays valid.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{Error, ErrorCode, Property, Schema};
+
+use super::{CatalogState, Proposal, Sequence, define_id};
+use crate::Rejection;
+
+const MAX_NAME_LENGTH: usize = 128;
+
+define_id! {
+    /// Identifies a dataset. Never reused.
+    DatasetId
+}
+
+/// A named collection of events.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dataset {
+    /// Its id.
+    pub id: DatasetId,
+    /// Its name.
+    pub name: String,
+    /// Its current schema.
+    pub schema: Schema,
+    /// The newest commit at its creation. All of its own commits have higher sequences.
+    pub created_sequence: Sequence,
+}
+
+impl CatalogState {
+    /// Returns the dataset `name`, or a `not_found` error.
+    pub fn get_dataset(&self, name: &str) -> Result<&Arc<Dataset>, Error> {
+        self.datasets
+            .get(name)
+            .ok_or_else(|| Error::new(ErrorCode::NotFound, format!("dataset {name:?} does not exist")))
+    }
+
+    /// Returns the dataset with `id`, or a `not_found` error.
+    pub fn get_dataset_by_id(&self, id: DatasetId) -> Result<&Arc<Dataset>, Error> {
+        let dataset = self.datasets.values().find(|dataset| dataset.id == id);
+        dataset.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("dataset id {id} does not exist")))
+    }
+}
+
+/// Creates a dataset or adds properties to it. A conflicting property type or event order rejects the whole command.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PutDataset {
+    /// The name of the dataset.
+    pub name: String,
+    /// The properties that it must have.
+    pub properties: Vec<Property>,
+    /// The event order that it must have. `None` keeps the existing one, or takes the default.
+    pub event_order: Option<Vec<String>>,
+}
+
+impl Proposal for PutDataset {
+    type Reply = Arc<Dataset>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
+        let mut dataset = match state.datasets.get(&self.name) {
+            Some(dataset) => Dataset::clone(dataset),
+            None => self.create_dataset(state)?,
+        };
+        if let Some(order) = self.event_order.as_ref().filter(|order| **order != dataset.schema.event_order) {
+            let (name, current_order) = (&self.name, &dataset.schema.event_order);
+            let message = format!("dataset {name:?} has event_order {current_order:?}, which cannot become {order:?}");
+            return Err(Error::invalid_request(message).into());
+        }
+        for property in &self.properties {
+            dataset.schema.add_property(&property.name, property.property_type)?;
+        }
+        let dataset = Arc::new(dataset);
+        state.datasets.insert(self.name.clone(), dataset.clone());
+        Ok(dataset)
+    }
+}
+
+impl PutDataset {
+    fn create_dataset(&self, state: &mut CatalogState) -> Result<Dataset, Error> {
+        let name = &self.name;
+        let has_valid_characters = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
+        if !has_valid_characters || name.starts_with('.') || !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
+            return Err(Error::invalid_request(format!(
+                "dataset name {name:?} must be 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '_', '-' or '.', \
+                 and not start with '.'"
+            )));
+        }
+        let mut schema = Schema::default();
+        if let Some(event_order) = &self.event_order {
+            schema.event_order = event_order.clone();
+        }
+        let id = DatasetId(state.allocate_id());
+        Ok(Dataset { id, name: name.clone(), schema, created_sequence: state.last_sequence })
+    }
+}

@@ -1,0 +1,249 @@
+//! Bulk loads.
+//!
+//! Invariants:
+//! - A load goes from open to sealed to committed, or is aborted before it commits. Its parts never change once sealed.
+//! - Once [`CatalogState::is_load_garbage`] holds, it holds forever and the load can never be committed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use userseq_model::{Error, ErrorCode};
+
+use super::{CatalogState, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id, remove_where};
+use crate::Rejection;
+
+/// How long a committed load answers retries with its idempotency key.
+const COMMITTED_LOAD_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
+define_id! {
+    /// Identifies a bulk load. Never reused.
+    LoadId
+}
+
+/// A bulk load.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// Its id.
+    pub id: LoadId,
+    /// The dataset of its events.
+    pub dataset_id: DatasetId,
+    /// How far it has come.
+    pub status: LoadStatus,
+    /// The finished parts by number, which is the input order.
+    pub parts: OrdMap<u32, LoadPart>,
+    key: IdempotencyKey,
+    last_activity: Duration,
+}
+
+/// How far a load has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoadStatus {
+    /// It accepts parts.
+    Open,
+    /// Its parts are final and the replicas prepare it.
+    Sealed,
+    /// It is committed with this sequence.
+    Committed(Sequence),
+}
+
+/// The attempt that supplied one part of a load.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadPart {
+    /// Distinguishes the slices of this attempt from those of others.
+    pub attempt: u64,
+    /// The number of its slices.
+    pub slice_count: u32,
+    /// The number of its events.
+    pub event_count: u64,
+}
+
+impl Load {
+    /// Returns the number of events in the finished parts.
+    pub fn count_events(&self) -> u64 {
+        self.parts.values().map(|part| part.event_count).sum()
+    }
+
+    fn is_below(&self, log_floor: Sequence) -> bool {
+        matches!(self.status, LoadStatus::Committed(sequence) if sequence <= log_floor)
+    }
+}
+
+impl CatalogState {
+    /// Returns the load `id`, or a `not_found` error.
+    pub fn get_load(&self, id: LoadId) -> Result<&Arc<Load>, Error> {
+        let create_error = || Error::new(ErrorCode::NotFound, format!("load {id} does not exist or was aborted"));
+        self.loads.get(&id).ok_or_else(create_error)
+    }
+
+    /// Returns whether the staged slices of load `id` may be deleted: it is aborted or below the log floor.
+    pub fn is_load_garbage(&self, id: LoadId) -> bool {
+        self.loads.get(&id).map_or(id.0 <= self.last_id, |load| load.is_below(self.log_floor))
+    }
+
+    /// Returns whether [`ExpireLoads`] with `timeout` would remove `load`.
+    pub(crate) fn is_load_expired(&self, load: &Load, timeout: Duration) -> bool {
+        let idle_time = self.clock - load.last_activity;
+        match load.status {
+            LoadStatus::Open | LoadStatus::Sealed => idle_time > timeout,
+            LoadStatus::Committed(_) => idle_time > COMMITTED_LOAD_RETENTION && load.is_below(self.log_floor),
+        }
+    }
+
+    fn touch_load(&mut self, id: LoadId) -> Result<&mut Load, Error> {
+        self.get_load(id)?;
+        let load = Arc::make_mut(&mut self.loads[&id]);
+        load.last_activity = self.clock;
+        Ok(load)
+    }
+}
+
+/// Opens a load, or returns the open or committed one that has `key`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BeginLoad {
+    /// The dataset to load into.
+    pub dataset_id: DatasetId,
+    /// The client's key, or a random one.
+    pub key: IdempotencyKey,
+}
+
+impl Proposal for BeginLoad {
+    type Reply = Arc<Load>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
+        let &Self { dataset_id, key } = self;
+        state.get_dataset_by_id(dataset_id)?;
+        if let Some(id) = state.loads.values().find(|load| load.key == key).map(|load| load.id) {
+            return Ok(Arc::new(state.touch_load(id)?.clone()));
+        }
+        let (id, last_activity) = (LoadId(state.allocate_id()), state.clock);
+        let load =
+            Arc::new(Load { id, dataset_id, status: LoadStatus::Open, parts: OrdMap::new(), key, last_activity });
+        state.loads.insert(id, load.clone());
+        Ok(load)
+    }
+}
+
+/// Records that all slices of a part are staged. The first attempt to finish a part wins.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FinishPart {
+    /// The load.
+    pub load_id: LoadId,
+    /// The number of the part.
+    pub part_number: u32,
+    /// The attempt.
+    pub part: LoadPart,
+}
+
+impl Proposal for FinishPart {
+    /// The winning attempt.
+    type Reply = LoadPart;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<LoadPart, Rejection> {
+        let &Self { load_id, part_number, part } = self;
+        let load = state.touch_load(load_id)?;
+        if load.status != LoadStatus::Open && !load.parts.contains_key(&part_number) {
+            let message = format!("part {part_number} cannot be added: the commit of load {load_id} has begun");
+            return Err(Error::invalid_request(message).into());
+        }
+        Ok(*load.parts.entry(part_number).or_insert(part))
+    }
+}
+
+/// Restarts the inactivity timeout of a load.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TouchLoad {
+    /// The load.
+    pub load_id: LoadId,
+}
+
+impl Proposal for TouchLoad {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.touch_load(self.load_id)?;
+        Ok(())
+    }
+}
+
+/// Freezes the parts of a load.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealLoad {
+    /// The load.
+    pub load_id: LoadId,
+}
+
+impl Proposal for SealLoad {
+    type Reply = Arc<Load>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
+        let load = state.touch_load(self.load_id)?;
+        if load.status == LoadStatus::Open {
+            load.status = LoadStatus::Sealed;
+        }
+        Ok(Arc::new(load.clone()))
+    }
+}
+
+/// Commits a sealed load. Repeating it returns the same sequence.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CommitLoad {
+    /// The load.
+    pub load_id: LoadId,
+    /// The placement whose replicas were seen to have staged the load.
+    pub placement_version: u64,
+}
+
+impl Proposal for CommitLoad {
+    type Reply = Sequence;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
+        let load_id = self.load_id;
+        match state.get_load(load_id)?.status {
+            LoadStatus::Open => return Err(Rejection::Stale(format!("load {load_id} is not sealed"))),
+            LoadStatus::Committed(sequence) => return Ok(sequence),
+            LoadStatus::Sealed => state.check_placement_version(self.placement_version)?,
+        }
+        let sequence = state.allocate_sequence();
+        state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
+        state.log.insert(sequence, LogRecord::Load(load_id));
+        Ok(sequence)
+    }
+}
+
+/// Aborts an uncommitted load, which makes its staged slices garbage.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AbortLoad {
+    /// The load.
+    pub load_id: LoadId,
+}
+
+impl Proposal for AbortLoad {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        if let Some(LoadStatus::Committed(sequence)) = state.loads.remove(&self.load_id).map(|load| load.status) {
+            let message = format!("load {} cannot be aborted: it is committed with sequence {sequence}", self.load_id);
+            return Err(Error::invalid_request(message).into());
+        }
+        Ok(())
+    }
+}
+
+/// Aborts abandoned loads and forgets old committed ones.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExpireLoads {
+    pub(crate) timeout: Duration,
+}
+
+impl Proposal for ExpireLoads {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let mut loads = state.loads.clone();
+        remove_where(&mut loads, |load| state.is_load_expired(load, self.timeout));
+        state.loads = loads;
+        Ok(())
+    }
+}

@@ -1,0 +1,290 @@
+//! Writer leases, segments and the commit log.
+//!
+//! Invariants:
+//! - A lease commits segments in increasing order of their number, one [`CommitSegments`] at a time.
+//! - Once [`CatalogState::is_segment_garbage`] holds, it holds forever and the segment can never be committed.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use userseq_runtime::NodeId;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::{BootId, CatalogState, DatasetId, Lifecycle, Load, LoadId, Proposal, Sequence, define_id};
+use crate::Rejection;
+
+define_id! {
+    /// Identifies a writer lease. Never reused.
+    LeaseId
+}
+
+/// The hash of a client's idempotency key and its dataset.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdempotencyKey([u8; 16]);
+
+impl IdempotencyKey {
+    /// Hashes `key`. The same text in two datasets gives two keys.
+    pub fn new(dataset_id: DatasetId, key: &str) -> Self {
+        Self(xxh3_128_with_seed(key.as_bytes(), dataset_id.0).to_le_bytes())
+    }
+}
+
+/// The right of one boot of a node to commit segments. It closes when the node reboots or is declared down.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// The writer.
+    pub owner: NodeId,
+    /// The writer's boot.
+    pub boot_id: BootId,
+    /// The highest segment number of the last commit.
+    pub last_number: Option<u64>,
+    token: u64,
+    last_reply: Arc<Vec<Vec<Sequence>>>,
+}
+
+/// Identifies a segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    /// The lease under which it was written.
+    pub lease_id: LeaseId,
+    /// Chosen by the writer; increases within the lease.
+    pub number: u64,
+}
+
+/// A committed file of live batches.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// Its id.
+    pub id: SegmentId,
+    /// The nodes that have it on disk.
+    pub holders: Vec<NodeId>,
+    /// Its size.
+    pub byte_count: u64,
+    /// Its batches, in the order in which the writer listed them.
+    pub batches: Vec<Batch>,
+}
+
+/// One client batch in a segment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The dataset of its events.
+    pub dataset_id: DatasetId,
+    /// The number of its events.
+    pub event_count: u64,
+    /// `None` if the batch is void because it repeats an idempotency key.
+    pub sequence: Option<Sequence>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum LogRecord {
+    Segment(SegmentId),
+    Load(LoadId),
+}
+
+/// An element of the commit log. It never spans two epochs.
+#[derive(Debug, Clone, Copy)]
+pub enum Commit<'a> {
+    /// Live batches.
+    Segment(&'a Arc<Segment>),
+    /// A bulk load.
+    Load(&'a Arc<Load>),
+}
+
+impl CatalogState {
+    /// Returns the commits above `after` and up to `through` in order, each with its last sequence.
+    /// The list is complete only if `after >= log_floor`.
+    pub fn iterate_commits(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = (Sequence, Commit<'_>)> {
+        let records = self.log.range((Bound::Excluded(after), Bound::Unbounded));
+        records.take_while(move |(sequence, _)| **sequence <= through).map(|(sequence, record)| match record {
+            LogRecord::Segment(id) => (*sequence, Commit::Segment(&self.segments[id])),
+            LogRecord::Load(id) => (*sequence, Commit::Load(&self.loads[id])),
+        })
+    }
+
+    /// Returns whether the copies of segment `id` may be deleted: it is below the log floor or can no longer commit.
+    pub fn is_segment_garbage(&self, id: SegmentId) -> bool {
+        let can_commit = match self.leases.get(&id.lease_id) {
+            Some(lease) => lease.last_number < Some(id.number),
+            None => id.lease_id.0 > self.last_id,
+        };
+        !can_commit && !self.segments.contains_key(&id)
+    }
+
+    pub(super) fn allocate_sequence(&mut self) -> Sequence {
+        self.last_sequence += 1;
+        self.last_sequence
+    }
+
+    fn check_holders(&self, holders: &[NodeId]) -> Result<(), Rejection> {
+        let is_present = |node_id: &&NodeId| {
+            let lifecycle = self.members.get(*node_id).map(|member| member.lifecycle);
+            matches!(lifecycle, Some(Lifecycle::Active | Lifecycle::Draining))
+        };
+        let (copy_count, min_copy_count) = (holders.iter().filter(is_present).count(), self.get_min_copy_count());
+        if copy_count < min_copy_count {
+            return Err(Rejection::Stale(format!("a segment has {copy_count} copies and needs {min_copy_count}")));
+        }
+        Ok(())
+    }
+}
+
+/// Opens a writer lease.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OpenLease {
+    /// The writer, which must be up.
+    pub owner: NodeId,
+    /// The writer's current boot.
+    pub boot_id: BootId,
+    /// A random number. A retry with the same one returns the same lease.
+    pub token: u64,
+}
+
+impl Proposal for OpenLease {
+    type Reply = LeaseId;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<LeaseId, Rejection> {
+        let &Self { owner, boot_id, token } = self;
+        if !state.members.get(&owner).is_some_and(|member| member.is_up() && member.boot_id == boot_id) {
+            return Err(Rejection::Stale(format!("node {owner} is not up with boot id {boot_id}")));
+        }
+        if let Some((id, _)) = state.leases.iter().find(|(_, lease)| lease.owner == owner && lease.token == token) {
+            return Ok(*id);
+        }
+        let id = LeaseId(state.allocate_id());
+        state.leases.insert(id, Lease { owner, boot_id, last_number: None, token, last_reply: Arc::default() });
+        Ok(id)
+    }
+}
+
+/// Closes a writer lease, which makes its uncommitted segments garbage.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CloseLease {
+    /// The lease.
+    pub lease_id: LeaseId,
+}
+
+impl Proposal for CloseLease {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.leases.remove(&self.lease_id);
+        Ok(())
+    }
+}
+
+/// Commits durable segments. Repeating the last command of a lease returns the same reply.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CommitSegments {
+    /// The writer's lease.
+    pub lease_id: LeaseId,
+    /// The segments, in increasing order of number.
+    pub segments: Vec<NewSegment>,
+}
+
+/// A segment to commit.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NewSegment {
+    /// See [`SegmentId::number`].
+    pub number: u64,
+    /// The distinct nodes that have synced it; at least [`CatalogState::get_min_copy_count`].
+    pub holders: Vec<NodeId>,
+    /// Its size.
+    pub byte_count: u64,
+    /// Its batches.
+    pub batches: Vec<NewBatch>,
+}
+
+/// A batch to commit.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NewBatch {
+    dataset_id: DatasetId,
+    event_count: u64,
+    pub(crate) key: Option<IdempotencyKey>,
+    /// Set by the voters, which alone store the keys, if an earlier command used `key`.
+    pub(crate) first_sequence: Option<Sequence>,
+}
+
+impl NewBatch {
+    /// Describes a batch. It is voided if `key` was used within the last hour.
+    pub fn new(dataset_id: DatasetId, event_count: u64, key: Option<IdempotencyKey>) -> Self {
+        Self { dataset_id, event_count, key, first_sequence: None }
+    }
+}
+
+impl Proposal for CommitSegments {
+    /// The sequence to acknowledge, per segment and batch. For a repeated key it is that of the first use.
+    type Reply = Vec<Vec<Sequence>>;
+    const WAITS_FOR_LOCAL_STATE: bool = false;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Self::Reply, Rejection> {
+        let mut lease = state.leases.get(&self.lease_id).ok_or(Rejection::LeaseClosed(self.lease_id))?.clone();
+        if self.segments.last().is_some_and(|segment| Some(segment.number) == lease.last_number) {
+            return Ok(Vec::clone(&lease.last_reply));
+        }
+        let mut new_keys = BTreeMap::new();
+        let mut reply = Vec::new();
+        for segment in &self.segments {
+            if Some(segment.number) <= lease.last_number {
+                return Err(Rejection::Stale(format!("lease {} is past segment {}", self.lease_id, segment.number)));
+            }
+            lease.last_number = Some(segment.number);
+            reply.push(segment.commit(self.lease_id, &mut new_keys, state)?);
+        }
+        lease.last_reply = Arc::new(reply.clone());
+        state.leases.insert(self.lease_id, lease);
+        Ok(reply)
+    }
+}
+
+impl NewSegment {
+    fn commit(
+        &self,
+        lease_id: LeaseId,
+        new_keys: &mut BTreeMap<IdempotencyKey, Sequence>,
+        state: &mut CatalogState,
+    ) -> Result<Vec<Sequence>, Rejection> {
+        state.check_holders(&self.holders)?;
+        let (mut batches, mut sequences) = (Vec::new(), Vec::new());
+        for &NewBatch { dataset_id, event_count, key, first_sequence } in &self.batches {
+            state.get_dataset_by_id(dataset_id)?;
+            let first_sequence = first_sequence.or_else(|| new_keys.get(&key?).copied());
+            let sequence = first_sequence.unwrap_or_else(|| state.allocate_sequence());
+            new_keys.extend(key.map(|key| (key, sequence)));
+            batches.push(Batch { dataset_id, event_count, sequence: first_sequence.is_none().then_some(sequence) });
+            sequences.push(sequence);
+        }
+        if batches.iter().any(|batch| batch.sequence.is_some()) {
+            let id = SegmentId { lease_id, number: self.number };
+            let segment = Segment { id, holders: self.holders.clone(), byte_count: self.byte_count, batches };
+            state.segments.insert(id, Arc::new(segment));
+            state.log.insert(state.last_sequence, LogRecord::Segment(id));
+        }
+        Ok(sequences)
+    }
+}
+
+/// Records the new holders of re-replicated segments. Segments below the log floor are skipped.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SetSegmentHolders {
+    /// The [`CatalogState::member_version`] at which the holders were seen to have the segments.
+    pub member_version: u64,
+    /// The complete list of holders per segment.
+    pub holders: Vec<(SegmentId, Vec<NodeId>)>,
+}
+
+impl Proposal for SetSegmentHolders {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.check_member_version(self.member_version)?;
+        for (id, holders) in &self.holders {
+            state.check_holders(holders)?;
+            if let Some(segment) = state.segments.get_mut(id) {
+                Arc::make_mut(segment).holders = holders.clone();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,267 @@
+//! The nodes of the cluster.
+//!
+//! Invariant: at most one member per address is not [`Lifecycle::Replaced`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{Error, ErrorCode};
+use userseq_runtime::{NodeId, Peer};
+
+use super::{CatalogState, Position, Proposal, define_id, remove_where};
+use crate::Rejection;
+
+define_id! {
+    /// Identifies one run of a node's process. Drawn at random.
+    BootId
+}
+define_id! {
+    /// Identifies one Raft log. A node gets a new one each time that it is made a voter.
+    VoterId
+}
+
+/// A node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id and address.
+    pub peer: Peer,
+    /// Its failure zone.
+    pub zone: String,
+    /// Its machine, which other nodes may share.
+    pub machine: String,
+    /// Its latest boot.
+    pub boot_id: BootId,
+    /// Orders the members by the time at which they joined.
+    pub join_order: u64,
+    /// The [`CatalogState::clock`] at which it was declared down; `None` while it is up.
+    pub down_since: Option<Duration>,
+    /// Whether it is meant to hold data.
+    pub lifecycle: Lifecycle,
+}
+
+/// Whether a member is meant to hold data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lifecycle {
+    /// It is.
+    Active,
+    /// An operator is removing it. It serves its replicas until they have moved, and receives no new data.
+    Draining,
+    /// It was drained and can be switched off. Its data directory cannot rejoin.
+    Removed,
+    /// Another data directory now answers at its address. It is forgotten once nothing refers to it.
+    Replaced,
+}
+
+impl Member {
+    /// Returns whether the node is believed to be running and in service.
+    pub fn is_up(&self) -> bool {
+        self.down_since.is_none() && matches!(self.lifecycle, Lifecycle::Active | Lifecycle::Draining)
+    }
+
+    /// Returns whether the node may receive new segments and replicas.
+    pub fn accepts_data(&self) -> bool {
+        self.is_up() && self.lifecycle == Lifecycle::Active
+    }
+
+    /// Returns `up`, `down`, `draining`, `removed` or `replaced`.
+    pub fn get_state_name(&self) -> &'static str {
+        match self.lifecycle {
+            Lifecycle::Active if self.is_up() => "up",
+            Lifecycle::Active => "down",
+            Lifecycle::Draining => "draining",
+            Lifecycle::Removed => "removed",
+            Lifecycle::Replaced => "replaced",
+        }
+    }
+}
+
+/// The Raft membership.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voters {
+    /// The entry that set it.
+    pub position: Position,
+    /// The voters and the learners.
+    pub nodes: BTreeMap<VoterId, Voter>,
+}
+
+/// A node that holds a Raft log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voter {
+    /// The node.
+    pub peer: Peer,
+    /// The only boot of the node that may create this log empty.
+    pub first_boot_id: BootId,
+    /// Whether it is still catching up and has no vote.
+    pub is_learner: bool,
+}
+
+impl Voters {
+    /// Returns the nodes that have a vote.
+    pub fn iterate_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.nodes.values().filter(|voter| !voter.is_learner).map(|voter| &voter.peer)
+    }
+
+    /// Returns whether `node_id` has a vote.
+    pub fn contains(&self, node_id: NodeId) -> bool {
+        self.iterate_peers().any(|peer| peer.id == node_id)
+    }
+}
+
+impl CatalogState {
+    /// Returns the id and address of `node_id`.
+    pub fn get_peer(&self, node_id: NodeId) -> Option<&Peer> {
+        self.members.get(&node_id).map(|member| &member.peer)
+    }
+
+    /// Returns whether `node_id` is a member that is up.
+    pub fn is_up(&self, node_id: NodeId) -> bool {
+        self.members.get(&node_id).is_some_and(Member::is_up)
+    }
+
+    /// Returns the fewest durable copies that a commit may have: two, unless the cluster is one node.
+    pub fn get_min_copy_count(&self) -> usize {
+        self.members.values().filter(|member| member.lifecycle == Lifecycle::Active).take(2).count().max(1)
+    }
+
+    /// Returns whether a partition, a segment or the Raft membership needs `node_id`.
+    pub(crate) fn refers_to(&self, node_id: NodeId) -> bool {
+        self.placement.partitions.iter().any(|partition| partition.is_stored_on(node_id))
+            || self.segments.values().any(|segment| segment.holders.contains(&node_id))
+            || self.voters.nodes.values().any(|voter| voter.peer.id == node_id)
+    }
+
+    fn update_member(&mut self, node_id: NodeId, update: impl FnOnce(&mut Member)) {
+        let Some(member) = self.members.get_mut(&node_id) else { return };
+        update(member);
+        let boot_id = member.is_up().then_some(member.boot_id);
+        remove_where(&mut self.leases, |lease| lease.owner == node_id && Some(lease.boot_id) != boot_id);
+        self.member_version += 1;
+    }
+}
+
+/// Adds a node, or records that it is up with a new boot id. Closes the leases of its earlier boots.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RegisterMember {
+    pub(crate) peer: Peer,
+    pub(crate) zone: String,
+    pub(crate) machine: String,
+    pub(crate) boot_id: BootId,
+    /// Keeps a delayed registration of an earlier boot from overwriting a later one.
+    pub(crate) previous_boot_id: Option<BootId>,
+    /// Set by the founder.
+    pub(crate) initial_node_count: Option<usize>,
+}
+
+impl Proposal for RegisterMember {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let node_id = self.peer.id;
+        let previous = state.members.get(&node_id).cloned();
+        let boot_id = previous.as_ref().map(|member| member.boot_id);
+        if boot_id != self.previous_boot_id && boot_id != Some(self.boot_id) {
+            return Err(Rejection::Stale(format!("node {node_id} has another boot id")));
+        }
+        let is_predecessor = |member: &&Member| member.peer.address == self.peer.address && member.peer.id != node_id;
+        let predecessors: Vec<NodeId> =
+            state.members.values().filter(is_predecessor).map(|member| member.peer.id).collect();
+        let clock = state.clock;
+        for predecessor in predecessors {
+            state.update_member(predecessor, |member| {
+                member.lifecycle = Lifecycle::Replaced;
+                member.down_since.get_or_insert(clock);
+            });
+        }
+        let member = Member {
+            peer: self.peer.clone(),
+            zone: self.zone.clone(),
+            machine: self.machine.clone(),
+            boot_id: self.boot_id,
+            join_order: previous.as_ref().map_or(state.member_version, |member| member.join_order),
+            down_since: None,
+            lifecycle: match previous.map(|member| member.lifecycle) {
+                None | Some(Lifecycle::Replaced) => Lifecycle::Active,
+                Some(lifecycle) => lifecycle,
+            },
+        };
+        state.members.insert(node_id, member);
+        state.update_member(node_id, |_| {});
+        state.initial_node_count = self.initial_node_count.unwrap_or(state.initial_node_count);
+        Ok(())
+    }
+}
+
+/// Declares boots of nodes down and closes their leases.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MarkDown {
+    pub(crate) boots: Vec<(NodeId, BootId)>,
+}
+
+impl Proposal for MarkDown {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let clock = state.clock;
+        for (node_id, boot_id) in &self.boots {
+            if state.members.get(node_id).is_some_and(|member| member.boot_id == *boot_id && member.is_up()) {
+                state.update_member(*node_id, |member| member.down_since = Some(clock));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Starts to remove a node. It becomes [`Lifecycle::Removed`] once its data and its vote have moved.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DrainMember {
+    /// The node to remove.
+    pub node_id: NodeId,
+}
+
+impl Proposal for DrainMember {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let node_id = self.node_id;
+        let member = state.members.get(&node_id);
+        let member =
+            member.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {node_id} is not a member")))?;
+        if member.lifecycle != Lifecycle::Active {
+            return Ok(());
+        }
+        if !state.members.values().any(|other| other.peer.id != node_id && other.accepts_data()) {
+            let message = format!("{} cannot be removed: no other node is up to take its data", member.peer);
+            return Err(Error::invalid_request(message).into());
+        }
+        state.update_member(node_id, |member| member.lifecycle = Lifecycle::Draining);
+        Ok(())
+    }
+}
+
+/// Completes the removal of a draining or replaced node that nothing refers to.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RetireMember {
+    pub(crate) node_id: NodeId,
+}
+
+impl Proposal for RetireMember {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        if state.refers_to(self.node_id) {
+            return Err(Rejection::Stale(format!("node {} still holds data or a vote", self.node_id)));
+        }
+        match state.members.get(&self.node_id).map(|member| member.lifecycle) {
+            Some(Lifecycle::Draining) => {
+                state.update_member(self.node_id, |member| member.lifecycle = Lifecycle::Removed)
+            }
+            Some(Lifecycle::Replaced) => {
+                state.members.remove(&self.node_id);
+                state.member_version += 1;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

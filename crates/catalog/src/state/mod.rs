@@ -1,0 +1,126 @@
+//! The replicated state and the commands that change it, one submodule per subject.
+//!
+//! Invariants:
+//! - The state is a deterministic function of the committed commands. A rejected command changes nothing.
+//! - `snapshot floor <= published <= closed_sequence <= last_sequence` and `log_floor <= published`. All of these
+//!   only grow, as do watermarks, ids and `clock`.
+//! - A command may be applied twice, because proposals are retried. The second time it has no harmful effect.
+//! - Collections are persistent, so a clone takes constant time.
+
+mod command;
+mod datasets;
+mod epochs;
+mod loads;
+mod log;
+mod members;
+mod placement;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use userseq_runtime::NodeId;
+
+pub use command::{Command, Proposal};
+pub use datasets::*;
+pub use epochs::*;
+pub use loads::*;
+pub use log::*;
+pub use members::*;
+pub use placement::*;
+
+/// The position of a commit in the commit order. The first commit has sequence 1; snapshot 0 is empty.
+pub type Sequence = u64;
+
+/// The position of an entry in the Raft log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The term of the leader that proposed the entry.
+    pub term: u64,
+    /// The index of the entry.
+    pub index: u64,
+}
+
+/// The metadata of the cluster at one position of the Raft log.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct CatalogState {
+    /// The last applied entry.
+    pub position: Position,
+    /// The time for which the cluster has had a leader. It never runs faster than real time, whatever wall clocks do.
+    pub clock: Duration,
+    /// The Raft leader that proposed the last entry.
+    pub leader: Option<NodeId>,
+    /// The Raft membership.
+    pub voters: Arc<Voters>,
+    /// The number of members at which the first placement is made.
+    pub initial_node_count: usize,
+    /// Every known node.
+    pub members: OrdMap<NodeId, Member>,
+    /// Grows whenever a member is added, removed or changed, which includes every new boot id.
+    pub member_version: u64,
+    /// The datasets by name.
+    pub datasets: OrdMap<String, Arc<Dataset>>,
+    /// Which nodes store which users, for all datasets.
+    pub placement: Arc<Placement>,
+    /// The open writer leases.
+    pub leases: OrdMap<LeaseId, Lease>,
+    /// The committed segments above the log floor.
+    pub segments: OrdMap<SegmentId, Arc<Segment>>,
+    /// The uncommitted loads, and the committed ones that are above the log floor or less than a day old.
+    pub loads: OrdMap<LoadId, Arc<Load>>,
+    /// The commits above the log floor, by their last sequence. Read them with [`Self::iterate_commits`].
+    log: OrdMap<Sequence, LogRecord>,
+    /// The epochs above the log floor, by their sequence.
+    pub epochs: OrdMap<Sequence, Epoch>,
+    /// The readable snapshots that are older than `published`, by sequence.
+    pub retired_snapshots: OrdMap<Sequence, RetiredSnapshot>,
+    /// The snapshot that new queries read.
+    pub published: PublishedSnapshot,
+    /// The sequence of the newest commit.
+    pub last_sequence: Sequence,
+    /// The sequence of the newest epoch.
+    pub closed_sequence: Sequence,
+    /// The hash of the newest epoch.
+    pub closed_hash: u64,
+    /// Every partition is durable through this epoch, and the commits up to it are forgotten.
+    pub log_floor: Sequence,
+    /// The highest dataset, lease or load id issued so far.
+    pub last_id: u64,
+}
+
+impl CatalogState {
+    fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+/// Removes and returns the entries of `map` whose key is at most `limit`.
+fn remove_through<V: Clone>(map: &mut OrdMap<Sequence, V>, limit: Sequence) -> Vec<V> {
+    let keys: Vec<Sequence> = map.range(..=limit).map(|(key, _)| *key).collect();
+    keys.iter().filter_map(|key| map.remove(key)).collect()
+}
+
+/// Removes the entries of `map` for which `condition` holds.
+fn remove_where<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, condition: impl Fn(&V) -> bool) {
+    let keys: Vec<K> = map.iter().filter(|(_, value)| condition(value)).map(|(key, _)| key.clone()).collect();
+    for key in keys {
+        map.remove(&key);
+    }
+}
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+        pub struct $name(pub u64);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+use define_id;
