@@ -1,9 +1,11 @@
 //! The columnar form in which events pass from readers to storage and back.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{DictionaryColumn, Event, IdColumn, PropertyColumn, Schema, Timestamp, Value};
 
 /// Events in input order. Every column has one entry per event.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventBatch {
     /// User ids; never derived or empty.
     pub user_ids: IdColumn,

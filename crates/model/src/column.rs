@@ -3,11 +3,12 @@
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
 
 use crate::{PropertyType, Value};
 
 /// A list of strings in one buffer.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextColumn {
     text: String,
     end_offsets: Vec<usize>,
@@ -92,7 +93,7 @@ impl DictionaryBuilder {
 }
 
 /// A dictionary-coded string column. The dictionary may hold unused and repeated entries.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DictionaryColumn {
     /// One code per row: 0 is null, and `c` is entry `c - 1`.
     pub codes: Vec<u32>,
@@ -117,7 +118,7 @@ impl<'a> FromIterator<Option<&'a str>> for DictionaryColumn {
 }
 
 /// A nullable column of integers, decimals in millionths, or booleans as 0 and 1.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NumberColumn {
     /// One value per row; meaningless in a null row.
     pub values: Vec<i64>,
@@ -149,7 +150,7 @@ impl FromIterator<Option<i64>> for NumberColumn {
 }
 
 /// The values of one property.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PropertyColumn {
     /// A `string` property.
     String(DictionaryColumn),

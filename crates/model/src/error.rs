@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A result whose error can be shown to a client.
-pub type Result<T> = std::result::Result<T, Error>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The class of an [`Error`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::TextColumn;
@@ -135,7 +136,7 @@ impl PartialOrd for OwnedId {
 }
 
 /// A column of ids, one tagged word per row, so that integer ids cost no more than an integer column.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct IdColumn {
     /// An integer below [`Self::TEXT_TAG`]; that tag plus an index into `texts`; or [`Self::DERIVED_TAG`] plus an
     /// occurrence number.

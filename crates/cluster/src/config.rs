@@ -1,0 +1,103 @@
+//! The settings of one node.
+
+use std::time::Duration;
+
+use userseq_catalog::CatalogConfig;
+use userseq_storage::StoreOptions;
+
+/// The memory for unflushed events on a node without a memory limit.
+const DEFAULT_UNFLUSHED_BYTES: u64 = 2 << 30;
+
+/// Everything that [`crate::Node::start`] needs besides its network endpoint and disk.
+#[derive(Clone, Debug, Default)]
+pub struct NodeConfig {
+    /// The node's zone and join list, and the settings of the catalog.
+    pub catalog: CatalogConfig,
+    /// The number of threads that scan. It also bounds background work. With 0 the node starts no thread of its own.
+    pub thread_count: usize,
+    /// The number of bytes from which the node sizes its buffers. `None` selects fixed defaults.
+    pub memory_limit: Option<u64>,
+    /// Intervals and thresholds.
+    pub settings: Settings,
+}
+
+impl NodeConfig {
+    /// Returns the memory that all replicas together may use for applied events that are not flushed yet.
+    pub(crate) fn get_unflushed_byte_limit(&self) -> u64 {
+        self.memory_limit.map_or(DEFAULT_UNFLUSHED_BYTES, |limit| limit / 8)
+    }
+
+    /// Returns the number of background jobs of one kind that may run at a time.
+    pub(crate) fn get_job_limit(&self) -> usize {
+        self.thread_count.div_ceil(2).max(1)
+    }
+}
+
+/// The intervals and thresholds of the log, the replicas and repair. None of them affects an answer.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The shortest time between two group commits of one writer. A full segment does not wait.
+    pub group_commit_interval: Duration,
+    /// A segment takes no further batch once it has this many events.
+    pub segment_event_count: usize,
+    /// A segment with fewer events is stored as one slice instead of one per partition.
+    pub min_cut_event_count: usize,
+    /// Live batches are refused while this node has this many events waiting for their commit.
+    pub max_pending_event_count: usize,
+    /// Live batches are refused while visibility lags by more than this and by `max_unpublished_event_count`.
+    pub max_visibility_lag: Duration,
+    /// See `max_visibility_lag`.
+    pub max_unpublished_event_count: u64,
+    /// A segment is also sent to a stand-in if a holder has not synced it within this time.
+    pub stand_in_delay: Duration,
+    /// The timeout of a request that moves at most a few megabytes.
+    pub rpc_timeout: Duration,
+    /// The timeout of a request that stages a slice, flushes a store or reads an export page.
+    pub bulk_rpc_timeout: Duration,
+    /// The pause before a failed background step is retried, and the period of garbage collection.
+    pub retry_interval: Duration,
+    /// How long a segment may lack a copy before it is re-replicated.
+    pub segment_repair_delay: Duration,
+    /// How long a load that is prepared on enough replicas waits for the other live ones before it commits.
+    pub straggler_timeout: Duration,
+    /// The mean time between two flushes of a replica. The log is retained for up to twice as long.
+    pub flush_interval: Duration,
+    /// The mean time between two verifications of all checksums of a replica.
+    pub scrub_interval: Duration,
+    /// The rate at which this node copies replicas and segments from its peers.
+    pub repair_bytes_per_second: u64,
+    /// The size of the requests that copy a file.
+    pub download_chunk_bytes: usize,
+    /// The approximate number of events that an export reads per request.
+    pub export_page_event_count: u64,
+    /// New segments, staged slices and replica copies are refused if they would leave less free disk space.
+    pub reserved_disk_bytes: u64,
+    /// The options of every store.
+    pub store: StoreOptions,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            group_commit_interval: Duration::from_millis(10),
+            segment_event_count: 128 << 10,
+            min_cut_event_count: 2048,
+            max_pending_event_count: 2 << 20,
+            max_visibility_lag: Duration::from_secs(15),
+            max_unpublished_event_count: 5_000_000,
+            stand_in_delay: Duration::from_secs(1),
+            rpc_timeout: Duration::from_secs(5),
+            bulk_rpc_timeout: Duration::from_secs(120),
+            retry_interval: Duration::from_millis(500),
+            segment_repair_delay: Duration::from_secs(30),
+            straggler_timeout: Duration::from_secs(30),
+            flush_interval: Duration::from_secs(45),
+            scrub_interval: Duration::from_secs(12 * 3600),
+            repair_bytes_per_second: 250_000_000,
+            download_chunk_bytes: 2 << 20,
+            export_page_event_count: 1 << 20,
+            reserved_disk_bytes: 256 << 20,
+            store: StoreOptions::default(),
+        }
+    }
+}

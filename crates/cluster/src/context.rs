@@ -1,0 +1,195 @@
+//! What every component of a node shares: configuration, catalog, network and disk.
+//!
+//! Invariant: after the first I/O error the node is out of service and [`Context::run_storage_job`] runs nothing more
+//! in this boot, so a failed fsync is never retried and trusted.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use userseq_catalog::{Catalog, CatalogState};
+use userseq_model::{Error, ErrorCode, Result};
+use userseq_runtime::{Environment, NodeId, Request, Rpc};
+use userseq_storage::{Disk, StorageError};
+
+use crate::{NodeConfig, Settings};
+
+/// How long a peer is avoided after a failed call, in units of [`Settings::rpc_timeout`].
+const SUSPICION_TIMEOUT_FACTOR: u32 = 2;
+
+pub(crate) struct Context {
+    pub config: NodeConfig,
+    pub rpc: Rpc,
+    pub catalog: Catalog,
+    pub disk: Arc<dyn Disk>,
+    /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
+    changes: watch::Sender<()>,
+    /// The time of the last failed call to each peer that has not answered since.
+    failed_calls: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+impl Context {
+    pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
+        let (changes, failed_calls) = (watch::Sender::new(()), Mutex::default());
+        let context = Arc::new(Self { config, rpc, catalog, disk, changes, failed_calls });
+        context.environment().spawn(context.clone().forward_changes());
+        context
+    }
+
+    pub fn environment(&self) -> &Environment {
+        self.rpc.environment()
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.config.settings
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.catalog.node_id()
+    }
+
+    /// Serves requests of type `R` with `handler`, which receives a clone of `component`.
+    pub fn register<C, R, F>(&self, component: &Arc<C>, handler: fn(Arc<C>, R) -> F)
+    where
+        C: Send + Sync + 'static,
+        R: Request,
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let component = component.clone();
+        self.rpc.register(move |request| handler(component.clone(), request));
+    }
+
+    /// Subscribes to the catalog changes other than live commits.
+    pub fn watch_changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Waits until `find` returns a value for the catalog state. Live commits alone do not re-evaluate it.
+    pub async fn wait_for<T>(&self, mut find: impl FnMut(Arc<CatalogState>) -> Option<T>) -> T {
+        wait_for(&self.changes, || find(self.catalog.get_state())).await
+    }
+
+    async fn forward_changes(self: Arc<Self>) {
+        let get_key = |state: &CatalogState| {
+            let log_position = (state.clock, state.closed_sequence, state.published.sequence, state.log_floor);
+            (log_position, state.placement.version, state.member_version, state.last_id)
+        };
+        let mut previous = self.catalog.get_state();
+        loop {
+            self.changes.send_replace(());
+            let has_changed =
+                |state: &CatalogState| get_key(state) != get_key(&previous) || !state.loads.ptr_eq(&previous.loads);
+            previous = self.catalog.wait_until(has_changed).await;
+        }
+    }
+
+    /// Sleeps for about [`Settings::retry_interval`].
+    pub async fn sleep_before_retry(&self) {
+        tokio::time::sleep(self.environment().add_jitter(self.settings().retry_interval)).await;
+    }
+
+    /// Calls `node_id`. Fails before `timeout` if the catalog declares the node down.
+    pub async fn call<T, R>(&self, node_id: NodeId, request: &R, timeout: Duration) -> Result<T>
+    where
+        R: Request<Response = Result<T>>,
+    {
+        let state = self.catalog.get_state();
+        let peer = state.get_peer(node_id).cloned();
+        let peer = peer.ok_or_else(|| create_unavailable_error(format!("node {node_id} is not a member")))?;
+        let was_up = state.is_up(node_id);
+        drop(state);
+        let response = tokio::select! {
+            biased;
+            response = self.rpc.call(&peer, request, timeout) => response.map_err(|error| error.to_string()),
+            () = self.wait_for(|state| (!state.is_up(node_id)).then_some(())), if was_up => Err("it is down".into()),
+        };
+        match response {
+            Ok(_) => self.failed_calls.lock().remove(&node_id),
+            Err(_) => self.failed_calls.lock().insert(node_id, Instant::now()),
+        };
+        response.map_err(|reason| create_unavailable_error(format!("{peer} did not answer: {reason}")))?
+    }
+
+    /// Returns whether a recent call to `node_id` got no answer. It only orders candidates; safety never rests on it.
+    pub fn is_suspected(&self, node_id: NodeId) -> bool {
+        let timeout = self.settings().rpc_timeout * SUSPICION_TIMEOUT_FACTOR;
+        self.failed_calls.lock().get(&node_id).is_some_and(|failure_time| failure_time.elapsed() < timeout)
+    }
+
+    /// Returns the other nodes among `node_ids` in random order, but those that are suspected or down last.
+    pub fn order_peers(&self, state: &CatalogState, node_ids: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        let mut peers: Vec<NodeId> = node_ids.into_iter().filter(|node_id| *node_id != self.node_id()).collect();
+        peers.sort_by_cached_key(|&node_id| {
+            (!state.is_up(node_id), self.is_suspected(node_id), self.environment().generate_random())
+        });
+        peers
+    }
+
+    /// Fails if the node is out of service.
+    pub fn check_in_service(&self) -> Result<()> {
+        match self.catalog.get_out_of_service_reason() {
+            Some(reason) => {
+                Err(create_unavailable_error(format!("{} is out of service: {reason}", self.rpc.address())))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Runs `job` on the blocking pool. An I/O error takes the node out of service.
+    pub async fn run_storage_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T, StorageError> {
+        let context = self.clone();
+        let guarded_job = move || {
+            context.check_in_service().map_err(io::Error::other).map_err(with_path(""))?;
+            job(&context).inspect_err(|error| {
+                if matches!(error, StorageError::Io { .. }) {
+                    context.catalog.take_out_of_service(&error.to_string());
+                }
+            })
+        };
+        self.environment().run_blocking(guarded_job).await
+    }
+
+    /// Returns the free space of the disk.
+    pub async fn read_available_bytes(self: &Arc<Self>) -> Result<u64> {
+        Ok(self.run_storage_job(|context| context.disk.available_bytes().map_err(with_path(""))).await?)
+    }
+
+    /// Fails with `overloaded` unless `byte_count` more bytes leave [`Settings::reserved_disk_bytes`] free.
+    pub async fn check_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<()> {
+        let available_bytes = self.read_available_bytes().await?;
+        let required_bytes = byte_count + self.settings().reserved_disk_bytes;
+        if available_bytes < required_bytes {
+            let address = self.rpc.address();
+            let message = format!("the disk of {address} has {available_bytes} free bytes and needs {required_bytes}");
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+}
+
+/// Evaluates `find` now and after each notification of `changes`, until it returns a value.
+pub(crate) async fn wait_for<T>(changes: &watch::Sender<()>, mut find: impl FnMut() -> Option<T>) -> T {
+    let mut receiver = changes.subscribe();
+    loop {
+        if let Some(value) = find() {
+            return value;
+        }
+        receiver.changed().await.expect("the sender is borrowed");
+    }
+}
+
+/// Returns a function that adds `path` to an I/O error.
+pub(crate) fn with_path(path: &str) -> impl FnOnce(io::Error) -> StorageError {
+    move |source| StorageError::Io { path: path.to_owned(), source }
+}
+
+pub(crate) fn create_unavailable_error(message: impl Into<String>) -> Error {
+    Error::new(ErrorCode::PartitionUnavailable, message)
+}

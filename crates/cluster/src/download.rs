@@ -1,0 +1,172 @@
+//! Moves content that is too large for one message: the source pins it and the recipient reads it in chunks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use userseq_model::Result;
+use userseq_runtime::{NodeId, Request};
+
+use crate::context::{Context, create_unavailable_error};
+
+/// The number of chunk requests that one download has in flight.
+const PIPELINE_DEPTH: usize = 4;
+
+/// Describes pinned files. They stay pinned until they are released or unread for a bulk RPC timeout.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    id: u64,
+    byte_counts: Vec<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadChunk {
+    offer_id: u64,
+    file_index: usize,
+    offset: usize,
+    max_byte_count: usize,
+}
+
+impl Request for ReadChunk {
+    const SERVICE: &'static str = "download.read_chunk";
+    type Response = Result<Bytes>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReleaseOffer {
+    offer_id: u64,
+}
+
+impl Request for ReleaseOffer {
+    const SERVICE: &'static str = "download.release_offer";
+    type Response = Result<()>;
+}
+
+struct PinnedFiles {
+    files: Vec<Bytes>,
+    last_read_time: Instant,
+}
+
+/// The source side: the files that this node has pinned for others.
+pub(crate) struct Offers {
+    context: Arc<Context>,
+    pinned: Mutex<BTreeMap<u64, PinnedFiles>>,
+}
+
+impl Offers {
+    pub fn start(context: &Arc<Context>) -> Arc<Self> {
+        let offers = Arc::new(Self { context: context.clone(), pinned: Mutex::default() });
+        context.register(&offers, Self::read_chunk);
+        context.register(&offers, |offers, ReleaseOffer { offer_id }| async move {
+            offers.pinned.lock().remove(&offer_id);
+            Ok(())
+        });
+        context.environment().spawn(offers.clone().expire_offers());
+        offers
+    }
+
+    pub fn pin_files(&self, files: Vec<Bytes>) -> Offer {
+        let id = self.context.environment().generate_random();
+        let byte_counts = files.iter().map(Bytes::len).collect();
+        self.pinned.lock().insert(id, PinnedFiles { files, last_read_time: Instant::now() });
+        Offer { id, byte_counts }
+    }
+
+    async fn read_chunk(self: Arc<Self>, request: ReadChunk) -> Result<Bytes> {
+        let ReadChunk { offer_id, file_index, offset, max_byte_count } = request;
+        let chunk = self.pinned.lock().get_mut(&offer_id).and_then(|pinned| {
+            pinned.last_read_time = Instant::now();
+            let file = pinned.files.get(file_index)?;
+            Some(file.slice_ref(file.get(offset..)?.chunks(max_byte_count.max(1)).next().unwrap_or_default()))
+        });
+        let chunk = chunk.ok_or_else(|| create_unavailable_error(format!("download {offer_id} has expired")))?;
+        // Reading a mapped file can block on the disk.
+        Ok(self.context.environment().run_blocking(move || Bytes::copy_from_slice(&chunk)).await)
+    }
+
+    async fn expire_offers(self: Arc<Self>) {
+        let timeout = self.context.settings().bulk_rpc_timeout;
+        loop {
+            tokio::time::sleep(timeout / 4).await;
+            self.pinned.lock().retain(|_, pinned| pinned.last_read_time.elapsed() < timeout);
+        }
+    }
+}
+
+/// The recipient side. Dropping it releases the files on the source.
+pub(crate) struct Download {
+    context: Arc<Context>,
+    source: NodeId,
+    offer: Offer,
+}
+
+impl Download {
+    pub fn new(context: &Arc<Context>, source: NodeId, offer: Offer) -> Self {
+        Self { context: context.clone(), source, offer }
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.offer.byte_counts.len()
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        self.offer.byte_counts.iter().map(|byte_count| *byte_count as u64).sum()
+    }
+
+    /// Returns the chunks of a file in order; one empty chunk if the file is empty.
+    pub fn read_chunks(&self, file_index: usize) -> impl Stream<Item = Result<Bytes>> + Unpin {
+        let settings = self.context.settings();
+        let max_byte_count = settings.download_chunk_bytes;
+        let offsets = (0..self.offer.byte_counts[file_index].max(1)).step_by(max_byte_count);
+        let read_chunk = move |offset| {
+            let (context, source, timeout) = (self.context.clone(), self.source, settings.bulk_rpc_timeout);
+            let request = ReadChunk { offer_id: self.offer.id, file_index, offset, max_byte_count };
+            // A task of its own keeps the request moving while the consumer writes an earlier chunk.
+            let task = self.context.environment().spawn(async move { context.call(source, &request, timeout).await });
+            async move { task.abort_on_drop().await.map_err(|_| create_unavailable_error("the node shut down"))? }
+        };
+        stream::iter(offsets).map(read_chunk).buffered(PIPELINE_DEPTH)
+    }
+}
+
+impl Drop for Download {
+    fn drop(&mut self) {
+        if self.context.environment().is_shut_down() {
+            return;
+        }
+        let (context, source, request) = (self.context.clone(), self.source, ReleaseOffer { offer_id: self.offer.id });
+        let timeout = context.settings().rpc_timeout;
+        self.context.environment().spawn(async move { context.call(source, &request, timeout).await });
+    }
+}
+
+/// Limits the rate of this node's repair traffic.
+pub(crate) struct Throttle {
+    bytes_per_second: u64,
+    /// The time at which the bytes admitted so far are paid for.
+    next_time: Mutex<Instant>,
+}
+
+impl Throttle {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second: bytes_per_second.max(1), next_time: Mutex::new(Instant::now()) }
+    }
+
+    /// Waits until the earlier bytes are paid for, and charges `byte_count` more.
+    pub async fn wait_for_budget(&self, byte_count: usize) {
+        let start_time = {
+            let mut next_time = self.next_time.lock();
+            let start_time = Instant::now().max(*next_time);
+            *next_time = start_time + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+            start_time
+        };
+        if start_time > Instant::now() {
+            tokio::time::sleep_until(start_time).await;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Reads every event of one snapshot, in ascending order of user hash.
+//!
+//! Invariant: the pages tile the hash space. A page is handed out only once it is complete, so a page that fails on
+//! one replica is read again from another without repeating an event.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{Dataset, DatasetId, Partition, Sequence};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result, Schema};
+use userseq_runtime::{NodeId, Request, Task, frame};
+use userseq_storage::{Snapshot, StorageError};
+
+use crate::context::{Context, create_unavailable_error};
+use crate::download::{Download, Offer, Offers};
+use crate::replica::{Refusal, Replicas};
+
+/// Keeps a snapshot readable beyond the catalog's retention, for a bulk RPC timeout.
+#[derive(Serialize, Deserialize)]
+struct PinSnapshot {
+    dataset_id: DatasetId,
+    sequence: Sequence,
+}
+
+impl Request for PinSnapshot {
+    const SERVICE: &'static str = "export.pin_snapshot";
+    type Response = Result<()>;
+}
+
+/// Encodes the events of a prefix of `range`, one file per batch.
+#[derive(Serialize, Deserialize)]
+struct ReadPage {
+    dataset_id: DatasetId,
+    sequence: Sequence,
+    range: HashRange,
+}
+
+impl Request for ReadPage {
+    const SERVICE: &'static str = "export.read_page";
+    /// The last hash of the page, and its batches.
+    type Response = Result<(u64, Offer)>;
+}
+
+/// The side of an export that runs on the replicas.
+pub(crate) struct ExportService {
+    pub context: Arc<Context>,
+    pub replicas: Arc<Replicas>,
+    pub offers: Arc<Offers>,
+}
+
+impl ExportService {
+    pub fn register(self) {
+        let service = Arc::new(self);
+        service.context.register(&service, Self::read_page);
+        service.context.register(&service, |service, PinSnapshot { dataset_id, sequence }| async move {
+            service.replicas.pin_snapshot(dataset_id, sequence, service.context.settings().bulk_rpc_timeout);
+            Ok(())
+        });
+    }
+
+    async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(u64, Offer)> {
+        let (ReadPage { dataset_id, sequence, range }, settings) = (request, self.context.settings());
+        let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, settings.rpc_timeout).await;
+        let snapshots = snapshots.map_err(|refusal| {
+            let code =
+                if refusal == Refusal::Expired { ErrorCode::SnapshotExpired } else { ErrorCode::PartitionUnavailable };
+            Error::new(code, format!("{} cannot read snapshot {sequence}: {refusal}", self.context.rpc.address()))
+        })?;
+        let (snapshot, range) = snapshots.into_iter().next().expect("a range is tiled by at least one part");
+        let page_event_count = settings.export_page_event_count;
+        let page =
+            self.context.environment().run_blocking(move || encode_page(&snapshot, range, page_event_count)).await;
+        let (last_hash, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
+        Ok((last_hash, self.offers.pin_files(files)))
+    }
+}
+
+fn encode_page(
+    snapshot: &Snapshot,
+    range: HashRange,
+    page_event_count: u64,
+) -> Result<(u64, Vec<Bytes>), StorageError> {
+    let stored_event_count: u64 = snapshot.runs().iter().map(|view| view.run().event_count() as u64).sum();
+    let pages = snapshot.hash_range().split(stored_event_count.div_ceil(page_event_count.max(1)) as usize);
+    let page = pages.filter_map(|page| page.intersect(range)).next().expect("the pages tile the snapshot's range");
+    let files = snapshot.read_batches(page).map(|batch| Ok(frame::encode(&batch?).into()));
+    Ok((page.last, files.collect::<Result<_, StorageError>>()?))
+}
+
+/// One snapshot of a dataset that is being read. The replicas retain the snapshot until this is dropped.
+pub struct Export {
+    context: Arc<Context>,
+    dataset: Arc<Dataset>,
+    sequence: Sequence,
+    /// `None` after the last page.
+    next_hash: Option<u64>,
+    encoded_batches: VecDeque<Vec<u8>>,
+    _pin_renewal: Task<()>,
+}
+
+impl Export {
+    pub(crate) async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
+        let request = PinSnapshot { dataset_id: dataset.id, sequence };
+        pin_snapshot(&context, &request).await;
+        let task_context = context.clone();
+        let pin_renewal = context.environment().spawn(async move {
+            loop {
+                tokio::time::sleep(task_context.settings().rpc_timeout).await;
+                pin_snapshot(&task_context, &request).await;
+            }
+        });
+        let _pin_renewal = pin_renewal.abort_on_drop();
+        Self { context, dataset, sequence, next_hash: Some(0), encoded_batches: VecDeque::new(), _pin_renewal }
+    }
+
+    /// The sequence of the snapshot.
+    pub fn snapshot(&self) -> Sequence {
+        self.sequence
+    }
+
+    /// The schema that the events follow.
+    pub fn schema(&self) -> &Schema {
+        &self.dataset.schema
+    }
+
+    /// Returns the next events, or `None` at the end. After an error the call can be repeated.
+    pub async fn read_batch(&mut self) -> Result<Option<EventBatch>> {
+        while let (true, Some(first_hash)) = (self.encoded_batches.is_empty(), self.next_hash) {
+            let (last_hash, encoded_batches) = self.read_page(first_hash).await?;
+            (self.next_hash, self.encoded_batches) = (last_hash.checked_add(1), encoded_batches);
+        }
+        let Some(encoded_batch) = self.encoded_batches.pop_front() else { return Ok(None) };
+        let batch = self.context.environment().run_blocking(move || frame::decode(&encoded_batch)).await;
+        batch
+            .map(Some)
+            .map_err(|error| Error::new(ErrorCode::Internal, format!("an exported batch is invalid: {error}")))
+    }
+
+    async fn read_page(&self, first_hash: u64) -> Result<(u64, VecDeque<Vec<u8>>)> {
+        let state = self.context.catalog.get_state();
+        let partition = &state.placement.find_partitions(HashRange::new(first_hash, first_hash))[0];
+        let range = HashRange::new(first_hash, partition.range.last);
+        let own_id = Some(self.context.node_id()).filter(|own_id| partition.replicas.contains(own_id));
+        let mut failure = create_unavailable_error("it has no replica");
+        for node_id in own_id.into_iter().chain(self.context.order_peers(&state, partition.replicas.iter().copied())) {
+            match self.read_page_from(node_id, range).await {
+                Ok(page) => return Ok(page),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure.with_context(format!("hash range {range} cannot be exported")))
+    }
+
+    async fn read_page_from(&self, node_id: NodeId, range: HashRange) -> Result<(u64, VecDeque<Vec<u8>>)> {
+        let request = ReadPage { dataset_id: self.dataset.id, sequence: self.sequence, range };
+        let (last_hash, offer) = self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
+        let download = Download::new(&self.context, node_id, offer);
+        let mut encoded_batches = VecDeque::new();
+        for file_index in 0..download.file_count() {
+            encoded_batches.push_back(download.read_chunks(file_index).try_collect::<Vec<Bytes>>().await?.concat());
+        }
+        Ok((last_hash, encoded_batches))
+    }
+}
+
+/// Pins a snapshot on every replica that answers. A replica that misses the pin refuses its pages later.
+async fn pin_snapshot(context: &Context, request: &PinSnapshot) {
+    let state = context.catalog.get_state();
+    let node_ids = state.placement.partitions.iter().flat_map(Partition::iterate_nodes);
+    let node_ids: BTreeSet<NodeId> = node_ids.filter(|node_id| state.is_up(*node_id)).collect();
+    join_all(node_ids.into_iter().map(|node_id| context.call(node_id, request, context.settings().rpc_timeout))).await;
+}

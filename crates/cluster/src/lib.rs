@@ -1,0 +1,30 @@
+//! One node of a cluster, without its HTTP interface. [`Node`] is the entry point.
+//!
+//! ```text
+//! live batch -> log::Writer -> segment file on three nodes -> catalog commit
+//! bulk load  -> load::Loads -> staged files on each partition's replicas -> catalog commit
+//! replica    <- its hash range of those files (slices), in commit order
+//! ```
+//!
+//! A replica's content is a function of a prefix of the catalog's commit log and of nothing else. A replica with an
+//! old, empty or damaged disk is therefore only behind: it replays the log, or copies a peer if the log is truncated.
+//!
+//! This crate observes the world only through [`userseq_runtime::Rpc`], its environment and a
+//! [`userseq_storage::Disk`], so it runs deterministically under simulation.
+
+mod config;
+mod context;
+mod download;
+mod export;
+mod load;
+mod log;
+mod node;
+mod replica;
+mod slices;
+mod status;
+
+pub use config::{NodeConfig, Settings};
+pub use export::Export;
+pub use load::{LoadHandle, SliceAddress};
+pub use node::{CommitReceipt, Node};
+pub use status::{ClusterStatus, NodeStatus};

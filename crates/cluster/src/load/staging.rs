@@ -1,0 +1,99 @@
+//! Distributes one slice of a bulk load over the nodes of each partition.
+//!
+//! Invariant: a slice is acknowledged only once each of its ranges is synced on the catalog's minimum of nodes. A
+//! replica that missed it copies it from one of these when it prepares the load.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use userseq_catalog::{CatalogState, LoadId, LoadStatus, Partition, TouchLoad};
+use userseq_model::{Error, Result};
+use userseq_runtime::NodeId;
+use userseq_storage::{Slice, StorageError};
+
+use super::SliceAddress;
+use crate::context::{Context, create_unavailable_error};
+use crate::slices::{FileKey, Piece, WriteFile, encode_file};
+
+/// Validates and stages the encoded slice `bytes`. Returns its row count.
+pub(crate) async fn stage_slice(
+    context: &Context,
+    load_id: LoadId,
+    address: SliceAddress,
+    bytes: Bytes,
+) -> Result<u64> {
+    // Afterwards the local state has the load, and every property that was added before this call.
+    context.catalog.propose(TouchLoad { load_id }).await?;
+    let state = context.catalog.get_state();
+    let load = state.get_load(load_id)?;
+    let is_part_finished = load.parts.contains_key(&address.part);
+    if load.status != LoadStatus::Open && !is_part_finished {
+        let message = format!("part {} cannot be added: the commit of load {load_id} has begun", address.part);
+        return Err(Error::invalid_request(message));
+    }
+    let (dataset, job_state) = (state.get_dataset_by_id(load.dataset_id)?.clone(), state.clone());
+    let cut_slice = move || {
+        let slice = Slice::decode(bytes)?;
+        slice.validate(&dataset.schema)?;
+        let files = if is_part_finished { BTreeMap::new() } else { encode_node_files(&job_state, &slice)? };
+        Ok((slice.row_count() as u64, files))
+    };
+    let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
+    let (row_count, files) = result.map_err(|error| {
+        Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
+    })?;
+    if !is_part_finished {
+        write_node_files(context, &state, FileKey::Staged(load_id, address), files).await?;
+    }
+    Ok(row_count)
+}
+
+/// Returns, for each node that is up, a file with the pieces of its partitions.
+fn encode_node_files(state: &CatalogState, slice: &Slice) -> Result<BTreeMap<NodeId, Bytes>, StorageError> {
+    let mut pieces = Vec::new();
+    let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+    for (index, partition) in state.placement.partitions.iter().enumerate() {
+        pieces.push(Piece::cut(slice, partition.range)?);
+        for node_id in partition.iterate_nodes().filter(|node_id| state.is_up(*node_id)) {
+            indexes_by_node.entry(node_id).or_default().push(index);
+        }
+    }
+    // The nodes of a replica group receive the same file.
+    let mut files: BTreeMap<&[usize], Bytes> = BTreeMap::new();
+    let node_files = indexes_by_node.iter().map(|(&node_id, indexes)| {
+        let file = files.entry(indexes).or_insert_with(|| encode_file(indexes.iter().map(|&index| &pieces[index])));
+        (node_id, file.clone())
+    });
+    Ok(node_files.collect())
+}
+
+async fn write_node_files(
+    context: &Context,
+    state: &CatalogState,
+    key: FileKey,
+    files: BTreeMap<NodeId, Bytes>,
+) -> Result<()> {
+    let writes = files.into_iter().map(|(node_id, content)| async move {
+        // A node that this one cannot reach, though the catalog can, would otherwise cost every slice a long timeout.
+        let settings = context.settings();
+        let timeout = if context.is_suspected(node_id) { settings.rpc_timeout } else { settings.bulk_rpc_timeout };
+        (node_id, context.call(node_id, &WriteFile { key, content }, timeout).await)
+    });
+    let results: BTreeMap<NodeId, Result<()>> = join_all(writes).await.into_iter().collect();
+    state.placement.partitions.iter().try_for_each(|partition| check_copies(state, partition, &results))
+}
+
+fn check_copies(state: &CatalogState, partition: &Partition, results: &BTreeMap<NodeId, Result<()>>) -> Result<()> {
+    let outcomes = || partition.iterate_nodes().filter_map(|node_id| results.get(&node_id));
+    let copy_count = outcomes().filter(|outcome| outcome.is_ok()).count();
+    let min_copy_count = state.get_min_copy_count();
+    if copy_count >= min_copy_count {
+        return Ok(());
+    }
+    let failure = outcomes().find_map(|outcome| outcome.clone().err());
+    let failure = failure.unwrap_or_else(|| create_unavailable_error("too few of its replicas are up"));
+    let range = partition.range;
+    Err(failure
+        .with_context(format!("hash range {range} was staged on {copy_count} of {min_copy_count} required nodes")))
+}

@@ -1,0 +1,187 @@
+//! Groups live batches into segments.
+//!
+//! Invariants:
+//! - A segment holds batches of one dataset.
+//! - In a segment of several batches, batch `i` is input `i` of its slice, so replicas can drop the void ones.
+//!   A batch that arrives as several inputs therefore gets a segment of its own.
+//! - Segments reach the [`Committer`] in the order of their numbers, though they are written concurrently.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+use userseq_catalog::{DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence};
+use userseq_model::{EventBatch, HashRange, Result};
+use userseq_storage::{Slice, StorageError};
+
+use super::admission::Admission;
+use super::committer::{Committer, PendingSegment, Reply};
+use super::holders::replicate_segment;
+use crate::context::{Context, create_unavailable_error};
+use crate::slices::{FileKey, Piece, WriteFile, encode_file};
+
+/// The fewest segments that one writer sorts and replicates at a time.
+const MIN_CONCURRENT_SEGMENT_COUNT: usize = 4;
+
+struct QueuedBatch {
+    dataset_id: DatasetId,
+    inputs: Vec<EventBatch>,
+    event_count: usize,
+    key: Option<IdempotencyKey>,
+    reply: Reply,
+    permit: OwnedSemaphorePermit,
+}
+
+/// The log writer of this node.
+pub(crate) struct Writer {
+    admission: Arc<Admission>,
+    queue: mpsc::UnboundedSender<QueuedBatch>,
+}
+
+impl Writer {
+    pub fn start(context: &Arc<Context>) -> Self {
+        let (queue, receiver) = mpsc::unbounded_channel();
+        let grouper = Grouper {
+            context: context.clone(),
+            queue: receiver,
+            committer: Committer::start(context),
+            write_slots: Arc::new(Semaphore::new(context.config.get_job_limit().max(MIN_CONCURRENT_SEGMENT_COUNT))),
+            lease_id: None,
+            next_number: 0,
+        };
+        context.environment().spawn(grouper.run());
+        Self { admission: Admission::start(context), queue }
+    }
+
+    /// Commits `inputs`, which follow the dataset's schema, as one batch. After an error other than `overloaded` the
+    /// batch may still commit.
+    pub async fn append(
+        &self,
+        dataset_id: DatasetId,
+        inputs: Vec<EventBatch>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Sequence> {
+        let event_count = inputs.iter().map(EventBatch::len).sum();
+        let permit = self.admission.admit(event_count)?;
+        let (reply, receiver) = oneshot::channel();
+        // If the node has shut down, the batch and with it `reply` are dropped.
+        let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, reply, permit });
+        receiver.await.map_err(|_| create_unavailable_error("the node shut down"))?
+    }
+}
+
+struct Grouper {
+    context: Arc<Context>,
+    queue: mpsc::UnboundedReceiver<QueuedBatch>,
+    committer: Committer,
+    write_slots: Arc<Semaphore>,
+    lease_id: Option<LeaseId>,
+    next_number: u64,
+}
+
+impl Grouper {
+    async fn run(mut self) {
+        let mut next_start = Instant::now();
+        while let Some(batches) = self.receive_batches(next_start).await {
+            next_start = Instant::now() + self.context.settings().group_commit_interval;
+            match self.get_lease().await {
+                Ok(lease_id) => {
+                    for group in group_batches(batches) {
+                        self.start_segment(lease_id, group).await;
+                    }
+                }
+                Err(error) => {
+                    let queued_batches = std::iter::from_fn(|| self.queue.try_recv().ok());
+                    for batch in batches.into_iter().chain(queued_batches) {
+                        let _ = batch.reply.send(Err(error.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Waits for a batch, then collects more until `deadline` has passed or they fill a segment.
+    async fn receive_batches(&mut self, deadline: Instant) -> Option<Vec<QueuedBatch>> {
+        let mut batches = vec![self.queue.recv().await?];
+        let mut event_count = batches[0].event_count;
+        while event_count < self.context.settings().segment_event_count {
+            let batch = match self.queue.try_recv() {
+                Ok(batch) => batch,
+                Err(_) if Instant::now() >= deadline => break,
+                Err(_) => match tokio::time::timeout_at(deadline, self.queue.recv()).await {
+                    Ok(batch) => batch?,
+                    Err(_) => break,
+                },
+            };
+            event_count += batch.event_count;
+            batches.push(batch);
+        }
+        Some(batches)
+    }
+
+    /// Returns the writer's lease, opening another if the catalog has closed it.
+    async fn get_lease(&mut self) -> Result<LeaseId> {
+        let catalog = &self.context.catalog;
+        if let Some(lease_id) = self.lease_id.filter(|lease_id| catalog.get_state().leases.contains_key(lease_id)) {
+            return Ok(lease_id);
+        }
+        // One token per boot: an attempt that timed out but committed is found again instead of leaking its lease.
+        let (owner, boot_id) = (catalog.node_id(), catalog.boot_id());
+        Ok(*self.lease_id.insert(catalog.propose(OpenLease { owner, boot_id, token: boot_id.0 }).await?))
+    }
+
+    async fn start_segment(&mut self, lease_id: LeaseId, group: Vec<QueuedBatch>) {
+        let slot = self.write_slots.clone().acquire_owned().await;
+        let id = SegmentId { lease_id, number: self.next_number };
+        self.next_number += 1;
+        let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for batch in group {
+            inputs.extend(batch.inputs);
+            batches.push(NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key));
+            replies.push(batch.reply);
+            permits.push(batch.permit);
+        }
+        let context = self.context.clone();
+        let write = self.context.environment().spawn(async move {
+            let _slot = slot;
+            write_segment(&context, id, inputs, batches).await
+        });
+        self.committer.push(PendingSegment { lease_id, write, replies, permits });
+    }
+}
+
+/// Distributes `batches` over segments, keeping the order of arrival within each dataset.
+fn group_batches(batches: Vec<QueuedBatch>) -> Vec<Vec<QueuedBatch>> {
+    let mut groups: Vec<Vec<QueuedBatch>> = Vec::new();
+    for batch in batches {
+        let last_group = groups.iter_mut().rfind(|group| group[0].dataset_id == batch.dataset_id);
+        match last_group.filter(|group| group[0].inputs.len() == 1 && batch.inputs.len() == 1) {
+            Some(group) => group.push(batch),
+            None => groups.push(vec![batch]),
+        }
+    }
+    groups
+}
+
+async fn write_segment(
+    context: &Context,
+    id: SegmentId,
+    inputs: Vec<EventBatch>,
+    batches: Vec<NewBatch>,
+) -> Result<NewSegment> {
+    let placement = context.catalog.get_state().placement.clone();
+    let min_cut_event_count = context.settings().min_cut_event_count;
+    let encode_segment = move || -> Result<_, StorageError> {
+        let slice = Slice::from_batches(&inputs)?;
+        let ranges = match slice.row_count() < min_cut_event_count {
+            true => vec![HashRange::FULL],
+            false => placement.partitions.iter().map(|partition| partition.range).collect(),
+        };
+        let pieces: Result<Vec<Piece>, _> = ranges.into_iter().map(|range| Piece::cut(&slice, range)).collect();
+        Ok(encode_file(&pieces?))
+    };
+    let content = context.environment().run_blocking(encode_segment).await?;
+    let byte_count = content.len() as u64;
+    let holders = replicate_segment(context, &WriteFile { key: FileKey::Segment(id), content }).await?;
+    Ok(NewSegment { number: id.number, holders, byte_count, batches })
+}

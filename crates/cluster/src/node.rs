@@ -1,0 +1,240 @@
+//! The interface of one node to its HTTP server and to tests.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use userseq_catalog::{
+    AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
+    LoadPart, Member, PutDataset, Sequence,
+};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Property, Result, Schema};
+use userseq_runtime::{NodeId, Rpc};
+use userseq_storage::Disk;
+
+use crate::context::{Context, create_unavailable_error};
+use crate::download::{Offers, Throttle};
+use crate::export::ExportService;
+use crate::replica::{CompactDataset, Replicas};
+use crate::slices::SliceFiles;
+use crate::{ClusterStatus, Export, LoadHandle, NodeConfig, SliceAddress, load, log, status};
+
+/// The timeout of one node's part of a compaction, whose duration grows with its data.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// The acknowledgement of a live batch or a bulk load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitReceipt {
+    /// The position of the commit in the commit order.
+    pub sequence: Sequence,
+    /// The number of rows received, duplicates included.
+    pub event_count: u64,
+}
+
+/// A running node. Cheap to clone. It runs until its environment shuts down.
+#[derive(Clone)]
+pub struct Node {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    writer: Arc<log::Writer>,
+}
+
+impl Node {
+    /// Starts a node on `disk` and registers its services with `rpc`. It joins its cluster in the background.
+    pub async fn start(config: NodeConfig, rpc: Rpc, disk: Arc<dyn Disk>) -> Result<Self> {
+        let catalog = Catalog::start(rpc.clone(), disk.clone(), config.catalog.clone()).await?;
+        let context = Context::start(config, rpc, catalog, disk);
+        let files = SliceFiles::start(context.clone()).await?;
+        let offers = Offers::start(&context);
+        let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
+        let replicas = Replicas::start(&context, files.clone(), offers.clone(), throttle.clone());
+        ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
+        context.environment().spawn(log::repair_segments(context.clone(), files, throttle));
+        let writer = Arc::new(log::Writer::start(&context));
+        Ok(Self { context, replicas, writer })
+    }
+
+    /// The node's catalog, which founds the cluster, describes it and knows whether the node is out of service.
+    pub fn catalog(&self) -> &Catalog {
+        &self.context.catalog
+    }
+
+    /// Fails, with the reason, unless the node has caught up with the catalog, opened its stores and is in service.
+    pub fn check_ready(&self) -> Result<()> {
+        self.catalog().check_ready()?;
+        self.context.check_in_service()?;
+        if !self.replicas.is_started() {
+            return Err(create_unavailable_error("the node is opening its stores"));
+        }
+        Ok(())
+    }
+
+    /// Stops the node as a crash would, and waits until it no longer touches its disk.
+    pub async fn shut_down(&self) {
+        self.context.environment().shut_down();
+        self.context.environment().wait_until_stopped().await;
+    }
+
+    /// Returns the state of the cluster.
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.catalog().check_ready()?;
+        Ok(status::collect_status(&self.context).await)
+    }
+
+    /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
+    pub async fn remove_node(&self, name: &str) -> Result<()> {
+        let state = self.catalog().read_linearizable().await?;
+        let is_named = |member: &&Member| {
+            member.peer.id.to_string() == name
+                || (member.peer.address == name && member.lifecycle != Lifecycle::Replaced)
+        };
+        let node_id = state.members.values().find(is_named).map(|member| member.peer.id);
+        let node_id =
+            node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))?;
+        drop(state);
+        self.catalog().propose(DrainMember { node_id }).await?;
+        let is_removed = |state: &CatalogState| {
+            state.members.get(&node_id).is_none_or(|member| member.lifecycle == Lifecycle::Removed)
+        };
+        self.context.wait_for(|state| is_removed(&state).then_some(())).await;
+        Ok(())
+    }
+
+    /// Creates a dataset or adds `properties` to it. `event_order` must be absent or equal to an existing one.
+    pub async fn put_dataset(
+        &self,
+        name: &str,
+        properties: Vec<Property>,
+        event_order: Option<Vec<String>>,
+    ) -> Result<Arc<Dataset>> {
+        self.catalog().check_ready()?;
+        Ok(self.catalog().propose(PutDataset { name: name.to_owned(), properties, event_order }).await?)
+    }
+
+    /// Returns a dataset. It exists if any node has acknowledged it, but may lack the newest properties.
+    pub async fn get_dataset(&self, name: &str) -> Result<Arc<Dataset>> {
+        self.catalog().check_ready()?;
+        if let Ok(dataset) = self.catalog().get_state().get_dataset(name) {
+            return Ok(dataset.clone());
+        }
+        self.catalog().read_linearizable().await?.get_dataset(name).cloned()
+    }
+
+    /// Returns the datasets that this node knows, by name.
+    pub fn list_datasets(&self) -> Result<Vec<Arc<Dataset>>> {
+        self.catalog().check_ready()?;
+        Ok(self.catalog().get_state().datasets.values().cloned().collect())
+    }
+
+    /// Commits `batches`, whose derived ids are already numbered, as one live batch.
+    ///
+    /// After `no_quorum` or `partition_unavailable` the batch may or may not commit. Repeating it with the same
+    /// `idempotency_key` within an hour, on any node, commits it at most once and returns its sequence.
+    pub async fn ingest(
+        &self,
+        dataset_name: &str,
+        batches: Vec<EventBatch>,
+        idempotency_key: Option<&str>,
+    ) -> Result<CommitReceipt> {
+        let mut dataset = self.get_dataset(dataset_name).await?;
+        self.context.check_in_service()?;
+        if check_properties(&dataset.schema, &batches).is_err() {
+            dataset = self.catalog().read_linearizable().await?.get_dataset(dataset_name)?.clone();
+            check_properties(&dataset.schema, &batches)?;
+        }
+        let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
+        let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
+        Ok(CommitReceipt { sequence: self.writer.append(dataset.id, batches, key).await?, event_count })
+    }
+
+    /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
+    pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
+        let dataset_id = self.get_dataset(dataset_name).await?.id;
+        let environment = self.context.environment();
+        let random_key = format!("{:016x}{:016x}", environment.generate_random(), environment.generate_random());
+        let key = IdempotencyKey::new(dataset_id, idempotency_key.unwrap_or(&random_key));
+        Ok(LoadHandle::from(&*self.catalog().propose(BeginLoad { dataset_id, key }).await?))
+    }
+
+    /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
+    pub async fn add_load_slice(&self, load_id: u64, address: SliceAddress, slice: Bytes) -> Result<u64> {
+        self.catalog().check_ready()?;
+        load::stage_slice(&self.context, LoadId(load_id), address, slice).await
+    }
+
+    /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts.
+    pub async fn finish_load_part(&self, load_id: u64, part_number: u32, part: LoadPart) -> Result<()> {
+        self.catalog().check_ready()?;
+        self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;
+        Ok(())
+    }
+
+    /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
+    pub async fn commit_load(&self, load_id: u64) -> Result<CommitReceipt> {
+        self.catalog().check_ready()?;
+        load::commit_load(&self.context, LoadId(load_id)).await
+    }
+
+    /// Discards a load that is not committed.
+    pub async fn abort_load(&self, load_id: u64) -> Result<()> {
+        self.catalog().check_ready()?;
+        Ok(self.catalog().propose(AbortLoad { load_id: LoadId(load_id) }).await?)
+    }
+
+    /// Folds every commit acknowledged so far into the base of each live replica, and waits until it is visible.
+    pub async fn compact(&self, dataset_name: &str) -> Result<()> {
+        self.catalog().check_ready()?;
+        let state = self.catalog().read_linearizable().await?;
+        let request = CompactDataset { dataset_id: state.get_dataset(dataset_name)?.id, sequence: state.last_sequence };
+        self.wait_until_published(request.sequence).await?;
+        let state = self.catalog().get_state();
+        let node_ids = state.placement.partitions.iter().flat_map(|partition| partition.replicas.iter().copied());
+        let node_ids: BTreeSet<NodeId> = node_ids.filter(|node_id| state.is_up(*node_id)).collect();
+        let calls = node_ids.into_iter().map(|node_id| self.context.call(node_id, &request, COMPACTION_TIMEOUT));
+        let results = join_all(calls).await;
+        let ranges: BTreeSet<HashRange> = results.iter().flatten().flatten().copied().collect();
+        let is_compacted =
+            |hash| ranges.range(..=HashRange::new(hash, u64::MAX)).rev().any(|range| range.contains(hash));
+        // A hash without a compacted replica lies at the start of the hash space or right after a compacted range.
+        let range_starts = ranges.iter().filter_map(|range| range.last.checked_add(1));
+        let Some(hash) = range_starts.chain([0]).find(|hash| !is_compacted(*hash)) else { return Ok(()) };
+        let failure = results.into_iter().find_map(Result::err).unwrap_or(create_unavailable_error("none is up"));
+        Err(failure.with_context(format!("no replica of hash {hash:016x} was compacted")))
+    }
+
+    async fn wait_until_published(&self, sequence: Sequence) -> Result<()> {
+        let find_outcome = |state: Arc<CatalogState>| match state.count_unavailable_partitions() {
+            _ if state.published.sequence >= sequence => Some(Ok(())),
+            0 => None,
+            count => Some(Err(create_unavailable_error(format!("{count} partitions have no live replica")))),
+        };
+        let outcome =
+            tokio::time::timeout(self.context.settings().bulk_rpc_timeout, self.context.wait_for(find_outcome));
+        outcome.await.map_err(|_| Error::new(ErrorCode::Timeout, format!("sequence {sequence} is not visible yet")))?
+    }
+
+    /// Starts to read the snapshot `sequence`, or the newest, of a dataset.
+    pub async fn export(&self, dataset_name: &str, sequence: Option<Sequence>) -> Result<Export> {
+        self.get_dataset(dataset_name).await?;
+        let state = self.catalog().get_state();
+        let sequence = sequence.unwrap_or(state.published.sequence);
+        if state.find_snapshot(sequence).is_none() {
+            return Err(Error::new(ErrorCode::SnapshotExpired, format!("snapshot {sequence} is not retained")));
+        }
+        Ok(Export::start(self.context.clone(), state.get_dataset(dataset_name)?.clone(), sequence).await)
+    }
+}
+
+fn check_properties(schema: &Schema, batches: &[EventBatch]) -> Result<()> {
+    for (name, column) in batches.iter().flat_map(|batch| &batch.properties) {
+        let (expected_type, actual_type) = (schema.require_property(name)?.1, column.property_type());
+        if actual_type != expected_type {
+            return Err(Error::invalid_request(format!(
+                "property {name:?} has type {expected_type}, not {actual_type}"
+            )));
+        }
+    }
+    Ok(())
+}

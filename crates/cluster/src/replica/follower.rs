@@ -1,0 +1,149 @@
+//! Applies the commit log to one store.
+//!
+//! Invariants:
+//! - Commits are applied in sequence order, without a gap, and only once their epoch is closed.
+//! - No step spans an epoch boundary, so the store retains every snapshot that the catalog can publish.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use userseq_catalog::{CatalogState, Commit, Dataset, LoadId, Segment, Sequence};
+use userseq_model::HashRange;
+use userseq_storage::{Slice, StorageError};
+
+use super::Replicas;
+use super::state::{Interruption, OpenStore, Replica};
+use crate::slices::Piece;
+
+/// A step takes no further segment once it reads about this many bytes.
+const MAX_STEP_BYTES: u64 = 16 << 20;
+
+/// What a store applies next.
+enum Step {
+    /// The segments of the dataset up to `sequence`, possibly none.
+    Live {
+        sequence: Sequence,
+        segments: Vec<Arc<Segment>>,
+    },
+    Load {
+        sequence: Sequence,
+        load_id: LoadId,
+    },
+}
+
+impl Replicas {
+    pub(super) async fn follow_log(
+        &self,
+        replica: &Replica,
+        store: &Arc<OpenStore>,
+    ) -> Result<Infallible, Interruption> {
+        let mut changes = self.context.watch_changes();
+        loop {
+            changes.mark_unchanged();
+            let state = self.context.catalog.get_state();
+            let dataset = state.get_dataset_by_id(replica.key.dataset_id).expect("datasets are never removed").clone();
+            let step = plan_step(&state, &dataset, replica.key.range, store.applied_sequence())?;
+            match step {
+                Some(Step::Live { sequence, segments }) => {
+                    self.apply_segments(state, dataset, store, sequence, segments).await?
+                }
+                Some(Step::Load { sequence, load_id }) => self.apply_load(store, sequence, load_id).await?,
+                None => {
+                    drop(state);
+                    changes.changed().await.expect("the context outlives its tasks");
+                }
+            }
+        }
+    }
+
+    /// Applies `segments`, or pauses and applies nothing if one of them cannot be read now.
+    async fn apply_segments(
+        &self,
+        state: Arc<CatalogState>,
+        dataset: Arc<Dataset>,
+        store: &Arc<OpenStore>,
+        sequence: Sequence,
+        segments: Vec<Arc<Segment>>,
+    ) -> Result<(), StorageError> {
+        let pieces = match self.files.fetch_segments(&state, &segments, store.hash_range()).await {
+            Ok(pieces) => pieces,
+            Err(error) => {
+                tracing::debug!("{} is waiting for the log: {error}", store.key());
+                self.context.sleep_before_retry().await;
+                return Ok(());
+            }
+        };
+        let apply = move |store: &OpenStore| {
+            let slices = remove_void_batches(&segments, pieces)?;
+            store.apply_unless_frozen(|| store.apply_live(sequence, &dataset.schema, &slices))
+        };
+        store.run_job(&self.context, apply).await?;
+        self.notify_change();
+        store.memory_merge_request.notify_one();
+        self.limit_memory(store).await
+    }
+
+    /// Applies a committed load, or waits briefly and applies nothing if it is not prepared yet.
+    async fn apply_load(
+        &self,
+        store: &Arc<OpenStore>,
+        sequence: Sequence,
+        load_id: LoadId,
+    ) -> Result<(), StorageError> {
+        let Some(load) = self.take_prepared_load(store, load_id).await else { return Ok(()) };
+        let apply = move |store: &OpenStore| store.apply_unless_frozen(|| store.apply_load(sequence, load));
+        store.run_job(&self.context, apply).await?;
+        self.notify_change();
+        // The staged slices can be deleted, and the base swapped, as soon as the load is in the manifest.
+        store.flush_request.notify_one();
+        Ok(())
+    }
+}
+
+/// Returns the step after `applied_sequence`, or `None` if every closed epoch is applied.
+fn plan_step(
+    state: &CatalogState,
+    dataset: &Dataset,
+    range: HashRange,
+    applied_sequence: Sequence,
+) -> Result<Option<Step>, Interruption> {
+    if applied_sequence < dataset.created_sequence {
+        return Ok(Some(Step::Live { sequence: dataset.created_sequence, segments: Vec::new() }));
+    }
+    if applied_sequence < state.log_floor {
+        return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
+    }
+    let Some(epoch) = state.iterate_epochs(applied_sequence).next() else { return Ok(None) };
+    let (mut last_sequence, mut segments, mut byte_count) = (applied_sequence, Vec::new(), 0);
+    for (sequence, commit) in state.iterate_commits(applied_sequence, epoch.sequence) {
+        match commit {
+            Commit::Load(load) if load.dataset_id == dataset.id => {
+                if last_sequence == applied_sequence {
+                    return Ok(Some(Step::Load { sequence, load_id: load.id }));
+                }
+                break;
+            }
+            Commit::Segment(segment) if segment.batches.iter().any(|batch| batch.dataset_id == dataset.id) => {
+                byte_count += ((u128::from(segment.byte_count) * range.width()) >> u64::BITS) as u64;
+                segments.push(segment.clone());
+            }
+            Commit::Load(_) | Commit::Segment(_) => {}
+        }
+        last_sequence = sequence;
+        if byte_count >= MAX_STEP_BYTES {
+            break;
+        }
+    }
+    Ok(Some(Step::Live { sequence: last_sequence, segments }))
+}
+
+/// Returns the slices of `pieces`, one per segment, without the batches that repeated an idempotency key.
+fn remove_void_batches(segments: &[Arc<Segment>], pieces: Vec<Piece>) -> Result<Vec<Slice>, StorageError> {
+    let slices = segments.iter().zip(pieces).filter_map(|(segment, piece)| Some((segment, piece.slice?)));
+    slices
+        .map(|(segment, slice)| {
+            let void_indexes = (0..segment.batches.len()).filter(|&index| segment.batches[index].sequence.is_none());
+            slice.without_batches(&void_indexes.collect::<Vec<_>>())
+        })
+        .collect()
+}

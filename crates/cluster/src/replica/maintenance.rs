@@ -1,0 +1,140 @@
+//! The background work of one store: flushes, merges, the base swap, snapshot expiry and scrubs.
+//!
+//! None of it changes what a retained snapshot contains.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::timeout;
+use userseq_catalog::{DatasetId, Sequence};
+use userseq_model::{HashRange, Result};
+use userseq_runtime::Request;
+use userseq_storage::{StorageError, Store};
+
+use super::Replicas;
+use super::state::{Interruption, OpenStore, Replica};
+use crate::context::{create_unavailable_error, wait_for};
+
+/// Merges everything up to `sequence` into the base of each of the recipient's stores, and returns their ranges.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CompactDataset {
+    pub dataset_id: DatasetId,
+    pub sequence: Sequence,
+}
+
+impl Request for CompactDataset {
+    const SERVICE: &'static str = "replica.compact_dataset";
+    type Response = Result<Vec<HashRange>>;
+}
+
+impl Replicas {
+    pub(super) async fn maintain_store(
+        &self,
+        replica: &Replica,
+        store: &Arc<OpenStore>,
+    ) -> Result<Infallible, Interruption> {
+        let (limits, memory_request, disk_request) =
+            (&self.limits, &store.memory_merge_request, &store.disk_merge_request);
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.flush_periodically(store) => result,
+            result = self.merge_on_request(store, memory_request, &limits.memory_merges, Store::merge_deltas) => result,
+            result = self.merge_on_request(store, disk_request, &limits.disk_merges, Store::merge_deltas) => result,
+            never = self.release_snapshots(replica, store) => Ok(never),
+            result = self.scrub_periodically(store) => result,
+        };
+        Err(error.into())
+    }
+
+    async fn flush_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        loop {
+            let delay = self.context.environment().add_jitter(self.context.settings().flush_interval);
+            let _ = timeout(delay, store.flush_request.notified()).await;
+            self.flush_store(store).await?;
+        }
+    }
+
+    async fn flush_store(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        let _permit = self.limits.flushes.acquire().await;
+        store.run_job(&self.context, |store| store.flush()).await?;
+        self.notify_change();
+        store.disk_merge_request.notify_one();
+        Ok(())
+    }
+
+    /// Requests a flush if `store` exceeds its share of the node's memory, and waits for one if it exceeds it twice.
+    pub(super) async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        let replica_count = self.get_table().replicas.len().max(1) as u64;
+        let byte_limit = self.context.config.get_unflushed_byte_limit() / replica_count;
+        let memory_bytes = store.statistics().memory_bytes;
+        if memory_bytes > 2 * byte_limit {
+            self.flush_store(store).await?;
+        } else if memory_bytes > byte_limit {
+            store.flush_request.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn merge_on_request(
+        &self,
+        store: &Arc<OpenStore>,
+        request: &Notify,
+        limit: &Semaphore,
+        merge: fn(&Store) -> Result<bool, StorageError>,
+    ) -> Result<Infallible, StorageError> {
+        loop {
+            let permit = limit.acquire().await;
+            let has_merged = store.run_job(&self.context, move |store| merge(store)).await?;
+            drop(permit);
+            if !has_merged {
+                request.notified().await;
+            }
+        }
+    }
+
+    async fn release_snapshots(&self, replica: &Replica, store: &Arc<OpenStore>) -> Infallible {
+        loop {
+            tokio::time::sleep(self.context.config.catalog.epoch_interval).await;
+            let floor = self.get_snapshot_floor(&self.context.catalog.get_state(), replica.key.dataset_id);
+            if floor.min(store.applied_sequence()) > store.floor() {
+                let store = store.clone();
+                self.context.environment().run_blocking(move || store.set_floor(floor)).await;
+            }
+        }
+    }
+
+    async fn scrub_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        loop {
+            let delay = self.context.environment().add_jitter(self.context.settings().scrub_interval);
+            let _ = timeout(delay, store.scrub_request.notified()).await;
+            let _permit = self.limits.scrubs.acquire().await;
+            store.run_job(&self.context, |store| store.scrub()).await?;
+        }
+    }
+
+    pub(super) async fn serve_compaction(self: Arc<Self>, request: CompactDataset) -> Result<Vec<HashRange>> {
+        let CompactDataset { dataset_id, sequence } = request;
+        let list_current_stores = || {
+            let table = self.get_table();
+            let replicas = table.iterate_replicas(dataset_id, HashRange::FULL);
+            let stores: Vec<_> = replicas.filter_map(|replica| Some((replica.clone(), replica.get_store()?))).collect();
+            stores.iter().all(|(_, store)| store.applied_sequence() >= sequence).then_some(stores)
+        };
+        let stores =
+            timeout(self.context.settings().bulk_rpc_timeout, wait_for(&self.changes, list_current_stores)).await;
+        let stores =
+            stores.map_err(|_| create_unavailable_error(format!("a replica has not applied sequence {sequence}")))?;
+        try_join_all(stores.iter().map(|(replica, store)| self.compact_store(replica, store))).await
+    }
+
+    async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
+        let _permit = self.limits.disk_merges.acquire().await;
+        let result = store.run_job(&self.context, |store| store.compact()).await;
+        result.inspect_err(|error| replica.report_damage(store, error.to_string()))?;
+        self.notify_change();
+        Ok(store.hash_range())
+    }
+}

@@ -1,0 +1,240 @@
+//! The replicas of this node: one store per dataset and partition that the placement assigns to it.
+//!
+//! Invariants:
+//! - A snapshot is returned only by stores that have applied exactly the commits up to it, and only if they tile the
+//!   requested range. Being listed in the placement proves nothing.
+//! - Nothing is served, reported or deleted before the catalog's read after the boot.
+//! - A report never overstates: the catalog publishes snapshots and truncates the log on its word.
+//!
+//! [`placement`] creates and removes replicas. Each then runs as one task, which alternates between [`recovery`] and
+//! following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it.
+
+mod directories;
+mod follower;
+mod maintenance;
+mod placement;
+mod preparation;
+mod recovery;
+mod report;
+mod state;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+use userseq_catalog::{CatalogState, DatasetId, Placement, Sequence};
+use userseq_model::HashRange;
+use userseq_storage::{Snapshot, StorageError};
+
+use self::directories::Directories;
+pub(crate) use self::maintenance::CompactDataset;
+pub(crate) use self::preparation::PollLoad;
+use self::recovery::CopyQueue;
+use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
+use crate::context::{Context, wait_for};
+use crate::download::{Offers, Throttle};
+use crate::slices::SliceFiles;
+
+/// Why this node cannot answer for a hash range at a snapshot. Another replica may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("the node does not store the hash range")]
+    NotReplica,
+    #[error("the replica has not applied the snapshot yet")]
+    Behind,
+    #[error("the replica no longer retains the snapshot")]
+    Expired,
+    #[error("the replica is starting, out of service or being copied from a peer")]
+    Recovering,
+}
+
+/// The replicas that exist for one placement.
+#[derive(Default)]
+struct Table {
+    /// Has version 0 until the stores on disk are open.
+    placement: Arc<Placement>,
+    replicas: BTreeMap<ReplicaKey, Arc<Replica>>,
+}
+
+impl Table {
+    fn iterate_replicas(&self, dataset_id: DatasetId, range: HashRange) -> impl Iterator<Item = &Arc<Replica>> {
+        let first_key = ReplicaKey { dataset_id, range: HashRange::new(0, 0) };
+        let replicas = self.replicas.range(first_key..).take_while(move |(key, _)| key.dataset_id == dataset_id);
+        replicas.filter(move |(key, _)| key.range.intersect(range).is_some()).map(|(_, replica)| replica)
+    }
+}
+
+/// Bounds on the background work of all replicas together.
+struct Limits {
+    memory_merges: Semaphore,
+    disk_merges: Semaphore,
+    flushes: Semaphore,
+    preparations: Semaphore,
+    scrubs: Semaphore,
+    copies: CopyQueue,
+    throttle: Arc<Throttle>,
+}
+
+pub(crate) struct Replicas {
+    context: Arc<Context>,
+    files: Arc<SliceFiles>,
+    offers: Arc<Offers>,
+    directories: Directories,
+    limits: Limits,
+    table: Mutex<Arc<Table>>,
+    /// Notifies of every change of the table or of a replica's phase, sequences or prepared loads.
+    changes: watch::Sender<()>,
+    /// The snapshots that exports are reading, and when each pin expires.
+    pins: Mutex<BTreeMap<(DatasetId, Sequence), Instant>>,
+}
+
+impl Replicas {
+    pub fn start(
+        context: &Arc<Context>,
+        files: Arc<SliceFiles>,
+        offers: Arc<Offers>,
+        throttle: Arc<Throttle>,
+    ) -> Arc<Self> {
+        let job_limit = context.config.get_job_limit();
+        let limits = Limits {
+            memory_merges: Semaphore::new(job_limit),
+            disk_merges: Semaphore::new(job_limit.div_ceil(2)),
+            flushes: Semaphore::new(job_limit),
+            preparations: Semaphore::new(job_limit),
+            scrubs: Semaphore::new(1),
+            copies: CopyQueue::default(),
+            throttle,
+        };
+        let replicas = Arc::new(Self {
+            context: context.clone(),
+            files,
+            offers,
+            directories: Directories::default(),
+            limits,
+            table: Mutex::default(),
+            changes: watch::Sender::new(()),
+            pins: Mutex::default(),
+        });
+        context.register(&replicas, Self::serve_copy);
+        context.register(&replicas, Self::serve_load_poll);
+        context.register(&replicas, Self::serve_compaction);
+        context.register(&replicas, Self::serve_progress);
+        context.environment().spawn(replicas.clone().follow_placement());
+        context.environment().spawn(replicas.clone().report_progress());
+        replicas
+    }
+
+    /// Returns whether the stores on disk have been opened.
+    pub fn is_started(&self) -> bool {
+        self.get_table().placement.version > 0
+    }
+
+    /// Returns snapshots at `sequence`, each with its part of `range`. The parts tile `range`.
+    ///
+    /// `sequence` must have been published. Waits up to `timeout` for a replica that is about to reach it.
+    pub async fn get_snapshots(
+        &self,
+        dataset_id: DatasetId,
+        range: HashRange,
+        sequence: Sequence,
+        timeout: Duration,
+    ) -> Result<Vec<(Snapshot, HashRange)>, Refusal> {
+        let find_snapshots = || match self.try_get_snapshots(dataset_id, range, sequence) {
+            Err(Refusal::Behind) => None,
+            result => Some(result),
+        };
+        tokio::time::timeout(timeout, wait_for(&self.changes, find_snapshots)).await.unwrap_or(Err(Refusal::Behind))
+    }
+
+    fn try_get_snapshots(
+        &self,
+        dataset_id: DatasetId,
+        range: HashRange,
+        sequence: Sequence,
+    ) -> Result<Vec<(Snapshot, HashRange)>, Refusal> {
+        let table = self.get_table();
+        if table.placement.version == 0 || self.context.check_in_service().is_err() {
+            return Err(Refusal::Recovering);
+        }
+        let mut snapshots = Vec::new();
+        for replica in table.iterate_replicas(dataset_id, range) {
+            let store = replica.get_store().ok_or(Refusal::Recovering)?;
+            let snapshot = store.snapshot(sequence).map_err(|error| match error {
+                StorageError::SnapshotUnavailable { applied_sequence, .. } if applied_sequence < sequence => {
+                    Refusal::Behind
+                }
+                StorageError::SnapshotUnavailable { .. } => Refusal::Expired,
+                error => {
+                    replica.report_damage(&store, error.to_string());
+                    Refusal::Recovering
+                }
+            })?;
+            snapshots.extend(snapshot.hash_range().intersect(range).map(|part| (snapshot, part)));
+        }
+        if range.is_tiled_by(snapshots.iter().map(|(_, part)| *part)) {
+            return Ok(snapshots);
+        }
+        let partitions = table.placement.find_partitions(range);
+        let is_new_dataset = partitions.iter().all(|partition| partition.is_stored_on(self.context.node_id()));
+        Err(if is_new_dataset { Refusal::Behind } else { Refusal::NotReplica })
+    }
+
+    /// Starts a scrub of the stores that intersect `range`. Those that fail it are replaced by a copy from a peer.
+    pub fn report_corruption(&self, dataset_id: DatasetId, range: HashRange) {
+        let table = self.get_table();
+        let stores = table.iterate_replicas(dataset_id, range).filter_map(|replica| replica.get_store());
+        stores.for_each(|store| store.scrub_request.notify_one());
+    }
+
+    /// Retains the snapshot `sequence` for `duration`, in every store that still has it.
+    pub fn pin_snapshot(&self, dataset_id: DatasetId, sequence: Sequence, duration: Duration) {
+        self.pins.lock().insert((dataset_id, sequence), Instant::now() + duration);
+    }
+
+    /// Returns the oldest snapshot that the stores of a dataset must retain.
+    fn get_snapshot_floor(&self, state: &CatalogState, dataset_id: DatasetId) -> Sequence {
+        let mut pins = self.pins.lock();
+        pins.retain(|_, expiry_time| *expiry_time > Instant::now());
+        let pinned_sequences = pins.keys().filter(|(id, _)| *id == dataset_id).map(|(_, sequence)| *sequence);
+        pinned_sequences.fold(state.get_snapshot_floor(), Sequence::min)
+    }
+
+    fn get_table(&self) -> Arc<Table> {
+        self.table.lock().clone()
+    }
+
+    fn notify_change(&self) {
+        self.changes.send_replace(());
+    }
+
+    /// Keeps `replica` current until its task is aborted or the node goes out of service.
+    async fn run_replica(self: Arc<Self>, replica: Arc<Replica>) {
+        loop {
+            let store = match replica.get_store() {
+                Some(store) => store,
+                None => match self.recover(&replica).await {
+                    Some(store) => store,
+                    None => return,
+                },
+            };
+            let interruption = self.run_store(&replica, &store).await;
+            replica.report_damage(&store, interruption.to_string());
+            self.notify_change();
+        }
+    }
+
+    async fn run_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Interruption {
+        let Err(interruption) = tokio::select! {
+            biased;
+            () = store.damage_report.notified() => Err(Interruption::Damaged),
+            result = self.follow_log(replica, store) => result,
+            result = self.prepare_loads(replica, store) => result,
+            result = self.maintain_store(replica, store) => result,
+        };
+        interruption
+    }
+}

@@ -1,0 +1,121 @@
+//! Makes the node's replicas match the catalog's placement and datasets.
+//!
+//! Invariant: a store is frozen before it is split. Its parts therefore start at least as durable as anything that was
+//! reported for it. It keeps answering queries until they replace it in one step.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use userseq_catalog::{CatalogState, Sequence};
+use userseq_runtime::Task;
+use userseq_storage::{StorageError, Store};
+
+use super::directories::open_store;
+use super::state::{OpenStore, Replica, ReplicaKey};
+use super::{Replicas, Table};
+use crate::context::Context;
+
+type Tasks = BTreeMap<ReplicaKey, Task<()>>;
+
+impl Replicas {
+    pub(super) async fn follow_placement(self: Arc<Self>) {
+        self.context.catalog.wait_until_ready().await;
+        let Err(error) = self.reconcile_forever().await;
+        self.context.catalog.take_out_of_service(&error.to_string());
+    }
+
+    async fn reconcile_forever(self: &Arc<Self>) -> Result<Infallible, StorageError> {
+        let get_key = |state: &CatalogState| (state.placement.version, state.datasets.len());
+        let (mut tasks, mut boot_stores) = (Tasks::new(), self.open_stores().await?);
+        loop {
+            let state = self.context.catalog.get_state();
+            self.reconcile(&state, &mut tasks, std::mem::take(&mut boot_stores)).await?;
+            let reconciled_key = get_key(&state);
+            drop(state);
+            loop {
+                let change = self.context.wait_for(|state| (get_key(&state) != reconciled_key).then_some(()));
+                match tokio::time::timeout(2 * self.context.settings().retry_interval, change).await {
+                    Ok(()) => break,
+                    Err(_) => self.collect_directories().await?,
+                }
+            }
+        }
+    }
+
+    /// Replaces the table. New replicas start from `sources` or from the replicas that they succeed, if possible.
+    async fn reconcile(
+        self: &Arc<Self>,
+        state: &CatalogState,
+        tasks: &mut Tasks,
+        mut sources: Vec<Arc<OpenStore>>,
+    ) -> Result<(), StorageError> {
+        let assigned_keys = self.list_assigned_keys(state);
+        let mut replicas = self.get_table().replicas.clone();
+        let released: Vec<_> = replicas.extract_if(.., |key, _| !assigned_keys.contains_key(key)).collect();
+        for (key, replica) in released {
+            tasks.remove(&key);
+            sources.extend(replica.get_store());
+        }
+        let creations = assigned_keys.iter().filter(|(key, _)| !replicas.contains_key(key)).map(|(&key, &created)| {
+            let creation = self.create_store(state, key, created, &sources);
+            async move { creation.await.map(|store| Arc::new(Replica::new(key, created, store))) }
+        });
+        let new_replicas = try_join_all(creations.collect::<Vec<_>>()).await?;
+        replicas.extend(new_replicas.iter().map(|replica| (replica.key, replica.clone())));
+        *self.table.lock() = Arc::new(Table { placement: state.placement.clone(), replicas });
+        for replica in new_replicas {
+            tasks.insert(
+                replica.key,
+                self.context.environment().spawn(self.clone().run_replica(replica)).abort_on_drop(),
+            );
+        }
+        self.notify_change();
+        Ok(())
+    }
+
+    /// Returns the replicas that this node should have, each with its dataset's creation sequence.
+    fn list_assigned_keys(&self, state: &CatalogState) -> BTreeMap<ReplicaKey, Sequence> {
+        let partitions = state.placement.partitions.iter();
+        let ranges = partitions.filter(|partition| partition.is_stored_on(self.context.node_id()));
+        let keys = ranges.map(|partition| partition.range).flat_map(|range| {
+            let datasets = state.datasets.values();
+            datasets.map(move |dataset| (ReplicaKey { dataset_id: dataset.id, range }, dataset.created_sequence))
+        });
+        keys.collect()
+    }
+
+    /// Returns a store for `key` if one can be made without a peer: the most advanced source that covers it, a part of
+    /// that source, or an empty store if the log still has all commits of the dataset.
+    async fn create_store(
+        &self,
+        state: &CatalogState,
+        key: ReplicaKey,
+        created_sequence: Sequence,
+        sources: &[Arc<OpenStore>],
+    ) -> Result<Option<Arc<OpenStore>>, StorageError> {
+        let covering_sources = sources.iter().filter(|source| source.key().covers(key));
+        let source = covering_sources.max_by_key(|source| (source.applied_sequence(), source.key() == key)).cloned();
+        let directory = self.directories.allocate(&self.context, key);
+        let result = match source {
+            Some(source) if source.key() == key => return Ok(Some(source)),
+            Some(source) => {
+                let derive_store = move |_: &Context| {
+                    source.freeze();
+                    Ok(OpenStore::new(Store::derive(&[&source], &directory.path, key.range)?, directory))
+                };
+                self.context.run_storage_job(derive_store).await
+            }
+            None if created_sequence < state.log_floor => return Ok(None),
+            None => self.context.run_storage_job(move |context| open_store(context, directory)).await,
+        };
+        match result {
+            Err(error) if error.is_corruption() => {
+                tracing::warn!("{key} cannot be split from a local store: {error}");
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}

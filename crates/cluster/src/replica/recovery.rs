@@ -1,0 +1,184 @@
+//! Gives a replica a store when it has none: as the target of a move, or after an old, empty or damaged disk.
+//!
+//! Replicas merge differently, so their files are not interchangeable. A copy takes the whole range from one pinned
+//! manifest of one peer, verifies it and installs it atomically. Meanwhile the replica holds the log floor at the
+//! copy's sequence; if the floor passes it regardless, the follower notices and the recovery starts over.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use userseq_catalog::{DatasetId, Sequence};
+use userseq_model::{HashRange, Result};
+use userseq_runtime::{NodeId, Request};
+use userseq_storage::Installer;
+
+use super::Replicas;
+use super::directories::open_store;
+use super::state::{OpenStore, Phase, Replica, ReplicaKey};
+use crate::context::{Context, create_unavailable_error, wait_for};
+use crate::download::{Download, Offer};
+
+/// The number of stores that one node copies at a time.
+const CONCURRENT_COPY_COUNT: usize = 2;
+
+/// Pins the files of a store that covers `range`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BeginCopy {
+    dataset_id: DatasetId,
+    range: HashRange,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PinnedStore {
+    sequence: Sequence,
+    manifest: Bytes,
+    file_names: Vec<String>,
+    offer: Offer,
+}
+
+impl Request for BeginCopy {
+    const SERVICE: &'static str = "replica.begin_copy";
+    type Response = Result<PinnedStore>;
+}
+
+impl Replicas {
+    /// Retries until `replica` has a store. Returns `None` if the node is out of service.
+    pub(super) async fn recover(&self, replica: &Replica) -> Option<Arc<OpenStore>> {
+        for attempt in 1_u32.. {
+            self.context.check_in_service().ok()?;
+            let result = self.obtain_store(replica).await;
+            replica.set_phase(result.clone().map_or(Phase::Waiting, Phase::Serving));
+            self.notify_change();
+            match result {
+                Ok(store) => return Some(store),
+                Err(error) if attempt.is_power_of_two() => tracing::warn!("{} is not recovered: {error}", replica.key),
+                Err(_) => {}
+            }
+            self.context.sleep_before_retry().await;
+        }
+        None
+    }
+
+    async fn obtain_store(&self, replica: &Replica) -> Result<Arc<OpenStore>> {
+        let (key, state) = (replica.key, self.context.catalog.get_state());
+        if replica.created_sequence >= state.log_floor {
+            let directory = self.directories.allocate(&self.context, key);
+            return Ok(self.context.run_storage_job(move |context| open_store(context, directory)).await?);
+        }
+        let partition = &state.placement.find_partitions(key.range)[0];
+        let sources =
+            self.context.order_peers(&state, partition.iterate_nodes().filter(|node_id| state.is_up(*node_id)));
+        drop(state);
+        let _turn = self.limits.copies.wait_for_turn(sources.len(), key).await;
+        let mut failure = create_unavailable_error("no other replica is up");
+        for source in sources {
+            match self.copy_store(replica, source).await {
+                Ok(store) => return Ok(store),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn copy_store(&self, replica: &Replica, source: NodeId) -> Result<Arc<OpenStore>> {
+        let (context, key) = (&self.context, replica.key);
+        let request = BeginCopy { dataset_id: key.dataset_id, range: key.range };
+        let pinned_store = context.call(source, &request, context.settings().bulk_rpc_timeout).await?;
+        let PinnedStore { sequence, manifest, file_names, offer } = pinned_store;
+        let download = Download::new(context, source, offer);
+        if sequence < context.catalog.get_state().log_floor {
+            return Err(create_unavailable_error(format!("the replica on node {source} is below the log floor")));
+        }
+        context.check_disk_space(download.count_bytes()).await?;
+        replica.set_phase(Phase::Copying(sequence));
+        self.notify_change();
+
+        // Every job carries the directory with the installer, because it may outlive this task.
+        let directory = self.directories.allocate(context, key);
+        let begin = move |context: &Context| Ok((Installer::begin(context.disk.clone(), &directory.path)?, directory));
+        let mut installation = context.run_storage_job(begin).await?;
+        for (file_index, file_name) in file_names.into_iter().enumerate().take(download.file_count()) {
+            let mut chunks = download.read_chunks(file_index);
+            while let Some(chunk) = chunks.try_next().await? {
+                self.limits.throttle.wait_for_budget(chunk.len()).await;
+                let file_name = file_name.clone();
+                let append = move |_: &Context| installation.0.append(&file_name, &chunk).map(|()| installation);
+                installation = context.run_storage_job(append).await?;
+            }
+        }
+        let finish = move |context: &Context| {
+            let (installer, directory) = installation;
+            Ok(OpenStore::new(installer.finish(&manifest, key.range, context.settings().store.clone())?, directory))
+        };
+        let store = context.run_storage_job(finish).await?;
+        tracing::info!("copied {key} at sequence {sequence} from node {source} ({} bytes)", download.count_bytes());
+        Ok(store)
+    }
+
+    pub(super) async fn serve_copy(self: Arc<Self>, request: BeginCopy) -> Result<PinnedStore> {
+        let key = ReplicaKey { dataset_id: request.dataset_id, range: request.range };
+        let table = self.get_table();
+        let replica = table.iterate_replicas(key.dataset_id, key.range).find(|replica| replica.key.covers(key));
+        let store = replica.and_then(|replica| replica.get_store());
+        let address = self.context.rpc.address();
+        let store = store.ok_or_else(|| create_unavailable_error(format!("{address} has no store for {key}")))?;
+        let export = store.run_job(&self.context, |store| store.export()).await?;
+        self.notify_change();
+        // If the files are damaged, the recipient rejects them and this node must find out too.
+        store.scrub_request.notify_one();
+        let (file_names, files) = export.files.into_iter().unzip();
+        let offer = self.offers.pin_files(files);
+        Ok(PinnedStore { sequence: export.sequence, manifest: export.manifest, file_names, offer })
+    }
+}
+
+/// Admits a few copies at a time, those of the ranges with the fewest live sources first.
+#[derive(Default)]
+pub(super) struct CopyQueue {
+    state: Mutex<QueueState>,
+    changes: watch::Sender<()>,
+}
+
+type QueueEntry = (usize, ReplicaKey);
+
+#[derive(Default)]
+struct QueueState {
+    waiting: BTreeSet<QueueEntry>,
+    running: BTreeSet<QueueEntry>,
+}
+
+/// An entry of the queue. Dropping it leaves the queue.
+struct Turn<'a> {
+    queue: &'a CopyQueue,
+    entry: QueueEntry,
+}
+
+impl CopyQueue {
+    async fn wait_for_turn(&self, source_count: usize, key: ReplicaKey) -> Turn<'_> {
+        let turn = Turn { queue: self, entry: (source_count, key) };
+        let try_start = || {
+            let mut state = self.state.lock();
+            state.waiting.insert(turn.entry);
+            let is_next = state.running.len() < CONCURRENT_COPY_COUNT && state.waiting.first() == Some(&turn.entry);
+            is_next.then(|| state.waiting.remove(&turn.entry) && state.running.insert(turn.entry))
+        };
+        wait_for(&self.changes, try_start).await;
+        self.changes.send_replace(());
+        turn
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut state = self.queue.state.lock();
+        state.waiting.remove(&self.entry);
+        state.running.remove(&self.entry);
+        drop(state);
+        self.queue.changes.send_replace(());
+    }
+}

@@ -1,0 +1,166 @@
+//! The in-memory state of one replica.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use userseq_catalog::{DatasetId, LoadId, Sequence};
+use userseq_model::HashRange;
+use userseq_storage::{PreparedLoad, StorageError, Store};
+
+use super::directories::Directory;
+use crate::context::Context;
+use crate::slices::FetchError;
+
+/// The events that a replica holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ReplicaKey {
+    pub dataset_id: DatasetId,
+    pub range: HashRange,
+}
+
+impl ReplicaKey {
+    pub fn covers(self, other: Self) -> bool {
+        self.dataset_id == other.dataset_id && self.range.covers(other.range)
+    }
+}
+
+impl fmt::Display for ReplicaKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "hash range {} of dataset {}", self.range, self.dataset_id)
+    }
+}
+
+/// Why a store can no longer follow the log.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Interruption {
+    #[error("it has applied sequence {applied_sequence}, but the log starts after {log_floor}")]
+    BelowLogFloor { applied_sequence: Sequence, log_floor: Sequence },
+    #[error("a reader found it damaged")]
+    Damaged,
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+#[derive(Clone)]
+pub(super) enum Phase {
+    /// There is no usable store.
+    Waiting,
+    /// A peer's store, which has applied this sequence, is being copied.
+    Copying(Sequence),
+    Serving(Arc<OpenStore>),
+}
+
+pub(super) struct Replica {
+    pub key: ReplicaKey,
+    /// The dataset is empty up to this sequence.
+    pub created_sequence: Sequence,
+    phase: Mutex<Phase>,
+}
+
+impl Replica {
+    pub fn new(key: ReplicaKey, created_sequence: Sequence, store: Option<Arc<OpenStore>>) -> Self {
+        Self { key, created_sequence, phase: Mutex::new(store.map_or(Phase::Waiting, Phase::Serving)) }
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        self.phase.lock().clone()
+    }
+
+    pub fn set_phase(&self, phase: Phase) {
+        *self.phase.lock() = phase;
+    }
+
+    pub fn get_store(&self) -> Option<Arc<OpenStore>> {
+        match self.get_phase() {
+            Phase::Serving(store) => Some(store),
+            Phase::Waiting | Phase::Copying(_) => None,
+        }
+    }
+
+    /// Stops serving from `store`, unless it has been replaced already, and makes the replica's task recover.
+    pub fn report_damage(&self, store: &Arc<OpenStore>, reason: String) {
+        let mut phase = self.phase.lock();
+        if matches!(&*phase, Phase::Serving(current) if Arc::ptr_eq(current, store)) {
+            tracing::warn!("the replica of {} must be rebuilt: {reason}", self.key);
+            *phase = Phase::Waiting;
+            store.damage_report.notify_one();
+        }
+    }
+}
+
+/// How far one store has come with one sealed load.
+pub(super) enum Preparation {
+    /// The last attempt could not read the staged slices or had no room for the runs.
+    Failed(FetchError),
+    Prepared(PreparedLoad),
+    /// The follower has taken the prepared load.
+    Taken,
+}
+
+/// A store and the state that its tasks share. Its directory is not collected while it exists.
+pub(super) struct OpenStore {
+    pub preparations: Mutex<BTreeMap<LoadId, Preparation>>,
+    pub damage_report: Notify,
+    pub scrub_request: Notify,
+    pub flush_request: Notify,
+    pub memory_merge_request: Notify,
+    pub disk_merge_request: Notify,
+    /// Held while commits are applied. `true` once no more may be.
+    is_frozen: Mutex<bool>,
+    store: Store,
+    /// Declared last, so that it outlives the fields that delete files when they are dropped.
+    directory: Arc<Directory>,
+}
+
+impl OpenStore {
+    pub fn new(store: Store, directory: Arc<Directory>) -> Arc<Self> {
+        Arc::new(Self {
+            preparations: Mutex::default(),
+            damage_report: Notify::new(),
+            scrub_request: Notify::new(),
+            flush_request: Notify::new(),
+            memory_merge_request: Notify::new(),
+            disk_merge_request: Notify::new(),
+            is_frozen: Mutex::new(false),
+            store,
+            directory,
+        })
+    }
+
+    pub fn key(&self) -> ReplicaKey {
+        self.directory.key
+    }
+
+    /// Runs `job` on the blocking pool, keeping the directory in use until it returns.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        context: &Arc<Context>,
+        job: impl FnOnce(&Self) -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T, StorageError> {
+        let store = self.clone();
+        context.run_storage_job(move |_| job(&store)).await
+    }
+
+    /// Calls `apply` unless the store is frozen. Blocks.
+    pub fn apply_unless_frozen(&self, apply: impl FnOnce() -> Result<(), StorageError>) -> Result<(), StorageError> {
+        let is_frozen = self.is_frozen.lock();
+        if *is_frozen { Ok(()) } else { apply() }
+    }
+
+    /// Fixes the applied sequence for good, even against a job whose task was aborted. Blocks.
+    pub fn freeze(&self) {
+        *self.is_frozen.lock() = true;
+    }
+}
+
+impl Deref for OpenStore {
+    type Target = Store;
+
+    fn deref(&self) -> &Store {
+        &self.store
+    }
+}

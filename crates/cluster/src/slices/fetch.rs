@@ -1,0 +1,130 @@
+//! Reads one hash range of slice files from whichever nodes have them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{CatalogState, Load, Segment};
+use userseq_model::{Error, HashRange, Result};
+use userseq_runtime::{NodeId, Request};
+use userseq_storage::Slice;
+
+use super::{FileKey, Piece, SliceFiles, encode_file};
+use crate::SliceAddress;
+use crate::context::create_unavailable_error;
+
+/// The number of staged slices that one replica copies at a time.
+const CONCURRENT_COPY_COUNT: usize = 4;
+
+/// Returns, for each key, a piece that covers `range` if the recipient has an intact one.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadPieces {
+    keys: Vec<FileKey>,
+    range: HashRange,
+}
+
+impl Request for ReadPieces {
+    const SERVICE: &'static str = "slices.read_pieces";
+    type Response = Result<Vec<Option<Piece>>>;
+}
+
+/// Why the rows of a slice file cannot be read.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub(crate) enum FetchError {
+    /// Every member answered and none has the rows.
+    #[error("no node has hash range {1} of {0}")]
+    Missing(FileKey, HashRange),
+    /// A later attempt may succeed.
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+impl SliceFiles {
+    pub(super) async fn serve_pieces(self: Arc<Self>, request: ReadPieces) -> Result<Vec<Option<Piece>>> {
+        Ok(self.read_pieces(request.keys, request.range).await)
+    }
+
+    /// Returns a piece that covers `range` for each of `segments`, with one request per holder and attempt.
+    pub async fn fetch_segments(
+        self: &Arc<Self>,
+        state: &CatalogState,
+        segments: &[Arc<Segment>],
+        range: HashRange,
+    ) -> Result<Vec<Piece>> {
+        let keys: Vec<FileKey> = segments.iter().map(|segment| FileKey::Segment(segment.id)).collect();
+        let mut pieces = self.read_pieces(keys.clone(), range).await;
+        let mut holder_orders: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();
+        for attempt in 0.. {
+            let mut indexes_by_holder: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+            for index in (0..segments.len()).filter(|&index| pieces[index].is_none()) {
+                let holders = &segments[index].holders;
+                let order_holders = || self.context.order_peers(state, holders.iter().copied());
+                let holder = holder_orders.entry(holders).or_insert_with(order_holders).get(attempt);
+                let create_error = || create_unavailable_error(format!("no holder returned {}", keys[index]));
+                indexes_by_holder.entry(*holder.ok_or_else(create_error)?).or_default().push(index);
+            }
+            if indexes_by_holder.is_empty() {
+                break;
+            }
+            let calls = indexes_by_holder.iter().map(|(&holder, indexes)| {
+                self.request_pieces(holder, indexes.iter().map(|&index| keys[index]).collect(), range)
+            });
+            let responses = join_all(calls).await;
+            for (indexes, response) in indexes_by_holder.values().zip(responses) {
+                indexes.iter().zip(response.into_iter().flatten()).for_each(|(&index, piece)| pieces[index] = piece);
+            }
+        }
+        Ok(pieces.into_iter().flatten().collect())
+    }
+
+    /// Returns the slices of the finished parts of `load` for `range`, in input order and backed by local files.
+    /// Those that this node missed are copied from peers first, so afterwards it is a durable copy of the range.
+    pub async fn fetch_load(self: &Arc<Self>, load: &Load, range: HashRange) -> Result<Vec<Slice>, FetchError> {
+        let mut slices = Vec::new();
+        for (&part, finished_part) in &load.parts {
+            let keys = (0..finished_part.slice_count).map(|slice_index| {
+                FileKey::Staged(load.id, SliceAddress { part, attempt: finished_part.attempt, slice_index })
+            });
+            let pieces = stream::iter(keys).map(|key| self.fetch_staged_piece(key, range));
+            let pieces: Vec<Piece> = pieces.buffered(CONCURRENT_COPY_COUNT).try_collect().await?;
+            slices.extend(pieces.into_iter().filter_map(|piece| piece.slice));
+        }
+        Ok(slices)
+    }
+
+    async fn fetch_staged_piece(self: &Arc<Self>, key: FileKey, range: HashRange) -> Result<Piece, FetchError> {
+        loop {
+            if let Some(piece) = self.read_pieces(vec![key], range).await.pop().flatten() {
+                return Ok(piece);
+            }
+            let piece = self.search_staged_piece(key, range).await?;
+            self.write(key, encode_file([&piece])).await?;
+        }
+    }
+
+    /// Asks the nodes of the partition, then every other member, which may have been a replica during the staging.
+    async fn search_staged_piece(&self, key: FileKey, range: HashRange) -> Result<Piece, FetchError> {
+        let state = self.context.catalog.get_state();
+        let partitions = state.placement.find_partitions(range);
+        let mut peers = self.context.order_peers(&state, state.members.keys().copied());
+        peers.sort_by_key(|&node_id| {
+            let is_replica = partitions.iter().any(|partition| partition.is_stored_on(node_id));
+            (!state.is_up(node_id), self.context.is_suspected(node_id), !is_replica)
+        });
+        let mut failure = FetchError::Missing(key, range);
+        for peer in peers {
+            match self.request_pieces(peer, vec![key], range).await.map(|mut pieces| pieces.pop().flatten()) {
+                Ok(Some(piece)) => return Ok(piece),
+                Ok(None) => {}
+                Err(error) => failure = error.with_context(format!("no reachable node has {key}")).into(),
+            }
+        }
+        Err(failure)
+    }
+
+    async fn request_pieces(&self, peer: NodeId, keys: Vec<FileKey>, range: HashRange) -> Result<Vec<Option<Piece>>> {
+        self.context.call(peer, &ReadPieces { keys, range }, self.context.settings().rpc_timeout).await
+    }
+}

@@ -1,0 +1,119 @@
+//! The format and the names of slice files: log segments and the staged slices of bulk loads.
+//!
+//! ```text
+//! | index length: u32 little-endian | index: frame of [(hash range, byte count)] | slice | slice | ... |
+//! ```
+//!
+//! The frame carries the format version and the index's checksum; each slice carries its own. A range without rows
+//! has an entry of zero bytes, so that "no rows" differs from "not stored here".
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{CatalogState, LeaseId, LoadId, SegmentId};
+use userseq_model::HashRange;
+use userseq_runtime::frame;
+use userseq_storage::{Slice, StorageError};
+
+use crate::SliceAddress;
+
+/// Identifies the rows of a slice file. Every node that has the key has the same rows for any range that it stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum FileKey {
+    Segment(SegmentId),
+    Staged(LoadId, SliceAddress),
+}
+
+impl FileKey {
+    /// Reverses `to_string`.
+    pub fn parse(text: &str) -> Option<Self> {
+        Some(match text.split('-').collect::<Vec<_>>()[..] {
+            ["segment", lease_id, number] => {
+                Self::Segment(SegmentId { lease_id: LeaseId(lease_id.parse().ok()?), number: number.parse().ok()? })
+            }
+            ["load", load_id, part, attempt, slice_index] => {
+                let (part, attempt, slice_index) =
+                    (part.parse().ok()?, attempt.parse().ok()?, slice_index.parse().ok()?);
+                Self::Staged(LoadId(load_id.parse().ok()?), SliceAddress { part, attempt, slice_index })
+            }
+            _ => return None,
+        })
+    }
+
+    /// Returns whether committed records prove that no replica will ever need the rows.
+    pub fn is_garbage(self, state: &CatalogState) -> bool {
+        match self {
+            Self::Segment(segment_id) => state.is_segment_garbage(segment_id),
+            Self::Staged(load_id, address) => {
+                let finished_part = state.loads.get(&load_id).and_then(|load| load.parts.get(&address.part));
+                state.is_load_garbage(load_id) || finished_part.is_some_and(|part| part.attempt != address.attempt)
+            }
+        }
+    }
+}
+
+impl fmt::Display for FileKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Segment(SegmentId { lease_id, number }) => write!(formatter, "segment-{lease_id}-{number}"),
+            Self::Staged(load_id, SliceAddress { part, attempt, slice_index }) => {
+                write!(formatter, "load-{load_id}-{part}-{attempt}-{slice_index}")
+            }
+        }
+    }
+}
+
+/// All rows of one [`FileKey`] whose user hash is in `range`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub range: HashRange,
+    /// `None` if there are no such rows.
+    pub slice: Option<Slice>,
+}
+
+impl Piece {
+    /// Returns the rows of `slice` in `range`.
+    pub fn cut(slice: &Slice, range: HashRange) -> Result<Self, StorageError> {
+        let slice = (slice.count_rows(range)? > 0).then(|| slice.cut(range)).transpose()?;
+        Ok(Self { range, slice })
+    }
+
+    fn as_bytes(&self) -> &[u8] {
+        self.slice.as_ref().map_or(&[], |slice| slice.as_bytes())
+    }
+}
+
+/// Returns the content of a file that holds `pieces`.
+pub(crate) fn encode_file<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Bytes {
+    let pieces: Vec<&Piece> = pieces.into_iter().collect();
+    let index: Vec<(HashRange, usize)> = pieces.iter().map(|piece| (piece.range, piece.as_bytes().len())).collect();
+    let index = frame::encode(&index);
+    let index_length = (index.len() as u32).to_le_bytes();
+    let mut sections = vec![&index_length[..], &index];
+    sections.extend(pieces.iter().map(|piece| piece.as_bytes()));
+    sections.concat().into()
+}
+
+/// Verifies and returns the pieces of `file` whose range satisfies `is_selected`. `name` is for error messages.
+pub(crate) fn decode_file(
+    name: &str,
+    file: &Bytes,
+    is_selected: impl Fn(HashRange) -> bool,
+) -> Result<Vec<Piece>, StorageError> {
+    let create_error = |reason: String| StorageError::Corrupt { name: name.to_owned(), reason };
+    let create_truncation_error = || create_error(format!("it ends after {} bytes", file.len()));
+    let (index_length, rest) = file.split_first_chunk().ok_or_else(create_truncation_error)?;
+    let index_length = u32::from_le_bytes(*index_length) as usize;
+    let (index, mut rest) = rest.split_at_checked(index_length).ok_or_else(create_truncation_error)?;
+    let index: Vec<(HashRange, usize)> = frame::decode(index).map_err(|error| create_error(error.to_string()))?;
+    let mut pieces = Vec::new();
+    for (range, byte_count) in index {
+        let bytes = rest.split_off(..byte_count).ok_or_else(create_truncation_error)?;
+        if is_selected(range) {
+            let slice = (byte_count > 0).then(|| Slice::decode(file.slice_ref(bytes))).transpose()?;
+            pieces.push(Piece { range, slice });
+        }
+    }
+    Ok(pieces)
+}

@@ -1,0 +1,53 @@
+use userseq_catalog::{LeaseId, LoadId, SegmentId};
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+use userseq_storage::Slice;
+
+use super::file::{FileKey, Piece, decode_file, encode_file};
+use crate::SliceAddress;
+
+fn create_pieces(user_count: u64, piece_count: usize) -> Vec<Piece> {
+    let create_event = |user: u64| Event {
+        user_id: OwnedId::parse(&user.to_string()),
+        timestamp: 1_700_000_000_000_000,
+        event_type: "click".to_owned(),
+        event_id: OwnedId::parse("1"),
+        properties: Default::default(),
+    };
+    let events: Vec<Event> = (0..user_count).map(create_event).collect();
+    let slice = Slice::from_batches(&[EventBatch::from_events(&Schema::default(), &events)]).unwrap();
+    HashRange::FULL.split(piece_count).map(|range| Piece::cut(&slice, range).unwrap()).collect()
+}
+
+fn count_rows(pieces: &[Piece]) -> usize {
+    pieces.iter().flat_map(|piece| &piece.slice).map(Slice::row_count).sum()
+}
+
+#[test]
+fn keys_round_trip_through_file_names() {
+    let segment = FileKey::Segment(SegmentId { lease_id: LeaseId(7), number: 0 });
+    let staged = FileKey::Staged(LoadId(9), SliceAddress { part: 3, attempt: u64::MAX, slice_index: 12 });
+    for key in [segment, staged] {
+        assert_eq!(FileKey::parse(&key.to_string()), Some(key));
+    }
+    assert_eq!(FileKey::parse("segment-7"), None);
+}
+
+#[test]
+fn ranges_without_rows_keep_their_entry() {
+    let pieces = decode_file("file", &encode_file(&create_pieces(3, 16)), |_| true).unwrap();
+    assert!(HashRange::FULL.is_tiled_by(pieces.iter().map(|piece| piece.range)));
+    assert_eq!(count_rows(&pieces), 3);
+}
+
+#[test]
+fn every_truncation_and_changed_byte_is_detected_or_harmless() {
+    let file = encode_file(&create_pieces(20, 2));
+    for offset in 0..file.len() {
+        assert!(decode_file("file", &file.slice(..offset), |_| true).is_err(), "length {offset}");
+        let mut changed_file = file.to_vec();
+        changed_file[offset] ^= 0x10;
+        if let Ok(pieces) = decode_file("file", &changed_file.into(), |_| true) {
+            assert_eq!(count_rows(&pieces), 20, "offset {offset}");
+        }
+    }
+}

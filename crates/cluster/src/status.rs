@@ -1,0 +1,118 @@
+//! The state of the cluster as one node sees it.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{CatalogState, Lifecycle, Member, Progress, REPLICA_COUNT};
+use userseq_model::{Result, Timestamp};
+use userseq_runtime::{NodeId, Request};
+
+use crate::context::Context;
+
+/// The state of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClusterStatus {
+    /// The members that have not been removed or replaced, in the order in which they joined.
+    pub nodes: Vec<NodeStatus>,
+    /// The number of partitions.
+    pub partition_count: u64,
+    /// The number of partitions with fewer live, current replicas than the cluster can hold.
+    pub under_replicated_partitions: u64,
+    /// The number of partitions with no live, current replica.
+    pub unavailable_partitions: u64,
+    /// The newest snapshot that queries can read.
+    pub snapshot: u64,
+    /// The watermark of that snapshot.
+    pub watermark: Timestamp,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeStatus {
+    /// The id of its data directory.
+    pub id: NodeId,
+    /// Its advertised `HOST:PORT`.
+    pub address: String,
+    /// Its failure zone.
+    pub zone: String,
+    /// `up`, `down` or `draining`.
+    pub state: &'static str,
+    /// Whether it votes in the catalog.
+    pub is_voter: bool,
+    /// Whether it leads the catalog.
+    pub is_leader: bool,
+    /// The number of partitions of which it is a replica.
+    pub partition_count: u64,
+    /// The number of events that it stores; 0 if it did not answer.
+    pub event_count: u64,
+    /// Their size; 0 if it did not answer.
+    pub disk_bytes: u64,
+}
+
+/// Returns the recipient's latest report to the catalog.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadProgress;
+
+impl Request for ReadProgress {
+    const SERVICE: &'static str = "replica.read_progress";
+    type Response = Result<Progress>;
+}
+
+/// Combines the catalog's state with what the nodes that are up say about their replicas.
+pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
+    let state = context.catalog.get_state();
+    let calls = state.members.values().filter(|member| member.is_up()).map(|member| async {
+        let progress = context.rpc.call(&member.peer, &ReadProgress, context.settings().stand_in_delay).await;
+        Some((member.peer.id, progress.ok()?.ok()?))
+    });
+    let reports: Reports = join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let is_listed = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
+    let mut members: Vec<&Member> = state.members.values().filter(is_listed).collect();
+    members.sort_by_key(|member| member.join_order);
+    let active_count = members.iter().filter(|member| member.lifecycle == Lifecycle::Active).count();
+    let replica_counts = count_current_replicas(&state, &reports);
+    let count_partitions_below = |limit: usize| replica_counts.iter().filter(|count| **count < limit).count() as u64;
+    ClusterStatus {
+        nodes: members.iter().map(|member| describe_node(&state, member, &reports)).collect(),
+        partition_count: replica_counts.len() as u64,
+        under_replicated_partitions: count_partitions_below(active_count.min(REPLICA_COUNT)),
+        unavailable_partitions: count_partitions_below(1),
+        snapshot: state.published.sequence,
+        watermark: state.published.watermark,
+    }
+}
+
+type Reports = BTreeMap<NodeId, Progress>;
+
+/// Returns, per partition, the replicas that are up and do not report that they are starting or being rebuilt.
+fn count_current_replicas(state: &CatalogState, reports: &Reports) -> Vec<usize> {
+    let counts = state.placement.partitions.iter().map(|partition| {
+        let is_current = |node_id: &&NodeId| {
+            let is_intact = |report: &Progress| {
+                let range = report.find_range(partition.range);
+                range.is_some_and(|range| !range.is_recovering && range.applied_sequence >= state.log_floor)
+            };
+            state.is_up(**node_id) && reports.get(node_id).is_none_or(is_intact)
+        };
+        partition.replicas.iter().filter(is_current).count()
+    });
+    counts.collect()
+}
+
+fn describe_node(state: &CatalogState, member: &Member, reports: &Reports) -> NodeStatus {
+    let id = member.peer.id;
+    let ranges = reports.get(&id).map_or(&[][..], |report| &report.ranges);
+    let partitions = state.placement.partitions.iter();
+    NodeStatus {
+        id,
+        address: member.peer.address.clone(),
+        zone: member.zone.clone(),
+        state: member.get_state_name(),
+        is_voter: state.voters.contains(id),
+        is_leader: state.leader == Some(id),
+        partition_count: partitions.filter(|partition| partition.replicas.contains(&id)).count() as u64,
+        event_count: ranges.iter().map(|range| range.event_count).sum(),
+        disk_bytes: ranges.iter().map(|range| range.byte_count).sum(),
+    }
+}
