@@ -1,0 +1,88 @@
+//! Probes that must succeed: that work continues, and that in the end the data is exactly what was acknowledged.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use userseq_client::{Client, ClientError};
+use userseq_formats::{Format, read_body};
+use userseq_model::{Event, OwnedId, QueryResponse};
+use userseq_reference::Dataset;
+
+use crate::reader::create_audit_query;
+use crate::record::{Operation, get_wall_time};
+use crate::session::{Node, Session};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Session {
+    /// Queries `node` until a response satisfies `is_expected`.
+    pub async fn wait_for_response(
+        &self,
+        dataset_index: usize,
+        node: &Node,
+        is_expected: impl Fn(&QueryResponse) -> bool,
+    ) -> Result<()> {
+        while !self
+            .run_query(dataset_index, node, create_audit_query())
+            .await?
+            .is_ok_and(|response| is_expected(&response))
+        {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Commits a live batch and a bulk load, and waits until each of `nodes` shows both.
+    pub async fn wait_for_progress(&self, nodes: &[Node]) -> Result<()> {
+        let dataset_index = self.pick_dataset();
+        let (live_sequence, bulk_sequence) =
+            tokio::try_join!(self.write_live_batch(dataset_index), self.commit_bulk_load(dataset_index))?;
+        for node in nodes {
+            self.wait_for_response(dataset_index, node, |response| {
+                response.snapshot >= live_sequence.max(bulk_sequence)
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// With no write in flight, checks that the watermark of every node passes the present, so that its answer covers
+    /// every acknowledged write, and that an export holds exactly the expected events.
+    pub async fn audit_dataset(&self, dataset_index: usize) -> Result<()> {
+        let idle_since = get_wall_time();
+        for node in self.list_nodes() {
+            self.wait_for_response(dataset_index, &node, |response| response.watermark > idle_since).await?;
+        }
+        let dataset = &self.datasets[dataset_index];
+        let (snapshot, bytes) =
+            self.retry_request(Operation::Export, |client| download_export(client, &dataset.name)).await?;
+        let exported_batches = read_body(bytes.into(), Format::Parquet, &dataset.domain.schema)?.batches;
+        let commits = self.record.lock().histories[dataset_index].list_commits();
+        let expected = Dataset::replay(&dataset.domain.schema, &commits);
+        let mut surpluses: HashMap<Event, i64> = HashMap::new();
+        let exported_events = exported_batches.iter().flat_map(|batch| batch.iter_events()).map(|event| (event, 1));
+        for (mut event, increment) in exported_events.chain(expected.iter_events(snapshot).map(|event| (event, -1))) {
+            if let OwnedId::Derived(occurrence) = &mut event.event_id {
+                *occurrence = 0;
+            }
+            *surpluses.entry(event).or_default() += increment;
+        }
+        surpluses.retain(|_, surplus| *surplus != 0);
+        ensure!(
+            surpluses.is_empty(),
+            "the export of snapshot {snapshot} has the wrong number of copies of {} events, such as (event, surplus) {:?}",
+            surpluses.len(),
+            surpluses.iter().next()
+        );
+        Ok(())
+    }
+}
+
+async fn download_export(client: Client, dataset: &str) -> Result<(u64, Vec<u8>), ClientError> {
+    let (mut export, mut bytes) = (client.export(dataset, None).await?, Vec::new());
+    while let Some(chunk) = export.read_chunk().await? {
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok((export.snapshot, bytes))
+}

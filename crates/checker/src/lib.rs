@@ -1,0 +1,22 @@
+//! Checks the guarantees from the outside, on real processes.
+//!
+//! A [`Workload`] sends live batches, bulk loads, compactions and random queries to every node, and records every
+//! request and reply. Meanwhile [`check_local_cluster`], or anything else, makes nodes fail. The [`Report`] compares each answer
+//! with the reference over exactly its snapshot, and says how long each fault interrupted writes and queries.
+
+mod audit;
+mod faults;
+mod local;
+mod measurements;
+mod reader;
+mod record;
+mod report;
+mod session;
+mod victims;
+mod workload;
+mod writer;
+
+pub use faults::{FAULTS, Fault, find_fault};
+pub use local::check_local_cluster;
+pub use report::Report;
+pub use workload::{Workload, WorkloadOptions};

@@ -1,0 +1,135 @@
+//! The state that the clients of one run share, and the recording of their failed requests.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use userseq_client::{Client, ClientError, ClientOptions};
+use userseq_model::{ErrorCode, Event};
+use userseq_testkit::random::{Domain, DomainSize, Random, create_random, pick};
+
+use crate::WorkloadOptions;
+use crate::record::{Failure, Operation, Record, get_wall_time};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 2_000, max_tick_count: 400, max_step_count: 6 };
+
+/// A client of exactly one node, without retries, so that the record shows every attempt.
+#[derive(Clone)]
+pub struct Node {
+    pub url: String,
+    pub client: Client,
+}
+
+/// A dataset of the run.
+pub struct Dataset {
+    pub name: String,
+    pub domain: Domain,
+    /// A sample of the rows sent so far, which later writes repeat and correct.
+    pub sent_rows: Mutex<Vec<Event>>,
+}
+
+pub struct Session {
+    pub options: WorkloadOptions,
+    pub datasets: Vec<Dataset>,
+    pub nodes: Mutex<Vec<Node>>,
+    pub record: Mutex<Record>,
+    random: Mutex<Random>,
+}
+
+impl Operation {
+    /// Returns how long a client waits for a reply. A write that is retried after it may still commit.
+    fn get_timeout(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::LiveBatch => 8,
+            Self::Administration | Self::BulkLoad => 20,
+            Self::Query | Self::Compaction | Self::Export => 60,
+        })
+    }
+}
+
+impl Failure {
+    /// Returns whether a fault or overload can explain the failure.
+    pub fn is_transient(&self) -> bool {
+        use ErrorCode::{NoQuorum, Overloaded, PartitionUnavailable, Timeout};
+        matches!(self.code, None | Some(NoQuorum | Overloaded | PartitionUnavailable | Timeout))
+    }
+}
+
+impl Session {
+    pub fn new(options: WorkloadOptions) -> Self {
+        let mut random = create_random(options.seed);
+        let run_id = get_wall_time();
+        let create_dataset = |index| Dataset {
+            name: format!("check_{run_id}_{index}"),
+            domain: Domain::generate(&mut random, DOMAIN_SIZE),
+            sent_rows: Mutex::default(),
+        };
+        let datasets = (0..options.dataset_count).map(create_dataset).collect();
+        Self { options, datasets, nodes: Mutex::default(), record: Mutex::default(), random: Mutex::new(random) }
+    }
+
+    /// Returns a new generator for one task.
+    pub fn fork_random(&self) -> Random {
+        Random::from_rng(&mut *self.random.lock())
+    }
+
+    pub fn connect_node(&self, url: &str) -> Result<Node> {
+        let options = ClientOptions { token: self.options.token.clone(), retry_timeout: Duration::ZERO };
+        Ok(Node { url: url.to_owned(), client: Client::new(&[url], &options)? })
+    }
+
+    pub fn list_nodes(&self) -> Vec<Node> {
+        self.nodes.lock().clone()
+    }
+
+    pub fn pick_node(&self) -> Node {
+        pick(&mut self.random.lock(), &self.list_nodes())
+    }
+
+    pub fn pick_dataset(&self) -> usize {
+        self.random.lock().random_range(0..self.datasets.len())
+    }
+
+    pub fn report_violation(&self, message: String) {
+        self.record.lock().violations.push(message);
+    }
+
+    /// Awaits `request` to `node`, and records its failure.
+    pub async fn attempt_request<T>(
+        &self,
+        operation: Operation,
+        node: &Node,
+        request: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, Failure> {
+        let sent_at = get_wall_time();
+        let (code, message) = match tokio::time::timeout(operation.get_timeout(), request).await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(error)) => (error.code(), format!("{:#}", anyhow::Error::new(error))),
+            Err(_) => (None, format!("no reply within {:?}", operation.get_timeout())),
+        };
+        let failure = Failure { operation, node: node.url.clone(), sent_at, failed_at: get_wall_time(), code, message };
+        self.record.lock().failures.push(failure.clone());
+        Err(failure)
+    }
+
+    /// Sends an idempotent request to random nodes until one accepts or rejects it.
+    pub async fn retry_request<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        operation: Operation,
+        send: impl Fn(Client) -> F,
+    ) -> Result<T> {
+        loop {
+            let node = self.pick_node();
+            match self.attempt_request(operation, &node, send(node.client.clone())).await {
+                Ok(reply) => return Ok(reply),
+                // An internal error is a violation, but the outcome of the request must still be found.
+                Err(failure) if failure.is_transient() || failure.code == Some(ErrorCode::Internal) => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                Err(failure) => anyhow::bail!("{} rejected a request: {}", failure.node, failure.message),
+            }
+        }
+    }
+}
