@@ -6,7 +6,7 @@
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
-use super::policy::choose_merge;
+use super::policy::{choose_disk_merge, choose_memory_merge};
 use super::state::State;
 use crate::build::BuildPlan;
 use crate::{Result, RunView};
@@ -116,15 +116,28 @@ impl<'a> Merge<'a> {
 }
 
 impl Store {
-    /// Runs one merge of similarly sized layers, or a base swap, if one is due. Returns whether one was.
+    /// Runs one merge of similarly sized in-memory layers, if one is due, and returns whether one was. It is short.
+    pub fn merge_memory_layers(&self) -> Result<bool> {
+        self.merge_chosen_layers(choose_memory_merge)
+    }
+
+    /// Runs one merge of similarly sized layers on disk, or a base swap, if one is due, and returns whether one was.
     ///
-    /// Concurrent calls merge different layers, so a long merge does not delay short ones.
+    /// Concurrent calls merge different layers, so a long merge need not delay short ones.
+    pub fn merge_disk_layers(&self) -> Result<bool> {
+        self.merge_chosen_layers(choose_disk_merge)
+    }
+
+    /// Runs one merge of either kind, if one is due, and returns whether one was.
     pub fn merge_deltas(&self) -> Result<bool> {
+        Ok(self.merge_memory_layers()? || self.merge_disk_layers()?)
+    }
+
+    fn merge_chosen_layers(&self, choose_inputs: fn(&State) -> Option<Vec<u64>>) -> Result<bool> {
         let mut state = self.state.lock();
-        let input_ids = if state.waiting_compaction_count == 0 { choose_merge(&state) } else { Vec::new() };
-        if input_ids.is_empty() {
+        let Some(input_ids) = choose_inputs(&state).filter(|_| state.waiting_compaction_count == 0) else {
             return Ok(false);
-        }
+        };
         let merge = Merge::claim(self, &mut state, |layer| input_ids.contains(&layer.id));
         drop(state);
         let row_count: usize = merge.inputs.iter().map(Layer::estimate_visible_rows).sum();

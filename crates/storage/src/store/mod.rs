@@ -127,6 +127,17 @@ impl Store {
         self.durable_sequence.load(Ordering::Acquire)
     }
 
+    /// Records `tag`, such as a hash of the commit log, for the applied `sequence`. It replaces the previous tag, is
+    /// saved by the next flush and is kept by splits and exports.
+    pub fn set_history_tag(&self, sequence: u64, tag: u64) {
+        self.state.lock().sequences.history_tag = Some((sequence, tag));
+    }
+
+    /// Returns the last (sequence, tag) that was recorded. Its sequence may precede the applied one.
+    pub fn history_tag(&self) -> Option<(u64, u64)> {
+        self.state.lock().sequences.history_tag
+    }
+
     /// Returns the sequence of the oldest retained snapshot.
     pub fn floor(&self) -> u64 {
         self.state.lock().sequences.floor()

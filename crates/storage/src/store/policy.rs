@@ -15,15 +15,20 @@ const SWAP_HIDDEN_DIVISOR: usize = 64;
 /// that extends past a snapshot needs a mask.
 const UNMERGED_NEWEST_COUNT: usize = 2;
 
-/// Returns the ids of the layers of the most urgent merge that is due; none if no merge is.
-pub(super) fn choose_merge(state: &State) -> Vec<u64> {
-    let (mut in_memory, on_disk): (Vec<&Layer>, Vec<&Layer>) =
-        state.iter_current_layers().filter(|layer| !layer.is_claimed).partition(|layer| layer.is_in_memory());
-    in_memory.truncate(in_memory.len().saturating_sub(UNMERGED_NEWEST_COUNT));
-    choose_tier(&in_memory)
-        .or_else(|| choose_swap(state, &on_disk))
-        .or_else(|| choose_tier(&on_disk))
-        .unwrap_or_default()
+fn list_candidates(state: &State, is_in_memory: bool) -> Vec<&Layer> {
+    state.iter_current_layers().filter(|layer| !layer.is_claimed && layer.is_in_memory() == is_in_memory).collect()
+}
+
+/// Returns the ids of the in-memory layers whose merge is due.
+pub(super) fn choose_memory_merge(state: &State) -> Option<Vec<u64>> {
+    let layers = list_candidates(state, true);
+    choose_tier(&layers[..layers.len().saturating_sub(UNMERGED_NEWEST_COUNT)])
+}
+
+/// Returns the ids of the layers on disk whose merge is due.
+pub(super) fn choose_disk_merge(state: &State) -> Option<Vec<u64>> {
+    let layers = list_candidates(state, false);
+    choose_swap(state, &layers).or_else(|| choose_tier(&layers))
 }
 
 fn choose_swap(state: &State, layers: &[&Layer]) -> Option<Vec<u64>> {

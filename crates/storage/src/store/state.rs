@@ -12,11 +12,13 @@ use crate::RunView;
 pub(super) struct RetainedSequences {
     /// Ascending, disjoint, inclusive intervals; never empty. A gap lies inside commits that were applied together.
     intervals: Vec<(u64, u64)>,
+    /// An applied sequence and the caller's tag for the commits up to it.
+    pub history_tag: Option<(u64, u64)>,
 }
 
 impl Default for RetainedSequences {
     fn default() -> Self {
-        Self { intervals: vec![(0, 0)] }
+        Self { intervals: vec![(0, 0)], history_tag: None }
     }
 }
 

@@ -37,6 +37,7 @@ struct History {
 
 impl History {
     fn run_step(&mut self, step: usize) -> Result<()> {
+        self.store.set_history_tag(self.store.applied_sequence(), step as u64);
         match self.rng.random_range(0..24) {
             0..10 => self.model.commit_random(&mut self.rng, false).apply(&self.store)?,
             10..13 => self.advance_load()?,
@@ -99,7 +100,7 @@ impl History {
 
     fn replace_store(&mut self, store: Store, directory: String) -> Result<()> {
         assert_eq!(store.applied_sequence(), self.model.last_sequence());
-        assert_eq!(store.floor(), self.store.floor());
+        assert_eq!((store.floor(), store.history_tag()), (self.store.floor(), self.store.history_tag()));
         self.pending_load = None;
         self.store = store;
         Ok(Store::destroy(&self.disk, &std::mem::replace(&mut self.directory, directory))?)
