@@ -7,6 +7,8 @@ use userseq_storage::StoreOptions;
 
 /// The memory for unflushed events on a node without a memory limit.
 const DEFAULT_UNFLUSHED_BYTES: u64 = 2 << 30;
+/// The memory for scans on a node without a memory limit.
+const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
 
 /// Everything that [`crate::Node::start`] needs besides its network endpoint and disk.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +27,11 @@ impl NodeConfig {
     /// Returns the memory that all replicas together may use for applied events that are not flushed yet.
     pub(crate) fn get_unflushed_byte_limit(&self) -> u64 {
         self.memory_limit.map_or(DEFAULT_UNFLUSHED_BYTES, |limit| limit / 8)
+    }
+
+    /// Returns the memory that all running scans together may use.
+    pub(crate) fn get_scan_byte_limit(&self) -> u64 {
+        self.memory_limit.map_or(DEFAULT_SCAN_BYTES, |limit| limit / 2)
     }
 
     /// Returns the number of background jobs of one kind that may run at a time.

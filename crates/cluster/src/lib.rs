@@ -4,6 +4,7 @@
 //! live batch -> log::Writer -> segment file on three nodes -> catalog commit
 //! bulk load  -> load::Loads -> staged files on each partition's replicas -> catalog commit
 //! replica    <- its hash range of those files (slices), in commit order
+//! query      -> query::Coordinator -> tree over hash ranges -> scans of replicas -> merged partial results
 //! ```
 //!
 //! A replica's content is a function of a prefix of the catalog's commit log and of nothing else. A replica with an
@@ -19,6 +20,7 @@ mod export;
 mod load;
 mod log;
 mod node;
+mod query;
 mod replica;
 mod slices;
 mod status;

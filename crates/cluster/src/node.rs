@@ -8,17 +8,19 @@ use bytes::Bytes;
 use futures::future::join_all;
 use userseq_catalog::{
     AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
-    LoadPart, Member, PutDataset, Sequence,
+    LoadPart, Member, Progress, PutDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Property, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Property, QueryResponse, Result, Schema};
 use userseq_runtime::{NodeId, Rpc};
 use userseq_storage::Disk;
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
+use crate::query::Coordinator;
 use crate::replica::{CompactDataset, Replicas};
 use crate::slices::SliceFiles;
+use crate::status::ReadProgress;
 use crate::{ClusterStatus, Export, LoadHandle, NodeConfig, SliceAddress, load, log, status};
 
 /// The timeout of one node's part of a compaction, whose duration grows with its data.
@@ -39,6 +41,7 @@ pub struct Node {
     context: Arc<Context>,
     replicas: Arc<Replicas>,
     writer: Arc<log::Writer>,
+    coordinator: Arc<Coordinator>,
 }
 
 impl Node {
@@ -53,7 +56,8 @@ impl Node {
         ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files, throttle));
         let writer = Arc::new(log::Writer::start(&context));
-        Ok(Self { context, replicas, writer })
+        let coordinator = Coordinator::start(context.clone(), replicas.clone());
+        Ok(Self { context, replicas, writer, coordinator })
     }
 
     /// The node's catalog, which founds the cluster, describes it and knows whether the node is out of service.
@@ -81,6 +85,11 @@ impl Node {
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         self.catalog().check_ready()?;
         Ok(status::collect_status(&self.context).await)
+    }
+
+    /// Returns the state of this node's replicas and disk.
+    pub async fn read_progress(&self) -> Result<Progress> {
+        self.replicas.clone().serve_progress(ReadProgress).await
     }
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
@@ -122,10 +131,22 @@ impl Node {
         self.catalog().read_linearizable().await?.get_dataset(name).cloned()
     }
 
-    /// Returns the datasets that this node knows, by name.
-    pub fn list_datasets(&self) -> Result<Vec<Arc<Dataset>>> {
+    /// Returns the datasets by name, with every property that any node has acknowledged. Without a quorum it returns
+    /// what this node knows.
+    pub async fn list_datasets(&self) -> Result<Vec<Arc<Dataset>>> {
         self.catalog().check_ready()?;
-        Ok(self.catalog().get_state().datasets.values().cloned().collect())
+        Ok(self.context.refresh_state().await.datasets.values().cloned().collect())
+    }
+
+    /// Like [`Self::get_dataset`], but as current as [`Self::list_datasets`].
+    pub async fn refresh_dataset(&self, name: &str) -> Result<Arc<Dataset>> {
+        self.catalog().check_ready()?;
+        self.context.refresh_state().await.get_dataset(name).cloned()
+    }
+
+    /// Answers `query_json` over a dataset. Dropping the future cancels the query on every node.
+    pub async fn query(&self, dataset_name: &str, query_json: &str) -> Result<Arc<QueryResponse>> {
+        self.coordinator.query(dataset_name, query_json).await
     }
 
     /// Commits `batches`, whose derived ids are already numbered, as one live batch.
@@ -218,12 +239,13 @@ impl Node {
     /// Starts to read the snapshot `sequence`, or the newest, of a dataset.
     pub async fn export(&self, dataset_name: &str, sequence: Option<Sequence>) -> Result<Export> {
         self.get_dataset(dataset_name).await?;
-        let state = self.catalog().get_state();
-        let sequence = sequence.unwrap_or(state.published.sequence);
-        if state.find_snapshot(sequence).is_none() {
-            return Err(Error::new(ErrorCode::SnapshotExpired, format!("snapshot {sequence} is not retained")));
-        }
-        Ok(Export::start(self.context.clone(), state.get_dataset(dataset_name)?.clone(), sequence).await)
+        let snapshot = match sequence {
+            Some(sequence) => self.coordinator.find_requested_snapshot(sequence).await?,
+            None => self.catalog().get_state().published,
+        };
+        // Read after the snapshot, so that the schema has every property of its events.
+        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
+        Ok(Export::start(self.context.clone(), dataset, snapshot.sequence).await)
     }
 }
 

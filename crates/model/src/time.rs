@@ -46,6 +46,11 @@ pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
         .map_err(|error| Error::invalid_request(format!("invalid timestamp {text:?}: {error}")))
 }
 
+/// Returns by how many seconds `watermark` trails `now`. A clock that is behind the watermark gives 0.
+pub fn get_lag_seconds(watermark: Timestamp, now: Timestamp) -> f64 {
+    now.saturating_sub(watermark).max(0) as f64 / MICROS_PER_SECOND as f64
+}
+
 /// Formats `timestamp` as RFC 3339 in UTC, or as an integer if no calendar date exists for it.
 pub fn format_timestamp(timestamp: Timestamp) -> String {
     jiff::Timestamp::from_microsecond(timestamp).map_or_else(|_| timestamp.to_string(), |instant| instant.to_string())

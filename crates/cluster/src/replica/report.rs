@@ -37,7 +37,7 @@ impl Replicas {
         }
     }
 
-    pub(super) async fn serve_progress(self: Arc<Self>, _: ReadProgress) -> Result<Progress> {
+    pub async fn serve_progress(self: Arc<Self>, _: ReadProgress) -> Result<Progress> {
         Ok(self.describe_progress(self.context.read_available_bytes().await?))
     }
 

@@ -1,0 +1,150 @@
+//! What this node has observed of its peers: which are unresponsive or slow, and how many hedges it may still send.
+//!
+//! These observations only choose between replicas. A wrong one costs time, never a correct answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use userseq_runtime::{NodeId, Peer, Rpc};
+
+use super::plan::Rank;
+use super::protocol::Probe;
+
+/// How often a peer is probed while a call to it is outstanding, or while it is believed to be down.
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a probe has been unanswered for this long, the peer's ranges also go to other replicas.
+pub(super) const FAILOVER_SILENCE: Duration = Duration::from_millis(400);
+/// After this long, a call is abandoned even though no other replica can take over.
+pub(super) const ABANDON_SILENCE: Duration = Duration::from_secs(3);
+const REFUSAL_PENALTY: Duration = Duration::from_secs(1);
+const SLOWNESS_PENALTY: Duration = Duration::from_secs(5);
+/// The number of consecutive calls lost to a hedge that makes a peer slow rather than unlucky.
+const SLOW_CALL_THRESHOLD: u32 = 3;
+/// Hedges add at most one call to this many, after an initial burst of `MAX_HEDGE_BURST`.
+const CALLS_PER_HEDGE: u32 = 20;
+const MAX_HEDGE_BURST: u32 = 5;
+
+#[derive(Default)]
+struct PeerHealth {
+    /// When the oldest probe was sent of an uninterrupted series of unanswered ones.
+    silent_since: Option<Instant>,
+    is_probing: bool,
+    last_probe_end: Option<Instant>,
+    did_last_probe_fail: bool,
+    slow_call_count: u32,
+    degraded_until: Option<Instant>,
+}
+
+impl PeerHealth {
+    fn is_silent_for(&self, duration: Duration) -> bool {
+        self.silent_since.is_some_and(|since| since.elapsed() >= duration)
+    }
+
+    /// Returns whether a probe is due, and records its start if so.
+    fn begin_probe(&mut self) -> bool {
+        let idle_time = self.last_probe_end.map_or(Duration::MAX, |end| end.elapsed());
+        if self.is_probing || idle_time < PROBE_INTERVAL / 2 {
+            return false;
+        }
+        // The peer may have recovered while nobody probed it.
+        if self.silent_since.is_none() || idle_time > PROBE_TIMEOUT {
+            self.silent_since = Some(Instant::now());
+        }
+        self.is_probing = true;
+        true
+    }
+
+    fn end_probe(&mut self, is_answered: bool) {
+        self.is_probing = false;
+        self.last_probe_end = Some(Instant::now());
+        self.did_last_probe_fail = !is_answered;
+        self.silent_since = self.silent_since.filter(|_| !is_answered);
+    }
+}
+
+/// Shared by all queries, so a peer gets one probe at a time however many calls wait for it.
+pub(super) struct HealthMonitor {
+    rpc: Rpc,
+    peers: Arc<Mutex<BTreeMap<NodeId, PeerHealth>>>,
+    /// A hedge costs `CALLS_PER_HEDGE` credits, and every completed call earns one.
+    hedge_credits: Mutex<u32>,
+}
+
+impl HealthMonitor {
+    pub fn new(rpc: Rpc) -> Self {
+        rpc.register(|Probe| async {});
+        Self { rpc, peers: Arc::default(), hedge_credits: Mutex::new(MAX_HEDGE_BURST * CALLS_PER_HEDGE) }
+    }
+
+    /// Ranks `peer` by recent observations. A peer that is believed to be down is probed, to notice its return.
+    pub fn get_rank(&self, peer: &Peer) -> Rank {
+        let rank = match self.peers.lock().get(&peer.id) {
+            Some(health) if health.did_last_probe_fail || health.is_silent_for(FAILOVER_SILENCE) => Rank::Down,
+            Some(health) if health.degraded_until.is_some_and(|until| Instant::now() < until) => Rank::Degraded,
+            _ => Rank::Healthy,
+        };
+        if rank == Rank::Down {
+            self.start_probe(peer);
+        }
+        rank
+    }
+
+    /// Returns once `peer` has left its probes unanswered for `duration`.
+    pub async fn wait_until_silent(&self, peer: &Peer, duration: Duration) {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            self.start_probe(peer);
+            if self.update_peer(peer, |health| health.is_silent_for(duration)) {
+                return;
+            }
+        }
+    }
+
+    pub fn record_success(&self, peer: &Peer) {
+        self.update_peer(peer, |health| health.slow_call_count = 0);
+        let mut credits = self.hedge_credits.lock();
+        *credits = (*credits + 1).min(MAX_HEDGE_BURST * CALLS_PER_HEDGE);
+    }
+
+    /// Records that `peer` failed or refused a call.
+    pub fn record_failure(&self, peer: &Peer) {
+        self.update_peer(peer, |health| health.degraded_until = Some(Instant::now() + REFUSAL_PENALTY));
+        self.start_probe(peer);
+    }
+
+    /// Records that other replicas answered before `peer`, although they were asked later.
+    pub fn record_slow_call(&self, peer: &Peer) {
+        self.update_peer(peer, |health| {
+            health.slow_call_count = health.slow_call_count.saturating_add(1);
+            if health.slow_call_count >= SLOW_CALL_THRESHOLD {
+                health.degraded_until = Some(Instant::now() + SLOWNESS_PENALTY);
+            }
+        });
+        self.start_probe(peer);
+    }
+
+    /// Takes one hedge from the budget, if it has one.
+    pub fn try_acquire_hedge(&self) -> bool {
+        let mut credits = self.hedge_credits.lock();
+        credits.checked_sub(CALLS_PER_HEDGE).map(|remaining| *credits = remaining).is_some()
+    }
+
+    fn update_peer<T>(&self, peer: &Peer, update: impl FnOnce(&mut PeerHealth) -> T) -> T {
+        update(self.peers.lock().entry(peer.id).or_default())
+    }
+
+    fn start_probe(&self, peer: &Peer) {
+        if !self.update_peer(peer, PeerHealth::begin_probe) {
+            return;
+        }
+        let (rpc, peers, peer) = (self.rpc.clone(), Arc::clone(&self.peers), peer.clone());
+        self.rpc.environment().spawn(async move {
+            let is_answered = rpc.call(&peer, &Probe, PROBE_TIMEOUT).await.is_ok();
+            peers.lock().entry(peer.id).or_default().end_probe(is_answered);
+        });
+    }
+}

@@ -1,0 +1,123 @@
+//! The messages that nodes exchange for a query, and the aggregate that travels up the tree.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{DatasetId, Sequence};
+use userseq_engine::{Partial, ScanRequest};
+use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_runtime::{NodeId, Request, frame};
+
+use super::admission::Priority;
+use super::plan::coalesce_ranges;
+
+/// One round of one query over one snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Round {
+    pub dataset_id: DatasetId,
+    pub sequence: Sequence,
+    pub request: Arc<ScanRequest>,
+    pub priority: Priority,
+    /// How many more times the ranges may be delegated. It bounds the tree when nodes disagree on the placement.
+    pub remaining_depth: u8,
+}
+
+/// Asks a node for the aggregate of `ranges`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Gather {
+    pub round: Round,
+    pub ranges: Vec<HashRange>,
+    /// Whether the node asks other nodes, instead of scanning its own replicas.
+    pub is_delegation: bool,
+}
+
+impl Request for Gather {
+    const SERVICE: &'static str = "query.gather";
+    type Response = std::result::Result<Aggregate<Bytes>, Failure>;
+}
+
+/// Tests whether a node responds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Probe;
+
+impl Request for Probe {
+    const SERVICE: &'static str = "query.probe";
+    type Response = ();
+}
+
+/// The reason that a node returned no aggregate.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Failure {
+    /// Another node may succeed.
+    Node(Error),
+    /// The query is at fault, or every replica was already asked.
+    Final(Error),
+}
+
+impl Failure {
+    pub fn from_unavailable_node(reason: impl ToString) -> Self {
+        Self::Node(Error::new(ErrorCode::PartitionUnavailable, reason.to_string()))
+    }
+}
+
+/// What it took to compute an aggregate.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Cost {
+    pub cpu_seconds: f64,
+    pub scanning_nodes: BTreeSet<NodeId>,
+    pub bytes_sent: u64,
+    pub largest_reply_bytes: u64,
+}
+
+impl Cost {
+    pub fn add(&mut self, other: Self) {
+        self.cpu_seconds += other.cpu_seconds;
+        self.scanning_nodes.extend(other.scanning_nodes);
+        self.bytes_sent += other.bytes_sent;
+        self.largest_reply_bytes = self.largest_reply_bytes.max(other.largest_reply_bytes);
+    }
+}
+
+/// A partial result and the users that it counts. On the wire `P` is the encoded form, so that large partial results
+/// are encoded and decoded on the blocking pool.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Aggregate<P = Partial> {
+    pub partial: P,
+    /// Coalesced. A range that was counted twice appears twice.
+    pub ranges: Vec<HashRange>,
+    pub cost: Cost,
+}
+
+impl Aggregate {
+    pub fn merge(mut self, other: Self) -> Self {
+        self.partial.merge(other.partial);
+        self.ranges = coalesce_ranges([self.ranges, other.ranges].concat());
+        self.cost.add(other.cost);
+        self
+    }
+
+    /// Checks that the aggregate counts every user in the coalesced `expected` ranges once, and no other.
+    pub fn check_tiling(self, expected: &[HashRange]) -> Result<Self> {
+        if self.ranges != expected {
+            let message = format!("partial results cover hash ranges {:x?}, expected {expected:x?}", self.ranges);
+            return Err(Error::new(ErrorCode::PartitionUnavailable, message));
+        }
+        Ok(self)
+    }
+
+    pub fn encode(mut self) -> Aggregate<Bytes> {
+        let partial = Bytes::from(frame::encode(&self.partial));
+        let byte_count = partial.len() as u64;
+        self.cost.add(Cost { bytes_sent: byte_count, largest_reply_bytes: byte_count, ..Cost::default() });
+        Aggregate { partial, ranges: self.ranges, cost: self.cost }
+    }
+}
+
+impl Aggregate<Bytes> {
+    pub fn decode(self) -> std::result::Result<Aggregate, Failure> {
+        let partial = frame::decode(&self.partial).map_err(Failure::from_unavailable_node)?;
+        Ok(Aggregate { partial, ranges: self.ranges, cost: self.cost })
+    }
+}

@@ -1,0 +1,112 @@
+//! The leaves of the query tree: scans of this node's own replicas.
+//!
+//! Cancellation: dropping the future of a scan stops the engine. The scan keeps its slot until the engine has returned.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use userseq_engine::{Engine, Partial, ScanControl, ScanError};
+use userseq_model::{Error, ErrorCode, HashRange};
+use userseq_runtime::{Environment, NodeId};
+use userseq_storage::Snapshot;
+
+use super::admission::{Admission, MAX_RUNNING_SCANS};
+use super::plan::coalesce_ranges;
+use super::protocol::{Aggregate, Cost, Failure, Round};
+use crate::context::Context;
+use crate::replica::Replicas;
+
+/// A snapshot is published once a majority has applied it, so the remaining replica is often slightly behind.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+
+type Sources = Arc<[(Snapshot, HashRange)]>;
+
+pub(super) struct Scanner {
+    environment: Environment,
+    node_id: NodeId,
+    replicas: Arc<Replicas>,
+    engine: Arc<Engine>,
+    admission: Admission,
+    /// Half is divided among the scan slots. The other half goes to one scan at a time that outgrew its share.
+    memory_bytes: usize,
+    large_scan_slot: Arc<Semaphore>,
+}
+
+struct CancelOnDrop(ScanControl);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+impl Scanner {
+    pub fn new(context: &Context, replicas: Arc<Replicas>) -> Self {
+        Self {
+            environment: context.environment().clone(),
+            node_id: context.node_id(),
+            replicas,
+            engine: Arc::new(Engine::new(context.config.thread_count)),
+            admission: Admission::new(),
+            memory_bytes: context.config.get_scan_byte_limit() as usize,
+            large_scan_slot: Arc::new(Semaphore::new(1)),
+        }
+    }
+
+    /// Scans `ranges`, or refuses unless this node holds exactly the round's snapshot of all of them.
+    pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
+        let sources = self.pin_sources(round, ranges).await?;
+        let slot = self.admission.admit(round.priority).await.map_err(Failure::Node)?;
+        let mut outcome = self.run_engine(round, &sources, self.memory_bytes / 2 / MAX_RUNNING_SCANS, slot).await;
+        if matches!(&outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge) {
+            let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;
+            outcome = self.run_engine(round, &sources, self.memory_bytes / 2, slot).await;
+        }
+        let (partial, cpu_seconds) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
+        let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
+        let cost = Cost { cpu_seconds, scanning_nodes: [self.node_id].into(), ..Cost::default() };
+        Ok(Aggregate { partial, ranges, cost })
+    }
+
+    async fn pin_sources(&self, round: &Round, ranges: &[HashRange]) -> Result<Sources, Failure> {
+        let mut sources = Vec::new();
+        for &range in ranges {
+            let snapshots = self.replicas.get_snapshots(round.dataset_id, range, round.sequence, CATCH_UP_TIMEOUT);
+            sources.extend(snapshots.await.map_err(Failure::from_unavailable_node)?);
+        }
+        Ok(sources.into())
+    }
+
+    /// Returns the partial result and its CPU seconds.
+    async fn run_engine(
+        &self,
+        round: &Round,
+        sources: &Sources,
+        memory_budget: usize,
+        slot: impl Send + 'static,
+    ) -> Result<(Partial, f64), ScanError> {
+        let control = ScanControl::new(memory_budget);
+        let _cancellation = CancelOnDrop(control.clone());
+        let (engine, request, sources) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
+        let job = move || {
+            let _slot = slot;
+            engine.scan(&request, &sources, &control).map(|partial| (partial, control.cpu_seconds()))
+        };
+        self.environment.run_blocking(job).await
+    }
+
+    fn handle_scan_error(&self, round: &Round, ranges: &[HashRange], error: ScanError) -> Failure {
+        match error {
+            ScanError::Query(error) => Failure::Final(error),
+            ScanError::Storage(error) => {
+                tracing::warn!(dataset_id = %round.dataset_id, %error, "a scan could not read a replica");
+                if error.is_corruption() {
+                    ranges.iter().for_each(|&range| self.replicas.report_corruption(round.dataset_id, range));
+                }
+                Failure::from_unavailable_node(error)
+            }
+            ScanError::Cancelled => Failure::Node(Error::new(ErrorCode::Internal, error.to_string())),
+        }
+    }
+}

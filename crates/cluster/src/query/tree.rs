@@ -1,0 +1,228 @@
+//! The inner nodes of the query tree: scatter ranges, fail over, hedge, and merge what returns.
+//!
+//! Invariants:
+//! - Of the competing attempts at a call's ranges, exactly one result is merged. The others are dropped.
+//! - Every reply, and every merge of replies, is checked to tile the ranges that were asked for.
+//!
+//! Cancellation: nothing is spawned, so dropping the future of a gather cancels its whole subtree.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::SetOnce;
+use tokio::time::Instant;
+use userseq_catalog::Catalog;
+use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_runtime::{NodeId, Peer, Rpc};
+
+use super::admission::Priority;
+use super::health::{ABANDON_SILENCE, FAILOVER_SILENCE, HealthMonitor};
+use super::plan::{Call, Rank, ReplicaGroup, coalesce_ranges, plan_calls};
+use super::protocol::{Aggregate, Failure, Gather, Round};
+use super::scanner::Scanner;
+
+/// Calls end with their query or when the peer stops answering probes, so they need no timeout of their own.
+const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// A call is hedged when it has taken this many times as long as the median of its siblings.
+const HEDGE_DELAY_FACTOR: u32 = 3;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+/// The nodes that were already asked for some ranges, and why they did not answer.
+type Exclusions = BTreeMap<NodeId, Error>;
+
+pub(super) struct Tree {
+    rpc: Rpc,
+    catalog: Catalog,
+    scanner: Scanner,
+    health: HealthMonitor,
+}
+
+impl Tree {
+    /// Creates this node's part of the tree and starts to serve other nodes.
+    pub fn start(rpc: Rpc, catalog: Catalog, scanner: Scanner) -> Arc<Self> {
+        let tree = Arc::new(Self { health: HealthMonitor::new(rpc.clone()), rpc: rpc.clone(), catalog, scanner });
+        let server = Arc::clone(&tree);
+        rpc.register(move |request: Gather| {
+            let tree = Arc::clone(&server);
+            async move {
+                let aggregate = tree.execute_request(request).await?;
+                Ok(tree.rpc.environment().run_blocking(|| aggregate.encode()).await)
+            }
+        });
+        tree
+    }
+
+    /// Returns the aggregate of all users.
+    pub async fn gather_all(&self, round: &Round) -> Result<Aggregate> {
+        self.gather(round, &[HashRange::FULL], Exclusions::new()).await
+    }
+
+    async fn execute_request(&self, request: Gather) -> std::result::Result<Aggregate, Failure> {
+        self.catalog.check_ready().map_err(Failure::from_unavailable_node)?;
+        let Gather { mut round, ranges, is_delegation } = request;
+        if !is_delegation {
+            return self.scanner.scan(&round, &ranges).await;
+        }
+        round.remaining_depth = round.remaining_depth.saturating_sub(1);
+        self.gather(&round, &ranges, Exclusions::new()).await.map_err(Failure::Final)
+    }
+
+    fn gather<'a>(
+        &'a self,
+        round: &'a Round,
+        ranges: &'a [HashRange],
+        exclusions: Exclusions,
+    ) -> BoxFuture<'a, Result<Aggregate>> {
+        Box::pin(async move {
+            let groups = self.find_replica_groups(ranges, &exclusions);
+            let calls = plan_calls(&groups, self.catalog.node_id(), round.remaining_depth > 0)
+                .map_err(|range| describe_exhaustion(range, &exclusions))?;
+            let (start, hedge_time) = (Instant::now(), SetOnce::new());
+            let mut replies: FuturesUnordered<_> =
+                calls.iter().map(|call| self.complete_call(round, call, &exclusions, &hedge_time)).collect();
+            let mut merged: Option<Aggregate> = None;
+            while let Some(reply) = replies.next().await.transpose()? {
+                if replies.len() <= calls.len() / 2 && !hedge_time.initialized() {
+                    let _ = hedge_time.set(start + MIN_HEDGE_DELAY.max(start.elapsed() * HEDGE_DELAY_FACTOR));
+                }
+                merged = Some(match merged {
+                    Some(merged) => self.rpc.environment().run_blocking(|| merged.merge(reply)).await,
+                    None => reply,
+                });
+            }
+            let no_placement = || Error::new(ErrorCode::PartitionUnavailable, "no partition is placed yet");
+            merged.ok_or_else(no_placement)?.check_tiling(ranges)
+        })
+    }
+
+    /// Groups the parts of `ranges` by the set of nodes that replicate them.
+    fn find_replica_groups(&self, ranges: &[HashRange], exclusions: &Exclusions) -> Vec<ReplicaGroup> {
+        let state = self.catalog.get_state();
+        let mut ranges_by_replicas: BTreeMap<Vec<NodeId>, Vec<HashRange>> = BTreeMap::new();
+        for &range in ranges {
+            for partition in state.placement.find_partitions(range) {
+                let mut node_ids = partition.replicas.clone();
+                node_ids.sort_unstable();
+                ranges_by_replicas.entry(node_ids).or_default().extend(partition.range.intersect(range));
+            }
+        }
+        let rank_peer = |peer: &Peer| match peer.id {
+            node_id if exclusions.contains_key(&node_id) => Rank::Excluded,
+            node_id if !state.is_up(node_id) => Rank::Down,
+            _ => self.health.get_rank(peer),
+        };
+        let create_group = |(node_ids, ranges): (Vec<NodeId>, Vec<HashRange>)| {
+            let peers = node_ids.into_iter().filter_map(|node_id| state.get_peer(node_id));
+            let replicas = peers.map(|peer| (peer.clone(), rank_peer(peer))).collect();
+            ReplicaGroup { replicas, ranges: coalesce_ranges(ranges) }
+        };
+        ranges_by_replicas.into_iter().map(create_group).collect()
+    }
+
+    /// Returns the first result for the ranges of `call`: from its own node, or from the other replicas once that node
+    /// has failed, is silent or is slow. The call stays outstanding meanwhile, since the suspicion may be wrong.
+    async fn complete_call(
+        &self,
+        round: &Round,
+        call: &Call,
+        exclusions: &Exclusions,
+        hedge_time: &SetOnce<Instant>,
+    ) -> Result<Aggregate> {
+        let node_error = SetOnce::new();
+        let primary = async {
+            match self.send_call(round, call).await {
+                Ok(aggregate) => Ok(aggregate),
+                Err(Failure::Final(error)) => Err(error),
+                Err(Failure::Node(error)) => {
+                    let _ = node_error.set(error);
+                    pending().await
+                }
+            }
+        };
+        let failover = async {
+            let reason = self.wait_until_failed(&call.peer, &node_error, FAILOVER_SILENCE).await;
+            let outcome = self.gather(round, &call.ranges, exclude_peer(exclusions, &call.peer, reason)).await;
+            if outcome.is_err() {
+                self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE).await;
+            }
+            outcome
+        };
+        let hedge = async {
+            tokio::time::sleep_until(*hedge_time.wait().await).await;
+            if node_error.initialized() { None } else { self.hedge_call(round, call, exclusions).await }
+        };
+        tokio::select! {
+            biased;
+            outcome = primary => outcome,
+            outcome = failover => outcome,
+            Some(aggregate) = hedge => Ok(aggregate),
+        }
+    }
+
+    async fn wait_until_failed(&self, peer: &Peer, node_error: &SetOnce<Error>, silence: Duration) -> Error {
+        tokio::select! {
+            biased;
+            error = node_error.wait() => error.clone(),
+            () = self.health.wait_until_silent(peer, silence) => {
+                Error::new(ErrorCode::PartitionUnavailable, "the node does not respond")
+            }
+        }
+    }
+
+    async fn hedge_call(&self, round: &Round, call: &Call, exclusions: &Exclusions) -> Option<Aggregate> {
+        if round.priority == Priority::Hedge || !self.health.try_acquire_hedge() {
+            return None;
+        }
+        let round = Round { priority: Priority::Hedge, ..round.clone() };
+        let exclusions = exclude_peer(exclusions, &call.peer, Error::new(ErrorCode::Timeout, "the node is slow"));
+        let aggregate = self.gather(&round, &call.ranges, exclusions).await.ok()?;
+        // A delegate is as slow as the slowest node below it, which says nothing about the delegate.
+        if !call.is_delegation {
+            self.health.record_slow_call(&call.peer);
+        }
+        Some(aggregate)
+    }
+
+    /// Sends `call` to its node alone, and records the outcome for later routing.
+    async fn send_call(&self, round: &Round, call: &Call) -> std::result::Result<Aggregate, Failure> {
+        let request = Gather { round: round.clone(), ranges: call.ranges.clone(), is_delegation: call.is_delegation };
+        let reply = self.exchange_request(&call.peer, request).await;
+        let outcome = reply.and_then(|aggregate| aggregate.check_tiling(&call.ranges).map_err(Failure::Node));
+        match &outcome {
+            Ok(_) => self.health.record_success(&call.peer),
+            // Overload is usually shared, and routing around a busy node would only overload the others.
+            Err(Failure::Node(error)) if error.code != ErrorCode::Overloaded => {
+                tracing::debug!(peer = %call.peer, %error, "a query call failed");
+                self.health.record_failure(&call.peer);
+            }
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    async fn exchange_request(&self, peer: &Peer, request: Gather) -> std::result::Result<Aggregate, Failure> {
+        if peer.id == self.catalog.node_id() {
+            return self.execute_request(request).await;
+        }
+        let encoded = self.rpc.call(peer, &request, CALL_TIMEOUT).await.map_err(Failure::from_unavailable_node)??;
+        self.rpc.environment().run_blocking(|| encoded.decode()).await
+    }
+}
+
+fn exclude_peer(exclusions: &Exclusions, peer: &Peer, reason: Error) -> Exclusions {
+    let mut exclusions = exclusions.clone();
+    exclusions.insert(peer.id, reason.with_context(&peer.address));
+    exclusions
+}
+
+/// Explains why no replica of `range` answered. If one was merely busy, the data is available and the error is 429.
+fn describe_exhaustion(range: HashRange, exclusions: &Exclusions) -> Error {
+    let is_overloaded = exclusions.values().any(|error| error.code == ErrorCode::Overloaded);
+    let code = if is_overloaded { ErrorCode::Overloaded } else { ErrorCode::PartitionUnavailable };
+    let reasons: Vec<&str> = exclusions.values().map(|error| error.message.as_str()).collect();
+    Error::new(code, format!("no replica of hash range {range} can answer ({})", reasons.join("; ")))
+}
