@@ -1,36 +1,10 @@
 //! Runs a node: one port that serves the HTTP interface and node-to-node RPC.
 
+mod config;
+mod http;
 mod listener;
 pub mod security;
+mod server;
 
-use std::path::PathBuf;
-
-/// The settings of one node.
-#[derive(Clone, Debug)]
-pub struct NodeConfig {
-    /// The directory that holds all of the node's files.
-    pub data_directory: PathBuf,
-    /// The `HOST:PORT` to listen on. Anything but loopback requires `secret_file`.
-    pub listen: String,
-    /// The `HOST:PORT` at which other nodes and clients reach this one.
-    pub advertise: String,
-    /// The advertised addresses of some nodes of the cluster.
-    pub join: Vec<String>,
-    /// The failure domain.
-    pub zone: String,
-    /// The number of scan threads. The default is the number of cores.
-    pub thread_count: Option<usize>,
-    /// The memory that the node may use, in bytes.
-    pub memory_limit: Option<u64>,
-    /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
-    pub secret_file: Option<PathBuf>,
-}
-
-/// The reason that a node did not start.
-#[derive(Debug, thiserror::Error)]
-pub enum ServerError {}
-
-/// Runs a node until `shutdown` completes.
-pub async fn run_node(_config: NodeConfig, _shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
-    todo!()
-}
+pub use config::NodeConfig;
+pub use server::{Server, ServerError, run_node};

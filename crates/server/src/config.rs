@@ -1,0 +1,24 @@
+//! The settings of one node.
+
+use std::path::PathBuf;
+
+/// The settings of one node.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// The directory that holds all of the node's files.
+    pub data_directory: PathBuf,
+    /// The `HOST:PORT` to listen on. Anything but loopback requires `secret_file`.
+    pub listen: String,
+    /// The `HOST:PORT` at which other nodes and clients reach this one. Port 0 means the port that it listens on.
+    pub advertise: String,
+    /// The advertised addresses of some nodes of the cluster.
+    pub join: Vec<String>,
+    /// The failure domain.
+    pub zone: String,
+    /// The number of scan threads. The default is the number of cores.
+    pub thread_count: Option<usize>,
+    /// The memory that the node may use, in bytes.
+    pub memory_limit: Option<u64>,
+    /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
+    pub secret_file: Option<PathBuf>,
+}

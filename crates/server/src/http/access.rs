@@ -1,0 +1,113 @@
+//! Decides who sent a request, before any handler runs.
+//!
+//! Invariants:
+//! - Without a secret, a request is served only if no web page of another origin can have caused it.
+//! - With a secret, the API requires TLS and a valid token, and node RPC requires a node's certificate.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::request::Parts;
+use axum::http::uri::Authority;
+use axum::middleware::Next;
+use axum::response::Response;
+use serde::Deserialize;
+use userseq_model::{Error, ErrorCode, Result};
+
+use super::Api;
+use super::error::{ApiError, ApiResult};
+use super::extract::Path;
+use crate::listener::{ConnectionInfo, Protection};
+use crate::security::{Claims, ClusterSecret, Role};
+
+/// The verified claims of a request.
+pub(super) type Caller = Extension<Arc<Claims>>;
+
+/// Returns the claims of a request to the API.
+pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
+    match &api.secret {
+        Some(secret) => verify_bearer(secret, request, connection, api.environment.get_wall_time()),
+        None => check_origin(api, request).map(|()| Claims::for_loopback()),
+    }
+}
+
+/// The middleware of node RPC.
+pub(super) async fn authenticate_node(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<ConnectionInfo>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    if api.secret.is_none() {
+        check_origin(&api, &request)?;
+    } else if connection.protection != Protection::NodeCertificate {
+        return Err(Error::new(ErrorCode::Unauthorized, "node RPC requires the cluster secret (--secret-file)").into());
+    }
+    Ok(next.run(request).await)
+}
+
+fn verify_bearer(secret: &ClusterSecret, request: &Request, connection: ConnectionInfo, now: i64) -> Result<Claims> {
+    let refuse = |message| Error::new(ErrorCode::Unauthorized, message);
+    if connection.protection == Protection::Plain {
+        return Err(refuse("this node requires https and a bearer token (USERSEQ_TOKEN)"));
+    }
+    let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    match credentials {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => secret.verify_token(token, now),
+        _ => Err(refuse("this node requires the header `Authorization: Bearer TOKEN`")),
+    }
+}
+
+/// A browser names the page's origin in `Origin` or `Sec-Fetch-Site`. A page that has rebound its own host name to
+/// loopback counts as same-origin, but its `Host` header still has that name.
+fn check_origin(api: &Api, request: &Request) -> Result<()> {
+    let get_header = |name: &str| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
+    let forbid = |message: String| Err(Error::new(ErrorCode::Forbidden, message));
+    let authority = request.uri().authority().map(Authority::as_str).or(get_header(HOST.as_str())).unwrap_or_default();
+    if !authority.parse::<Authority>().is_ok_and(|authority| is_local_host(authority.host(), &api.advertised_host)) {
+        return forbid(format!("host {authority:?} is not a loopback name, and this node has no cluster secret"));
+    }
+    match (get_header(ORIGIN.as_str()), get_header("sec-fetch-site")) {
+        (Some(origin), _) if origin.strip_prefix("http://") != Some(authority) => {
+            forbid(format!("requests from origin {origin:?} are not allowed"))
+        }
+        (_, Some("cross-site" | "same-site")) => forbid("requests from another origin are not allowed".to_owned()),
+        _ => Ok(()),
+    }
+}
+
+fn is_local_host(host: &str, advertised_host: &str) -> bool {
+    let host = host.trim_matches(['[', ']']);
+    host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+        || host.eq_ignore_ascii_case("localhost")
+        || host.eq_ignore_ascii_case(advertised_host)
+}
+
+/// The dataset in a request's path. A handler obtains its name only by stating the role that it requires.
+pub(super) struct DatasetAccess {
+    name: String,
+    pub claims: Arc<Claims>,
+}
+
+impl DatasetAccess {
+    pub fn authorize(&self, role: Role) -> Result<&str> {
+        self.claims.authorize_dataset(role, &self.name).map(|()| self.name.as_str())
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for DatasetAccess {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        #[derive(Deserialize)]
+        struct DatasetPath {
+            dataset: String,
+        }
+        let Path(DatasetPath { dataset }) = Path::from_request_parts(parts, state).await?;
+        let claims = parts.extensions.get::<Arc<Claims>>().expect("API routes are behind authentication");
+        Ok(Self { name: dataset, claims: Arc::clone(claims) })
+    }
+}

@@ -1,0 +1,98 @@
+//! The health of this node, and the state and membership of the cluster.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use userseq_client::wire::{
+    ClusterStatus, Empty, InitRequest, InitResponse, NodeRemoval, NodeStatus, Partition, PartitionList,
+};
+use userseq_model::{Error, format_timestamp, get_lag_seconds};
+
+use super::access::Caller;
+use super::error::ApiResult;
+use super::extract::JsonBody;
+use super::{Api, ApiState};
+use crate::security::Role;
+
+pub(super) async fn check_health() -> Json<Empty> {
+    Json(Empty {})
+}
+
+pub(super) async fn check_readiness(State(api): ApiState) -> ApiResult<Json<Empty>> {
+    api.node.check_ready()?;
+    Ok(Json(Empty {}))
+}
+
+pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<ClusterStatus>> {
+    claims.authorize_cluster(Role::Read)?;
+    let status = api.node.get_status().await?;
+    let nodes = status.nodes.into_iter().map(|node| NodeStatus {
+        id: node.id.to_string(),
+        url: format_url(&api, &node.address),
+        zone: node.zone,
+        state: node.state.to_owned(),
+        voter: node.is_voter,
+        leader: node.is_leader,
+        partition_count: node.partition_count,
+        event_count: node.event_count,
+        disk_bytes: node.disk_bytes,
+    });
+    Ok(Json(ClusterStatus {
+        nodes: nodes.collect(),
+        under_replicated_partitions: status.under_replicated_partitions,
+        unavailable_partitions: status.unavailable_partitions,
+        partition_count: status.partition_count,
+        snapshot: status.snapshot,
+        watermark: format_timestamp(status.watermark),
+        lag_seconds: get_lag_seconds(status.watermark, api.environment.get_wall_time()),
+    }))
+}
+
+pub(super) async fn list_partitions(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<PartitionList>> {
+    claims.authorize_cluster(Role::Read)?;
+    api.node.catalog().check_ready().map_err(Error::from)?;
+    let state = api.node.catalog().get_state();
+    let find_url = |node_id| state.get_peer(node_id).map(|peer| format_url(&api, &peer.address));
+    let partitions = state.placement.partitions.iter().map(|partition| Partition {
+        range: partition.range.to_string(),
+        replicas: partition.replicas.iter().copied().filter_map(find_url).collect(),
+        incoming: partition.incoming.iter().filter_map(|incoming| find_url(incoming.target)).collect(),
+    });
+    Ok(Json(PartitionList { partitions: partitions.collect() }))
+}
+
+pub(super) async fn init_cluster(
+    State(api): ApiState,
+    Extension(claims): Caller,
+    JsonBody(InitRequest { node_count }): JsonBody<InitRequest>,
+) -> ApiResult<Json<InitResponse>> {
+    claims.authorize_cluster(Role::Admin)?;
+    if node_count == 0 {
+        return Err(Error::invalid_request("node_count is 0, expected at least 1").into());
+    }
+    let catalog = api.node.catalog().clone();
+    let created = api.run_to_completion(async move { Ok(catalog.init(node_count).await?) }).await?;
+    Ok(Json(InitResponse { created }))
+}
+
+pub(super) async fn remove_node(
+    State(api): ApiState,
+    Extension(claims): Caller,
+    JsonBody(NodeRemoval { node }): JsonBody<NodeRemoval>,
+) -> ApiResult<Json<Empty>> {
+    claims.authorize_cluster(Role::Admin)?;
+    let id_or_address = node.split_once("://").map_or(node.as_str(), |(_, address)| address);
+    api.node.remove_node(id_or_address.trim_end_matches('/')).await?;
+    Ok(Json(Empty {}))
+}
+
+pub(super) async fn override_quorum(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<Empty>> {
+    claims.authorize_cluster(Role::Admin)?;
+    let catalog = api.node.catalog().clone();
+    api.run_to_completion(async move { Ok(catalog.override_quorum().await?) }).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Either every node of a cluster has the secret or none has, so they all use this node's scheme.
+fn format_url(api: &Api, address: &str) -> String {
+    format!("{}://{address}", if api.secret.is_some() { "https" } else { "http" })
+}

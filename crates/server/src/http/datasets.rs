@@ -1,0 +1,41 @@
+//! Creates, describes and compacts datasets.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
+use userseq_model::Property;
+
+use super::ApiState;
+use super::access::{Caller, DatasetAccess};
+use super::error::ApiResult;
+use super::extract::JsonBody;
+use crate::security::Role;
+
+pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<DatasetList>> {
+    let datasets = api.node.list_datasets().await?;
+    let readable = datasets.iter().filter(|dataset| claims.authorize_dataset(Role::Read, &dataset.name).is_ok());
+    let datasets = readable.map(|dataset| Dataset::from_schema(&dataset.name, &dataset.schema)).collect();
+    Ok(Json(DatasetList { datasets }))
+}
+
+pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Dataset>> {
+    let name = access.authorize(Role::Read)?;
+    let dataset = api.node.refresh_dataset(name).await?;
+    Ok(Json(Dataset::from_schema(name, &dataset.schema)))
+}
+
+pub(super) async fn put_dataset(
+    State(api): ApiState,
+    access: DatasetAccess,
+    JsonBody(DatasetDefinition { properties, event_order }): JsonBody<DatasetDefinition>,
+) -> ApiResult<Json<Dataset>> {
+    let name = access.authorize(Role::Write)?;
+    let properties = properties.into_iter().map(|(name, property_type)| Property { name, property_type }).collect();
+    let dataset = api.node.put_dataset(name, properties, event_order).await?;
+    Ok(Json(Dataset::from_schema(name, &dataset.schema)))
+}
+
+pub(super) async fn compact_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
+    api.node.compact(access.authorize(Role::Admin)?).await?;
+    Ok(Json(Empty {}))
+}

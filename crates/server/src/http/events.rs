@@ -1,0 +1,82 @@
+//! Parses bodies of events, and commits live batches.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use bytes::Bytes;
+use userseq_catalog::Dataset;
+use userseq_client::wire::Commit;
+use userseq_cluster::CommitReceipt;
+use userseq_formats::{Format, read_body};
+use userseq_model::{Error, EventBatch, OccurrenceCounter, Result};
+
+use super::access::DatasetAccess;
+use super::error::ApiResult;
+use super::extract::IdempotencyKey;
+use super::{Api, ApiState};
+use crate::security::Role;
+
+pub(super) async fn commit_events(
+    State(api): ApiState,
+    access: DatasetAccess,
+    IdempotencyKey(key): IdempotencyKey,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<Commit>> {
+    let dataset = api.node.get_dataset(access.authorize(Role::Write)?).await?;
+    let format = parse_format(get_content_type(&headers))?;
+    let (bytes, _reservation) = api.uploads.read_body(body).await?;
+    let batches = parse_events(&api, &dataset, format, bytes).await?;
+    let receipt = api.node.ingest(&dataset.name, batches, key.as_deref()).await?;
+    api.metrics.record_live_events(receipt.event_count);
+    Ok(Json(convert_receipt(receipt)))
+}
+
+pub(super) fn convert_receipt(CommitReceipt { sequence, event_count }: CommitReceipt) -> Commit {
+    Commit { sequence, event_count }
+}
+
+pub(super) fn get_content_type(headers: &HeaderMap) -> &str {
+    headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+pub(super) fn parse_format(content_type: &str) -> Result<Format> {
+    Format::from_content_type(content_type).ok_or_else(|| {
+        let supported = [Format::Ndjson, Format::Csv, Format::Arrow, Format::Parquet].map(Format::content_type);
+        Error::invalid_request(format!("Content-Type is {content_type:?}, expected one of {}", supported.join(", ")))
+    })
+}
+
+/// Parses `bytes` and numbers identical rows. A column that `dataset` lacks may have been added through another node
+/// a moment ago, so an error is confirmed against a fresh schema.
+pub(super) async fn parse_events(
+    api: &Api,
+    dataset: &Arc<Dataset>,
+    format: Format,
+    bytes: Bytes,
+) -> Result<Vec<EventBatch>> {
+    let error = match parse_with_schema(api, Arc::clone(dataset), format, bytes.clone()).await {
+        Err(error) => error,
+        batches => return batches,
+    };
+    let current = api.node.refresh_dataset(&dataset.name).await?;
+    if current == *dataset { Err(error) } else { parse_with_schema(api, current, format, bytes).await }
+}
+
+async fn parse_with_schema(api: &Api, dataset: Arc<Dataset>, format: Format, bytes: Bytes) -> Result<Vec<EventBatch>> {
+    let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
+    let parse = move || {
+        let _slot = slot;
+        let mut body = read_body(bytes, format, &dataset.schema)?;
+        if !body.has_occurrence_column {
+            let mut counter = OccurrenceCounter::default();
+            body.batches.iter_mut().for_each(|batch| counter.assign(batch));
+        }
+        Ok(body.batches)
+    };
+    api.environment.run_blocking(parse).await
+}

@@ -1,0 +1,57 @@
+//! Extractors whose rejections are JSON errors that name the offending field.
+
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
+use userseq_client::wire::IDEMPOTENCY_KEY_HEADER;
+use userseq_model::Error;
+
+use super::body::read_text;
+use super::error::{ApiError, ApiResult};
+
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+
+/// Parameters in the path.
+pub(super) struct Path<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        Ok(Self(axum::extract::Path::from_request_parts(parts, state).await?.0))
+    }
+}
+
+/// A JSON body, whatever its `Content-Type`, so that `curl -d` works. An empty body is `{}`.
+pub(super) struct JsonBody<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
+        let text = read_text(request.into_body()).await?;
+        let reject = |reason: String| Error::invalid_request(format!("invalid request body: {reason}"));
+        let mut parser = serde_json::Deserializer::from_str(if text.trim().is_empty() { "{}" } else { &text });
+        let value = serde_path_to_error::deserialize(&mut parser).map_err(|error| reject(error.to_string()))?;
+        parser.end().map_err(|error| reject(error.to_string()))?;
+        Ok(Self(value))
+    }
+}
+
+/// The optional `Idempotency-Key` header.
+pub(super) struct IdempotencyKey(pub Option<String>);
+
+impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        match parts.headers.get(IDEMPOTENCY_KEY_HEADER).map(|value| str::from_utf8(value.as_bytes())) {
+            None => Ok(Self(None)),
+            Some(Ok(key)) if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => Ok(Self(Some(key.to_owned()))),
+            Some(_) => {
+                let message = format!("Idempotency-Key must be 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes of UTF-8");
+                Err(Error::invalid_request(message).into())
+            }
+        }
+    }
+}

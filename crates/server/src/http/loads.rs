@@ -1,0 +1,119 @@
+//! Bulk loads: begin, stage slices, finish parts, and commit or abort.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use serde::Deserialize;
+use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart};
+use userseq_client::wire::{Commit, Empty, FinishedPart, Load, SLICE_CONTENT_TYPE, StagedSlice};
+use userseq_cluster::SliceAddress;
+use userseq_model::{Error, ErrorCode, Result};
+use userseq_storage::Slice;
+
+use super::access::DatasetAccess;
+use super::error::ApiResult;
+use super::events::{convert_receipt, get_content_type, parse_events, parse_format};
+use super::extract::{IdempotencyKey, JsonBody, Path};
+use super::{Api, ApiState};
+use crate::security::Role;
+
+#[derive(Deserialize)]
+pub(super) struct LoadPath {
+    load_id: u64,
+}
+
+#[derive(Deserialize)]
+pub(super) struct PartPath {
+    load_id: u64,
+    part: u32,
+}
+
+#[derive(Deserialize)]
+pub(super) struct SlicePath {
+    load_id: u64,
+    part: u32,
+    attempt: u64,
+    index: u32,
+}
+
+pub(super) async fn begin_load(
+    State(api): ApiState,
+    access: DatasetAccess,
+    IdempotencyKey(key): IdempotencyKey,
+) -> ApiResult<Json<Load>> {
+    let load = api.node.begin_load(access.authorize(Role::Write)?, key.as_deref()).await?;
+    let committed = load.committed.map(convert_receipt);
+    Ok(Json(Load { load_id: load.load_id, finished_parts: load.finished_parts, committed }))
+}
+
+pub(super) async fn add_slice(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(SlicePath { load_id, part, attempt, index }): Path<SlicePath>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<StagedSlice>> {
+    let dataset = authorize_load(&api, &access, load_id).await?;
+    let content_type = get_content_type(&headers);
+    let format = (content_type != SLICE_CONTENT_TYPE).then(|| parse_format(content_type)).transpose()?;
+    let (mut bytes, _reservation) = api.uploads.read_body(body).await?;
+    if let Some(format) = format {
+        let batches = parse_events(&api, &dataset, format, bytes).await?;
+        let slice = api.environment.run_blocking(move || Slice::from_batches(&batches)).await;
+        bytes = slice.map_err(Error::from)?.as_bytes().clone();
+    }
+    let address = SliceAddress { part, attempt, slice_index: index };
+    Ok(Json(StagedSlice { event_count: api.node.add_load_slice(load_id, address, bytes).await? }))
+}
+
+pub(super) async fn finish_part(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(PartPath { load_id, part }): Path<PartPath>,
+    JsonBody(FinishedPart { attempt, slice_count, event_count }): JsonBody<FinishedPart>,
+) -> ApiResult<Json<Empty>> {
+    authorize_load(&api, &access, load_id).await?;
+    api.node.finish_load_part(load_id, part, LoadPart { attempt, slice_count, event_count }).await?;
+    Ok(Json(Empty {}))
+}
+
+pub(super) async fn commit_load(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(LoadPath { load_id }): Path<LoadPath>,
+) -> ApiResult<Json<Commit>> {
+    authorize_load(&api, &access, load_id).await?;
+    Ok(Json(convert_receipt(api.node.commit_load(load_id).await?)))
+}
+
+/// Aborting a load that no longer exists succeeds, so the request can be repeated.
+pub(super) async fn abort_load(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(LoadPath { load_id }): Path<LoadPath>,
+) -> ApiResult<Json<Empty>> {
+    if find_load(&api, &access, load_id).await?.is_some() {
+        api.node.abort_load(load_id).await?;
+    }
+    Ok(Json(Empty {}))
+}
+
+async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Arc<Dataset>> {
+    find_load(api, access, load_id).await?.ok_or_else(|| {
+        Error::new(ErrorCode::NotFound, format!("the dataset has no load {load_id}; it may have been aborted"))
+    })
+}
+
+/// Returns the dataset in the path if it has the load. Load ids are cluster-wide, so without this check a token for
+/// one dataset could write to a load of another.
+async fn find_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Option<Arc<Dataset>>> {
+    let dataset = api.node.get_dataset(access.authorize(Role::Write)?).await?;
+    let has_load =
+        |state: &CatalogState| state.loads.get(&LoadId(load_id)).is_some_and(|load| load.dataset_id == dataset.id);
+    let catalog = api.node.catalog();
+    let is_found = has_load(&catalog.get_state()) || has_load(&*catalog.read_linearizable().await?);
+    Ok(is_found.then_some(dataset))
+}

@@ -1,0 +1,114 @@
+//! Runs, lists and cancels queries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use userseq_client::wire::{Empty, QueryList, RunningQuery};
+use userseq_model::{Error, ErrorCode};
+
+use super::ApiState;
+use super::access::{Caller, DatasetAccess};
+use super::audit::AUDIT_TARGET;
+use super::body::read_text;
+use super::error::ApiResult;
+use super::extract::Path;
+use crate::security::{Claims, Role};
+
+const MAX_LOGGED_QUERY_BYTES: usize = 4096;
+
+/// The queries that this node is coordinating, by id.
+#[derive(Default)]
+pub(super) struct RunningQueries(Mutex<BTreeMap<String, Arc<QueryEntry>>>);
+
+struct QueryEntry {
+    id: String,
+    dataset: String,
+    caller: String,
+    query_json: String,
+    start: Instant,
+    cancellation: CancellationToken,
+}
+
+impl QueryEntry {
+    /// Callers see their own queries, and an administrator of a dataset sees all of its queries.
+    fn is_visible_to(&self, claims: &Claims) -> bool {
+        let role = if claims.name == self.caller { Role::Read } else { Role::Admin };
+        claims.authorize_dataset(role, &self.dataset).is_ok()
+    }
+}
+
+/// Keeps a query listed until its handler returns or is dropped.
+struct Registration<'a> {
+    queries: &'a RunningQueries,
+    entry: Arc<QueryEntry>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.queries.0.lock().remove(&self.entry.id);
+    }
+}
+
+impl RunningQueries {
+    pub fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
+    fn register(&self, entry: QueryEntry) -> Registration<'_> {
+        let entry = Arc::new(entry);
+        self.0.lock().insert(entry.id.clone(), Arc::clone(&entry));
+        Registration { queries: self, entry }
+    }
+}
+
+pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body: Body) -> ApiResult<Response> {
+    let dataset = access.authorize(Role::Read)?.to_owned();
+    let query_json = read_text(body).await?;
+    let registration = api.running_queries.register(QueryEntry {
+        id: format!("{:016x}", api.environment.generate_random()),
+        dataset,
+        caller: access.claims.name.clone(),
+        query_json,
+        start: Instant::now(),
+        cancellation: CancellationToken::new(),
+    });
+    let QueryEntry { id, dataset, caller, query_json, start, cancellation } = &*registration.entry;
+    let query = &query_json[..query_json.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
+    tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);
+
+    let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
+    let response = outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))??;
+    api.metrics.record_query(&response, start.elapsed().as_secs_f64());
+    Ok(api.environment.run_blocking(|| Json(response).into_response()).await)
+}
+
+pub(super) async fn list_queries(State(api): ApiState, Extension(claims): Caller) -> Json<QueryList> {
+    let mut entries: Vec<Arc<QueryEntry>> = api.running_queries.0.lock().values().cloned().collect();
+    entries.sort_by_key(|entry| entry.start);
+    let queries = entries.iter().filter(|entry| entry.is_visible_to(&claims)).map(|entry| RunningQuery {
+        id: entry.id.clone(),
+        dataset: entry.dataset.clone(),
+        caller: entry.caller.clone(),
+        elapsed_seconds: entry.start.elapsed().as_secs_f64(),
+        query: entry.query_json.clone(),
+    });
+    Json(QueryList { queries: queries.collect() })
+}
+
+pub(super) async fn cancel_query(
+    State(api): ApiState,
+    Extension(claims): Caller,
+    Path(query_id): Path<String>,
+) -> ApiResult<Json<Empty>> {
+    let entry = api.running_queries.0.lock().get(&query_id).filter(|entry| entry.is_visible_to(&claims)).cloned();
+    let not_found = || Error::new(ErrorCode::NotFound, format!("query {query_id:?} is not running on this node"));
+    entry.ok_or_else(not_found)?.cancellation.cancel();
+    Ok(Json(Empty {}))
+}

@@ -1,0 +1,164 @@
+//! Assembles a node from its configuration: listener, TLS, disk, cluster node and routes.
+//!
+//! Invariant: without a cluster secret a node neither listens on nor joins anything but loopback.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tokio::net::{TcpListener, TcpSocket};
+use userseq_catalog::CatalogConfig;
+use userseq_cluster::Node;
+use userseq_runtime::grpc::GrpcTransport;
+use userseq_runtime::{Environment, Rpc};
+use userseq_storage::LocalDisk;
+
+use crate::NodeConfig;
+use crate::http::{Api, create_router};
+use crate::listener::accept_connections;
+use crate::security::{ClusterSecret, NodeTls, SecurityError};
+
+/// Holds the connections of a burst of dashboard queries.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// The reason that a node did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    /// An address is not `HOST:PORT`, does not resolve or cannot be bound.
+    #[error("cannot use {option} {address:?}")]
+    Address {
+        /// The command-line option that gave the address.
+        option: &'static str,
+        /// The address.
+        address: String,
+        /// The cause.
+        source: io::Error,
+    },
+    /// An address is reachable from other machines, and there is no secret.
+    #[error(
+        "{option} {address:?} is not a loopback address, so the node requires --secret-file; \
+         create one with `userseq secret create FILE` and copy it to every node"
+    )]
+    MissingSecret {
+        /// The command-line option that gave the address.
+        option: &'static str,
+        /// The address.
+        address: String,
+    },
+    /// The secret is unusable.
+    #[error(transparent)]
+    Security(#[from] SecurityError),
+    /// The data directory cannot be opened.
+    #[error("cannot open data directory {}", path.display())]
+    DataDirectory {
+        /// The directory.
+        path: PathBuf,
+        /// The cause.
+        source: io::Error,
+    },
+    /// The node's files are unusable.
+    #[error(transparent)]
+    Node(#[from] userseq_model::Error),
+}
+
+/// Runs a node until `shutdown` completes. Stopping needs no preparation: whatever was acknowledged is durable.
+pub async fn run_node(config: NodeConfig, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+    let server = Server::start(config).await?;
+    shutdown.await;
+    server.stop().await;
+    Ok(())
+}
+
+/// A running node. Dropping it stops the node.
+pub struct Server {
+    environment: Environment,
+    address: String,
+}
+
+impl Server {
+    /// Starts to serve. The node joins its cluster in the background.
+    pub async fn start(config: NodeConfig) -> Result<Self, ServerError> {
+        let secret = config.secret_file.as_deref().map(ClusterSecret::read_file).transpose()?;
+        let listen_address = resolve_address("--listen", &config.listen, secret.is_some()).await?;
+        if secret.is_none() {
+            resolve_address("--advertise", &config.advertise, false).await?;
+            for address in &config.join {
+                resolve_address("--join", address, false).await?;
+            }
+        }
+        let (listener, bound_port) = bind_listener(listen_address).map_err(with_address("--listen", &config.listen))?;
+        let (host, port) = split_address(&config.advertise).map_err(with_address("--advertise", &config.advertise))?;
+        let address = format!("{host}:{}", if port == 0 { bound_port } else { port });
+        let host = host.trim_matches(['[', ']']);
+        let tls = secret.as_ref().map(|secret| NodeTls::new(secret, host)).transpose()?;
+        let (acceptor, peer_config) = tls.map(|tls| (tls.acceptor, tls.peer_config)).unzip();
+
+        let server = Self { environment: Environment::from_system(), address };
+        let environment = server.environment.clone();
+        let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config)), &server.address);
+        let disk = LocalDisk::open(&config.data_directory)
+            .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
+        let node_config = create_node_config(&config);
+        let node = Node::start(node_config.clone(), rpc.clone(), Arc::new(disk)).await?;
+        let api = Api::new(environment.clone(), node, &node_config, secret, host);
+        environment.spawn(accept_connections(environment.clone(), listener, acceptor, create_router(api, rpc)));
+        tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
+        Ok(server)
+    }
+
+    /// The advertised `HOST:PORT`.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Stops the node, and waits until it has closed its port and writes no more files.
+    pub async fn stop(self) {
+        self.environment.shut_down();
+        self.environment.wait_until_stopped().await;
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.environment.shut_down();
+    }
+}
+
+fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    userseq_cluster::NodeConfig {
+        catalog: CatalogConfig { join: config.join.clone(), zone: config.zone.clone(), ..CatalogConfig::default() },
+        thread_count: config.thread_count.unwrap_or(core_count).max(1),
+        memory_limit: config.memory_limit,
+        ..userseq_cluster::NodeConfig::default()
+    }
+}
+
+fn with_address(option: &'static str, address: &str) -> impl FnOnce(io::Error) -> ServerError {
+    move |source| ServerError::Address { option, address: address.to_owned(), source }
+}
+
+fn split_address(address: &str) -> io::Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    parts.filter(|(host, _)| !host.is_empty()).ok_or_else(|| io::Error::other("expected HOST:PORT"))
+}
+
+async fn resolve_address(option: &'static str, address: &str, has_secret: bool) -> Result<SocketAddr, ServerError> {
+    let resolved: Vec<SocketAddr> =
+        tokio::net::lookup_host(address).await.map_err(with_address(option, address))?.collect();
+    if !has_secret && !resolved.iter().all(|resolved| resolved.ip().is_loopback()) {
+        return Err(ServerError::MissingSecret { option, address: address.to_owned() });
+    }
+    resolved.first().copied().ok_or_else(|| with_address(option, address)(io::ErrorKind::NotFound.into()))
+}
+
+/// Returns the listener and its port.
+fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, u16)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let port = socket.local_addr()?.port();
+    Ok((socket.listen(LISTEN_BACKLOG)?, port))
+}
