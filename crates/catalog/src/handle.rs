@@ -1,82 +1,130 @@
 //! The interface of the catalog to the rest of a node.
-#![allow(unused)]
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
 use userseq_runtime::{NodeId, Rpc};
 use userseq_storage::Disk;
 
-use crate::{BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal};
+use crate::context::Context;
+use crate::identity::IdentityFile;
+use crate::{BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, client, join, leader, raft, tree};
 
-/// The catalog as seen from one node. Cheap to clone.
+/// The catalog as seen from one node. Cheap to clone. It runs until the node's environment shuts down.
 #[derive(Clone)]
-pub struct Catalog(Rpc);
+pub struct Catalog(Arc<Context>);
 
 impl Catalog {
     /// Opens the `catalog` directory of `disk`, registers the catalog's services and joins in the background.
     pub async fn start(rpc: Rpc, disk: Arc<dyn Disk>, config: CatalogConfig) -> Result<Self, CatalogError> {
-        todo!()
+        let identity = IdentityFile::open(rpc.environment().clone(), disk.clone()).await?;
+        let context = Arc::new(Context {
+            node_id: identity.get().node_id,
+            boot_id: BootId(rpc.environment().generate_random()),
+            rpc,
+            disk,
+            config,
+            identity,
+            feed: Arc::default(),
+            tree: tree::Tree::default(),
+            voter: raft::VoterSlot::default(),
+            readiness: watch::Sender::new(
+                Err("this node has not joined a cluster; run `cluster init` once".to_owned()),
+            ),
+            out_of_service_reason: OnceLock::new(),
+        });
+        raft::start(&context).await?;
+        leader::register_services(&context);
+        client::start(&context);
+        tree::start(&context);
+        join::start(&context);
+        Ok(Self(context))
     }
+
     /// The id of this node's data directory.
     pub fn node_id(&self) -> NodeId {
-        todo!()
+        self.0.node_id
     }
+
     /// The id of this run of the node.
     pub fn boot_id(&self) -> BootId {
-        todo!()
+        self.0.boot_id
     }
+
     /// Founds a cluster. Partitions are placed once `node_count` nodes have joined. Returns `false`, and changes
     /// nothing, if this node or one on its join list already belongs to a cluster.
     pub async fn init(&self, node_count: usize) -> Result<bool, CatalogError> {
-        todo!()
+        self.run_to_completion(join::found_cluster(self.0.clone(), node_count.max(1))).await
     }
+
     /// Returns whether this boot has done its linearizable read and the cluster has a placement.
     pub fn is_ready(&self) -> bool {
-        todo!()
+        self.0.readiness.borrow().is_ok()
     }
+
     /// Waits until [`Self::is_ready`].
     pub async fn wait_until_ready(&self) {
-        todo!()
+        self.0.readiness.subscribe().wait_for(Result::is_ok).await.expect("the sender outlives the wait");
     }
+
     /// Fails with the reason, naming the awaited nodes, unless [`Self::is_ready`].
     pub fn check_ready(&self) -> Result<(), CatalogError> {
-        todo!()
+        let readiness = self.0.readiness.borrow().clone();
+        readiness.map_err(|reason| CatalogError::NoQuorum(self.0.voter.describe_wait().unwrap_or(reason)))
     }
+
     /// Returns the local copy of the state. Before [`Self::is_ready`] it may be empty or older than the node's data.
     pub fn get_state(&self) -> Arc<CatalogState> {
-        todo!()
+        self.0.feed.get_state()
     }
+
     /// Subscribes to the local copy of the state.
     pub fn watch_state(&self) -> watch::Receiver<Arc<CatalogState>> {
-        todo!()
+        self.0.feed.subscribe()
     }
+
     /// Waits for a state that satisfies `condition`.
     pub async fn wait_until(&self, condition: impl FnMut(&CatalogState) -> bool) -> Arc<CatalogState> {
-        todo!()
+        self.0.feed.wait_until(condition).await
     }
+
     /// Returns a state that includes every command committed before the call.
     pub async fn read_linearizable(&self) -> Result<Arc<CatalogState>, CatalogError> {
-        todo!()
+        client::read_linearizable(&self.0).await
     }
+
     /// Commits `command`, retrying across leader changes, so it may be applied more than once.
     pub async fn propose<P: Proposal>(&self, command: P) -> Result<P::Reply, CatalogError> {
-        todo!()
+        client::propose(&self.0, command).await
     }
+
     /// Replaces this node's progress. Reports are coalesced, so it may be called on every change.
     pub fn report_progress(&self, progress: Progress) {
-        todo!()
+        self.0.tree.reports.set_progress(progress);
     }
+
     /// Declares this node down for the rest of this boot, for instance after a failed fsync.
     pub fn take_out_of_service(&self, reason: &str) {
-        todo!()
+        self.0.take_out_of_service(reason);
     }
+
     /// Returns why this node is out of service, if it is.
     pub fn get_out_of_service_reason(&self) -> Option<String> {
-        todo!()
+        self.0.out_of_service_reason.get().cloned()
     }
-    /// Restores a quorum from the most advanced reachable voter. Commits known only to the others are lost.
+
+    /// Restores a quorum from the most advanced reachable voter, unless there is one. The unreachable voters must be
+    /// switched off; commits known only to them are lost.
     pub async fn override_quorum(&self) -> Result<(), CatalogError> {
-        todo!()
+        self.run_to_completion(raft::override_quorum(self.0.clone())).await
+    }
+
+    /// Runs `operation` as a task, so that a caller who leaves cannot stop it halfway.
+    async fn run_to_completion<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = Result<T, CatalogError>> + Send + 'static,
+    ) -> Result<T, CatalogError> {
+        let result = self.0.environment().spawn(operation).await;
+        result.unwrap_or_else(|_| Err(CatalogError::NoQuorum("this node shut down".to_owned())))
     }
 }

@@ -1,14 +1,29 @@
 //! The replicated metadata of a cluster: members, datasets, commit records and placement. It holds no events.
 //!
 //! Every node runs a [`Catalog`], which offers a copy of the [`CatalogState`], accepts commands and forwards the
-//! node's [`Progress`]. A few nodes are Raft voters; the others follow through a tree. The Raft leader closes epochs,
-//! publishes snapshots, detects failures and plans the placement.
+//! node's [`Progress`].
+//!
+//! | module | runs on | job |
+//! |---|---|---|
+//! | `state` | every node | the state and the commands that change it |
+//! | `join`, `client` | every node | find the cluster, register, route commands to the leader |
+//! | `tree` | every node | carry changes down, and health and progress up |
+//! | `raft` | 1 to 5 voters | order the commands |
+//! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
 
+mod client;
 mod config;
+mod context;
 mod error;
+mod feed;
 mod handle;
+mod identity;
+mod join;
+mod leader;
 mod progress;
+mod raft;
 mod state;
+mod tree;
 
 pub use config::CatalogConfig;
 pub use error::{CatalogError, Rejection};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -30,6 +31,11 @@ impl Environment {
     /// Creates an environment on [`SystemHost`].
     pub fn from_system() -> Self {
         Self::new(Arc::new(SystemHost))
+    }
+
+    /// Creates an environment that can be shut down by itself, and that shuts down with this one.
+    pub fn create_child(&self) -> Self {
+        Self { shutdown: self.shutdown.child_token(), ..Self::new(Arc::new(ParentHost(self.clone()))) }
     }
 
     /// Returns the wall clock in microseconds since the Unix epoch. Use `tokio::time` for durations.
@@ -95,6 +101,31 @@ impl Environment {
     /// Waits until the node has shut down, every task is dropped and every blocking job has returned.
     pub async fn wait_until_stopped(&self) {
         self.tracker.wait().await;
+    }
+}
+
+/// Makes the tasks and jobs of a child environment count as its parent's.
+struct ParentHost(Environment);
+
+impl Host for ParentHost {
+    fn get_wall_time(&self) -> i64 {
+        self.0.get_wall_time()
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.generate_random()
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        self.0.host.spawn_task(Box::pin(self.0.tracker.track_future(task)));
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let token = self.0.tracker.token();
+        self.0.host.spawn_blocking(Box::new(move || {
+            job();
+            drop(token);
+        }));
     }
 }
 

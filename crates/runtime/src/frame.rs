@@ -42,7 +42,7 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FrameError> {
 }
 
 /// Verifies checksum and version, and returns the payload.
-pub(crate) fn verify(frame: &[u8]) -> Result<&[u8], FrameError> {
+pub fn verify(frame: &[u8]) -> Result<&[u8], FrameError> {
     let (content, checksum) = frame.split_last_chunk().ok_or(FrameError::Checksum)?;
     match content {
         _ if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) => Err(FrameError::Checksum),

@@ -1,0 +1,63 @@
+//! What the catalog's tasks on one node share.
+
+use std::sync::{Arc, OnceLock};
+
+use tokio::sync::watch;
+use userseq_runtime::{Environment, NodeId, Peer, Request, Rpc};
+use userseq_storage::Disk;
+
+use crate::feed::Feed;
+use crate::identity::IdentityFile;
+use crate::raft::VoterSlot;
+use crate::tree::Tree;
+use crate::{BootId, CatalogConfig, Voters};
+
+pub(crate) struct Context {
+    pub rpc: Rpc,
+    pub disk: Arc<dyn Disk>,
+    pub config: CatalogConfig,
+    pub node_id: NodeId,
+    pub boot_id: BootId,
+    pub identity: IdentityFile,
+    pub feed: Arc<Feed>,
+    pub tree: Tree,
+    pub voter: VoterSlot,
+    /// `Ok` once the node may answer; until then, the reason that it may not.
+    pub readiness: watch::Sender<Result<(), String>>,
+    pub out_of_service_reason: OnceLock<String>,
+}
+
+impl Context {
+    pub fn environment(&self) -> &Environment {
+        self.rpc.environment()
+    }
+
+    pub fn get_peer(&self) -> Peer {
+        Peer { id: self.node_id, address: self.rpc.address().to_owned() }
+    }
+
+    /// Returns the newest committed Raft membership that this node knows, from memory or from its disk.
+    pub fn get_known_voters(&self) -> Arc<Voters> {
+        std::cmp::max_by_key(self.identity.get().voters, self.feed.get_state().voters.clone(), |voters| voters.position)
+    }
+
+    /// Returns the addresses on the join list other than this node's.
+    pub fn iterate_seeds(&self) -> impl Iterator<Item = &String> {
+        self.config.join.iter().filter(|address| *address != self.rpc.address())
+    }
+
+    pub fn take_out_of_service(&self, reason: &str) {
+        if self.out_of_service_reason.set(reason.to_owned()).is_ok() {
+            tracing::error!(node = %self.get_peer(), reason, "the node is out of service until it restarts");
+        }
+    }
+
+    /// Serves requests of type `R` with `handler`.
+    pub fn serve<R: Request, F>(self: &Arc<Self>, handler: fn(Arc<Self>, R) -> F)
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        let context = self.clone();
+        self.rpc.register(move |request| handler(context.clone(), request));
+    }
+}

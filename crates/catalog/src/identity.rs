@@ -1,0 +1,95 @@
+//! The file `catalog/identity`: who this data directory is, and where it last saw the voters.
+//!
+//! Invariants: `node_id` never changes and `cluster_id` is set once. `voter` is set only after the Raft log exists,
+//! and cleared before the log is deleted.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use userseq_runtime::{ClusterId, Environment, NodeId, frame};
+use userseq_storage::Disk;
+
+use crate::{CatalogError, Position, VoterId, Voters};
+
+const DIRECTORY: &str = "catalog";
+const PATH: &str = "catalog/identity";
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub node_id: NodeId,
+    pub cluster_id: Option<ClusterId>,
+    /// The argument of `init` on the founder, until the cluster has a second voter.
+    pub initial_node_count: Option<usize>,
+    /// The newest committed Raft membership seen.
+    pub voters: Arc<Voters>,
+    pub voter: Option<VoterRole>,
+}
+
+/// The Raft log that this node holds.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VoterRole {
+    pub id: VoterId,
+    /// A membership that includes `id`. Only a later one can end the role.
+    pub since: Position,
+}
+
+pub(crate) struct IdentityFile {
+    environment: Environment,
+    disk: Arc<dyn Disk>,
+    durable: watch::Sender<Identity>,
+    write_lock: Arc<Mutex<()>>,
+}
+
+impl IdentityFile {
+    /// Reads the file, or creates it with a new node id.
+    pub async fn open(environment: Environment, disk: Arc<dyn Disk>) -> Result<Self, CatalogError> {
+        let node_id = NodeId(environment.generate_random());
+        let job_disk = disk.clone();
+        let identity = environment.run_blocking(move || read_or_create(&*job_disk, node_id)).await?;
+        Ok(Self { environment, disk, durable: watch::Sender::new(identity), write_lock: Arc::default() })
+    }
+
+    pub fn get(&self) -> Identity {
+        self.durable.borrow().clone()
+    }
+
+    pub async fn wait_for_cluster_id(&self) -> ClusterId {
+        let mut receiver = self.durable.subscribe();
+        let identity = receiver.wait_for(|identity| identity.cluster_id.is_some()).await;
+        identity.ok().and_then(|identity| identity.cluster_id).expect("the sender outlives the wait")
+    }
+
+    /// Applies `change` durably. It completes even if the future is dropped during the write.
+    pub async fn update(&self, change: impl FnOnce(&mut Identity)) -> io::Result<()> {
+        let guard = self.write_lock.clone().lock_owned().await;
+        let mut identity = self.get();
+        change(&mut identity);
+        if identity == *self.durable.borrow() {
+            return Ok(());
+        }
+        let (disk, durable) = (self.disk.clone(), self.durable.clone());
+        let write = move || {
+            let _guard = guard;
+            disk.write_atomic(PATH, &frame::encode(&identity))?;
+            durable.send_replace(identity);
+            Ok(())
+        };
+        self.environment.run_blocking(write).await
+    }
+}
+
+fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogError> {
+    match disk.read(PATH) {
+        Ok(bytes) => frame::decode(&bytes).map_err(|error| CatalogError::Storage(format!("{PATH}: {error}"))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let identity =
+                Identity { node_id, cluster_id: None, initial_node_count: None, voters: Arc::default(), voter: None };
+            disk.create_directory(DIRECTORY)?;
+            disk.write_atomic(PATH, &frame::encode(&identity))?;
+            Ok(identity)
+        }
+        Err(error) => Err(error.into()),
+    }
+}

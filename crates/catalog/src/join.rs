@@ -1,0 +1,165 @@
+//! Founding a cluster, finding it, and keeping this node's member record current.
+//!
+//! Invariant: only [`found_cluster`] creates a cluster id, so a node with an empty disk never starts a second cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use userseq_runtime::{ClusterId, Request};
+
+use crate::context::Context;
+use crate::{CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Voters, client, raft};
+
+/// The number of seeds that a joining node asks per round.
+const SEEDS_PER_ROUND: usize = 4;
+const MAX_CONCURRENT_DISCOVERIES: usize = 64;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct Discover;
+
+type Discovery = (ClusterId, Arc<Voters>);
+
+impl Request for Discover {
+    const SERVICE: &'static str = "catalog.discover";
+    const IS_PUBLIC: bool = true;
+    type Response = Option<Discovery>;
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.serve(|context, _: Discover| async move {
+        Some((context.identity.get().cluster_id?, context.get_known_voters()))
+    });
+    let context = context.clone();
+    context.environment().clone().spawn(async move {
+        let cluster_id = tokio::select! {
+            biased;
+            cluster_id = context.identity.wait_for_cluster_id() => cluster_id,
+            error = search_cluster(&context) => return context.take_out_of_service(&error.to_string()),
+        };
+        context.rpc.set_identity(cluster_id, context.node_id);
+        register_boot(&context).await;
+        tokio::join!(biased; wait_for_placement(&context), maintain_member_record(&context));
+    });
+}
+
+/// Returns whether a new cluster was founded.
+pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> Result<bool, CatalogError> {
+    if context.identity.get().cluster_id.is_some() {
+        return Ok(false);
+    }
+    if let Some(discovery) = discover(&context, context.iterate_seeds().cloned().collect()).await {
+        adopt_cluster(&context, discovery).await?;
+        return Ok(false);
+    }
+    let is_founded = raft::found_cluster(&context, node_count).await?;
+    context.rpc.set_identity(context.identity.wait_for_cluster_id().await, context.node_id);
+    Ok(is_founded)
+}
+
+async fn discover(context: &Context, seeds: Vec<String>) -> Option<Discovery> {
+    let ask =
+        |seed: String| async move { context.rpc.call_address(&seed, &Discover, context.config.failure_timeout).await };
+    let mut responses = futures::stream::iter(seeds).map(ask).buffer_unordered(MAX_CONCURRENT_DISCOVERIES);
+    while let Some(response) = responses.next().await {
+        if let Ok(Some(discovery)) = response {
+            return Some(discovery);
+        }
+    }
+    None
+}
+
+async fn adopt_cluster(context: &Context, (cluster_id, voters): Discovery) -> std::io::Result<()> {
+    let update = context.identity.update(|identity| {
+        if identity.cluster_id.is_none() {
+            (identity.cluster_id, identity.voters) = (Some(cluster_id), voters);
+        }
+    });
+    update.await
+}
+
+/// Asks the seeds in turn, forever, and adopts the first cluster found. Returns only if the disk fails.
+async fn search_cluster(context: &Context) -> std::io::Error {
+    let seeds: Vec<String> = context.iterate_seeds().cloned().collect();
+    let mut delay = MIN_RETRY_DELAY;
+    for round in seeds.chunks(SEEDS_PER_ROUND).cycle() {
+        if let Some(discovery) = discover(context, round.to_vec()).await
+            && let Err(error) = adopt_cluster(context, discovery).await
+        {
+            return error;
+        }
+        sleep(context.environment().add_jitter(delay)).await;
+        delay = delay.mul_f64(1.1).min(MAX_RETRY_DELAY);
+    }
+    std::future::pending().await
+}
+
+/// Commits this boot's id. That is also the linearizable read without which the node answers nothing.
+async fn register_boot(context: &Context) {
+    let set_reason = |reason: String| drop(context.readiness.send_replace(Err(reason)));
+    let voters: Vec<String> = context.get_known_voters().iterate_peers().map(|peer| peer.address.clone()).collect();
+    set_reason(format!("this node is starting and waits for the voters {}", voters.join(", ")));
+    loop {
+        match register(context).await {
+            Ok(()) => return,
+            Err(CatalogError::NoQuorum(reason)) => set_reason(reason),
+            // The local state did not have the previous boot id yet.
+            Err(_) => {}
+        }
+        sleep(context.environment().add_jitter(MIN_RETRY_DELAY)).await;
+    }
+}
+
+async fn register(context: &Context) -> Result<(), CatalogError> {
+    let peer = context.get_peer();
+    let host = peer.address.rsplit_once(':').map_or(peer.address.as_str(), |(host, _)| host);
+    let command = RegisterMember {
+        machine: context.config.machine.clone().unwrap_or_else(|| host.to_owned()),
+        peer,
+        zone: context.config.zone.clone(),
+        boot_id: context.boot_id,
+        previous_boot_id: context.feed.get_state().members.get(&context.node_id).map(|member| member.boot_id),
+        initial_node_count: context.identity.get().initial_node_count,
+    };
+    client::propose(context, command).await
+}
+
+async fn wait_for_placement(context: &Context) {
+    let is_placed = |state: &CatalogState| {
+        if state.placement.partitions.is_empty() {
+            let (joined_count, expected_count) = (state.members.len(), state.initial_node_count);
+            let reason = format!("the cluster is forming: {joined_count} of {expected_count} nodes have joined");
+            drop(context.readiness.send_replace(Err(reason)));
+        }
+        !state.placement.partitions.is_empty()
+    };
+    context.feed.wait_until(is_placed).await;
+    drop(context.readiness.send_replace(Ok(())));
+}
+
+/// Registers again after a false verdict of the failure detector, and marks the node down once it is out of service.
+async fn maintain_member_record(context: &Context) {
+    loop {
+        let is_in_service = || context.out_of_service_reason.get().is_none();
+        let is_record_wrong = |state: &CatalogState| match state.members.get(&context.node_id) {
+            Some(member) if member.lifecycle == Lifecycle::Removed => false,
+            member => {
+                member.is_some_and(|member| member.is_up() && member.boot_id == context.boot_id) != is_in_service()
+            }
+        };
+        context.feed.wait_until(is_record_wrong).await;
+        let result = if is_in_service() {
+            register(context).await
+        } else {
+            client::propose(context, MarkDown { boots: vec![(context.node_id, context.boot_id)] }).await
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "the member record was not updated");
+        }
+        sleep(context.environment().add_jitter(context.config.failure_timeout / 2)).await;
+    }
+}

@@ -1,0 +1,61 @@
+//! Closes epochs and publishes snapshots.
+
+use tokio::time::{Instant, sleep_until};
+use userseq_model::Timestamp;
+
+use super::{Leader, progress};
+use crate::{CatalogState, CloseEpoch, PublishSnapshot};
+
+impl Leader<'_> {
+    /// Closes an epoch every interval. The first commit after an idle interval is closed at once.
+    pub(super) async fn close_epochs(&self) {
+        let (config, feed) = (&self.context.config, &self.context.feed);
+        let has_open_commits = |state: &CatalogState| state.last_sequence > state.closed_sequence;
+        let mut previous_time = Instant::now();
+        loop {
+            let (time, state) = (Instant::now(), self.get_state());
+            // The cap keeps a leader that was paused, while another one led, from counting that time twice.
+            let elapsed = (time - previous_time).min(2 * config.epoch_interval);
+            let watermark = self.read_majority_clock(&state).unwrap_or(Timestamp::MIN);
+            self.propose(CloseEpoch { watermark, elapsed, snapshot_retention: config.snapshot_retention }).await;
+            previous_time = time;
+            let was_idle = self.get_state().closed_sequence == state.closed_sequence;
+            tokio::select! {
+                biased;
+                () = sleep_until(time + config.epoch_interval) => {}
+                _ = feed.wait_until(has_open_commits), if was_idle => {}
+            }
+        }
+    }
+
+    /// Returns the latest time that the clocks of a majority of the voters have reached, so one wrong clock has no effect.
+    fn read_majority_clock(&self, state: &CatalogState) -> Option<Timestamp> {
+        let voter_ids = state.voters.nodes.iter().filter(|(_, voter)| !voter.is_learner).map(|(id, _)| *id);
+        let read_clock = |id| {
+            if id == self.voter.id {
+                return Some(self.context.environment().get_wall_time());
+            }
+            self.voter.estimate_wall_time(id, &self.context.config)
+        };
+        let mut clocks: Vec<Option<Timestamp>> = voter_ids.map(read_clock).collect();
+        clocks.sort_unstable();
+        *clocks.get(clocks.len().checked_sub(1)? / 2)?
+    }
+
+    pub(super) async fn publish_snapshots(&self) {
+        let mut reports = self.context.tree.reports.table.subscribe();
+        loop {
+            let state = self.context.feed.wait_until(|state| state.closed_sequence > state.published.sequence).await;
+            let sequence = progress::find_publishable_sequence(&state, &reports.borrow_and_update());
+            if state.find_epoch_at_most(sequence).is_some_and(|epoch| epoch.sequence > state.published.sequence) {
+                self.propose(PublishSnapshot { sequence }).await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                _ = reports.changed() => {}
+                () = tokio::time::sleep(self.context.config.epoch_interval) => {}
+            }
+        }
+    }
+}

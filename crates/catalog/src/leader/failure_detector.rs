@@ -1,0 +1,69 @@
+//! Declares a node down after its parent missed its heartbeats and the leader's direct probes failed.
+//!
+//! A wrong verdict costs time only: the node registers again when it sees it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use userseq_runtime::Request;
+
+use super::Leader;
+use crate::context::Context;
+use crate::{MarkDown, Member};
+
+/// The attempts are sequential, so a pause of the leader itself can fail only one.
+const PROBE_COUNT: u32 = 2;
+const MAX_CONCURRENT_PROBES: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+struct Probe;
+
+impl Request for Probe {
+    const SERVICE: &'static str = "catalog.probe";
+    /// Whether the node is in service.
+    type Response = bool;
+}
+
+pub(crate) fn register_services(context: &Arc<Context>) {
+    context.serve(|context, _: Probe| async move { context.out_of_service_reason.get().is_none() });
+}
+
+impl Leader<'_> {
+    pub(super) async fn probe_suspects(&self) {
+        let sender = &self.context.tree.reports.suspects;
+        let mut receiver = sender.subscribe();
+        while receiver.wait_for(|suspects| !suspects.is_empty()).await.is_ok() {
+            let state = self.get_state();
+            let suspects = sender.send_replace(BTreeSet::new()).into_iter();
+            let suspects: Vec<Member> = suspects
+                .filter_map(|node_id| state.members.get(&node_id).filter(|member| member.is_up()).cloned())
+                .collect();
+            let probes = futures::stream::iter(suspects).map(|member| async move {
+                let is_down = !self.probe(&member).await;
+                is_down.then(|| {
+                    tracing::warn!(node = %member.peer, "declaring the node down");
+                    (member.peer.id, member.boot_id)
+                })
+            });
+            let boots: Vec<_> =
+                probes.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await;
+            if !boots.is_empty() {
+                self.propose(MarkDown { boots }).await;
+            }
+        }
+    }
+
+    async fn probe(&self, member: &Member) -> bool {
+        let config = &self.context.config;
+        for _ in 0..PROBE_COUNT {
+            if self.context.rpc.call(&member.peer, &Probe, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
+                return true;
+            }
+            sleep(config.heartbeat_interval).await;
+        }
+        false
+    }
+}

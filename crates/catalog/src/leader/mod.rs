@@ -1,0 +1,121 @@
+//! The duties of the Raft leader.
+//!
+//! Invariant: they keep no durable state and act only through commands that are safe from a deposed leader or on
+//! stale information, so leadership may change at any moment.
+
+mod epochs;
+mod failure_detector;
+mod placement;
+mod progress;
+mod voters;
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
+
+pub(crate) use failure_detector::register_services;
+
+use crate::context::Context;
+use crate::raft::RunningVoter;
+use crate::{CatalogState, Command, ExpireLoads, Lifecycle, RetireMember};
+
+struct Leader<'a> {
+    context: &'a Arc<Context>,
+    voter: &'a RunningVoter,
+}
+
+/// Performs the duties whenever `voter` leads. Returns the error with which Raft stops.
+pub(crate) async fn lead_when_elected(context: &Arc<Context>, voter: &RunningVoter) -> io::Error {
+    let mut leading_term = None;
+    loop {
+        let leader = Leader { context, voter };
+        tokio::select! {
+            biased;
+            result = wait_for_role_change(voter, leading_term) => match result {
+                Ok(term) => leading_term = term,
+                Err(error) => return error,
+            },
+            () = leader.run(leading_term.unwrap_or_default()), if leading_term.is_some() => {}
+        }
+    }
+}
+
+/// Returns the term in which `voter` leads, once that differs from `leading_term`.
+async fn wait_for_role_change(voter: &RunningVoter, leading_term: Option<u64>) -> io::Result<Option<u64>> {
+    let mut metrics = voter.raft.metrics();
+    loop {
+        {
+            let metrics = metrics.borrow_watched();
+            metrics.running_state.clone().map_err(io::Error::other)?;
+            let term = metrics.state.is_leader().then_some(metrics.current_term);
+            if term != leading_term {
+                return Ok(term);
+            }
+        }
+        metrics.changed().await.map_err(|_| io::Error::other("the Raft core task ended"))?;
+    }
+}
+
+impl Leader<'_> {
+    async fn run(&self, term: u64) {
+        self.context.feed.wait_until(|state| state.position.term >= term).await;
+        tracing::info!(node = %self.context.get_peer(), term, "leading the catalog");
+        tokio::join!(
+            biased;
+            self.close_epochs(),
+            self.publish_snapshots(),
+            self.probe_suspects(),
+            self.maintain_voters(),
+            self.maintain_placement(),
+        );
+    }
+
+    fn get_state(&self) -> Arc<CatalogState> {
+        self.context.feed.get_state()
+    }
+
+    /// Commits `command`. A failure needs no handling, since every duty starts again from the state.
+    async fn propose(&self, command: impl Into<Command>) -> bool {
+        let result = self.voter.write(command.into()).await;
+        if result.is_err() {
+            sleep(self.context.config.heartbeat_interval).await;
+        }
+        result.is_ok_and(|outcome| outcome.reply.is_ok())
+    }
+
+    async fn maintain_placement(&self) {
+        let config = &self.context.config;
+        let mut planner = placement::Planner::default();
+        loop {
+            let reports = self.context.tree.reports.table.borrow().clone();
+            if let Some(command) = planner.plan(&self.get_state(), &reports, config)
+                && !self.propose(command).await
+            {
+                planner = placement::Planner::default();
+            }
+            if let Some(command) = progress::plan_log_floor(&self.get_state(), &reports, config) {
+                self.propose(command).await;
+            }
+            self.collect_garbage().await;
+            sleep(config.epoch_interval.min(config.failure_timeout) / 4).await;
+        }
+    }
+
+    async fn collect_garbage(&self) {
+        let (state, timeout) = (self.get_state(), self.context.config.load_timeout);
+        let leaving_members = state
+            .members
+            .values()
+            .filter(|member| matches!(member.lifecycle, Lifecycle::Draining | Lifecycle::Replaced));
+        let unused_ids: Vec<_> =
+            leaving_members.map(|member| member.peer.id).filter(|node_id| !state.refers_to(*node_id)).collect();
+        for node_id in unused_ids {
+            self.propose(RetireMember { node_id }).await;
+        }
+        if state.loads.values().any(|load| state.is_load_expired(load, timeout)) {
+            self.propose(ExpireLoads { timeout }).await;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The placement controller: a pure function from the state and the nodes' reports to the next placement.
+//!
+//! It works in three layers, each of which reads only the one before it:
+//! 1. `groups` arranges the usable nodes in replica groups.
+//! 2. `balance` splits partitions and assigns them to groups by event count. This changes only their goal.
+//! 3. `moves` brings each partition's replicas to its group, throttled and most urgent first.
+
+mod balance;
+mod groups;
+mod moves;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use userseq_model::HashRange;
+use userseq_runtime::NodeId;
+
+pub(super) use groups::count_conflicts;
+
+use super::progress::is_lost;
+use crate::tree::ReportTable;
+use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement, REPLICA_COUNT};
+
+/// What the controller decides from.
+#[derive(Clone, Copy)]
+struct Inputs<'a> {
+    state: &'a CatalogState,
+    reports: &'a ReportTable,
+    config: &'a CatalogConfig,
+}
+
+/// Remembers for which nodes the groups were last arranged, because that takes time quadratic in their number.
+/// Discard it if its change is not committed.
+#[derive(Default)]
+pub(super) struct Planner {
+    grouped_nodes: Vec<(NodeId, String, String)>,
+}
+
+impl Planner {
+    pub fn plan(
+        &mut self,
+        state: &CatalogState,
+        reports: &ReportTable,
+        config: &CatalogConfig,
+    ) -> Option<ChangePlacement> {
+        let inputs = Inputs { state, reports, config };
+        let members = list_usable_members(inputs);
+        if members.is_empty() {
+            return None;
+        }
+        let mut placement = Placement::clone(&state.placement);
+        if placement.partitions.is_empty() {
+            return create_first_placement(inputs, &members).map(|placement| describe_change(state, placement))?;
+        }
+        let nodes = members.iter().map(|member| (member.peer.id, &member.zone, &member.machine));
+        if !nodes.clone().eq(self.grouped_nodes.iter().map(|(id, zone, machine)| (*id, zone, machine))) {
+            self.grouped_nodes = nodes.map(|(id, zone, machine)| (id, zone.clone(), machine.clone())).collect();
+            let new_indexes = groups::arrange(&mut placement.groups, &members);
+            balance::reassign(inputs, &mut placement, &new_indexes);
+        }
+        if !balance::split(inputs, &mut placement) {
+            balance::rebalance(inputs, &mut placement);
+            moves::advance(inputs, &mut placement);
+        }
+        describe_change(state, placement)
+    }
+}
+
+/// Returns the members that may be in a replica group, in join order.
+fn list_usable_members<'a>(Inputs { state, config, .. }: Inputs<'a>) -> Vec<&'a Member> {
+    let has_last_copy = |partition: &&Partition| state.count_live_replicas(partition) == 1;
+    let urgent: BTreeSet<&NodeId> =
+        state.placement.partitions.iter().filter(has_last_copy).flat_map(|partition| &partition.replicas).collect();
+    let is_usable = |member: &&Member| {
+        let delay = if urgent.contains(&member.peer.id) {
+            config.last_copy_repair_delay.min(config.repair_delay)
+        } else {
+            config.repair_delay
+        };
+        member.lifecycle == Lifecycle::Active && !is_lost(state, member.peer.id, delay)
+    };
+    let mut members: Vec<&Member> = state.members.values().filter(is_usable).collect();
+    members.sort_by_key(|member| member.join_order);
+    members
+}
+
+/// Deals equal ranges to the groups, neighbours to the same group, once the expected nodes have joined and can vote.
+fn create_first_placement(Inputs { state, config, .. }: Inputs, members: &[&Member]) -> Option<Placement> {
+    let joined_count = state.members.values().filter(|member| member.lifecycle != Lifecycle::Replaced).count();
+    let has_voters =
+        state.voters.iterate_peers().count() >= state.initial_node_count.min(members.len()).min(REPLICA_COUNT);
+    if state.initial_node_count == 0 || joined_count < state.initial_node_count || !has_voters {
+        return None;
+    }
+    let mut groups = Vec::new();
+    groups::arrange(&mut groups, members);
+    let count_per_group = config.initial_partition_count.div_ceil(groups.len()).max(config.partitions_per_group).max(1);
+    let create_partition = |(index, range)| {
+        let group_index: usize = index / count_per_group;
+        Partition { range, replicas: groups[group_index].clone(), incoming: Vec::new(), group_index }
+    };
+    let partitions = HashRange::FULL.split(count_per_group * groups.len()).enumerate().map(create_partition).collect();
+    Some(Placement { version: 0, partitions, groups })
+}
+
+fn describe_change(state: &CatalogState, placement: Placement) -> Option<ChangePlacement> {
+    let Placement { mut partitions, groups, .. } = placement;
+    partitions.retain(|partition| state.placement.find_partitions(partition.range) != std::slice::from_ref(partition));
+    let groups = (groups != state.placement.groups).then_some(groups);
+    let (placement_version, member_version) = (state.placement.version, state.member_version);
+    (groups.is_some() || !partitions.is_empty()).then_some(ChangePlacement {
+        placement_version,
+        member_version,
+        groups,
+        partitions,
+    })
+}

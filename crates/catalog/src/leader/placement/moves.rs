@@ -1,0 +1,124 @@
+//! Brings each partition's replicas to its replica group.
+//!
+//! Invariants:
+//! - A target becomes a replica only once its current boot reports a durable copy that can continue from the log.
+//! - A replica is released only in exchange for such a target, or when an operator shrinks the cluster and every
+//!   remaining replica reports such a copy.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use userseq_runtime::NodeId;
+
+use super::balance::estimate_size;
+use super::{Inputs, count_conflicts};
+use crate::leader::progress::find_copy;
+use crate::{Lifecycle, Move, Partition, Placement, REPLICA_COUNT};
+
+/// A target must have this many times the bytes that it receives free, which leaves room to compact them.
+const DISK_HEADROOM_FACTOR: f64 = 2.0;
+
+pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
+    let mut throttle = Throttle::default();
+    for partition in &mut placement.partitions {
+        let group = &placement.groups[partition.group_index];
+        partition.incoming.retain(|incoming| group.contains(&incoming.target));
+        promote_targets(inputs, partition, group);
+        release_leaving_replicas(inputs, partition, group);
+        for incoming in partition.incoming.iter().filter(|incoming| inputs.state.is_up(incoming.target)) {
+            throttle.add(inputs, partition, incoming.target);
+        }
+    }
+    let mut partitions: Vec<&mut Partition> = placement.partitions.iter_mut().collect();
+    partitions.sort_by_cached_key(|partition| inputs.state.count_live_replicas(partition));
+    for partition in partitions.into_iter().filter(|partition| inputs.state.count_live_replicas(partition) > 0) {
+        for &target in &placement.groups[partition.group_index] {
+            if !partition.is_stored_on(target)
+                && inputs.state.is_up(target)
+                && throttle.admits(inputs, partition, target)
+            {
+                throttle.add(inputs, partition, target);
+                partition.incoming.push(Move { target, start_version: placement.version + 1 });
+            }
+        }
+    }
+}
+
+fn is_caught_up(Inputs { state, reports, .. }: Inputs, partition: &Partition, node_id: NodeId) -> bool {
+    let copy = find_copy(state, reports, partition, node_id);
+    copy.is_some_and(|copy| {
+        copy.durable_sequence >= state.log_floor && copy.applied_sequence >= state.published.sequence
+    })
+}
+
+fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {
+    let members = &inputs.state.members;
+    while let Some(index) =
+        partition.incoming.iter().position(|incoming| is_caught_up(inputs, partition, incoming.target))
+    {
+        let target = partition.incoming.remove(index).target;
+        partition.replicas.push(target);
+        if partition.replicas.len() > REPLICA_COUNT {
+            // The least useful replica goes: one without a copy, else the one in the target's machine or zone.
+            let get_value = |node_id: &NodeId| {
+                let has_copy = find_copy(inputs.state, inputs.reports, partition, *node_id).is_some();
+                (
+                    inputs.state.is_up(*node_id),
+                    has_copy,
+                    Reverse(count_conflicts(&members[&target], members.get(node_id).into_iter())),
+                )
+            };
+            let released =
+                partition.replicas.iter().copied().filter(|node_id| !group.contains(node_id)).min_by_key(get_value);
+            partition.replicas.retain(|node_id| Some(*node_id) != released);
+        }
+    }
+}
+
+/// Drops the replicas outside `group` without a replacement. One that is merely down may return, so it blocks this.
+fn release_leaving_replicas(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {
+    let is_leaving =
+        |node_id: &NodeId| inputs.state.members.get(node_id).is_none_or(|member| member.lifecycle != Lifecycle::Active);
+    if partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(node_id))
+        && group.iter().all(|node_id| partition.replicas.contains(node_id) && is_caught_up(inputs, partition, *node_id))
+    {
+        partition.replicas.retain(|node_id| group.contains(node_id));
+    }
+}
+
+/// The moves in progress, per node.
+#[derive(Default)]
+struct Throttle(BTreeMap<NodeId, Traffic>);
+
+#[derive(Default, Clone, Copy)]
+struct Traffic {
+    incoming_count: usize,
+    incoming_bytes: f64,
+    /// The moves for which the node is one of the possible sources.
+    outgoing_count: usize,
+}
+
+impl Throttle {
+    fn add(&mut self, inputs: Inputs, partition: &Partition, target: NodeId) {
+        let traffic = self.0.entry(target).or_default();
+        traffic.incoming_count += 1;
+        traffic.incoming_bytes += estimate_size(inputs, partition).map_or(0.0, |(_, byte_count)| byte_count);
+        partition.replicas.iter().for_each(|node_id| self.0.entry(*node_id).or_default().outgoing_count += 1);
+    }
+
+    fn admits(&self, inputs: Inputs, partition: &Partition, target: NodeId) -> bool {
+        let Inputs { state, reports, config } = inputs;
+        let get_traffic = |node_id: &NodeId| self.0.get(node_id).copied().unwrap_or_default();
+        let (Some((_, byte_count)), Some(progress)) =
+            (estimate_size(inputs, partition), reports.get_progress(state, target))
+        else {
+            return false;
+        };
+        let has_capacity =
+            |source: &NodeId| get_traffic(source).outgoing_count < REPLICA_COUNT * config.max_moves_per_node;
+        let traffic = get_traffic(&target);
+        traffic.incoming_count < config.max_moves_per_node
+            && DISK_HEADROOM_FACTOR * (traffic.incoming_bytes + byte_count) <= progress.available_bytes as f64
+            && partition.replicas.iter().filter(|node_id| state.is_up(**node_id)).all(has_capacity)
+    }
+}

@@ -1,0 +1,69 @@
+//! What the nodes' reports justify: the published snapshot and the log floor.
+
+use std::time::Duration;
+
+use userseq_runtime::NodeId;
+
+use crate::tree::ReportTable;
+use crate::{AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Partition, RangeProgress, Sequence};
+
+/// Returns the report of `node_id` on `partition`, if the node is up and has a complete copy.
+pub(super) fn find_copy<'a>(
+    state: &CatalogState,
+    reports: &'a ReportTable,
+    partition: &Partition,
+    node_id: NodeId,
+) -> Option<&'a RangeProgress> {
+    let progress = reports.get_progress(state, node_id)?;
+    // An older report may describe a copy that the node has released since.
+    let predates_move = partition
+        .incoming
+        .iter()
+        .any(|incoming| incoming.target == node_id && progress.placement_version < incoming.start_version);
+    progress.find_range(partition.range).filter(|range| !range.is_recovering && !predates_move)
+}
+
+/// Returns whether `node_id` is no longer expected to return after being down for `delay`.
+pub(super) fn is_lost(state: &CatalogState, node_id: NodeId, delay: Duration) -> bool {
+    state.members.get(&node_id).is_none_or(|member| match member.lifecycle {
+        Lifecycle::Active => member.down_since.is_some_and(|down_since| state.clock >= down_since + delay),
+        Lifecycle::Draining => !member.is_up(),
+        Lifecycle::Removed | Lifecycle::Replaced => true,
+    })
+}
+
+/// Returns the highest sequence that a majority of every partition's replicas has applied.
+pub(super) fn find_publishable_sequence(state: &CatalogState, reports: &ReportTable) -> Sequence {
+    let find_majority_sequence = |partition: &Partition| {
+        let get_applied =
+            |node_id: &NodeId| find_copy(state, reports, partition, *node_id).map_or(0, |copy| copy.applied_sequence);
+        let mut sequences: Vec<Sequence> = partition.replicas.iter().map(get_applied).collect();
+        sequences.sort_unstable();
+        sequences[(sequences.len() - 1) / 2]
+    };
+    state.placement.partitions.iter().map(find_majority_sequence).min().unwrap_or(0)
+}
+
+/// Raises the floor to what every partition has flushed. Every replica and move target holds it until it is lost, so
+/// that it can catch up from the log; the remaining replicas must be enough copies.
+pub(super) fn plan_log_floor(
+    state: &CatalogState,
+    reports: &ReportTable,
+    config: &CatalogConfig,
+) -> Option<AdvanceLogFloor> {
+    let min_copy_count = state.get_min_copy_count();
+    let mut sequence = state.published.sequence;
+    for partition in &state.placement.partitions {
+        let is_expected = |node_id: &NodeId| !is_lost(state, *node_id, config.repair_delay);
+        if sequence <= state.log_floor
+            || partition.replicas.iter().copied().filter(is_expected).count() < min_copy_count
+        {
+            return None;
+        }
+        for node_id in partition.iterate_nodes().filter(is_expected) {
+            sequence = sequence.min(find_copy(state, reports, partition, node_id)?.durable_sequence);
+        }
+    }
+    let (placement_version, member_version) = (state.placement.version, state.member_version);
+    state.find_epoch_at_most(sequence).map(|_| AdvanceLogFloor { sequence, placement_version, member_version })
+}

@@ -1,0 +1,162 @@
+//! Keeps three or five live voters, in as few replica groups as possible.
+//!
+//! Invariants: a node becomes a voter only after it caught up as a learner. A membership is proposed only if its live
+//! voters are a majority of it. The leader never removes itself; it hands over first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::ChangeMembers;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::sleep;
+use userseq_runtime::NodeId;
+
+use super::Leader;
+use super::placement::count_conflicts;
+use super::progress::is_lost;
+use crate::raft::RaftNode;
+use crate::{CatalogConfig, CatalogState, Lifecycle, Member, REPLICA_COUNT, VoterId};
+
+/// A learner that is at most this many entries behind has caught up.
+const MAX_LEARNER_LAG: u64 = 256;
+
+type MembershipChange = ChangeMembers<u64, RaftNode>;
+
+enum Step {
+    Change(MembershipChange),
+    TransferLeadership(u64),
+}
+
+impl Leader<'_> {
+    pub(super) async fn maintain_voters(&self) {
+        let (raft, config) = (&self.voter.raft, &self.context.config);
+        loop {
+            match self.plan_voter_step(&self.get_state()) {
+                Some(Step::Change(change)) => {
+                    tracing::info!(?change, "changing the voters");
+                    if let Err(error) = raft.change_membership(change, false).await {
+                        tracing::debug!(%error, "the voters were not changed");
+                    }
+                }
+                Some(Step::TransferLeadership(successor)) => {
+                    // A failure means that Raft stopped, which `lead_when_elected` reports.
+                    let _ = raft.trigger().transfer_leader(successor).await;
+                    sleep(config.failure_timeout).await;
+                }
+                None => {}
+            }
+            sleep(config.heartbeat_interval).await;
+        }
+    }
+
+    fn plan_voter_step(&self, state: &CatalogState) -> Option<Step> {
+        let membership = self.voter.raft.metrics().borrow_watched().membership_config.clone();
+        if let [_, new_voters] = membership.membership().get_joint_config().as_slice() {
+            return Some(Step::Change(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
+        }
+        let is_forming = state.placement.partitions.is_empty();
+        if state.initial_node_count == 0
+            || (is_forming && state.members.len() < state.initial_node_count.min(REPLICA_COUNT))
+        {
+            return None;
+        }
+        let logs = self.list_usable_logs(state);
+        let current: BTreeSet<NodeId> = logs.keys().copied().collect();
+        let goal = choose_voters(state, &current, &self.context.config);
+        let goal_ids: BTreeSet<u64> = goal.iter().filter_map(|node_id| logs.get(node_id)).map(|id| id.0).collect();
+        let unused_learners: BTreeSet<u64> =
+            membership.membership().non_write_voter_ids().filter(|id| !goal_ids.contains(id)).collect();
+        if !unused_learners.is_empty() {
+            return Some(Step::Change(ChangeMembers::RemoveNodes(unused_learners)));
+        }
+        let new_members = goal.difference(&current).map(|node_id| &state.members[node_id]);
+        let new_learners: BTreeMap<u64, RaftNode> = new_members.map(|member| self.create_learner(member)).collect();
+        if !new_learners.is_empty() {
+            return Some(Step::Change(ChangeMembers::AddNodes(new_learners)));
+        }
+        self.plan_promotion(state, goal_ids, membership.voter_ids().collect())
+    }
+
+    fn plan_promotion(
+        &self,
+        state: &CatalogState,
+        mut goal_ids: BTreeSet<u64>,
+        voter_ids: BTreeSet<u64>,
+    ) -> Option<Step> {
+        let own_id = self.voter.id.0;
+        let is_live = |id: &u64| {
+            let is_up = state.voters.nodes.get(&VoterId(*id)).is_some_and(|voter| state.is_up(voter.peer.id));
+            is_up && (*id == own_id || self.is_caught_up(*id))
+        };
+        if 2 * goal_ids.iter().filter(|id| is_live(id)).count() <= goal_ids.len()
+            || !goal_ids.difference(&voter_ids).all(is_live)
+        {
+            return None;
+        }
+        if !goal_ids.contains(&own_id) || !is_live(&own_id) {
+            if let Some(successor) = goal_ids.intersection(&voter_ids).find(|id| is_live(id)) {
+                return Some(Step::TransferLeadership(*successor));
+            }
+            goal_ids.insert(own_id);
+        }
+        (goal_ids != voter_ids).then_some(Step::Change(ChangeMembers::ReplaceAllVoters(goal_ids)))
+    }
+
+    /// Returns the voters that hold their log, and the learners whose node has not rebooted.
+    fn list_usable_logs(&self, state: &CatalogState) -> BTreeMap<NodeId, VoterId> {
+        let usable_logs = state.voters.nodes.iter().filter(|(id, voter)| match state.members.get(&voter.peer.id) {
+            Some(member) if member.peer != voter.peer && **id != self.voter.id => false,
+            Some(member) if voter.is_learner => member.is_up() && member.boot_id == voter.first_boot_id,
+            _ => !self.voter.is_log_missing(**id),
+        });
+        usable_logs.map(|(id, voter)| (voter.peer.id, *id)).collect()
+    }
+
+    fn create_learner(&self, member: &Member) -> (u64, RaftNode) {
+        (
+            self.context.environment().generate_random(),
+            RaftNode { peer: member.peer.clone(), first_boot_id: member.boot_id },
+        )
+    }
+
+    fn is_caught_up(&self, id: u64) -> bool {
+        let metrics = self.voter.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&id)?);
+        matched.is_some_and(|matched| Some(matched.index + MAX_LEARNER_LAG) >= metrics.last_log_index)
+            && self.voter.estimate_wall_time(VoterId(id), &self.context.config).is_some()
+    }
+}
+
+/// Returns the nodes that should vote. With all voters in one replica group (or 3 + 2 in two), the loss of one replica
+/// of every partition leaves a majority. A dead voter stays only while no live node can replace it.
+fn choose_voters(state: &CatalogState, current: &BTreeSet<NodeId>, config: &CatalogConfig) -> BTreeSet<NodeId> {
+    let active_members: Vec<&Member> =
+        state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
+    let voter_count = if active_members.len() >= config.five_voter_node_count { 5 } else { REPLICA_COUNT };
+    let is_current = |member: &Member| current.contains(&member.peer.id);
+    let is_dead = |member: &Member| is_lost(state, member.peer.id, config.failure_timeout);
+    let count_voters = |group: &&Vec<NodeId>| group.iter().filter(|node_id| current.contains(node_id)).count();
+    let mut groups: Vec<&Vec<NodeId>> = state.placement.groups.iter().collect();
+    groups.sort_by_key(|group| Reverse(count_voters(group)));
+    groups.truncate(voter_count.div_ceil(REPLICA_COUNT));
+    let get_group_rank =
+        |member: &Member| groups.iter().position(|group| group.contains(&member.peer.id)).unwrap_or(usize::MAX);
+    let mut chosen: Vec<&Member> = Vec::new();
+    while chosen.len() < voter_count {
+        let candidates =
+            active_members.iter().filter(|member| (member.is_up() || is_current(member)) && !chosen.contains(member));
+        let get_cost = |member: &&&Member| {
+            (
+                is_dead(member),
+                get_group_rank(member),
+                count_conflicts(member, chosen.iter().copied()),
+                !is_current(member),
+                member.join_order,
+            )
+        };
+        let Some(member) = candidates.min_by_key(get_cost) else { break };
+        chosen.push(member);
+    }
+    chosen.iter().map(|member| member.peer.id).collect()
+}

@@ -1,0 +1,65 @@
+//! The idempotency keys of the last hour. Only voters store them: 24 bytes each, 130 MB at 1,500 batches a second.
+//!
+//! Invariant: a key is kept for at least [`RETENTION`] of the catalog's clock, which no wall clock can advance.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{CommitSegments, IdempotencyKey, Sequence};
+
+const RETENTION: Duration = Duration::from_secs(3600);
+const GENERATION_DURATION: Duration = Duration::from_secs(180);
+
+/// New keys collect in a tree, which becomes a sorted array every [`GENERATION_DURATION`] and later expires whole.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct KeyTable {
+    open: OrdMap<IdempotencyKey, Sequence>,
+    opened_at: Duration,
+    sealed: VecDeque<Arc<Generation>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Generation {
+    sealed_at: Duration,
+    sorted_keys: Vec<(IdempotencyKey, Sequence)>,
+}
+
+impl KeyTable {
+    /// Marks the batches of `command` whose keys were used before.
+    pub fn resolve(&self, command: &mut CommitSegments) {
+        for batch in command.segments.iter_mut().flat_map(|segment| &mut segment.batches) {
+            batch.first_sequence = batch.key.and_then(|key| self.find(key));
+        }
+    }
+
+    /// Remembers the new keys of a resolved `command` that returned `reply`.
+    pub fn record(&mut self, command: &CommitSegments, reply: &[Vec<Sequence>]) {
+        let batches = command.segments.iter().flat_map(|segment| &segment.batches);
+        for (batch, sequence) in batches.zip(reply.iter().flatten()) {
+            if let (Some(key), None) = (batch.key, batch.first_sequence) {
+                self.open.insert(key, *sequence);
+            }
+        }
+    }
+
+    pub fn advance_clock(&mut self, clock: Duration) {
+        if clock >= self.opened_at + GENERATION_DURATION {
+            let sorted_keys = std::mem::take(&mut self.open).into_iter().collect();
+            self.sealed.push_back(Arc::new(Generation { sealed_at: clock, sorted_keys }));
+            self.sealed.retain(|generation| clock <= generation.sealed_at + RETENTION);
+            self.opened_at = clock;
+        }
+    }
+
+    fn find(&self, key: IdempotencyKey) -> Option<Sequence> {
+        let find_sealed = |generation: &Arc<Generation>| {
+            let index = generation.sorted_keys.binary_search_by_key(&key, |(key, _)| *key).ok()?;
+            Some(generation.sorted_keys[index].1)
+        };
+        self.open.get(&key).copied().or_else(|| self.sealed.iter().find_map(find_sealed))
+    }
+}

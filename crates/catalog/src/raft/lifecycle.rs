@@ -1,0 +1,281 @@
+//! Creates, recovers and deletes this node's Raft log as the committed membership says.
+//!
+//! Invariants:
+//! - An empty log is created for a voter id only by the boot that the membership names, hence at most once.
+//! - A log from an earlier boot takes part in Raft only after `recovery`.
+//! - A log is deleted only when a committed membership omits it, or when it is corrupt and other voters exist.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use openraft::EntryPayload;
+use openraft::impls::leader_id_adv::LeaderId;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use userseq_runtime::{ClusterId, Environment};
+
+use super::log_file::{self, Operation};
+use super::log_store::LogStore;
+use super::machine::StateMachine;
+use super::recovery::{self, Survey};
+use super::{DIRECTORY, Entry, LogId, Membership, RaftNode, RunningVoter, Vote, network, quorum_override};
+use crate::context::Context;
+use crate::identity::VoterRole;
+use crate::{CatalogError, Position, VoterId, Voters, leader};
+
+/// The Raft log that this node holds, if any.
+#[derive(Default)]
+pub(crate) struct VoterSlot {
+    current: Mutex<Option<LocalVoter>>,
+    /// Held while the log is created, replaced or deleted.
+    pub(super) transition_lock: tokio::sync::Mutex<()>,
+}
+
+struct LocalVoter {
+    id: VoterId,
+    environment: Environment,
+    log: LogStore,
+    awaited_addresses: Vec<String>,
+    running: Option<Arc<RunningVoter>>,
+}
+
+/// Whether a log may lack something that it once held.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    ThisBoot,
+    EarlierBoot,
+}
+
+impl VoterSlot {
+    /// Returns the Raft instance, or the reason that none runs.
+    pub fn get_running(&self) -> Result<Arc<RunningVoter>, String> {
+        let running = self.current.lock().as_ref().and_then(|voter| voter.running.clone());
+        running.ok_or_else(|| self.describe_wait().unwrap_or_else(|| "this node is not a running voter".to_owned()))
+    }
+
+    /// Names the nodes that the recovery of this voter waits for.
+    pub fn describe_wait(&self) -> Option<String> {
+        let addresses = self.current.lock().as_ref()?.awaited_addresses.join(", ");
+        (!addresses.is_empty()).then(|| {
+            format!("this voter restarted and waits for {addresses}; if they are lost for good, run `cluster override-quorum`")
+        })
+    }
+
+    pub(super) fn get_log(&self) -> Option<(VoterId, LogStore)> {
+        self.current.lock().as_ref().map(|voter| (voter.id, voter.log.clone()))
+    }
+
+    /// Stops Raft and waits until it no longer touches the disk.
+    pub(super) async fn stop(&self) {
+        let environment = self.current.lock().as_ref().map(|voter| voter.environment.clone());
+        if let Some(environment) = environment {
+            environment.shut_down();
+            environment.wait_until_stopped().await;
+            *self.current.lock() = None;
+        }
+    }
+
+    fn update(&self, change: impl FnOnce(&mut LocalVoter)) {
+        self.current.lock().as_mut().map(change);
+    }
+}
+
+pub(crate) async fn start(context: &Arc<Context>) -> Result<(), CatalogError> {
+    let identity = context.identity.get();
+    if let Some(cluster_id) = identity.cluster_id {
+        context.rpc.set_identity(cluster_id, context.node_id);
+    }
+    if let Some(role) = identity.voter {
+        let has_other_voters = identity.voters.iterate_peers().any(|peer| peer.id != context.node_id);
+        match launch(context, role.id, Origin::EarlierBoot).await {
+            Err(error)
+                if has_other_voters && matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) =>
+            {
+                tracing::warn!(%error, "discarding the corrupt Raft log; the leader will supply a new one");
+                delete_log(context).await?;
+            }
+            result => result?,
+        }
+    }
+    network::register_services(context);
+    recovery::register_services(context);
+    quorum_override::register_services(context);
+    let task_context = context.clone();
+    context.environment().spawn(async move {
+        let Err(error) = follow_membership(&task_context).await;
+        task_context.take_out_of_service(&format!("catalog storage failed: {error}"));
+    });
+    Ok(())
+}
+
+/// Makes this node the sole voter of a new cluster, unless it has joined one meanwhile.
+pub(crate) async fn found_cluster(context: &Arc<Context>, node_count: usize) -> io::Result<bool> {
+    let _guard = context.voter.transition_lock.lock().await;
+    if context.identity.get().cluster_id.is_some() {
+        return Ok(false);
+    }
+    let environment = context.environment();
+    let (cluster_id, id) = (ClusterId(environment.generate_random()), VoterId(environment.generate_random()));
+    let (operations, voters) = create_sole_membership(context, id, Position::default());
+    create_log(context, operations).await?;
+    let update = context.identity.update(|identity| {
+        if identity.cluster_id.is_none() {
+            (identity.cluster_id, identity.initial_node_count) = (Some(cluster_id), Some(node_count));
+            (identity.voter, identity.voters) = (Some(VoterRole { id, since: voters.position }), Arc::new(voters));
+        }
+    });
+    update.await?;
+    let is_founded = context.identity.get().cluster_id == Some(cluster_id);
+    if is_founded {
+        launch(context, id, Origin::ThisBoot).await?;
+    }
+    Ok(is_founded)
+}
+
+/// Returns the operations that make `id` the only voter, with an entry of `previous.term` that follows `previous.index`.
+pub(super) fn create_sole_membership(context: &Context, id: VoterId, previous: Position) -> (Vec<Operation>, Voters) {
+    let node = RaftNode { peer: context.get_peer(), first_boot_id: context.boot_id };
+    let membership =
+        Membership::new(vec![BTreeSet::from([id.0])], BTreeMap::from([(id.0, node)])).expect("the voter has a node");
+    let log_id = LogId { leader_id: LeaderId { term: previous.term, node_id: id.0 }, index: previous.index };
+    let voters = super::to_voters(&log_id, &membership);
+    let vote = Vote { leader_id: log_id.leader_id, committed: true };
+    let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
+    (vec![Operation::SaveVote(vote), Operation::Append(vec![entry])], voters)
+}
+
+/// Saves every new membership, and takes up or gives up the voter role.
+async fn follow_membership(context: &Arc<Context>) -> io::Result<Infallible> {
+    let mut position = Position::default();
+    loop {
+        let voters = context.feed.wait_until(|state| state.voters.position > position).await.voters.clone();
+        position = voters.position;
+        let _guard = context.voter.transition_lock.lock().await;
+        let update = context.identity.update(|identity| {
+            if position > identity.voters.position {
+                identity.initial_node_count =
+                    identity.initial_node_count.filter(|_| voters.iterate_peers().count() < 2);
+                identity.voters = voters.clone();
+            }
+        });
+        update.await?;
+        let role = context.identity.get().voter;
+        if role.is_some_and(|role| position > role.since && !voters.nodes.contains_key(&role.id)) {
+            delete_log(context).await?;
+        }
+        let is_invited = |voter: &crate::Voter| voter.is_learner && voter.first_boot_id == context.boot_id;
+        if let Some((&id, _)) = voters.nodes.iter().find(|(_, voter)| is_invited(voter))
+            && context.identity.get().voter.is_none()
+        {
+            create_log(context, Vec::new()).await?;
+            context.identity.update(|identity| identity.voter = Some(VoterRole { id, since: position })).await?;
+            launch(context, id, Origin::ThisBoot).await?;
+        }
+    }
+}
+
+async fn create_log(context: &Context, operations: Vec<Operation>) -> io::Result<()> {
+    let disk = context.disk.clone();
+    let create = move || {
+        disk.remove_directory(DIRECTORY)?;
+        disk.create_directory(DIRECTORY)?;
+        log_file::replace(&*disk, &operations).map(drop)
+    };
+    context.environment().run_blocking(create).await
+}
+
+async fn delete_log(context: &Context) -> io::Result<()> {
+    context.voter.stop().await;
+    context.identity.update(|identity| identity.voter = None).await?;
+    let disk = context.disk.clone();
+    context.environment().run_blocking(move || disk.remove_directory(DIRECTORY)).await
+}
+
+/// Opens the files of voter `id` and runs it in the background.
+pub(super) async fn launch(context: &Arc<Context>, id: VoterId, origin: Origin) -> io::Result<()> {
+    let environment = context.environment().create_child();
+    let machine = StateMachine::open(environment.clone(), context.disk.clone(), context.feed.clone()).await?;
+    let log = LogStore::open(&environment, context.disk.clone()).await?;
+    // A crash may come between the installation of a checkpoint and the purge of the entries that it replaces.
+    let outdated_log = machine.get_last_applied().filter(|applied| log.get_last_log_id() < Some(*applied));
+    if let Some(applied) = outdated_log {
+        log.write(vec![Operation::Truncate(0), Operation::Purge(applied)]).await?;
+    }
+    let voter = LocalVoter {
+        id,
+        environment: environment.clone(),
+        log: log.clone(),
+        awaited_addresses: Vec::new(),
+        running: None,
+    };
+    *context.voter.current.lock() = Some(voter);
+    let context = context.clone();
+    environment.clone().spawn(async move {
+        let Err(error) = run_voter(&context, &environment, id, (log, machine), origin).await;
+        context.voter.update(|voter| voter.running = None);
+        context.take_out_of_service(&format!("the Raft voter stopped: {error}"));
+    });
+    Ok(())
+}
+
+async fn run_voter(
+    context: &Arc<Context>,
+    environment: &Environment,
+    id: VoterId,
+    (log, machine): (LogStore, StateMachine),
+    origin: Origin,
+) -> io::Result<Infallible> {
+    let mut min_log_id = None;
+    if origin == Origin::EarlierBoot {
+        let survey = complete_survey(context).await;
+        log.write(survey.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
+        min_log_id = survey.get_highest_log_id();
+    }
+    let voter = Arc::new(RunningVoter::start(context, environment, id, (log.clone(), machine), min_log_id).await?);
+    context.voter.update(|local| local.running = Some(voter.clone()));
+    environment.spawn(enable_elections(context.clone(), voter.clone(), log));
+    Err(leader::lead_when_elected(context, &voter).await)
+}
+
+async fn complete_survey(context: &Context) -> Survey {
+    loop {
+        let survey = Survey::run(context).await;
+        let awaited_addresses = survey.list_awaited_addresses(context);
+        let is_complete = awaited_addresses.is_empty();
+        context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
+        if is_complete {
+            return survey;
+        }
+        sleep(context.config.heartbeat_interval).await;
+    }
+}
+
+/// Lets the voter campaign once its own log passes the test that it applies to other candidates.
+async fn enable_elections(context: Arc<Context>, voter: Arc<RunningVoter>, log: LogStore) {
+    let catch_up = async {
+        while voter.check_candidate(log.get_last_log_id()).is_err() {
+            sleep(context.config.heartbeat_interval).await;
+        }
+    };
+    // The most advanced log may itself lose an uncommitted tail. Every complete survey gives a valid bound.
+    let refresh_bound = async {
+        loop {
+            sleep(context.config.failure_timeout).await;
+            voter.lower_min_candidate_log_id(complete_survey(&context).await.get_highest_log_id());
+        }
+    };
+    tokio::select! {
+        biased;
+        () = catch_up => {}
+        () = refresh_bound => {}
+    }
+    context.voter.update(|local| local.awaited_addresses.clear());
+    voter.lower_min_candidate_log_id(None);
+    voter.raft.runtime_config().elect(true);
+    if voter.raft.voter_ids().eq([voter.id.0]) {
+        // A failure means that Raft stopped, which `run_voter` reports.
+        let _ = voter.raft.trigger().elect(false).await;
+    }
+}

@@ -1,0 +1,161 @@
+//! openraft's log storage: the entries in memory, and a task that group-commits changes to the log file.
+//!
+//! Invariants: changes become durable in the order in which they were made. After a failed write nothing is written
+//! or confirmed again. The file is rewritten at the first write of a boot and at every purge, which bounds its size.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
+use openraft::{EntryPayload, RaftLogReader};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use userseq_runtime::Environment;
+use userseq_storage::{Disk, DiskFile};
+
+use super::log_file::{self, LogContent, Operation};
+use super::{Entry, LogId, Types, Vote, to_voters};
+use crate::Voters;
+
+type Callback = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+#[derive(Clone)]
+pub(super) struct LogStore {
+    state: Arc<Mutex<State>>,
+    has_work: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct State {
+    content: LogContent,
+    unwritten: Vec<Operation>,
+    callbacks: Vec<Callback>,
+}
+
+impl LogStore {
+    pub async fn open(environment: &Environment, disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let job_disk = disk.clone();
+        let content = environment.run_blocking(move || log_file::read(&*job_disk)).await?;
+        let store =
+            Self { state: Arc::new(Mutex::new(State { content, ..State::default() })), has_work: Arc::default() };
+        environment.spawn(store.clone().run_writer(environment.clone(), disk));
+        Ok(store)
+    }
+
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.state.lock().content.vote
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.state.lock().content.get_last_log_id()
+    }
+
+    /// Returns the newest membership among the entries that are not purged. It may be uncommitted.
+    pub fn find_last_voters(&self) -> Option<Voters> {
+        self.state.lock().content.entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(to_voters(&entry.log_id, membership)),
+            _ => None,
+        })
+    }
+
+    /// Applies `operations` and waits until they are durable, all or none.
+    pub async fn write(&self, operations: Vec<Operation>) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(operations, Box::new(|result| drop(sender.send(result))));
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    fn submit(&self, operations: Vec<Operation>, callback: Callback) {
+        let mut state = self.state.lock();
+        for operation in operations {
+            state.content.apply(operation.clone());
+            state.unwritten.push(operation);
+        }
+        state.callbacks.push(callback);
+        self.has_work.notify_one();
+    }
+
+    async fn run_writer(self, environment: Environment, disk: Arc<dyn Disk>) {
+        let mut open_file: io::Result<Option<Box<dyn DiskFile>>> = Ok(None);
+        loop {
+            self.has_work.notified().await;
+            let (operations, callbacks) = self.take_work(&mut open_file);
+            if callbacks.is_empty() {
+                continue;
+            }
+            let disk = disk.clone();
+            let write = move || match open_file? {
+                Some(mut file) => log_file::append(&mut *file, &operations).map(|()| Some(file)),
+                None => log_file::replace(&*disk, &operations).map(Some),
+            };
+            open_file = environment.run_blocking(write).await;
+            for callback in callbacks {
+                callback(open_file.as_ref().map(drop).map_err(|error| io::Error::new(error.kind(), error.to_string())));
+            }
+        }
+    }
+
+    /// Returns what to write next. If the file must be rewritten, closes it and returns the whole content.
+    fn take_work(&self, open_file: &mut io::Result<Option<Box<dyn DiskFile>>>) -> (Vec<Operation>, Vec<Callback>) {
+        let mut state = self.state.lock();
+        let mut operations = std::mem::take(&mut state.unwritten);
+        if let Ok(file) = open_file
+            && (file.is_none() || operations.iter().any(|operation| matches!(operation, Operation::Purge(_))))
+        {
+            *file = None;
+            operations = state.content.to_operations();
+        }
+        (operations, std::mem::take(&mut state.callbacks))
+    }
+}
+
+impl RaftLogReader<Types> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.state.lock().content.entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<Types> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let content = &self.state.lock().content;
+        Ok(LogState { last_purged_log_id: content.last_purged, last_log_id: content.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write(vec![Operation::SaveVote(*vote)]).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.submit(
+            vec![Operation::Append(entries.into_iter().collect())],
+            Box::new(|result| callback.io_completed(result)),
+        );
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.write(vec![Operation::Truncate(last_log_id.map_or(0, |log_id| log_id.index + 1))]).await
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.write(vec![Operation::Purge(log_id)]).await
+    }
+}

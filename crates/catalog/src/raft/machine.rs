@@ -1,0 +1,164 @@
+//! openraft's state machine, in memory, and its checkpoint `catalog/raft/checkpoint` (Raft's "snapshot").
+//!
+//! Invariants: the checkpoint on disk only moves forward. An entry reaches the [`Feed`] before its proposer is answered.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use userseq_runtime::Environment;
+use userseq_runtime::frame::{self, FrameError};
+use userseq_storage::Disk;
+
+use super::keys::KeyTable;
+use super::{Entry, LogId, Outcome, Types, to_position, to_voters};
+use crate::feed::{Change, Effect, Feed};
+use crate::{CatalogState, Command, Sequence};
+
+const PATH: &str = "catalog/raft/checkpoint";
+
+pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
+pub(super) type Checkpoint = SnapshotOf<Types, Bytes>;
+
+/// The result of the applied entries. A clone takes constant time.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Content {
+    meta: CheckpointMeta,
+    state: CatalogState,
+    keys: KeyTable,
+}
+
+#[derive(Clone)]
+pub(crate) struct StateMachine {
+    environment: Environment,
+    disk: Arc<dyn Disk>,
+    feed: Arc<Feed>,
+    content: Content,
+    /// Describes the file. Locked while the file is read or written.
+    saved_meta: Arc<Mutex<Option<CheckpointMeta>>>,
+}
+
+/// Corruption is `InvalidData`. A newer format is `Unsupported`, so that it is never discarded as corrupt.
+pub(super) fn to_io_error(location: &str, error: FrameError) -> io::Error {
+    let kind = if error == FrameError::Checksum { io::ErrorKind::InvalidData } else { io::ErrorKind::Unsupported };
+    io::Error::new(kind, format!("{location}: {error}"))
+}
+
+fn decode_content(bytes: &[u8]) -> io::Result<Content> {
+    frame::decode(bytes).map_err(|error| to_io_error(PATH, error))
+}
+
+impl StateMachine {
+    pub(super) async fn open(environment: Environment, disk: Arc<dyn Disk>, feed: Arc<Feed>) -> io::Result<Self> {
+        let job_disk = disk.clone();
+        let content = match environment.run_blocking(move || decode_content(&job_disk.read(PATH)?)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        let saved_meta = Arc::new(Mutex::new(content.as_ref().map(|content| content.meta.clone())));
+        Ok(Self { environment, disk, feed, content: content.unwrap_or_default(), saved_meta })
+    }
+
+    pub(super) fn get_last_applied(&self) -> Option<LogId> {
+        self.content.meta.last_log_id
+    }
+
+    fn apply_entry(&mut self, entry: Entry) -> Outcome {
+        let Content { meta, state, keys } = &mut self.content;
+        let effect = match entry.payload {
+            EntryPayload::Blank => Effect::None,
+            EntryPayload::Normal(mut command) => {
+                if let Command::CommitSegments(commit) = &mut command {
+                    keys.resolve(commit);
+                }
+                Effect::Command(command)
+            }
+            EntryPayload::Membership(membership) => {
+                let voters = to_voters(&entry.log_id, &membership);
+                meta.last_membership = StoredMembershipOf::<Types>::new(Some(entry.log_id), membership);
+                Effect::Voters(Arc::new(voters))
+            }
+        };
+        meta.last_log_id = Some(entry.log_id);
+        let leader = meta.last_membership.get_node(&entry.log_id.leader_id.node_id).map(|node| node.peer.id);
+        let (start, position) = (state.position, to_position(&entry.log_id));
+        let change = Change { position, leader, effect };
+        let reply = change.apply(state);
+        if let (Effect::Command(Command::CommitSegments(commit)), Ok(reply)) = (&change.effect, &reply) {
+            keys.record(commit, &frame::decode::<Vec<Vec<Sequence>>>(reply).expect("the reply was just encoded"));
+        }
+        keys.advance_clock(state.clock);
+        self.feed.publish(start, vec![Arc::new(change)], Arc::new(state.clone()));
+        Outcome { position, reply }
+    }
+
+    async fn save(&self, meta: &CheckpointMeta, bytes: Bytes) -> io::Result<()> {
+        let mut saved_meta = self.saved_meta.lock().await;
+        if saved_meta.as_ref().is_none_or(|saved_meta| saved_meta.last_log_id <= meta.last_log_id) {
+            let disk = self.disk.clone();
+            self.environment.run_blocking(move || disk.write_atomic(PATH, &bytes)).await?;
+            *saved_meta = Some(meta.clone());
+        }
+        Ok(())
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for StateMachine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Checkpoint> {
+        let content = self.content.clone();
+        let bytes = self.environment.run_blocking(move || Bytes::from(frame::encode(&content))).await;
+        self.save(&self.content.meta, bytes.clone()).await?;
+        Ok(Checkpoint { meta: self.content.meta.clone(), snapshot: bytes })
+    }
+}
+
+impl RaftStateMachine<Types> for StateMachine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.content.meta.last_log_id, self.content.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let outcome = self.apply_entry(entry);
+            if let Some(responder) = responder {
+                responder.send(outcome);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &CheckpointMeta, bytes: Bytes) -> io::Result<()> {
+        let job_bytes = bytes.clone();
+        let content = self.environment.run_blocking(move || decode_content(&job_bytes)).await?;
+        self.save(meta, bytes).await?;
+        self.feed.publish(self.content.state.position, Vec::new(), Arc::new(content.state.clone()));
+        self.content = content;
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Checkpoint>> {
+        let saved_meta = self.saved_meta.lock().await;
+        let Some(meta) = saved_meta.clone() else { return Ok(None) };
+        let disk = self.disk.clone();
+        Ok(Some(Checkpoint { meta, snapshot: self.environment.run_blocking(move || disk.read(PATH)).await? }))
+    }
+}

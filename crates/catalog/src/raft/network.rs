@@ -1,0 +1,242 @@
+//! Raft's messages over [`Rpc`]. Every response also carries the responder's wall clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use userseq_model::Timestamp;
+use userseq_runtime::{Peer, Request, Rpc, frame};
+
+use super::machine::{Checkpoint, CheckpointMeta};
+use super::{RaftNode, RunningVoter, Types, Vote};
+use crate::VoterId;
+use crate::context::Context;
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What a voter's latest response showed.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Observation {
+    Clock {
+        wall_time: Timestamp,
+        received_at: Instant,
+    },
+    /// The node runs, but does not hold the voter's log.
+    LogMissing,
+}
+
+pub(super) type Observations = Arc<Mutex<BTreeMap<VoterId, Observation>>>;
+
+#[derive(Debug, thiserror::Error, Serialize, Deserialize)]
+enum Refusal {
+    #[error("the node does not hold this Raft log")]
+    LogMissing,
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const SERVICE: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    fn deliver(self, voter: &RunningVoter) -> impl Future<Output = Result<Self::Reply, String>> + Send;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<M> {
+    recipient: VoterId,
+    message: M,
+}
+
+impl<M: Message> Request for Envelope<M> {
+    const SERVICE: &'static str = M::SERVICE;
+    type Response = Result<(M::Reply, Timestamp), Refusal>;
+}
+
+impl Message for AppendEntriesRequest<Types> {
+    const SERVICE: &'static str = "catalog.append";
+    type Reply = StreamAppendResult<Types>;
+
+    async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
+        let reply = voter.raft.append_entries(self).await.map_err(|error| error.to_string())?;
+        if reply.is_ok() {
+            voter.record_leader_contact();
+        }
+        Ok(reply.map_err(Into::into))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RequestVote {
+    request: VoteRequest<Types>,
+    is_pre_vote: bool,
+}
+
+impl Message for RequestVote {
+    const SERVICE: &'static str = "catalog.vote";
+    type Reply = VoteResponse<Types>;
+
+    async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
+        voter.check_candidate(self.request.last_log_id)?;
+        let reply = if self.is_pre_vote {
+            voter.raft.pre_vote(self.request).await
+        } else {
+            voter.raft.vote(self.request).await
+        };
+        reply.map_err(|error| error.to_string())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct InstallCheckpoint {
+    vote: Vote,
+    meta: CheckpointMeta,
+    bytes: Bytes,
+}
+
+impl Message for InstallCheckpoint {
+    // Without the prefix `catalog.`, so that it does not share a connection with heartbeats.
+    const SERVICE: &'static str = "install_checkpoint";
+    type Reply = SnapshotResponse<Types>;
+
+    async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
+        frame::verify(&self.bytes).map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
+        let checkpoint = Checkpoint { meta: self.meta, snapshot: self.bytes };
+        voter.raft.install_full_snapshot(self.vote, checkpoint).await.map_err(|error| error.to_string())
+    }
+}
+
+impl Message for TransferLeaderRequest<Types> {
+    const SERVICE: &'static str = "catalog.transfer_leader";
+    type Reply = TransferLeaderResponse<Types>;
+
+    async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
+        voter.check_candidate(self.last_log_id().copied())?;
+        voter.raft.handle_transfer_leader(self).await.map_err(|error| error.to_string())
+    }
+}
+
+pub(super) fn register_services(context: &Arc<Context>) {
+    context.serve(receive::<AppendEntriesRequest<Types>>);
+    context.serve(receive::<RequestVote>);
+    context.serve(receive::<InstallCheckpoint>);
+    context.serve(receive::<TransferLeaderRequest<Types>>);
+}
+
+async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Result<(M::Reply, Timestamp), Refusal> {
+    if context.identity.get().voter.map(|role| role.id) != Some(envelope.recipient) {
+        return Err(Refusal::LogMissing);
+    }
+    let voter = context.voter.get_running().map_err(Refusal::Unavailable)?;
+    if voter.id != envelope.recipient {
+        return Err(Refusal::Unavailable("the node is replacing its Raft log".to_owned()));
+    }
+    let reply = envelope.message.deliver(&voter).await.map_err(Refusal::Unavailable)?;
+    Ok((reply, context.environment().get_wall_time()))
+}
+
+#[derive(Clone)]
+pub(super) struct Network {
+    pub rpc: Rpc,
+    pub observations: Observations,
+    pub timeout: Duration,
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Connection;
+
+    async fn new_client(&mut self, target: u64, node: &RaftNode) -> Connection {
+        Connection { network: self.clone(), recipient: VoterId(target), peer: node.peer.clone() }
+    }
+}
+
+pub(super) struct Connection {
+    network: Network,
+    recipient: VoterId,
+    peer: Peer,
+}
+
+impl Connection {
+    async fn send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Unreachable<Types>> {
+        let envelope = Envelope { recipient: self.recipient, message };
+        let response = self.network.rpc.call(&self.peer, &envelope, timeout).await;
+        let observe = |observation| self.network.observations.lock().insert(self.recipient, observation);
+        match response.map_err(|error| Unreachable::new(&error))? {
+            Ok((reply, wall_time)) => {
+                observe(Observation::Clock { wall_time, received_at: Instant::now() });
+                Ok(reply)
+            }
+            Err(refusal) => {
+                if matches!(refusal, Refusal::LogMissing) {
+                    observe(Observation::LogMissing);
+                }
+                Err(Unreachable::new(&refusal))
+            }
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Connection {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.send(request, self.network.timeout).await?.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send(RequestVote { request, is_pre_vote: false }, self.network.timeout).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.send(RequestVote { request, is_pre_vote: true }, self.network.timeout).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        checkpoint: Checkpoint,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        // At least 1 MB/s is expected. A fixed, long timeout would delay the retry of a small, lost checkpoint.
+        let timeout =
+            (self.network.timeout + Duration::from_micros(checkpoint.snapshot.len() as u64)).min(CHECKPOINT_TIMEOUT);
+        let message = InstallCheckpoint { vote, meta: checkpoint.meta, bytes: checkpoint.snapshot };
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            reply = self.send(message, timeout) => Ok(reply?),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.send(request, self.network.timeout).await?)
+    }
+}

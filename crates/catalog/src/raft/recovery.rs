@@ -1,0 +1,127 @@
+//! What a restarted voter must learn before it takes part, since its disk may be an old copy.
+//!
+//! It may have forgotten votes and acknowledgements. Each of them went to a candidate or leader that is itself a
+//! voter, so it asks **every** other voter, adopts the highest vote, and supports no candidate (itself included) whose
+//! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use userseq_runtime::{Request, RpcError};
+
+use super::{LogId, Vote};
+use crate::context::Context;
+use crate::{VoterId, Voters};
+
+/// A sole voter asks at most this many seeds whether the cluster has grown since its disk was written.
+const MAX_SEED_COUNT: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+struct GetVoterStatus;
+
+impl Request for GetVoterStatus {
+    const SERVICE: &'static str = "catalog.voter_status";
+    type Response = VoterStatus;
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct VoterStatus {
+    /// The newest membership that the node knows, committed or not.
+    pub voters: Arc<Voters>,
+    /// `None` if the node holds no log, which counts like an empty one.
+    pub log: Option<LogStatus>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct LogStatus {
+    pub voter_id: VoterId,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+}
+
+/// The answers of one round, by address, including this node's.
+pub(super) struct Survey {
+    /// The newest membership that anyone knows.
+    pub voters: Arc<Voters>,
+    pub responses: BTreeMap<String, Result<VoterStatus, RpcError>>,
+}
+
+pub(super) fn register_services(context: &Arc<Context>) {
+    context.serve(|context, _: GetVoterStatus| async move { get_local_status(&context) });
+}
+
+fn get_local_status(context: &Context) -> VoterStatus {
+    let mut status = VoterStatus { voters: context.get_known_voters(), log: None };
+    if let Some((voter_id, log)) = context.voter.get_log() {
+        if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
+            status.voters = Arc::new(voters);
+        }
+        status.log = Some(LogStatus { voter_id, vote: log.get_vote(), last_log_id: log.get_last_log_id() });
+    }
+    status
+}
+
+impl Survey {
+    /// Asks the voters that this node knows, then those of any newer membership that they name.
+    pub async fn run(context: &Context) -> Self {
+        let status = get_local_status(context);
+        let mut survey = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
+        survey.responses.insert(context.rpc.address().to_owned(), Ok(status));
+        loop {
+            let mut addresses = survey.list_relevant_addresses(context);
+            addresses.retain(|address| !survey.responses.contains_key(address));
+            if addresses.is_empty() {
+                return survey;
+            }
+            let timeout = context.config.failure_timeout;
+            let responses =
+                join_all(addresses.iter().map(|address| context.rpc.call_address(address, &GetVoterStatus, timeout)))
+                    .await;
+            survey.responses.extend(addresses.into_iter().zip(responses));
+            let known_voters = survey.responses.values().flatten().map(|status| &status.voters);
+            survey.voters = known_voters.max_by_key(|voters| voters.position).unwrap_or(&survey.voters).clone();
+        }
+    }
+
+    /// Returns the addresses whose answers are still needed. If there are none, the voter may start.
+    pub fn list_awaited_addresses(&self, context: &Context) -> Vec<String> {
+        let mut addresses: Vec<String> = self.list_relevant_addresses(context).into_iter().collect();
+        if !self.is_sole_voter(context) {
+            addresses.retain(|address| self.responses[address].is_err());
+            return addresses;
+        }
+        // A founder that expected more nodes cannot tell a crash before they joined from an old copy of its disk.
+        let is_forming = context.identity.get().initial_node_count.is_some_and(|node_count| node_count > 1);
+        let seed_count = addresses.len();
+        addresses.retain(|address| !matches!(self.responses[address], Ok(_) | Err(RpcError::Refused(_))));
+        if is_forming && 2 * addresses.len() >= seed_count { addresses } else { Vec::new() }
+    }
+
+    pub fn is_sole_voter(&self, context: &Context) -> bool {
+        self.voters.iterate_peers().all(|peer| peer.id == context.node_id)
+    }
+
+    pub fn iterate_logs(&self) -> impl Iterator<Item = (&String, LogStatus)> {
+        self.responses.iter().filter_map(|(address, response)| Some((address, response.as_ref().ok()?.log?)))
+    }
+
+    pub fn get_highest_vote(&self) -> Option<Vote> {
+        let votes = self.iterate_logs().filter_map(|(_, log)| log.vote);
+        votes.max_by_key(|vote| (vote.leader_id, vote.committed))
+    }
+
+    /// Returns the last entry of the most advanced log among the current voters.
+    pub fn get_highest_log_id(&self) -> Option<LogId> {
+        let has_vote = |log: &LogStatus| self.voters.nodes.get(&log.voter_id).is_some_and(|voter| !voter.is_learner);
+        self.iterate_logs().filter(|(_, log)| has_vote(log)).filter_map(|(_, log)| log.last_log_id).max()
+    }
+
+    fn list_relevant_addresses(&self, context: &Context) -> BTreeSet<String> {
+        if self.is_sole_voter(context) {
+            return context.iterate_seeds().take(MAX_SEED_COUNT).cloned().collect();
+        }
+        self.voters.iterate_peers().map(|peer| peer.address.clone()).collect()
+    }
+}

@@ -1,0 +1,142 @@
+//! A started Raft instance.
+
+use std::io;
+use std::sync::Arc;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Config, ReadPolicy, SnapshotPolicy};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use userseq_model::Timestamp;
+use userseq_runtime::{Environment, Peer};
+
+use super::log_store::LogStore;
+use super::machine::StateMachine;
+use super::network::{Network, Observation, Observations};
+use super::{LogId, Outcome, Raft, runtime, to_position};
+use crate::context::Context;
+use crate::{CatalogConfig, Command, Position, VoterId};
+
+/// The node cannot serve a command or a read now.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct NotLeader {
+    pub leader: Option<Peer>,
+    pub reason: String,
+}
+
+pub(crate) struct RunningVoter {
+    pub id: VoterId,
+    pub raft: Raft,
+    /// The oldest last entry that a candidate may have. It stands in for entries that this disk may have lost.
+    min_candidate_log_id: Mutex<Option<LogId>>,
+    observations: Observations,
+    last_leader_contact: Mutex<Option<Instant>>,
+}
+
+impl RunningVoter {
+    /// Starts Raft with elections disabled.
+    pub(super) async fn start(
+        context: &Context,
+        environment: &Environment,
+        id: VoterId,
+        (log, machine): (LogStore, StateMachine),
+        min_candidate_log_id: Option<LogId>,
+    ) -> io::Result<Self> {
+        let observations = Observations::default();
+        let network = Network {
+            rpc: context.rpc.clone(),
+            observations: observations.clone(),
+            timeout: context.config.failure_timeout,
+        };
+        let config = Arc::new(create_raft_config(&context.config).validate().map_err(io::Error::other)?);
+        let raft = runtime::enter(environment, Raft::new(id.0, config, network, log, machine))
+            .await
+            .map_err(io::Error::other)?;
+        let min_candidate_log_id = Mutex::new(min_candidate_log_id);
+        Ok(Self { id, raft, min_candidate_log_id, observations, last_leader_contact: Mutex::default() })
+    }
+
+    pub async fn write(&self, command: Command) -> Result<Outcome, NotLeader> {
+        Ok(self.raft.client_write(command).await.map_err(|_| self.describe_refusal())?.data)
+    }
+
+    /// Returns a position that includes every entry committed before the call.
+    pub async fn read_position(&self) -> Result<Position, NotLeader> {
+        let read = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| self.describe_refusal())?;
+        Ok(to_position(read.log_id()))
+    }
+
+    /// Returns whether Raft is delivering entries to this node, so that it need not follow a parent.
+    pub fn is_connected(&self, config: &CatalogConfig) -> bool {
+        let has_contact =
+            self.last_leader_contact.lock().is_some_and(|contact| contact.elapsed() < config.failure_timeout);
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        has_contact
+            || metrics
+                .last_quorum_acked
+                .is_some_and(|acked| openraft::Instant::elapsed(&*acked) < config.failure_timeout)
+    }
+
+    /// Returns whether the node of `voter_id` answered that it does not hold that log.
+    pub fn is_log_missing(&self, voter_id: VoterId) -> bool {
+        matches!(self.observations.lock().get(&voter_id), Some(Observation::LogMissing))
+    }
+
+    /// Returns a lower bound of the current wall time of `voter_id`, if it responded recently.
+    pub fn estimate_wall_time(&self, voter_id: VoterId, config: &CatalogConfig) -> Option<Timestamp> {
+        let Observation::Clock { wall_time, received_at } = *self.observations.lock().get(&voter_id)? else {
+            return None;
+        };
+        let age = received_at.elapsed();
+        (age < config.failure_timeout).then(|| wall_time + age.as_micros() as i64)
+    }
+
+    pub(super) fn record_leader_contact(&self) {
+        *self.last_leader_contact.lock() = Some(Instant::now());
+    }
+
+    pub(super) fn lower_min_candidate_log_id(&self, log_id: Option<LogId>) {
+        let mut min_log_id = self.min_candidate_log_id.lock();
+        *min_log_id = log_id.min(*min_log_id);
+    }
+
+    pub(super) fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<(), String> {
+        if last_log_id < *self.min_candidate_log_id.lock() {
+            return Err(
+                "the candidate lacks entries that this voter may have acknowledged before it restarted".to_owned()
+            );
+        }
+        Ok(())
+    }
+
+    fn describe_refusal(&self) -> NotLeader {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let leader = metrics.current_leader.and_then(|id| metrics.membership_config.get_node(&id));
+        let reason =
+            if metrics.current_leader == Some(self.id.0) { "cannot reach a majority" } else { "is not the leader" };
+        NotLeader { leader: leader.map(|node| node.peer.clone()), reason: format!("this voter {reason}") }
+    }
+}
+
+/// A follower campaigns after the leader lease (`election_timeout_max`) plus its election timeout: 9 to 12 heartbeats.
+fn create_raft_config(config: &CatalogConfig) -> Config {
+    let heartbeat_interval = (config.heartbeat_interval.as_millis() as u64).max(1);
+    Config {
+        heartbeat_interval,
+        election_timeout_min: 3 * heartbeat_interval,
+        election_timeout_max: 6 * heartbeat_interval,
+        enable_pre_vote: Some(true),
+        // A leader that can send but not receive must fall silent, or its followers would never campaign.
+        quorum_loss_probe_interval: Some(20 * heartbeat_interval),
+        // Safe only together with the rules in `recovery`.
+        allow_log_reversion: Some(true),
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(config.checkpoint_entry_count),
+        max_in_snapshot_log_to_keep: config.checkpoint_entry_count / 10,
+        ..Config::default()
+    }
+}

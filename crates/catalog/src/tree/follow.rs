@@ -1,0 +1,66 @@
+//! The downward direction: a child long-polls its parent for changes.
+//!
+//! The leader commits an entry at least once per epoch, so a parent with nothing to send for longer is cut off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use userseq_runtime::Request;
+
+use super::{avoid_parent, choose_parent};
+use crate::context::Context;
+use crate::feed::Update;
+use crate::{CatalogConfig, Position};
+
+/// Bounds the calls per child under load; changes that arrive meanwhile travel together.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Serialize, Deserialize)]
+struct Follow {
+    position: Position,
+}
+
+impl Request for Follow {
+    const SERVICE: &'static str = "catalog.follow";
+    /// `None` if the parent did not pass `position` in time.
+    type Response = Option<Update>;
+}
+
+pub(super) fn start(context: &Arc<Context>) {
+    context.serve(|context, Follow { position }| async move {
+        let has_update = context.feed.wait_until(|state| state.position > position);
+        timeout(get_hold_time(&context.config), has_update).await.ok()?;
+        Some(context.feed.get_update(position))
+    });
+    context.environment().spawn(follow_parents(context.clone()));
+}
+
+fn get_hold_time(config: &CatalogConfig) -> Duration {
+    config.epoch_interval + config.failure_timeout / 2
+}
+
+async fn follow_parents(context: Arc<Context>) {
+    let config = &context.config;
+    context.rpc.set_identity(context.identity.wait_for_cluster_id().await, context.node_id);
+    loop {
+        let state = context.feed.get_state();
+        let is_fed_by_raft = state.voters.contains(context.node_id)
+            && context.voter.get_running().is_ok_and(|voter| voter.is_connected(config));
+        let parent = if is_fed_by_raft { None } else { choose_parent(&context, &state) };
+        let Some(parent) = parent else {
+            sleep(if is_fed_by_raft { config.failure_timeout / 4 } else { config.heartbeat_interval }).await;
+            continue;
+        };
+        // The whole state may be large; a later poll has at most a few seconds of changes.
+        let transfer_time =
+            if state.position == Position::default() { config.failure_timeout } else { config.failure_timeout / 4 };
+        let request = Follow { position: state.position };
+        match context.rpc.call_address(&parent, &request, get_hold_time(config) + transfer_time).await {
+            Ok(Some(update)) => context.feed.apply_update(&state, update),
+            Ok(None) | Err(_) => avoid_parent(&context, parent),
+        }
+        sleep(MIN_POLL_INTERVAL).await;
+    }
+}

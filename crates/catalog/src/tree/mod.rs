@@ -1,0 +1,60 @@
+//! The tree along which catalog changes travel down, and health and progress travel up.
+//!
+//! Every call goes from child to parent. The shape is a function of the state, so nodes agree on it without talking.
+//! A child that cannot use its parent moves along a fallback list that ends at the voters.
+
+mod follow;
+mod reports;
+mod topology;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+pub(crate) use reports::{ReportTable, Reports};
+use topology::Topology;
+
+use crate::CatalogState;
+use crate::context::Context;
+
+/// A parent that failed is avoided for this many failure timeouts.
+const AVOIDANCE_FACTOR: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Tree {
+    pub reports: Reports,
+    topology: Mutex<Option<Arc<Topology>>>,
+    avoided_until: Mutex<BTreeMap<String, Instant>>,
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    follow::start(context);
+    reports::start(context);
+}
+
+fn get_topology(context: &Context, state: &CatalogState) -> Arc<Topology> {
+    let mut cached = context.tree.topology.lock();
+    cached.take_if(|topology| !topology.is_current(state));
+    cached.get_or_insert_with(|| Arc::new(Topology::new(state, context.node_id))).clone()
+}
+
+/// Returns the first address on the fallback list that has not failed recently. If all have, forgets the failures.
+fn choose_parent(context: &Context, state: &CatalogState) -> Option<String> {
+    let (topology, voters) = (get_topology(context, state), context.get_known_voters());
+    let mut avoided_until = context.tree.avoided_until.lock();
+    avoided_until.retain(|_, deadline| *deadline > Instant::now());
+    let voters = voters.iterate_peers().map(|peer| &peer.address);
+    let mut candidates = topology.parents.iter().chain(voters).chain(context.iterate_seeds());
+    let parent = candidates.find(|address| *address != context.rpc.address() && !avoided_until.contains_key(*address));
+    if parent.is_none() {
+        avoided_until.clear();
+    }
+    parent.cloned()
+}
+
+fn avoid_parent(context: &Context, address: String) {
+    let deadline = Instant::now() + context.config.failure_timeout * AVOIDANCE_FACTOR;
+    context.tree.avoided_until.lock().insert(address, deadline);
+}

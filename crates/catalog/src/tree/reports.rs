@@ -1,0 +1,194 @@
+//! The upward direction: heartbeats to the parent, which carry changed progress and the names of silent nodes.
+//!
+//! A node watches only its own children, and forwards only what changed. A report lost on the way is repeated by its
+//! origin: at a change of leader, while publishing is stalled, and at long intervals otherwise.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+use userseq_runtime::{NodeId, Request};
+
+use super::{avoid_parent, choose_parent, get_topology};
+use crate::context::Context;
+use crate::{BootId, CatalogState, Progress};
+
+/// Bounds the calls per child under load.
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(20);
+/// An unchanged report is repeated after this many failure timeouts.
+const REFRESH_FACTOR: u32 = 10;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Report {
+    /// Orders the reports of one boot.
+    number: u64,
+    progress: Arc<Progress>,
+}
+
+/// The newest report of each boot.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ReportTable(imbl::OrdMap<(NodeId, BootId), Report>);
+
+impl ReportTable {
+    /// Returns the progress of `node_id`, if it is up and its current boot has reported.
+    pub fn get_progress(&self, state: &CatalogState, node_id: NodeId) -> Option<&Progress> {
+        let member = state.members.get(&node_id).filter(|member| member.is_up())?;
+        self.0.get(&(node_id, member.boot_id)).map(|report| &*report.progress)
+    }
+
+    pub fn insert(&mut self, boot: (NodeId, BootId), number: u64, progress: Arc<Progress>) {
+        if self.0.get(&boot).is_none_or(|report| report.number < number) {
+            self.0.insert(boot, Report { number, progress });
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        for (boot, report) in other.0 {
+            self.insert(boot, report.number, report.progress);
+        }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Findings {
+    reports: ReportTable,
+    suspects: BTreeSet<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    sender: NodeId,
+    findings: Findings,
+}
+
+impl Request for Heartbeat {
+    const SERVICE: &'static str = "catalog.heartbeat";
+    type Response = ();
+}
+
+#[derive(Default)]
+pub(crate) struct Reports {
+    own: Mutex<Option<Report>>,
+    outbox: Mutex<Findings>,
+    has_news: Notify,
+    /// When each child was last heard from, or became a child.
+    last_contacts: Mutex<BTreeMap<NodeId, Instant>>,
+    /// What has reached this node as the leader of its current term.
+    pub table: watch::Sender<ReportTable>,
+    /// The nodes that this node, as the leader, has yet to probe.
+    pub suspects: watch::Sender<BTreeSet<NodeId>>,
+}
+
+impl Reports {
+    pub fn set_progress(&self, progress: Progress) {
+        let mut own = self.own.lock();
+        if own.as_ref().is_none_or(|report| *report.progress != progress) {
+            *own = Some(Report {
+                number: own.as_ref().map_or(0, |report| report.number + 1),
+                progress: Arc::new(progress),
+            });
+            self.has_news.notify_one();
+        }
+    }
+
+    fn enqueue(&self, findings: Findings) {
+        if !findings.reports.0.is_empty() || !findings.suspects.is_empty() {
+            let mut outbox = self.outbox.lock();
+            outbox.reports.merge(findings.reports);
+            outbox.suspects.extend(findings.suspects);
+            self.has_news.notify_one();
+        }
+    }
+
+    /// Returns the `children` that have been silent for `timeout`.
+    fn find_silent_children(&self, children: &[NodeId], timeout: Duration) -> BTreeSet<NodeId> {
+        let mut last_contacts = self.last_contacts.lock();
+        let get_contact = |child: &NodeId| (*child, last_contacts.get(child).copied().unwrap_or_else(Instant::now));
+        *last_contacts = children.iter().map(get_contact).collect();
+        last_contacts.iter().filter(|(_, contact)| contact.elapsed() > timeout).map(|(child, _)| *child).collect()
+    }
+
+    /// Hands `findings` to this node's leader tasks.
+    fn deliver(&self, state: &CatalogState, findings: Findings) {
+        if !findings.reports.0.is_empty() {
+            self.table.send_modify(|table| {
+                table.merge(findings.reports);
+                if table.0.len() > 2 * state.members.len() {
+                    let current = table.clone().0.into_iter();
+                    let is_current = |(node_id, boot_id): &(NodeId, BootId)| {
+                        state.members.get(node_id).is_some_and(|member| member.boot_id == *boot_id)
+                    };
+                    table.0 = current.filter(|(boot, _)| is_current(boot)).collect();
+                }
+            });
+        }
+        if !findings.suspects.is_empty() {
+            self.suspects.send_modify(|suspects| suspects.extend(findings.suspects));
+        }
+    }
+}
+
+pub(super) fn start(context: &Arc<Context>) {
+    context.serve(|context, heartbeat: Heartbeat| async move {
+        let reports = &context.tree.reports;
+        reports.last_contacts.lock().entry(heartbeat.sender).and_modify(|contact| *contact = Instant::now());
+        reports.enqueue(heartbeat.findings);
+    });
+    context.environment().spawn(send_heartbeats(context.clone()));
+}
+
+async fn send_heartbeats(context: Arc<Context>) {
+    let (reports, failure_timeout) = (&context.tree.reports, context.config.failure_timeout);
+    let mut term = context.feed.wait_until(|state| state.members.contains_key(&context.node_id)).await.position.term;
+    let mut last_sent: Option<(u64, Instant)> = None;
+    loop {
+        let state = context.feed.get_state();
+        if state.position.term != term {
+            (term, last_sent) = (state.position.term, None);
+            reports.table.send_replace(ReportTable::default());
+        }
+        let mut findings = std::mem::take(&mut *reports.outbox.lock());
+        findings
+            .suspects
+            .extend(reports.find_silent_children(&get_topology(&context, &state).children, failure_timeout));
+        let is_publishing = state.published.sequence < state.closed_sequence;
+        let refresh_interval = failure_timeout * if is_publishing { 1 } else { REFRESH_FACTOR };
+        if let Some(report) = reports.own.lock().clone()
+            && last_sent.is_none_or(|(number, sent_at)| number != report.number || sent_at.elapsed() > refresh_interval)
+        {
+            last_sent = Some((report.number, Instant::now()));
+            findings.reports.insert((context.node_id, context.boot_id), report.number, report.progress);
+        }
+        send_findings(&context, &state, findings).await;
+        sleep(MIN_SEND_INTERVAL).await;
+        tokio::select! {
+            biased;
+            () = reports.has_news.notified() => {}
+            () = sleep(failure_timeout / 3) => {}
+        }
+    }
+}
+
+async fn send_findings(context: &Context, state: &CatalogState, findings: Findings) {
+    let reports = &context.tree.reports;
+    if state.leader == Some(context.node_id) {
+        return reports.deliver(state, findings);
+    }
+    // A voter has no fallback: two voters would otherwise pass findings to each other forever.
+    let is_voter = state.voters.contains(context.node_id);
+    let leader = state.leader.and_then(|leader| state.get_peer(leader)).map(|peer| peer.address.clone());
+    let parent = if is_voter { leader } else { choose_parent(context, state) };
+    let heartbeat = Heartbeat { sender: context.node_id, findings };
+    if let Some(parent) = parent {
+        if context.rpc.call_address(&parent, &heartbeat, context.config.failure_timeout / 2).await.is_ok() {
+            return;
+        }
+        avoid_parent(context, parent);
+    }
+    sleep(context.config.heartbeat_interval).await;
+    reports.enqueue(heartbeat.findings);
+}

@@ -1,0 +1,6 @@
+//! Whole catalogs of many nodes on a paused runtime, with an in-memory network and disks.
+
+mod commits;
+mod harness;
+mod placement;
+mod voters;

@@ -1,0 +1,130 @@
+//! Growing, shrinking and repairing a cluster.
+
+use std::collections::BTreeSet;
+
+use tokio::time::sleep;
+use userseq_catalog::*;
+use userseq_runtime::NodeId;
+
+use crate::harness::{Cluster, count_events, from_seconds};
+
+fn assert_replicated(state: &CatalogState, zone_count: usize) {
+    for partition in &state.placement.partitions {
+        let zones: BTreeSet<&String> = partition.replicas.iter().map(|node_id| &state.members[node_id].zone).collect();
+        assert!(zones.len() == zone_count && partition.incoming.is_empty(), "{partition:?} is in {zones:?}");
+    }
+    assert_eq!(state.count_under_replicated_partitions(), 0);
+}
+
+fn count_node_events(state: &CatalogState, node_id: NodeId) -> u64 {
+    let partitions = state.placement.partitions.iter().filter(|partition| partition.replicas.contains(&node_id));
+    partitions.map(|partition| count_events(partition.range)).sum()
+}
+
+async fn remove_nodes(cluster: &Cluster, indexes: impl Iterator<Item = usize> + Clone) {
+    for index in indexes.clone() {
+        cluster.nodes[index].catalog.propose(DrainMember { node_id: cluster.get_id(index) }).await.unwrap();
+    }
+    for index in indexes {
+        let is_removed = |state: &CatalogState| state.members[&cluster.get_id(index)].lifecycle == Lifecycle::Removed;
+        cluster.wait_until("the node is removed", is_removed).await;
+        cluster.kill(index);
+    }
+    cluster.wait_until_settled().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_grows_from_1_to_3_to_30_nodes_and_shrinks_again() {
+    let mut cluster = Cluster::start(1, 20).await;
+    for (sequence, added_count) in [(1, 2), (2, 27)] {
+        cluster.add_nodes(added_count).await;
+        assert_eq!(cluster.commit(0, &format!("key{sequence}")).await, Ok(sequence));
+        cluster.wait_until_settled().await;
+        assert_replicated(&cluster.get_state(), 3);
+    }
+    let state = cluster.get_state();
+    let event_counts: Vec<u64> = state.members.keys().map(|node_id| count_node_events(&state, *node_id)).collect();
+    let mean = event_counts.iter().sum::<u64>() as f64 / 30.0;
+    println!(
+        "{} partitions, loads {:.2?}",
+        state.placement.partitions.len(),
+        event_counts.iter().map(|count| *count as f64 / mean).collect::<Vec<_>>()
+    );
+    assert!(event_counts.iter().all(|count| (0.7..1.3).contains(&(*count as f64 / mean))), "{event_counts:?}");
+    assert_eq!((state.placement.groups.len(), cluster.list_voters().len()), (10, 5));
+
+    remove_nodes(&cluster, 0..27).await;
+    assert_replicated(&cluster.get_state(), 3);
+    assert_eq!(cluster.list_voters(), [27, 28, 29]);
+    remove_nodes(&cluster, 27..29).await;
+    assert_replicated(&cluster.get_state(), 1);
+    assert!(cluster.nodes[29].catalog.propose(DrainMember { node_id: cluster.get_id(29) }).await.is_err());
+    cluster.restart(29).await;
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(29, "key1").await, cluster.commit(29, "key3").await), (Ok(1), Ok(3)));
+    cluster.wait_until("the log is released", |state| state.log_floor == 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_outage_moves_no_data_and_keeps_the_log() {
+    let mut cluster = Cluster::start(9, 21).await;
+    let placement = cluster.get_state().placement.clone();
+    [0, 3, 6].into_iter().for_each(|index| cluster.kill(index));
+    assert_eq!(cluster.commit(1, "a").await, Ok(1));
+    sleep(from_seconds(20)).await;
+    let state = cluster.get_state();
+    assert_eq!((state.published.sequence, state.log_floor), (1, 0));
+    assert_eq!(state.count_under_replicated_partitions(), placement.partitions.len());
+    for index in [0, 3, 6] {
+        cluster.restart(index).await;
+    }
+    cluster.wait_until_settled().await;
+    assert_eq!((&cluster.get_state().placement, cluster.get_state().log_floor), (&placement, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_zone_is_rebuilt_in_the_others_and_used_again_when_it_returns() {
+    let mut cluster = Cluster::start(9, 22).await;
+    [0, 3, 6].into_iter().for_each(|index| cluster.kill(index));
+    assert_eq!(cluster.commit(1, "a").await, Ok(1));
+    sleep(from_seconds(40)).await;
+    cluster.wait_until_settled().await;
+    assert_replicated(&cluster.get_state(), 2);
+    assert_eq!(cluster.get_state().log_floor, 1);
+    for index in [0, 3, 6] {
+        cluster.restart(index).await;
+    }
+    cluster.wait_until_settled().await;
+    assert_replicated(&cluster.get_state(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_copy_is_repaired_without_the_usual_delay() {
+    let cluster = Cluster::start_with(9, 23, CatalogConfig::default()).await;
+    let state = cluster.get_state();
+    let group = state.placement.groups.iter().find(|group| !state.voters.contains(group[0])).unwrap();
+    group[..2].iter().for_each(|node_id| cluster.kill(cluster.find_index(*node_id)));
+    sleep(from_seconds(60)).await;
+    assert_eq!(cluster.get_state().count_under_replicated_partitions(), 0);
+    assert!(!cluster.get_state().is_up(group[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn partition_without_a_live_replica_keeps_its_replicas_and_the_log() {
+    let mut cluster = Cluster::start(6, 24).await;
+    let state = cluster.get_state();
+    let group = state.placement.groups.iter().find(|group| !state.voters.contains(group[0])).unwrap();
+    let victims: Vec<usize> = group.iter().map(|node_id| cluster.find_index(*node_id)).collect();
+    victims.iter().for_each(|index| cluster.kill(*index));
+    assert_eq!(cluster.commit(cluster.find_leader(), "a").await, Ok(1));
+    sleep(from_seconds(120)).await;
+    let state = cluster.get_state();
+    assert!(state.count_unavailable_partitions() > 0);
+    assert_eq!((state.published.sequence, state.log_floor), (0, 0));
+    cluster.restart(victims[0]).await;
+    cluster
+        .wait_until("the commit is durable", |state| {
+            state.log_floor == 1 && state.count_under_replicated_partitions() == 0
+        })
+        .await;
+}

@@ -1,0 +1,193 @@
+//! Failover, restarts, old and empty disks, and the replacement of voters.
+
+use tokio::time::{Instant, sleep};
+use userseq_catalog::*;
+use userseq_storage::{Disk, MemoryDisk};
+
+use crate::harness::{Cluster, from_seconds, get_address};
+
+#[tokio::test(start_paused = true)]
+async fn commits_resume_soon_after_the_leader_is_killed_paused_or_cut_off() {
+    for seed in 0..24 {
+        let cluster = Cluster::start(4, seed).await;
+        let leader = cluster.find_leader();
+        match seed % 4 {
+            0 => cluster.kill(leader),
+            1 => cluster.nodes[leader].host.pause(),
+            2 => cluster.isolate(leader),
+            _ => (0..4).for_each(|other| cluster.network.block_link(&get_address(other), &get_address(leader))),
+        }
+        let start = Instant::now();
+        cluster.commit((leader + 1 + seed as usize % 3) % 4, "a").await.unwrap();
+        println!("seed {seed}: {:?}", start.elapsed());
+        assert!(start.elapsed() < from_seconds(5), "seed {seed}: simulated failover took {:?}", start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whole_cluster_recovers_from_power_loss() {
+    for (seed, node_count) in [(0, 2), (1, 3), (2, 3), (3, 18)] {
+        let mut cluster = Cluster::start(node_count, seed).await;
+        for round in 1..=3 {
+            assert_eq!(cluster.commit(1, &format!("key{round}")).await, Ok(round));
+            (0..node_count).for_each(|index| cluster.kill(index));
+            for index in 0..node_count {
+                cluster.restart(index).await;
+            }
+            cluster.wait_until_settled().await;
+            assert_eq!(cluster.get_state().published.sequence, round);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_node_rejoins_with_an_empty_or_old_disk() {
+    let mut cluster = Cluster::start(3, 10).await;
+    for (sequence, index) in (1..).zip([0, 1, 2, 0, 1, 2]) {
+        let disk = if sequence <= 3 { cluster.nodes[index].disk.fork() } else { MemoryDisk::new() };
+        assert_eq!(cluster.commit(index, &format!("key{sequence}")).await, Ok(sequence));
+        sleep(from_seconds(sequence % 2 * 100)).await;
+        cluster.restart_with_disk(index, disk).await;
+        cluster.nodes[index].catalog.wait_until_ready().await;
+        assert_eq!(cluster.nodes[index].catalog.get_state().last_sequence, sequence);
+        cluster.wait_until_settled().await;
+        assert_eq!((cluster.list_voters().len(), cluster.get_state().members.len()), (3, 3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_from_before_a_wipe_rejoins() {
+    let mut cluster = Cluster::start(3, 11).await;
+    let old_disk = cluster.nodes[0].disk.fork();
+    for disk in [MemoryDisk::new(), old_disk] {
+        cluster.restart_with_disk(0, disk).await;
+        cluster.wait_until_settled().await;
+        assert_eq!((cluster.list_voters().len(), cluster.get_state().members.len()), (3, 3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn power_loss_that_empties_or_reverts_one_disk_recovers_unaided() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::start(3, seed).await;
+        let victim = seed as usize % 3;
+        let disk = if seed < 3 { MemoryDisk::new() } else { cluster.nodes[victim].disk.fork() };
+        assert_eq!(cluster.commit(0, "a").await, Ok(1));
+        (0..3).for_each(|index| cluster.kill(index));
+        cluster.nodes[victim].disk = disk;
+        for index in 0..3 {
+            cluster.restart(index).await;
+        }
+        cluster.wait_until_settled().await;
+        assert_eq!((cluster.commit(victim, "b").await, cluster.list_voters().len()), (Ok(2), 3));
+    }
+}
+
+/// Only the leader and one follower have a commit. That follower's disk goes back, and the leader becomes unreachable.
+#[tokio::test(start_paused = true)]
+async fn old_disk_cannot_elect_a_voter_that_lacks_a_commit() {
+    for is_leader_heard_first in [false, true] {
+        let mut cluster = Cluster::start(3, 12).await;
+        let leader = cluster.find_leader();
+        let (reverted, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+        let old_disk = cluster.nodes[reverted].disk.fork();
+        cluster.network.block_link(&get_address(leader), &get_address(lagging));
+        assert_eq!(cluster.commit(leader, "a").await, Ok(1));
+        if is_leader_heard_first {
+            cluster.kill(leader);
+            cluster.nodes[lagging].host.pause();
+            cluster.restart_with_disk(reverted, old_disk).await;
+            cluster.restart(leader).await;
+            sleep(from_seconds(1)).await;
+            cluster.nodes[lagging].host.resume();
+            sleep(from_seconds(1) / 10).await;
+            cluster.isolate(leader);
+        } else {
+            cluster.isolate(leader);
+            cluster.restart_with_disk(reverted, old_disk).await;
+        }
+        assert!(matches!(cluster.commit(lagging, "b").await, Err(CatalogError::NoQuorum(_))));
+        cluster.network.unblock_links();
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.commit(lagging, "b").await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn founder_with_a_disk_from_when_it_was_alone_does_not_lead() {
+    let mut cluster = Cluster::start(1, 13).await;
+    let old_disk = cluster.nodes[0].disk.fork();
+    cluster.add_nodes(2).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(cluster.commit(0, "a").await, Ok(1));
+    cluster.restart_with_disk(0, old_disk).await;
+    cluster.nodes[0].catalog.wait_until_ready().await;
+    assert_eq!(cluster.commit(0, "b").await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_beside_a_dead_voter_names_it_and_waits_for_the_override() {
+    let mut cluster = Cluster::start(3, 14).await;
+    cluster.kill(0);
+    assert_eq!(cluster.commit(1, "a").await, Ok(1));
+    cluster.restart(1).await;
+    let error = cluster.commit(2, "b").await.unwrap_err().to_string();
+    assert!(error.contains("waits for node0:1"), "{error}");
+    assert!(cluster.nodes[1].catalog.check_ready().unwrap_err().to_string().contains("waits for node0:1"));
+    cluster.nodes[1].catalog.override_quorum().await.unwrap();
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(1, "a").await, cluster.commit(2, "b").await), (Ok(1), Ok(2)));
+    cluster.restart(0).await;
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(0, "c").await, cluster.list_voters().len()), (Ok(3), 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_voters_are_replaced_within_seconds() {
+    for (node_count, voter_count) in [(6, 3), (18, 5)] {
+        let cluster = Cluster::start(node_count, 15).await;
+        assert_eq!(cluster.list_voters().len(), voter_count);
+        for round in 1..=3 {
+            let victim = cluster.find_leader();
+            cluster.kill(victim);
+            sleep(from_seconds(12)).await;
+            let voters = cluster.list_voters();
+            assert!(voters.len() == voter_count && !voters.contains(&victim), "voters {voters:?}, victim {victim}");
+            assert_eq!(cluster.commit(voters[0], &format!("key{round}")).await, Ok(round));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_survive_the_loss_of_any_one_replica_of_every_group() {
+    for node_count in [9, 30] {
+        let state = Cluster::start(node_count, 16).await.get_state();
+        let has_voter = |group: &&Vec<_>| group.iter().any(|node_id| state.voters.contains(*node_id));
+        assert!(2 * state.placement.groups.iter().filter(has_voter).count() < state.voters.nodes.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_raft_files_are_replaced() {
+    let mut cluster = Cluster::start(3, 17).await;
+    for (sequence, path) in [(1, "catalog/raft/log"), (2, "catalog/raft/checkpoint")] {
+        assert_eq!(cluster.commit(0, path).await, Ok(sequence));
+        sleep(from_seconds(60)).await;
+        cluster.kill(0);
+        cluster.nodes[0].disk.corrupt_byte(path, 12).unwrap();
+        cluster.restart(0).await;
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.list_voters().len(), 3);
+        assert!(cluster.nodes[0].disk.read("catalog/raft/log").is_ok());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_fsync_takes_the_leader_out_of_service() {
+    let cluster = Cluster::start(3, 18).await;
+    let leader = cluster.find_leader();
+    cluster.nodes[leader].disk.fail_after(0);
+    cluster.wait_until("the leader is down", |state| !state.is_up(cluster.get_id(leader))).await;
+    assert!(cluster.nodes[leader].catalog.get_out_of_service_reason().is_some());
+    assert_eq!(cluster.commit((leader + 1) % 3, "a").await, Ok(1));
+}
