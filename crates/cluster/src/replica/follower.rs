@@ -42,12 +42,13 @@ impl Replicas {
             changes.mark_unchanged();
             let state = self.context.catalog.get_state();
             let dataset = state.get_dataset_by_id(replica.key.dataset_id).expect("datasets are never removed").clone();
+            store.check_history(&state)?;
             let step = plan_step(&state, &dataset, replica.key.range, store.applied_sequence())?;
             match step {
                 Some(Step::Live { sequence, segments }) => {
                     self.apply_segments(state, dataset, store, sequence, segments).await?
                 }
-                Some(Step::Load { sequence, load_id }) => self.apply_load(store, sequence, load_id).await?,
+                Some(Step::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
                 None => {
                     drop(state);
                     changes.changed().await.expect("the context outlives its tasks");
@@ -73,9 +74,10 @@ impl Replicas {
                 return Ok(());
             }
         };
+        let epoch = state.epochs.get(&sequence).copied();
         let apply = move |store: &OpenStore| {
             let slices = remove_void_batches(&segments, pieces)?;
-            store.apply_unless_frozen(|| store.apply_live(sequence, &dataset.schema, &slices))
+            store.apply_unless_frozen(epoch, || store.apply_live(sequence, &dataset.schema, &slices))
         };
         store.run_job(&self.context, apply).await?;
         self.notify_change();
@@ -86,12 +88,14 @@ impl Replicas {
     /// Applies a committed load, or waits briefly and applies nothing if it is not prepared yet.
     async fn apply_load(
         &self,
+        state: Arc<CatalogState>,
         store: &Arc<OpenStore>,
         sequence: Sequence,
         load_id: LoadId,
     ) -> Result<(), StorageError> {
+        let epoch = state.epochs.get(&sequence).copied();
         let Some(load) = self.take_prepared_load(store, load_id).await else { return Ok(()) };
-        let apply = move |store: &OpenStore| store.apply_unless_frozen(|| store.apply_load(sequence, load));
+        let apply = move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_load(sequence, load));
         store.run_job(&self.context, apply).await?;
         self.notify_change();
         // The staged slices can be deleted, and the base swapped, as soon as the load is in the manifest.

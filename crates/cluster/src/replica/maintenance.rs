@@ -41,8 +41,8 @@ impl Replicas {
         let Err(error) = tokio::select! {
             biased;
             result = self.flush_periodically(store) => result,
-            result = self.merge_on_request(store, memory_request, &limits.memory_merges, Store::merge_deltas) => result,
-            result = self.merge_on_request(store, disk_request, &limits.disk_merges, Store::merge_deltas) => result,
+            result = self.merge_on_request(store, memory_request, &limits.memory_merges, Store::merge_memory_layers) => result,
+            result = self.merge_on_request(store, disk_request, &limits.disk_merges, Store::merge_disk_layers) => result,
             never = self.release_snapshots(replica, store) => Ok(never),
             result = self.scrub_periodically(store) => result,
         };

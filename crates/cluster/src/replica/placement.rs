@@ -31,6 +31,7 @@ impl Replicas {
         let (mut tasks, mut boot_stores) = (Tasks::new(), self.open_stores().await?);
         loop {
             let state = self.context.catalog.get_state();
+            boot_stores.retain(|store| store.check_history(&state).is_ok());
             self.reconcile(&state, &mut tasks, std::mem::take(&mut boot_stores)).await?;
             let reconciled_key = get_key(&state);
             drop(state);

@@ -116,6 +116,13 @@ impl Replicas {
             Ok(OpenStore::new(installer.finish(&manifest, key.range, context.settings().store.clone())?, directory))
         };
         let store = context.run_storage_job(finish).await?;
+        let epoch_sequence = store.history_tag().map_or(0, |(sequence, _)| sequence);
+        let arrival = context.wait_for(|state| (state.closed_sequence >= epoch_sequence).then_some(state));
+        let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;
+        let state = state.map_err(|_| create_unavailable_error("the copy is ahead of this node's catalog"))?;
+        store
+            .check_history(&state)
+            .map_err(|error| create_unavailable_error(format!("the copy is unusable: {error}")))?;
         tracing::info!("copied {key} at sequence {sequence} from node {source} ({} bytes)", download.count_bytes());
         Ok(store)
     }

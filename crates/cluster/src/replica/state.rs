@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use userseq_catalog::{DatasetId, LoadId, Sequence};
+use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
 use userseq_model::HashRange;
 use userseq_storage::{PreparedLoad, StorageError, Store};
 
@@ -39,6 +39,8 @@ impl fmt::Display for ReplicaKey {
 pub(super) enum Interruption {
     #[error("it has applied sequence {applied_sequence}, but the log starts after {log_floor}")]
     BelowLogFloor { applied_sequence: Sequence, log_floor: Sequence },
+    #[error("it has applied an epoch at sequence {0} that the catalog does not have")]
+    Diverged(Sequence),
     #[error("a reader found it damaged")]
     Damaged,
     #[error(transparent)]
@@ -145,10 +147,30 @@ impl OpenStore {
         context.run_storage_job(move |_| job(&store)).await
     }
 
-    /// Calls `apply` unless the store is frozen. Blocks.
-    pub fn apply_unless_frozen(&self, apply: impl FnOnce() -> Result<(), StorageError>) -> Result<(), StorageError> {
+    /// Calls `apply` unless the store is frozen, and records the hash of `epoch` if that completes it. Blocks.
+    pub fn apply_unless_frozen(
+        &self,
+        epoch: Option<Epoch>,
+        apply: impl FnOnce() -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
         let is_frozen = self.is_frozen.lock();
-        if *is_frozen { Ok(()) } else { apply() }
+        if !*is_frozen {
+            apply()?;
+            epoch.inspect(|epoch| self.set_history_tag(epoch.sequence, epoch.hash));
+        }
+        Ok(())
+    }
+
+    /// Fails if the last epoch that the store completed is not in the catalog's hash chain, which happens only after
+    /// an operator has overridden the quorum. `state` must be at least as new as that epoch.
+    pub fn check_history(&self, state: &CatalogState) -> Result<(), Interruption> {
+        let Some((sequence, hash)) = self.history_tag().filter(|(sequence, _)| *sequence >= state.log_floor) else {
+            return Ok(());
+        };
+        let next_epoch = state.iterate_epochs(sequence).next();
+        let expected = next_epoch
+            .map_or((state.closed_sequence, state.closed_hash), |epoch| (epoch.previous_sequence, epoch.previous_hash));
+        if (sequence, hash) == expected { Ok(()) } else { Err(Interruption::Diverged(sequence)) }
     }
 
     /// Fixes the applied sequence for good, even against a job whose task was aborted. Blocks.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, Load, Segment};
+use userseq_catalog::{CatalogState, Load, LoadId, Segment};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::Slice;
@@ -34,8 +34,8 @@ impl Request for ReadPieces {
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub(crate) enum FetchError {
     /// Every member answered and none has the rows.
-    #[error("no node has hash range {1} of {0}")]
-    Missing(FileKey, HashRange),
+    #[error("no node has slice {} of part {}", .0.slice_index, .0.part)]
+    Missing(SliceAddress),
     /// A later attempt may succeed.
     #[error(transparent)]
     Failed(#[from] Error),
@@ -84,28 +84,37 @@ impl SliceFiles {
     pub async fn fetch_load(self: &Arc<Self>, load: &Load, range: HashRange) -> Result<Vec<Slice>, FetchError> {
         let mut slices = Vec::new();
         for (&part, finished_part) in &load.parts {
-            let keys = (0..finished_part.slice_count).map(|slice_index| {
-                FileKey::Staged(load.id, SliceAddress { part, attempt: finished_part.attempt, slice_index })
+            let pieces = stream::iter(0..finished_part.slice_count).map(|slice_index| {
+                self.fetch_staged_piece(
+                    load.id,
+                    SliceAddress { part, attempt: finished_part.attempt, slice_index },
+                    range,
+                )
             });
-            let pieces = stream::iter(keys).map(|key| self.fetch_staged_piece(key, range));
             let pieces: Vec<Piece> = pieces.buffered(CONCURRENT_COPY_COUNT).try_collect().await?;
             slices.extend(pieces.into_iter().filter_map(|piece| piece.slice));
         }
         Ok(slices)
     }
 
-    async fn fetch_staged_piece(self: &Arc<Self>, key: FileKey, range: HashRange) -> Result<Piece, FetchError> {
+    async fn fetch_staged_piece(
+        self: &Arc<Self>,
+        load_id: LoadId,
+        address: SliceAddress,
+        range: HashRange,
+    ) -> Result<Piece, FetchError> {
+        let key = FileKey::Staged(load_id, address);
         loop {
             if let Some(piece) = self.read_pieces(vec![key], range).await.pop().flatten() {
                 return Ok(piece);
             }
-            let piece = self.search_staged_piece(key, range).await?;
+            let piece = self.search_staged_piece(key, range).await?.ok_or(FetchError::Missing(address))?;
             self.write(key, encode_file([&piece])).await?;
         }
     }
 
     /// Asks the nodes of the partition, then every other member, which may have been a replica during the staging.
-    async fn search_staged_piece(&self, key: FileKey, range: HashRange) -> Result<Piece, FetchError> {
+    async fn search_staged_piece(&self, key: FileKey, range: HashRange) -> Result<Option<Piece>> {
         let state = self.context.catalog.get_state();
         let partitions = state.placement.find_partitions(range);
         let mut peers = self.context.order_peers(&state, state.members.keys().copied());
@@ -113,15 +122,15 @@ impl SliceFiles {
             let is_replica = partitions.iter().any(|partition| partition.is_stored_on(node_id));
             (!state.is_up(node_id), self.context.is_suspected(node_id), !is_replica)
         });
-        let mut failure = FetchError::Missing(key, range);
+        let mut result = Ok(None);
         for peer in peers {
             match self.request_pieces(peer, vec![key], range).await.map(|mut pieces| pieces.pop().flatten()) {
-                Ok(Some(piece)) => return Ok(piece),
+                Ok(Some(piece)) => return Ok(Some(piece)),
                 Ok(None) => {}
-                Err(error) => failure = error.with_context(format!("no reachable node has {key}")).into(),
+                Err(error) => result = Err(error.with_context(format!("no reachable node has {key}"))),
             }
         }
-        Err(failure)
+        result
     }
 
     async fn request_pieces(&self, peer: NodeId, keys: Vec<FileKey>, range: HashRange) -> Result<Vec<Option<Piece>>> {
