@@ -1,0 +1,55 @@
+//! Runs a range of seeds of the random scenario. With `RUST_LOG=info` and one seed it shows the course of that run.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tokio::time::Instant;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+use userseq_simulation::{Report, run_random_faults, run_scenario, run_seeds};
+
+/// Runs the random fault scenario on `RAYON_NUM_THREADS` threads, by default one per core.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    first_seed: u64,
+    /// The number of seeds.
+    #[arg(default_value_t = 1)]
+    seed_count: u64,
+}
+
+/// Prints the simulated seconds since the first log line of the thread, and so of the run.
+struct SimulatedTime;
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
+        thread_local!(static START_TIME: Instant = Instant::now());
+        write!(writer, "{:8.3}", START_TIME.with(Instant::elapsed).as_secs_f64())
+    }
+}
+
+fn run_seed(seed: u64) -> Report {
+    let report = run_scenario(seed, run_random_faults);
+    if let Some(failure) = &report.failure {
+        println!("seed {seed} failed: {failure}");
+    }
+    report
+}
+
+fn main() -> ExitCode {
+    let Arguments { first_seed, seed_count } = Arguments::parse();
+    let filter = EnvFilter::builder().parse_lossy(std::env::var("RUST_LOG").unwrap_or_default());
+    tracing_subscriber::fmt().with_env_filter(filter).with_timer(SimulatedTime).with_target(false).init();
+    let reports = run_seeds(first_seed..first_seed + seed_count, run_seed);
+    let mut totals = BTreeMap::<&str, u64>::new();
+    for (name, count) in reports.iter().flat_map(|report| &report.counters) {
+        *totals.entry(name).or_default() += count;
+    }
+    totals.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+    let failure_count = reports.iter().filter(|report| report.failure.is_some()).count();
+    let hours = reports.iter().map(|report| report.duration.as_secs_f64()).sum::<f64>() / 3600.0;
+    println!("{failure_count} of {seed_count} seeds failed in {hours:.1} simulated hours");
+    ExitCode::from(u8::from(failure_count > 0))
+}

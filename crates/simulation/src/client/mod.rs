@@ -1,0 +1,226 @@
+//! The clients of one dataset. They retry as real ones do, and record what they send and receive.
+
+mod audit;
+mod load;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use userseq_cluster::{CommitReceipt, Node};
+use userseq_model::{Error, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, OccurrenceCounter, QueryResponse, Result};
+use userseq_testkit::CommitKind;
+use userseq_testkit::history::{Acknowledgement, History, Read, Write};
+use userseq_testkit::random::{Domain, DomainSize};
+
+pub use self::load::LoadPlan;
+use crate::Cluster;
+
+const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 60, max_tick_count: 64, max_step_count: 3 };
+/// The share of successful writes whose reply the client treats as lost, so that it sends them again.
+const REPEAT_PROBABILITY: f64 = 0.1;
+
+struct Record {
+    history: History,
+    /// Every row generated, from which later commits draw duplicates and corrections.
+    generated_rows: Vec<Event>,
+    /// Errors that no fault explains.
+    unexpected_errors: Vec<String>,
+    pending_write_count: usize,
+}
+
+/// The clients of one dataset. Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    cluster: Cluster,
+    dataset: &'static str,
+    domain: Arc<Domain>,
+    record: Arc<Mutex<Record>>,
+}
+
+impl Client {
+    /// Creates the dataset `dataset` with a random schema.
+    pub(crate) async fn create_dataset(cluster: Cluster, dataset: &'static str) -> Self {
+        let domain = Arc::new(cluster.random.with_generator(|random| Domain::generate(random, DOMAIN_SIZE)));
+        let history = History::new(domain.schema.clone());
+        let record =
+            Record { history, generated_rows: Vec::new(), unexpected_errors: Vec::new(), pending_write_count: 0 };
+        let client = Self { cluster, dataset, domain, record: Arc::new(Mutex::new(record)) };
+        let put_dataset = |node: Node| {
+            let schema = client.domain.schema.clone();
+            async move { node.put_dataset(dataset, schema.properties, Some(schema.event_order)).await }
+        };
+        client.retry_until_success(put_dataset).await;
+        client
+    }
+
+    /// Sends a live batch of `row_count` random rows until it is acknowledged, and returns its sequence.
+    pub async fn ingest(&self, row_count: usize) -> u64 {
+        self.ingest_via(self.choose_machine(), row_count).await
+    }
+
+    /// Like [`Self::ingest`], with the first attempt on machine `index`.
+    pub async fn ingest_via(&self, mut index: usize, row_count: usize) -> u64 {
+        let batches = self.generate_batches(self.cluster.random.pick([1, 1, 1, 2]), row_count);
+        let write_index = self.begin_write(CommitKind::Live, batches);
+        loop {
+            match self.send_live_batch(index, write_index).await {
+                Ok(sequence) if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) => return sequence,
+                _ => index = self.choose_retry_machine().await,
+            }
+        }
+    }
+
+    /// Sends the live batch that has `sequence` again, with its idempotency key, and returns the new reply's sequence.
+    pub async fn resend(&self, sequence: u64) -> u64 {
+        let has_sequence = |write: &Write| write.acknowledgements.iter().any(|reply| reply.sequence == sequence);
+        let write_index = self.record.lock().history.writes.iter().position(has_sequence);
+        loop {
+            let index = self.choose_retry_machine().await;
+            if let Ok(sequence) = self.send_live_batch(index, write_index.expect("a write has the sequence")).await {
+                return sequence;
+            }
+        }
+    }
+
+    /// Sends `query_json` to machine `index`, once.
+    pub async fn query(&self, index: usize, query_json: String) -> Result<QueryResponse> {
+        let (dataset, json, sent_at) = (self.dataset, query_json.clone(), self.cluster.clock.get_time());
+        let cluster = self.cluster.clone();
+        let query = |node: Node| async move {
+            let mut response = QueryResponse::clone(&*node.query(dataset, &json).await?);
+            if cluster.get_clock_offset(index) != 0 {
+                // The lag is read off the node's wrong clock. The watermark must be right regardless.
+                response.lag_seconds =
+                    (cluster.clock.get_time() - response.watermark) as f64 / MICROS_PER_SECOND as f64;
+            }
+            Ok(response)
+        };
+        let response = self.call(index, query).await?;
+        let (node, received_at) = (Cluster::format_address(index), self.cluster.clock.get_time());
+        let read = Read { node, query_json, sent_at, received_at, response: response.clone() };
+        self.record.lock().history.reads.push(read);
+        Ok(response)
+    }
+
+    /// Counts the events on machine `index`, at a snapshot of at least `min_snapshot`, bypassing the caches.
+    pub async fn count_events(&self, index: usize, min_snapshot: u64) -> Result<QueryResponse> {
+        let json = format!(r#"{{"type": "count", "min_snapshot": {min_snapshot}, "cache": false, "timeout": "5s"}}"#);
+        self.query(index, json).await
+    }
+
+    /// Sends a random query to a random machine, at the newest snapshot, a recent one or a required one.
+    pub async fn send_random_query(&self) -> Result<QueryResponse> {
+        let random = &self.cluster.random;
+        let mut query = random.with_generator(|random| self.domain.generate_query(random));
+        let last_snapshot =
+            self.record.lock().history.reads.iter().rev().nth(random.draw(0..10)).map(|read| read.response.snapshot);
+        match (random.draw(0..6), last_snapshot) {
+            (0, Some(snapshot)) => query["snapshot"] = snapshot.into(),
+            (1, _) => query["min_snapshot"] = self.get_last_sequence().into(),
+            _ => {}
+        }
+        self.query(self.choose_machine(), query.to_string()).await
+    }
+
+    /// Asks a random machine to fold the delta into the base, once.
+    pub async fn compact(&self) -> Result<()> {
+        let dataset = self.dataset;
+        self.call(self.choose_machine(), |node| async move { node.compact(dataset).await }).await
+    }
+
+    /// Returns the highest acknowledged sequence.
+    pub fn get_last_sequence(&self) -> u64 {
+        self.record.lock().history.iter_acknowledged().map(|(_, reply)| reply.sequence).max().unwrap_or(0)
+    }
+
+    /// Returns the number of writes that must commit and have no acknowledgement yet.
+    pub fn count_pending_writes(&self) -> usize {
+        self.record.lock().pending_write_count
+    }
+
+    async fn send_live_batch(&self, index: usize, write_index: usize) -> Result<u64> {
+        let mut batches = self.record.lock().history.writes[write_index].batches.clone();
+        let mut counter = OccurrenceCounter::default();
+        batches.iter_mut().for_each(|batch| counter.assign(batch));
+        let (dataset, key) = (self.dataset, write_index.to_string());
+        let receipt = self.call(index, |node| async move { node.ingest(dataset, batches, Some(&key)).await }).await?;
+        Ok(self.record_receipt(write_index, receipt))
+    }
+
+    fn generate_batches(&self, batch_count: usize, row_count: usize) -> Vec<EventBatch> {
+        let earlier_rows = &mut self.record.lock().generated_rows;
+        let rows =
+            self.cluster.random.with_generator(|random| self.domain.generate_rows(random, row_count, earlier_rows));
+        earlier_rows.extend_from_slice(&rows);
+        rows.chunks(row_count.div_ceil(batch_count))
+            .map(|rows| EventBatch::from_events(&self.domain.schema, rows))
+            .collect()
+    }
+
+    fn begin_write(&self, kind: CommitKind, batches: Vec<EventBatch>) -> usize {
+        let mut record = self.record.lock();
+        record.pending_write_count += 1;
+        record.history.writes.push(Write {
+            kind,
+            batches,
+            sent_at: self.cluster.clock.get_time(),
+            acknowledgements: Vec::new(),
+        });
+        record.history.writes.len() - 1
+    }
+
+    fn record_receipt(&self, write_index: usize, CommitReceipt { sequence, event_count }: CommitReceipt) -> u64 {
+        tracing::debug!("write {write_index} to {} is acknowledged with sequence {sequence}", self.dataset);
+        let record = &mut *self.record.lock();
+        let acknowledgements = &mut record.history.writes[write_index].acknowledgements;
+        record.pending_write_count -= usize::from(acknowledgements.is_empty());
+        acknowledgements.push(Acknowledgement { sequence, event_count, received_at: self.cluster.clock.get_time() });
+        sequence
+    }
+
+    /// Calls a machine with a valid request. An error that blames the request is a violation.
+    async fn call<T, F>(&self, index: usize, request: impl FnOnce(Node) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.cluster.call(index, request).await.inspect_err(|error| {
+            tracing::debug!("machine {index} returned {:?}: {error}", error.code);
+            if !is_explained_by_fault(error) && !self.cluster.has_failed(index) {
+                self.record
+                    .lock()
+                    .unexpected_errors
+                    .push(format!("machine {index} returned {:?}: {error}", error.code));
+            }
+        })
+    }
+
+    async fn retry_until_success<T, F>(&self, request: impl Fn(Node) -> F) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let mut index = self.choose_machine();
+        loop {
+            match self.call(index, &request).await {
+                Ok(response) => return response,
+                Err(_) => index = self.choose_retry_machine().await,
+            }
+        }
+    }
+
+    fn choose_machine(&self) -> usize {
+        self.cluster.random.choose(&self.cluster.list_machines()).expect("the cluster has a machine")
+    }
+
+    async fn choose_retry_machine(&self) -> usize {
+        sleep(self.cluster.random.draw_duration(10..=1_000)).await;
+        self.choose_machine()
+    }
+}
+
+fn is_explained_by_fault(error: &Error) -> bool {
+    use ErrorCode::{NoQuorum, Overloaded, PartitionUnavailable, SnapshotExpired, Timeout};
+    matches!(error.code, NoQuorum | Overloaded | PartitionUnavailable | SnapshotExpired | Timeout)
+}

@@ -1,0 +1,59 @@
+//! Random node settings, scaled down so that a few thousand events reach every threshold.
+
+use std::time::Duration;
+
+use userseq_catalog::CatalogConfig;
+use userseq_cluster::{NodeConfig, Settings};
+use userseq_storage::StoreOptions;
+
+use crate::Random;
+
+/// Draws the settings that all nodes of a run share.
+pub(crate) fn generate_config(random: &Random) -> NodeConfig {
+    let memory_limit = random.pick([None, None, Some(64 << 20)]);
+    NodeConfig {
+        catalog: generate_catalog_config(random),
+        thread_count: 0,
+        memory_limit,
+        settings: generate_settings(random),
+    }
+}
+
+fn generate_catalog_config(random: &Random) -> CatalogConfig {
+    CatalogConfig {
+        initial_partition_count: random.pick([1, 2, 4]),
+        partitions_per_group: random.pick([1, 2]),
+        max_partition_event_count: random.pick([150, 400, u64::MAX]),
+        max_moves_per_node: random.pick([1, 2]),
+        five_voter_node_count: random.pick([6, 15]),
+        epoch_interval: random.pick([300, 1_000].map(Duration::from_millis)),
+        repair_delay: random.pick([2, 6, 300].map(Duration::from_secs)),
+        last_copy_repair_delay: random.pick([1, 5].map(Duration::from_secs)),
+        snapshot_retention: random.pick([3, 10, 75].map(Duration::from_secs)),
+        load_timeout: random.pick([15, 30].map(Duration::from_secs)),
+        checkpoint_entry_count: random.pick([20, 200, 20_000]),
+        ..CatalogConfig::default()
+    }
+}
+
+fn generate_settings(random: &Random) -> Settings {
+    Settings {
+        group_commit_interval: random.pick([10, 200].map(Duration::from_millis)),
+        min_cut_event_count: random.pick([0, 10, 2048]),
+        segment_repair_delay: random.pick([1, 30].map(Duration::from_secs)),
+        straggler_timeout: random.pick([0, 3].map(Duration::from_secs)),
+        flush_interval: random.pick([1, 3, 8].map(Duration::from_secs)),
+        scrub_interval: Duration::from_secs(8),
+        repair_bytes_per_second: random.pick([30_000, 250_000_000]),
+        download_chunk_bytes: random.pick([2 << 10, 2 << 20]),
+        export_page_event_count: random.pick([100, 1 << 20]),
+        reserved_disk_bytes: random.pick([0, 20_000]),
+        store: StoreOptions {
+            block_rows: random.pick([32, 1 << 20]),
+            run_rows: random.pick([128, 1 << 20]),
+            max_memory_layer_rows: random.pick([50, 1 << 20]),
+            ..StoreOptions::default()
+        },
+        ..Settings::default()
+    }
+}

@@ -1,0 +1,142 @@
+//! One boot of one machine: its wall clock, its tasks and its blocking pool.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use userseq_model::Timestamp;
+use userseq_runtime::{Environment, Host};
+use userseq_storage::MemoryDisk;
+
+use crate::Random;
+use crate::scheduler::{Scheduler, TaskGroup};
+
+/// 2026-01-01T00:00:00Z.
+const START_TIME: Timestamp = 1_767_225_600_000_000;
+
+/// The true time, which the clients read and from which a machine's wall clock may deviate.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock(Instant);
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub(crate) fn get_time(self) -> Timestamp {
+        START_TIME + self.0.elapsed().as_micros() as i64
+    }
+}
+
+/// How a boot ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// The process dies. Unsynced writes survive, and peers get connection errors.
+    Kill,
+    /// The machine loses power. Unsynced writes are lost or torn, and peers get no answer.
+    PowerLoss,
+}
+
+/// The faults of a machine that outlast a boot.
+#[derive(Default)]
+pub(crate) struct HostFaults {
+    /// The error of the wall clock in microseconds.
+    pub clock_offset: i64,
+    /// The most time that a blocking job waits, beyond its normal few milliseconds.
+    pub max_job_delay: Duration,
+}
+
+pub(crate) struct SimulatedHost {
+    pub environment: Environment,
+    pub disk: MemoryDisk,
+    scheduler: Scheduler,
+    random: Random,
+    faults: Arc<Mutex<HostFaults>>,
+    tasks: Arc<TaskGroup>,
+    crash: Mutex<Option<Crash>>,
+    /// The crash that is due once the disk's operation count exceeds this number.
+    crash_trigger: Mutex<Option<(u64, Crash)>>,
+}
+
+/// The host as its environment holds it, without a reference cycle.
+struct HostHandle(Weak<SimulatedHost>, Clock);
+
+impl SimulatedHost {
+    pub(crate) fn boot(
+        address: &str,
+        disk: MemoryDisk,
+        faults: Arc<Mutex<HostFaults>>,
+        scheduler: Scheduler,
+        random: Random,
+        clock: Clock,
+    ) -> Arc<Self> {
+        let tasks = TaskGroup::new(tracing::error_span!(parent: None, "node", address = %address));
+        Arc::new_cyclic(|host| {
+            let environment = Environment::new(Arc::new(HostHandle(host.clone(), clock)));
+            let (crash, crash_trigger) = Default::default();
+            Self { environment, disk, scheduler, random, faults, tasks, crash, crash_trigger }
+        })
+    }
+
+    pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.scheduler.set_paused(&self.tasks, is_paused);
+    }
+
+    /// Ends the boot, unless it has ended. No destructor of the node reaches the disk.
+    pub(crate) fn crash(&self, crash: Crash) {
+        self.crash.lock().get_or_insert(crash);
+        self.disk.restart();
+        self.environment.shut_down();
+        self.set_paused(false);
+    }
+
+    pub(crate) fn get_crash(&self) -> Option<Crash> {
+        *self.crash.lock()
+    }
+
+    /// Lets `operation_count` more disk operations succeed and crashes at the next, before the node sees its outcome.
+    pub(crate) fn crash_after(&self, operation_count: u64, crash: Crash) {
+        self.disk.fail_after(operation_count);
+        *self.crash_trigger.lock() = Some((self.disk.operation_count() + operation_count, crash));
+    }
+
+    fn run_job(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+        let trigger = self.crash_trigger.lock().take_if(|(limit, _)| self.disk.operation_count() > *limit);
+        if let Some((_, crash)) = trigger {
+            tracing::info!("{crash:?} during a disk operation");
+            self.crash(crash);
+        }
+    }
+}
+
+impl Host for HostHandle {
+    fn get_wall_time(&self) -> i64 {
+        self.1.get_time() + self.0.upgrade().map_or(0, |host| host.faults.lock().clock_offset)
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.0.upgrade().map_or(0, |host| host.random.draw(0..=u64::MAX))
+    }
+
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        if let Some(host) = self.0.upgrade() {
+            host.scheduler.spawn_in_group(&host.tasks, task);
+        }
+    }
+
+    /// A job is atomic, but starts after a random delay, so jobs complete in any order.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let Some(host) = self.0.upgrade() else { return };
+        let max_delay = host.faults.lock().max_job_delay + host.random.pick([0, 0, 1, 4].map(Duration::from_millis));
+        let delay = host.random.draw_duration(0..=max_delay.as_millis() as u64);
+        self.spawn_task(Box::pin(async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            host.run_job(job);
+        }));
+    }
+}

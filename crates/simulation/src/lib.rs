@@ -1,0 +1,30 @@
+//! Runs real [`userseq_cluster::Node`]s in one thread on a simulated clock, network and disk, so that a seed
+//! determines a whole run.
+//!
+//! [`run_scenario`] gives a scenario a [`Simulation`], whose [`Client`] records every request and response. After the
+//! scenario it ends all faults, requires the cluster to recover, and checks the record against the reference engine.
+//! [`run_random_faults`] is the scenario of the seeded runs; the tests also script their own.
+
+mod campaign;
+mod client;
+mod cluster;
+mod config;
+mod fault;
+mod host;
+mod network;
+mod progress;
+mod random;
+mod runner;
+mod scheduler;
+mod simulation;
+
+pub use campaign::run_random_faults;
+pub use client::{Client, LoadPlan};
+pub use cluster::Cluster;
+pub use fault::{Fault, inject_fault};
+pub use host::Crash;
+pub use network::{Conditions, Interference, Network};
+pub use progress::wait_until;
+pub use random::Random;
+pub use runner::{Report, run_scenario, run_seeds};
+pub use simulation::Simulation;
