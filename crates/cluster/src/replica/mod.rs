@@ -86,7 +86,7 @@ pub(crate) struct Replicas {
     directories: Directories,
     limits: Limits,
     table: Mutex<Arc<Table>>,
-    /// Notifies of every change of the table or of a replica's phase, sequences or prepared loads.
+    /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: watch::Sender<()>,
     /// The snapshots that exports are reading, and when each pin expires.
     pins: Mutex<BTreeMap<(DatasetId, Sequence), Instant>>,

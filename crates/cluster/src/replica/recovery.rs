@@ -1,8 +1,8 @@
 //! Gives a replica a store when it has none: as the target of a move, or after an old, empty or damaged disk.
 //!
 //! Replicas merge differently, so their files are not interchangeable. A copy takes the whole range from one pinned
-//! manifest of one peer, verifies it and installs it atomically. Meanwhile the replica holds the log floor at the
-//! copy's sequence; if the floor passes it regardless, the follower notices and the recovery starts over.
+//! manifest of one peer, verifies it and installs it atomically. Meanwhile the replica holds the log floor; if the
+//! floor passes the copy regardless, the follower notices and the recovery starts over.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use userseq_storage::Installer;
 
 use super::Replicas;
 use super::directories::open_store;
-use super::state::{OpenStore, Phase, Replica, ReplicaKey};
+use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::context::{Context, create_unavailable_error, wait_for};
 use crate::download::{Download, Offer};
 
@@ -51,11 +51,12 @@ impl Replicas {
     pub(super) async fn recover(&self, replica: &Replica) -> Option<Arc<OpenStore>> {
         for attempt in 1_u32.. {
             self.context.check_in_service().ok()?;
-            let result = self.obtain_store(replica).await;
-            replica.set_phase(result.clone().map_or(Phase::Waiting, Phase::Serving));
-            self.notify_change();
-            match result {
-                Ok(store) => return Some(store),
+            match self.obtain_store(replica).await {
+                Ok(store) => {
+                    replica.set_store(store.clone());
+                    self.notify_change();
+                    return Some(store);
+                }
                 Err(error) if attempt.is_power_of_two() => tracing::warn!("{} is not recovered: {error}", replica.key),
                 Err(_) => {}
             }
@@ -77,7 +78,7 @@ impl Replicas {
         let _turn = self.limits.copies.wait_for_turn(sources.len(), key).await;
         let mut failure = create_unavailable_error("no other replica is up");
         for source in sources {
-            match self.copy_store(replica, source).await {
+            match self.copy_store(key, source).await {
                 Ok(store) => return Ok(store),
                 Err(error) => failure = error,
             }
@@ -85,8 +86,8 @@ impl Replicas {
         Err(failure)
     }
 
-    async fn copy_store(&self, replica: &Replica, source: NodeId) -> Result<Arc<OpenStore>> {
-        let (context, key) = (&self.context, replica.key);
+    async fn copy_store(&self, key: ReplicaKey, source: NodeId) -> Result<Arc<OpenStore>> {
+        let context = &self.context;
         let request = BeginCopy { dataset_id: key.dataset_id, range: key.range };
         let pinned_store = context.call(source, &request, context.settings().bulk_rpc_timeout).await?;
         let PinnedStore { sequence, manifest, file_names, offer } = pinned_store;
@@ -94,9 +95,9 @@ impl Replicas {
         if sequence < context.catalog.get_state().log_floor {
             return Err(create_unavailable_error(format!("the replica on node {source} is below the log floor")));
         }
-        context.check_disk_space(download.count_bytes()).await?;
-        replica.set_phase(Phase::Copying(sequence));
-        self.notify_change();
+        // A recovering replica holds the log floor. One that can never finish would fill the disks of the others.
+        let room = context.check_disk_space(download.count_bytes()).await;
+        room.inspect_err(|error| context.catalog.take_out_of_service(&format!("{key} cannot be copied: {error}")))?;
 
         // Every job carries the directory with the installer, because it may outlive this task.
         let directory = self.directories.allocate(context, key);

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use userseq_catalog::{CatalogState, Dataset, Progress, RangeProgress};
+use userseq_catalog::{CatalogState, Progress, RangeProgress};
 use userseq_model::{HashRange, Result};
 
-use super::state::{Phase, ReplicaKey};
+use super::state::ReplicaKey;
 use super::{Replicas, Table};
 use crate::status::ReadProgress;
 
@@ -59,37 +59,23 @@ fn describe_range(state: &CatalogState, table: &Table, range: HashRange) -> Rang
         byte_count: 0,
         is_recovering: false,
     };
-    let mut has_recovered_data = false;
     for dataset in state.datasets.values() {
         let replica = table.replicas.get(&ReplicaKey { dataset_id: dataset.id, range });
-        has_recovered_data |= add_dataset(&mut progress, state, dataset, replica.map(|replica| replica.get_phase()));
-    }
-    if progress.is_recovering && !has_recovered_data {
-        // Nothing here needs the log yet, and a replica that cannot recover must not hold the floor forever.
-        progress.durable_sequence = 0;
+        let (mut applied_sequence, mut durable_sequence) = (dataset.created_sequence, dataset.created_sequence);
+        match replica.and_then(|replica| replica.get_store()) {
+            Some(store) => {
+                let statistics = store.statistics();
+                progress.event_count += statistics.event_count;
+                progress.byte_count += statistics.disk_bytes + statistics.memory_bytes;
+                applied_sequence = applied_sequence.max(store.applied_sequence());
+                durable_sequence = durable_sequence.max(store.durable_sequence());
+            }
+            // The store of a new dataset is about to be created.
+            None if replica.is_none() && dataset.created_sequence >= state.log_floor => {}
+            None => progress.is_recovering = true,
+        }
+        progress.applied_sequence = progress.applied_sequence.min(applied_sequence);
+        progress.durable_sequence = progress.durable_sequence.min(durable_sequence);
     }
     progress
-}
-
-/// Lowers `progress` to what holds for `dataset`. Returns whether it has a store or a copy that needs the log.
-fn add_dataset(progress: &mut RangeProgress, state: &CatalogState, dataset: &Dataset, phase: Option<Phase>) -> bool {
-    let (applied_sequence, durable_sequence) = match &phase {
-        Some(Phase::Serving(store)) => {
-            let statistics = store.statistics();
-            progress.event_count += statistics.event_count;
-            progress.byte_count += statistics.disk_bytes + statistics.memory_bytes;
-            (store.applied_sequence(), store.durable_sequence())
-        }
-        Some(Phase::Copying(sequence)) => (0, *sequence),
-        None if dataset.created_sequence >= state.log_floor => (0, 0),
-        Some(Phase::Waiting) | None => {
-            progress.is_recovering = true;
-            progress.applied_sequence = 0;
-            return false;
-        }
-    };
-    progress.is_recovering |= matches!(phase, Some(Phase::Copying(_)));
-    progress.applied_sequence = progress.applied_sequence.min(applied_sequence.max(dataset.created_sequence));
-    progress.durable_sequence = progress.durable_sequence.min(durable_sequence.max(dataset.created_sequence));
-    true
 }

@@ -47,48 +47,31 @@ pub(super) enum Interruption {
     Storage(#[from] StorageError),
 }
 
-#[derive(Clone)]
-pub(super) enum Phase {
-    /// There is no usable store.
-    Waiting,
-    /// A peer's store, which has applied this sequence, is being copied.
-    Copying(Sequence),
-    Serving(Arc<OpenStore>),
-}
-
 pub(super) struct Replica {
     pub key: ReplicaKey,
     /// The dataset is empty up to this sequence.
     pub created_sequence: Sequence,
-    phase: Mutex<Phase>,
+    /// `None` while the replica is recovering.
+    store: Mutex<Option<Arc<OpenStore>>>,
 }
 
 impl Replica {
     pub fn new(key: ReplicaKey, created_sequence: Sequence, store: Option<Arc<OpenStore>>) -> Self {
-        Self { key, created_sequence, phase: Mutex::new(store.map_or(Phase::Waiting, Phase::Serving)) }
-    }
-
-    pub fn get_phase(&self) -> Phase {
-        self.phase.lock().clone()
-    }
-
-    pub fn set_phase(&self, phase: Phase) {
-        *self.phase.lock() = phase;
+        Self { key, created_sequence, store: Mutex::new(store) }
     }
 
     pub fn get_store(&self) -> Option<Arc<OpenStore>> {
-        match self.get_phase() {
-            Phase::Serving(store) => Some(store),
-            Phase::Waiting | Phase::Copying(_) => None,
-        }
+        self.store.lock().clone()
+    }
+
+    pub fn set_store(&self, store: Arc<OpenStore>) {
+        *self.store.lock() = Some(store);
     }
 
     /// Stops serving from `store`, unless it has been replaced already, and makes the replica's task recover.
     pub fn report_damage(&self, store: &Arc<OpenStore>, reason: String) {
-        let mut phase = self.phase.lock();
-        if matches!(&*phase, Phase::Serving(current) if Arc::ptr_eq(current, store)) {
+        if self.store.lock().take_if(|current| Arc::ptr_eq(current, store)).is_some() {
             tracing::warn!("the replica of {} must be rebuilt: {reason}", self.key);
-            *phase = Phase::Waiting;
             store.damage_report.notify_one();
         }
     }
