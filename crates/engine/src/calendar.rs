@@ -49,6 +49,8 @@ pub(crate) struct Calendar {
     /// The start of each period, and the end of the last.
     starts: Vec<Timestamp>,
     buckets: Vec<Bucket>,
+    /// Per period: how many consecutive periods from it on have its length.
+    equal_length_counts: Vec<u32>,
 }
 
 /// A bucket overlaps at most two periods.
@@ -71,7 +73,13 @@ impl Calendar {
             let boundary = starts[period + 1];
             Bucket { boundary, periods: [period as u32, search_period(boundary) as u32] }
         });
-        Self { first_ordinal, buckets: buckets.collect(), starts }
+        let mut equal_length_counts = vec![1; starts.len() - 1];
+        for (index, times) in starts.windows(3).enumerate().rev() {
+            if times[1] - times[0] == times[2] - times[1] {
+                equal_length_counts[index] += equal_length_counts[index + 1];
+            }
+        }
+        Self { first_ordinal, buckets: buckets.collect(), starts, equal_length_counts }
     }
 
     pub fn period_count(&self) -> usize {
@@ -89,6 +97,12 @@ impl Calendar {
     #[inline]
     pub fn get_times(&self, index: usize) -> Range<Timestamp> {
         self.starts[index.min(self.period_count())]..self.starts[(index + 1).min(self.period_count())]
+    }
+
+    /// Returns how many consecutive periods from `index` on have the same length.
+    #[inline]
+    pub fn count_equal_periods(&self, index: usize) -> usize {
+        self.equal_length_counts[index] as usize
     }
 
     pub fn get_ordinal(&self, index: usize) -> i32 {

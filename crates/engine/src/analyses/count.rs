@@ -61,14 +61,14 @@ impl CountScanner {
     }
 
     fn add_chunk(&mut self, chunk: &Chunk) {
-        let (groups, group_count) = self.grouper.read_groups(chunk);
-        let (states, user_number) = (grow_to(&mut self.groups, group_count), self.user_number);
-        groups.iter().for_each(|group| states[*group as usize].add_events(1, user_number));
+        let groups = self.grouper.read_groups(chunk);
+        let (states, user_number) = (grow_to(&mut self.groups, groups.group_count), self.user_number);
+        groups.for_each(|group| states[group].add_events(1, user_number));
         if self.plan.operand.is_some() {
-            let sums = grow_to(&mut self.sums, group_count);
+            let sums = grow_to(&mut self.sums, groups.group_count);
             let [buffer, scratch] = &mut self.operands;
             let operands = chunk.read_operands(buffer, scratch);
-            groups.iter().zip(operands).for_each(|(group, operand)| sums[*group as usize] += i128::from(*operand));
+            groups.for_each_with(operands, |group, operand| sums[group] += i128::from(*operand));
         }
     }
 

@@ -10,12 +10,12 @@ use super::{accumulate_from_end, grow_to};
 use crate::calendar::{Calendar, find_ordinal, get_first_date};
 use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
-use crate::scan::{ChunkBuffer, EventRef, GroupSums, Grouper, Plan, Reads, Scanner, Selection, Series, User};
+use crate::scan::{ChunkBuffer, EventRef, GroupSums, Grouper, Piece, Plan, Reads, Scanner, Selection, Series, User, simd};
 
 const START: usize = 0;
 const RETURN: usize = 1;
 /// With more rows per period than this, one search per period costs less than decoding every row.
-const SEARCH_ROWS_PER_PERIOD: usize = 48;
+const SEARCH_ROWS_PER_PERIOD: usize = 128;
 
 pub(crate) fn describe_reads(query: &Query, retention: &Retention) -> Reads {
     let start = Selection::new(&retention.start, query.range.clone());
@@ -32,8 +32,6 @@ pub(crate) struct RetentionScanner {
     grouper: Grouper,
     /// Per group: the cohort size, then a count per period. With `on_or_after`, a user counts only in the last one.
     counters: Vec<u32>,
-    /// Per period since the cohort's: whether the current user returns in it, as 0 or 1.
-    has_returned: Vec<u32>,
     timestamps: ChunkBuffer<Timestamp>,
 }
 
@@ -50,44 +48,56 @@ impl RetentionScanner {
             period_count,
             grouper: Grouper::for_breakdown(plan, (period_count + 1) * size_of::<u32>()),
             counters: Vec::new(),
-            has_returned: vec![0; period_count],
             timestamps: ChunkBuffer::default(),
         }
     }
 
-    fn mark_every_return(&mut self, returns: Series, start: &EventRef) {
+    /// Adds 1 to the count of each period in which the user returns.
+    fn count_every_return(&mut self, returns: Series, start: &EventRef, counts_offset: usize) {
         let calendar = get_calendar(&self.plan);
         let cohort = calendar.find_period(start.time);
-        let times: Range<Timestamp> = start.time..calendar.get_times(cohort + self.period_count).start;
-        let has_returned = &mut self.has_returned[..];
-        for piece in returns.pieces {
-            let rows = piece.find_rows(&times);
-            if rows.len() <= SEARCH_ROWS_PER_PERIOD * self.period_count {
-                for rows in piece.split_around(rows, start) {
-                    piece.for_each_chunk(rows, |chunk| {
-                        let timestamps = chunk.read_timestamps(&mut self.timestamps);
-                        timestamps.iter().for_each(|time| has_returned[calendar.find_period(*time) - cohort] = 1);
-                    });
-                }
-                continue;
-            }
-            let series = Series { pieces: std::slice::from_ref(piece) };
-            let mut from = times.start;
-            while let Some(event) = series.find_first_except(from..times.end, Some(start)) {
-                let period = calendar.find_period(event.time);
-                has_returned[period - cohort] = 1;
-                from = calendar.get_times(period).end;
-            }
+        let (mut period, end_period) = (cohort, calendar.period_count().min(cohort + self.period_count));
+        while period < end_period {
+            let period_count = calendar.count_equal_periods(period).min(end_period - period).min(u64::BITS as usize);
+            let first_period = calendar.get_times(period);
+            let occupied = returns.pieces.iter().fold(0, |occupied, piece| {
+                occupied | find_returns(piece, start, &first_period, period_count, &mut self.timestamps)
+            });
+            let counts = &mut self.counters[counts_offset + period - cohort..][..period_count];
+            simd::vectorize(#[inline(always)] || counts.iter_mut().enumerate().for_each(|(index, count)| *count += (occupied >> index) as u32 & 1));
+            period += period_count;
         }
     }
 
-    fn mark_last_return(&mut self, returns: Series, start: &EventRef) {
+    /// Adds 1 to the count of the period of the user's last return.
+    fn count_last_return(&mut self, returns: Series, start: &EventRef, counts_offset: usize) {
         let calendar = get_calendar(&self.plan);
         if let Some(last) = returns.find_last_except(start.time..UNBOUNDED_RANGE.end, Some(start)) {
             let period = calendar.find_period(last.time) - calendar.find_period(start.time);
-            self.has_returned[period.min(self.period_count - 1)] = 1;
+            self.counters[counts_offset + period.min(self.period_count - 1)] += 1;
         }
     }
+}
+
+/// Returns a bit for each of up to 64 periods as long as `first_period`: whether `piece` has a return in it.
+#[inline]
+fn find_returns(piece: &Piece, start: &EventRef, first_period: &Range<Timestamp>, period_count: usize, buffer: &mut ChunkBuffer<Timestamp>) -> u64 {
+    let length = first_period.end - first_period.start;
+    let mut times = first_period.start.max(start.time)..first_period.start + length * period_count as i64;
+    let (rows, mut occupied) = (piece.find_rows(&times), 0);
+    if rows.len() <= SEARCH_ROWS_PER_PERIOD * period_count {
+        for rows in piece.split_around(rows, start) {
+            piece.for_each_chunk(rows, |chunk| occupied |= simd::find_occupied_periods(chunk.read_timestamps(buffer), first_period.start, length));
+        }
+        return occupied;
+    }
+    let series = Series { pieces: std::slice::from_ref(piece) };
+    while let Some(event) = series.find_first_except(times.clone(), Some(start)) {
+        let index = (event.time - first_period.start) / length;
+        occupied |= 1 << index;
+        times.start = first_period.start + (index + 1) * length;
+    }
+    occupied
 }
 
 impl Scanner for RetentionScanner {
@@ -105,14 +115,12 @@ impl Scanner for RetentionScanner {
 
     fn scan_user(&mut self, user: User) {
         let Some(start) = user.get_series(START).find_first(self.plan.range.clone()) else { return };
+        let offset = self.grouper.get_group(&start) * (self.period_count + 1);
+        grow_to(&mut self.counters, offset + self.period_count + 1)[offset] += 1;
         match self.mode {
-            RetentionMode::On => self.mark_every_return(user.get_series(RETURN), &start),
-            RetentionMode::OnOrAfter => self.mark_last_return(user.get_series(RETURN), &start),
+            RetentionMode::On => self.count_every_return(user.get_series(RETURN), &start, offset + 1),
+            RetentionMode::OnOrAfter => self.count_last_return(user.get_series(RETURN), &start, offset + 1),
         }
-        let (group, width) = (self.grouper.get_group(&start), self.period_count + 1);
-        let counters = &mut grow_to(&mut self.counters, (group + 1) * width)[group * width..][..width];
-        counters[0] += 1;
-        counters[1..].iter_mut().zip(&mut self.has_returned).for_each(|(count, flag)| *count += std::mem::take(flag));
     }
 
     fn memory_bytes(&self) -> usize {

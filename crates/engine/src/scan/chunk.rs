@@ -83,14 +83,29 @@ impl<'a> Chunk<'a, '_> {
         buffer.get_slice(self)
     }
 
+    #[inline]
+    pub(super) fn read_codes<'b>(&self, codes: &PackedColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
+        simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut *buffer.0);
+        buffer.get_slice(self)
+    }
+
+    #[inline]
+    pub fn read_rows<'b>(&self, buffer: &'b mut ChunkBuffer<u32>) -> &'b [u32] {
+        let rows = buffer.get_slice(self);
+        match self.mask {
+            None => rows.iter_mut().zip(self.rows.start as u32..).for_each(|(slot, row)| *slot = row),
+            Some(_) => rows.iter_mut().zip(self.iter_rows()).for_each(|(slot, row)| *slot = row as u32),
+        }
+        rows
+    }
+
     /// Returns the ids of a text field.
     #[inline]
     pub(super) fn read_ids<'b>(&self, field: &FieldColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
         match field {
             FieldColumn::ConstantText(id) => buffer.get_slice(self).fill(*id),
             FieldColumn::Text { codes, ids } => {
-                simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut *buffer.0);
-                buffer.get_slice(self).iter_mut().for_each(|code| *code = ids[*code as usize]);
+                self.read_codes(codes, buffer).iter_mut().for_each(|code| *code = ids[*code as usize]);
             }
             FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
         }
@@ -111,16 +126,15 @@ impl<'a> Chunk<'a, '_> {
     #[inline]
     pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
         let (start, mask) = (self.rows.start, self.mask);
-        let mut offset = 0;
-        (0..self.len).map(move |_| {
-            if let Some(mask) = mask {
-                while mask[offset / MASK_ROWS] >> (offset % MASK_ROWS) == 0 {
-                    offset = (offset + 1).next_multiple_of(MASK_ROWS);
-                }
-                offset += (mask[offset / MASK_ROWS] >> (offset % MASK_ROWS)).trailing_zeros() as usize;
+        let (mut word_count, mut bits) = (0, 0u64);
+        (0..self.len).map(move |index| {
+            let Some(mask) = mask else { return start + index };
+            while bits == 0 {
+                (bits, word_count) = (mask[word_count], word_count + 1);
             }
-            offset += 1;
-            start + offset - 1
+            let offset = (word_count - 1) * MASK_ROWS + bits.trailing_zeros() as usize;
+            bits &= bits - 1;
+            start + offset
         })
     }
 

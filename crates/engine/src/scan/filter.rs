@@ -140,8 +140,10 @@ fn build_number_ranges(predicate: &Predicate, property_type: PropertyType) -> Ve
 impl<'a> RowTest<'a> {
     /// Accepts the rows whose code indexes a true entry of `accepted`.
     pub fn from_codes(codes: PackedColumn<'a>, accepted: &'a [bool]) -> Self {
-        if codes.width() == 0 {
-            Self::Constant(accepted[codes.base() as usize])
+        let largest_code = codes.base() as usize + (codes.scale() as usize).saturating_mul((1 << codes.width()) - 1);
+        let possible = &accepted[codes.base() as usize..=largest_code.min(accepted.len() - 1)];
+        if !possible.contains(&!possible[0]) {
+            Self::Constant(possible[0])
         } else if accepted.len() <= SMALL_CODE_COUNT {
             Self::SmallCodes { codes, accepted: accepted.iter().rfold(0, |bits, flag| bits << 1 | u32::from(*flag)) }
         } else {

@@ -9,8 +9,8 @@ use hashbrown::HashTable;
 use userseq_model::Timestamp;
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 
-use super::source::Source;
-use super::{Chunk, ChunkBuffer, EventRef, Plan};
+use super::source::{FieldColumn, Source};
+use super::{Chunk, ChunkBuffer, EventRef, Groups, Plan};
 use crate::Partial;
 use crate::control::get_heap_bytes;
 use crate::group_table::{GroupKey, GroupValue, add_counters};
@@ -102,9 +102,20 @@ impl Grouper {
         self.numbering.get_group(event.source, self.fields.clone(), event.row, period) as usize
     }
 
-    /// Returns the group of each event of `chunk`, and [`Self::group_count`].
+    /// Returns the group of each event of `chunk`.
     #[inline]
-    pub fn read_groups(&mut self, chunk: &Chunk) -> (&[u32], usize) {
+    pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {
+        if let Numbering::Direct { radixes } = &self.numbering
+            && let (&[group_count], [FieldColumn::Text { codes, ids }]) = (&radixes[..], &chunk.source.fields[self.fields.clone()])
+        {
+            return Groups::from_codes(chunk.read_codes(codes, &mut self.groups), ids, group_count as usize);
+        }
+        self.combine_fields(chunk);
+        let group_count = self.group_count();
+        Groups::new(self.groups.get_slice(chunk), group_count)
+    }
+
+    fn combine_fields(&mut self, chunk: &Chunk) {
         let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period);
         let timestamps = if self.has_period { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
         let get_period = |index: usize| calendar.map_or(0, |calendar| calendar.find_period(timestamps[index]) as u32);
@@ -129,8 +140,6 @@ impl Grouper {
                 *group = self.numbering.get_group(chunk.source, self.fields.clone(), row, get_period(index));
             }
         }
-        let group_count = self.group_count();
-        (self.groups.get_slice(chunk), group_count)
     }
 
     /// Adds `counters` to the node's sums for `group`.

@@ -188,3 +188,36 @@ pub(crate) fn prefetch_rows(column: &PackedColumn, rows: Range<usize>) {
         }
     }
 }
+
+/// Returns the number of sorted `values` below `limit`, in time linear in that number.
+#[inline]
+pub(crate) fn count_before(values: &[i64], limit: i64) -> usize {
+    const STRIDE: usize = 64;
+    let mut start = 0;
+    while values.get(start + STRIDE - 1).is_some_and(|value| *value < limit) {
+        start += STRIDE;
+    }
+    match values[start..].first_chunk::<STRIDE>() {
+        // Two rounds of independent comparisons are faster than six dependent ones.
+        Some(window) => {
+            let offset = 8 * (0..7).filter(|index| window[8 * index + 7] < limit).count();
+            start + offset + window[offset..][..8].iter().filter(|value| **value < limit).count()
+        }
+        None => start + values[start..].partition_point(|value| *value < limit),
+    }
+}
+
+/// Returns a bit for each of 64 periods of `length` from `start`: whether it holds one of `timestamps`.
+pub(crate) fn find_occupied_periods(timestamps: &[i64], start: i64, length: i64) -> u64 {
+    let frequency = 1.0 / length as f64;
+    // The half keeps the quotient far enough from a whole number for the rounding of the product not to matter.
+    let get_period = |time: i64| round_to_integer(((time - start) as f64 + 0.5) * frequency - 0.5);
+    vectorize(#[inline(always)] || timestamps.iter().fold(0, |periods, time| periods | 1u64.wrapping_shl(get_period(*time) as u32)))
+}
+
+/// Rounds a float below 2^51 in magnitude to the nearest integer, with operations that vectorise everywhere.
+#[inline(always)]
+pub(crate) fn round_to_integer(value: f64) -> i64 {
+    const OFFSET: f64 = (3u64 << 51) as f64;
+    (value + OFFSET).to_bits().wrapping_sub(OFFSET.to_bits()) as i64
+}

@@ -9,13 +9,14 @@ use super::super::{grow_to, to_amount};
 use crate::control::get_heap_bytes;
 use crate::group_table::{GroupTable, add_counters};
 use crate::scan::GroupSums;
+use crate::scan::simd::round_to_integer;
 
 /// The fraction bits of a number of conversions, and of a value in the property's stored unit.
 const FRACTION_BITS: [u32; 2] = [64, 48];
 /// Values must add up to less than this, in absolute terms, for their fixed-point sums not to overflow.
 const MAX_VALUE_SUM: i128 = 1 << (126 - FRACTION_BITS[1]);
 /// A weighted credit is rounded to this many significant bits, relative to the credit of the weight 1.
-const MANTISSA_BITS: i32 = 51;
+const MANTISSA_BITS: i32 = 50;
 
 /// A number of conversions and their value.
 #[derive(Clone, Copy, Default)]
@@ -114,13 +115,6 @@ impl CreditTable {
 #[inline]
 fn get_exponent(value: f64) -> i32 {
     (value.abs().to_bits() >> 52) as i32 - 1022
-}
-
-/// Rounds a float below 2^51 in magnitude to the nearest integer, with operations that vectorise everywhere.
-#[inline]
-pub(super) fn round_to_integer(value: f64) -> i64 {
-    const OFFSET: f64 = (3u64 << 51) as f64;
-    (value + OFFSET).to_bits().wrapping_sub(OFFSET.to_bits()) as i64
 }
 
 /// The credit of all conversions, and of those that have a touch.

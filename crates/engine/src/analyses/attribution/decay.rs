@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
-use super::credit::{Rate, round_to_integer};
+use super::credit::Rate;
 use crate::control::get_heap_bytes;
+use crate::scan::simd::round_to_integer;
 
 /// Smaller weights are indistinguishable from 0 in any result.
 const MIN_EXPONENT: f64 = -1000.0;

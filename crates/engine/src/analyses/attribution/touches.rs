@@ -8,7 +8,6 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 
 use super::Conversion;
-use super::credit::round_to_integer;
 use super::decay::Decay;
 use crate::control::get_heap_bytes;
 use crate::scan::{ChunkBuffer, Grouper, Piece, Series, SortedRuns, simd};
@@ -78,6 +77,9 @@ impl ClassTouches {
         self.spans.clear();
         self.groups.clear();
         self.times.clear();
+        let row_count = series.pieces.iter().map(|piece| piece.rows().len()).sum();
+        self.groups.reserve(row_count);
+        self.times.reserve(row_count);
         series.pieces.iter().for_each(|piece| self.read_piece(piece, grouper));
         self.drop_empty_segments();
         self.find_windows(conversions, lookback);
@@ -111,13 +113,13 @@ impl ClassTouches {
         for times in covered_times.iter().take_while(|times| times.start <= piece.last_time) {
             piece.for_each_chunk(piece.find_rows(times), |chunk| {
                 self.times.extend_from_slice(chunk.read_timestamps(&mut self.chunk_times));
-                self.groups.extend_from_slice(grouper.read_groups(chunk).0);
+                grouper.read_groups(chunk).append_to(&mut self.groups);
             });
         }
-        let mut segment = 0;
+        let mut segment = self.boundaries.partition_point(|time| *time <= piece.first_time).saturating_sub(1);
         while let Some(first_time) = self.times.get(index) {
-            segment += gallop(&self.boundaries[segment + 1..], first_time + 1);
-            let end = index + gallop(&self.times[index..], self.boundaries[segment + 1]);
+            segment += simd::count_before(&self.boundaries[segment + 1..], first_time + 1);
+            let end = index + simd::count_before(&self.times[index..], self.boundaries[segment + 1]);
             let Segment { touch_count, last_time, .. } = &mut self.segments[segment];
             *touch_count += end - index;
             *last_time = self.times[end - 1].max(*last_time);
@@ -142,8 +144,8 @@ impl ClassTouches {
         let (mut start_index, mut tied_index) = (0, 0);
         let windows = conversions.iter().map(|conversion| {
             let times = conversion.get_window(lookback);
-            start_index += gallop(&self.boundaries[start_index..], times.start);
-            tied_index += gallop(&self.boundaries[tied_index..], conversion.time);
+            start_index += simd::count_before(&self.boundaries[start_index..], times.start);
+            tied_index += simd::count_before(&self.boundaries[tied_index..], conversion.time);
             let [start, tied, end] = [start_index, tied_index, tied_index + 1].map(|index| self.segment_ranks[index]);
             Window {
                 earlier_segments: start.min(tied)..tied,
@@ -169,7 +171,7 @@ impl ClassTouches {
                         let mut sum = 0;
                         for (weight, time) in weights.iter_mut().zip(times) {
                             *weight = decay.get_weight(*last_time - time);
-                            sum += round_to_integer(*weight * (1u64 << WEIGHT_BITS) as f64);
+                            sum += simd::round_to_integer(*weight * (1u64 << WEIGHT_BITS) as f64);
                         }
                         *weight_sum += sum as u128;
                     }
@@ -190,14 +192,4 @@ impl ClassTouches {
             + get_heap_bytes(&self.covered_times)
             + self.boundary_runs.memory_bytes()
     }
-}
-
-/// Returns the number of sorted `times` before `limit`, in time logarithmic in that number.
-#[inline]
-fn gallop(times: &[Timestamp], limit: Timestamp) -> usize {
-    let mut end = 4;
-    while end < times.len() && times[end - 1] < limit {
-        end *= 8;
-    }
-    times[..end.min(times.len())].partition_point(|time| *time < limit)
 }

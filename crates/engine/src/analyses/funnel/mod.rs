@@ -4,6 +4,7 @@
 //! event may matter: [`sweep`] makes one backward pass over the later steps, and [`starts`] then gives each start
 //! event its depth in bulk. Both leave events that share a timestamp to [`matching`].
 
+mod held_join;
 mod matching;
 mod search;
 mod starts;

@@ -11,15 +11,14 @@ use userseq_model::Timestamp;
 
 use super::super::grow_to;
 use super::Steps;
-use super::sweep_state::lower_times;
+use super::held_join::HeldJoin;
 use crate::control::get_heap_bytes;
-use crate::scan::{ChunkBuffer, EventRef, GroupSums, Grouper, Piece, Plan, User};
+use crate::scan::{Chunk, GroupSums, Grouper, Groups, Plan, User};
 
 #[derive(Clone)]
 pub(super) struct Starts {
     steps: Arc<Steps>,
     grouper: Grouper,
-    held_grouper: Grouper,
     counts: DepthCounts,
     /// Indexed by depth: the groups in which the current user is known to reach it.
     reached_groups: Vec<Vec<u32>>,
@@ -38,37 +37,18 @@ struct DepthCounts {
     user_counts: Vec<Vec<u32>>,
 }
 
-/// The state of the join on the held value.
-#[derive(Clone, Default)]
-struct HeldJoin {
-    /// Whether starts with one held value have one group, so that only the latest of them matters.
-    is_group_implied: bool,
-    /// The time and held group of each event of the second step, latest first.
-    second_steps: Vec<(Timestamp, u32)>,
-    /// For each of them, the earliest start that reaches depth 2, 3 and so on, through it or a later one.
-    min_start_times: Vec<Timestamp>,
-    /// Per held group: an index into `second_steps`, meaningful if that entry has the group.
-    latest_entries: Vec<u32>,
-    /// The number of starts seen on this thread. A start is referred to by its number, from 1.
-    start_count: u64,
-    /// Per held group: the latest start that has not been joined.
-    latest_starts: Vec<u64>,
-    /// For each start of the current piece: its row, and the previous start with its held value.
-    links: Vec<(usize, u64)>,
-    timestamps: ChunkBuffer<Timestamp>,
-}
-
 impl DepthCounts {
     /// Counts the current user at `depth` in each of `groups`, unless already counted there. Call it deepest first.
     #[inline]
-    fn add_groups(&mut self, depth: usize, (groups, group_count): (&[u32], usize)) {
+    fn add_groups(&mut self, depth: usize, groups: Groups) {
+ let group_count = groups.group_count;
         let last_user_numbers = &mut grow_to(&mut self.last_user_numbers, group_count)[..group_count];
         let user_counts = &mut grow_to(&mut self.user_counts[depth], group_count)[..group_count];
         let user_number = self.user_number;
-        for &group in groups {
-            user_counts[group as usize] += u32::from(last_user_numbers[group as usize] != user_number);
-            last_user_numbers[group as usize] = user_number;
-        }
+        groups.for_each(|group| {
+            user_counts[group] += u32::from(last_user_numbers[group] != user_number);
+            last_user_numbers[group] = user_number;
+        });
     }
 }
 
@@ -80,7 +60,6 @@ impl Starts {
         Self {
             steps: steps.clone(),
             grouper: Grouper::for_breakdown(plan, depth_count * size_of::<u32>()),
-            held_grouper: Grouper::for_operand(plan, size_of::<[u64; 2]>()),
             counts: DepthCounts {
                 user_number: 0,
                 last_user_numbers: Vec::new(),
@@ -88,7 +67,7 @@ impl Starts {
             },
             reached_groups: vec![Vec::new(); depth_count],
             reached_times: vec![Vec::new(); depth_count + 1],
-            join: HeldJoin { is_group_implied, ..HeldJoin::default() },
+            join: HeldJoin::new(Grouper::for_operand(plan, size_of::<[u64; 2]>()), steps.count, is_group_implied),
         }
     }
 
@@ -96,14 +75,10 @@ impl Starts {
         self.grouper.is_trivial()
     }
 
+    /// Returns the groups of the events of `chunk` if they are starts, and their held groups if they are held.
     #[inline]
-    pub fn get_group(&mut self, event: &EventRef) -> u32 {
-        self.grouper.get_group(event) as u32
-    }
-
-    #[inline]
-    pub fn get_held_group(&mut self, event: &EventRef) -> usize {
-        self.held_grouper.get_group(event)
+    pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>, is_start: bool, is_held: bool) -> [Option<Groups<'a>>; 2] {
+        [is_start.then(|| self.grouper.read_groups(chunk)), is_held.then(|| self.join.held_grouper.read_groups(chunk))]
     }
 
     /// Counts a user of a funnel that has one group. Depth 0 is not reported.
@@ -141,16 +116,15 @@ impl Starts {
     /// Counts the current user, after the sweep. `is_swept_start` tells by type id which starts it has reported.
     pub fn add_user(&mut self, user: User, is_swept_start: &[bool]) {
         let pieces = user.get_series(0).pieces.iter().filter(|piece| !is_swept_start[piece.source.type_id as usize]);
-        if !self.join.second_steps.is_empty() {
-            pieces.clone().for_each(|piece| self.join_piece(piece));
-            self.join.second_steps.clear();
-            self.join.min_start_times.clear();
+        let Self { steps, grouper, counts, reached_groups, reached_times, join } = self;
+        for piece in pieces.clone() {
+            join.join_piece(piece, &steps.start_times, steps.window, |start, depth| reached_groups[depth].push(grouper.get_group(start) as u32));
         }
-        let Self { steps, grouper, counts, reached_groups, reached_times, .. } = self;
+        join.clear();
         counts.user_number += 1;
         reached_times[1].push(steps.start_times.clone());
         for depth in (1..=steps.count).rev() {
-            counts.add_groups(depth, (&reached_groups[depth], grouper.group_count()));
+            counts.add_groups(depth, Groups::new(&reached_groups[depth], grouper.group_count()));
             reached_groups[depth].clear();
             for piece in pieces.clone() {
                 subtract_ranges(&reached_times[depth], &reached_times[depth + 1], |times| {
@@ -160,7 +134,7 @@ impl Starts {
                             counts.add_groups(depth, grouper.read_groups(chunk))
                         });
                     } else if piece.find_next(piece.seek(times.start)).is_some_and(|event| event.time < times.end) {
-                        counts.add_groups(depth, (&[0], 1));
+                        counts.add_groups(depth, Groups::new(&[0], 1));
                     }
                 });
             }
@@ -168,73 +142,12 @@ impl Starts {
         reached_times.iter_mut().for_each(Vec::clear);
     }
 
-    /// Walks forward through the starts of `piece`, pausing at each event of the second step to join it.
-    fn join_piece(&mut self, piece: &Piece) {
-        let Self { steps, grouper, held_grouper, reached_groups, join, .. } = self;
-        let HeldJoin { second_steps, min_start_times, latest_starts, links, start_count, is_group_implied, .. } = join;
-        let first_number = *start_count + 1;
-        let mut entries = second_steps.iter().zip(min_start_times.chunks_exact(steps.count - 1)).rev().peekable();
-        let mut join_entry = |(&(_, held_group), min_start_times): (&(Timestamp, u32), &[Timestamp]),
-                              latest_starts: &mut [u64],
-                              links: &[(usize, u64)]| {
-            let mut number = std::mem::take(&mut latest_starts[held_group as usize]);
-            while number >= first_number {
-                let (row, previous_number) = links[(number - first_number) as usize];
-                let event = piece.get_event(row);
-                let depth = 1 + min_start_times.iter().filter(|min_time| **min_time <= event.time).count();
-                if depth == 1 {
-                    break;
-                }
-                reached_groups[depth].push(grouper.get_group(&event) as u32);
-                number = if *is_group_implied { 0 } else { previous_number };
-            }
-        };
-        links.clear();
-        grow_to(latest_starts, held_grouper.group_count());
-        let times = steps.start_times.start..steps.start_times.end.min(second_steps[0].0 + 1);
-        piece.for_each_chunk(piece.find_rows(&times), |chunk| {
-            let (held_groups, group_count) = held_grouper.read_groups(chunk);
-            let (latest_starts, timestamps) =
-                (grow_to(latest_starts, group_count), chunk.read_timestamps(&mut join.timestamps));
-            let link_offset = links.len();
-            links.extend(chunk.iter_rows().map(|row| (row, 0)));
-            let mut index = 0;
-            while let Some(((entry_time, _), _)) = entries.peek() {
-                while index < timestamps.len() && timestamps[index] <= *entry_time {
-                    let number = first_number + (link_offset + index) as u64;
-                    links[link_offset + index].1 =
-                        std::mem::replace(&mut latest_starts[held_groups[index] as usize], number);
-                    index += 1;
-                }
-                if index == timestamps.len() {
-                    break;
-                }
-                join_entry(entries.next().expect("an entry was peeked"), latest_starts, links);
-            }
-        });
-        let last_time = piece.last_time + steps.window;
-        entries
-            .take_while(|((time, _), _)| *time <= last_time)
-            .for_each(|entry| join_entry(entry, latest_starts, links));
-        *start_count += links.len() as u64;
-    }
-
     pub fn memory_bytes(&self) -> usize {
-        let HeldJoin { second_steps, min_start_times, latest_entries, latest_starts, links, .. } = &self.join;
-        let lists = self
-            .counts
-            .user_counts
-            .iter()
-            .chain(&self.reached_groups)
-            .chain([&self.counts.last_user_numbers, latest_entries]);
+        let lists = self.counts.user_counts.iter().chain(&self.reached_groups).chain([&self.counts.last_user_numbers]);
         self.grouper.memory_bytes()
-            + self.held_grouper.memory_bytes()
+            + self.join.memory_bytes()
             + lists.map(get_heap_bytes).sum::<usize>()
             + self.reached_times.iter().map(get_heap_bytes).sum::<usize>()
-            + get_heap_bytes(second_steps)
-            + get_heap_bytes(min_start_times)
-            + get_heap_bytes(latest_starts)
-            + get_heap_bytes(links)
     }
 
     pub fn finish(self, output: &mut GroupSums) {
@@ -247,21 +160,6 @@ impl Starts {
                 self.grouper.add_to_sums(group, &row, output);
             }
         }
-    }
-}
-
-impl HeldJoin {
-    #[inline]
-    fn add_second_step(&mut self, time: Timestamp, held_group: u32, min_start_times: impl Iterator<Item = Timestamp>) {
-        let offset = self.min_start_times.len();
-        self.min_start_times.extend(min_start_times);
-        let latest_entry = &mut grow_to(&mut self.latest_entries, held_group as usize + 1)[held_group as usize];
-        let later_entry = std::mem::replace(latest_entry, self.second_steps.len() as u32) as usize;
-        if self.second_steps.get(later_entry).is_some_and(|(_, group)| *group == held_group) {
-            let (earlier_rows, row) = self.min_start_times.split_at_mut(offset);
-            lower_times(row, &earlier_rows[later_entry * row.len()..]);
-        }
-        self.second_steps.push((time, held_group));
     }
 }
 

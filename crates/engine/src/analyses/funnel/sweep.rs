@@ -121,11 +121,12 @@ impl Sweep {
             let (is_start, is_held) = (step == 0 && !is_exclusion, steps.held.contains(&step) && !is_exclusion);
             let end = if is_start { times.end.min(steps.start_times.end) } else { times.end };
             piece.for_each_chunk(piece.find_rows(&(times.start..end)), |chunk| {
-                items.extend(chunk.iter_events().map(|event| Item {
+                let [groups, held_groups] = starts.read_groups(chunk, is_start, is_held);
+                items.extend(chunk.iter_events().enumerate().map(|(index, event)| Item {
                     time: event.time,
                     event: event.id(),
-                    value: if is_held { values.get_number(starts.get_held_group(&event)) } else { NO_VALUE },
-                    group: if is_start { starts.get_group(&event) } else { 0 },
+                    value: held_groups.map_or(NO_VALUE, |groups| values.get_number(groups.get(index) as usize)),
+                    group: groups.map_or(0, |groups| groups.get(index)),
                     step: step as u8,
                     is_exclusion,
                 }));
