@@ -8,6 +8,10 @@ use bytes::Bytes;
 use userseq_formats::{Format, Input, ReadOptions, WriteOptions, encode_batches, infer_schema, read_body};
 use userseq_model::EventBatch;
 
+/// The allocator of the `userseq` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BODY_EVENT_COUNT: usize = 1000;
 const MAX_BODY_COUNT: usize = 100;
 const REPEAT_COUNT: usize = 5;

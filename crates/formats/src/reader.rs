@@ -12,7 +12,7 @@ use crate::text::{Chunk, Syntax, TextReader};
 use crate::{Error, Format, ReadOptions, Result};
 
 /// The most rows of a batch decoded from Parquet or Arrow: enough to make copying its dictionaries cheap.
-const MAX_BATCH_ROW_COUNT: usize = 128 << 10;
+const MAX_BATCH_ROW_COUNT: usize = 64 << 10;
 /// The most rows times columns of such a batch.
 const MAX_BATCH_CELL_COUNT: usize = 4 << 20;
 

@@ -1,5 +1,7 @@
 //! Presents an Arrow array of any type as [`Cell`]s.
 
+use std::ops::Range;
+
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
 use arrow_array::{Array, ArrayRef, BooleanArray, DictionaryArray, Float64Array, Int64Array, StringArray};
@@ -90,13 +92,17 @@ impl ArrowColumn {
     #[inline(always)]
     pub(crate) fn visit_cells<'a, E>(
         &'a self,
-        mut rows: std::ops::Range<usize>,
+        mut rows: Range<usize>,
         mut visit: impl FnMut(Cell<'a>) -> Result<(), E>,
     ) -> Result<(), E> {
         macro_rules! visit_values {
             ($array:expr, $convert:expr) => {
                 for row in rows {
-                    if $array.is_null(row) { visit(Cell::Null)? } else { visit($convert($array.value(row)))? }
+                    if $array.nulls().is_some_and(|validity| validity.is_null(row)) {
+                        visit(Cell::Null)?
+                    } else {
+                        visit($convert($array.value(row)))?
+                    }
                 }
             };
         }
@@ -119,6 +125,19 @@ impl ArrowColumn {
             Self::Nested(array) => visit_values!(array, Cell::Nested),
         }
         Ok(())
+    }
+
+    /// Returns ranges that cover every row that is not null. Properties such as revenue are mostly null.
+    pub(crate) fn find_valid_rows(&self, row_count: usize) -> Vec<Range<usize>> {
+        let validity = match self {
+            Self::Integer(array) | Self::Decimal(array) => array.nulls(),
+            Self::Float(array) => array.nulls(),
+            _ => None,
+        };
+        match validity {
+            Some(validity) => validity.valid_slices().map(|(start, end)| start..end).collect(),
+            None => std::iter::once(0..row_count).collect(),
+        }
     }
 
     pub(crate) fn get_cell(&self, row: usize) -> Cell<'_> {

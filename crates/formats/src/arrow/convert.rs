@@ -5,13 +5,14 @@ use arrow_array::types::Int32Type;
 use arrow_array::{Array, DictionaryArray, RecordBatch};
 use userseq_model::{
     DictionaryBuilder, DictionaryColumn, EventBatch, Id, IdColumn, NumberColumn, PropertyColumn, PropertyType,
+    Timestamp,
 };
 
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
 use crate::builder::{BatchBuilder, wrap_numbers};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem};
+use crate::parse::{Cell, IdValue, Problem, check_timestamp};
 use crate::{Error, Result};
 
 /// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
@@ -44,16 +45,11 @@ impl Converter<'_> {
     fn convert_by_column(&self) -> Result<EventBatch, Problem> {
         let mut batch = EventBatch {
             user_ids: self.convert_ids(Reserved::UserId, |_| Err(Problem::Missing))?,
-            timestamps: Vec::with_capacity(self.row_count),
+            timestamps: self.convert_timestamps()?,
             event_types: self.convert_event_types()?,
             event_ids: self.convert_event_ids()?,
             properties: Vec::new(),
         };
-        self.get_column(Reserved::Timestamp).visit_cells(
-            0..self.row_count,
-            #[inline(always)]
-            |cell| cell.to_timestamp(&self.binding.conventions).map(|timestamp| batch.timestamps.push(timestamp)),
-        )?;
         for (column_index, target) in self.targets.iter().enumerate() {
             if let Target::Property(index) = *target {
                 let property = &self.binding.schema.properties[index];
@@ -85,6 +81,9 @@ impl Converter<'_> {
     }
 
     fn convert_event_ids(&self) -> Result<IdColumn, Problem> {
+        if let ArrowColumn::Null = self.get_column(Reserved::Occurrence) {
+            return self.convert_ids(Reserved::EventId, |_| Ok(Id::Derived(0)));
+        }
         let mut occurrences = Vec::with_capacity(self.row_count);
         self.get_column(Reserved::Occurrence).visit_cells(
             0..self.row_count,
@@ -100,6 +99,13 @@ impl Converter<'_> {
         reserved: Reserved,
         get_default: impl Fn(usize) -> Result<Id<'static>, Problem>,
     ) -> Result<IdColumn, Problem> {
+        if let ArrowColumn::Integer(array) = self.get_column(reserved)
+            && array.null_count() == 0
+            && array.values().iter().fold(0, |bits, value| bits | value) >= 0
+        {
+            let words = array.values().iter().map(|&value| value as u64).collect();
+            return Ok(IdColumn { words, ..IdColumn::default() });
+        }
         let mut ids = IdColumn { words: Vec::with_capacity(self.row_count), ..IdColumn::default() };
         self.get_column(reserved).visit_cells(
             0..self.row_count,
@@ -113,6 +119,23 @@ impl Converter<'_> {
             },
         )?;
         Ok(ids)
+    }
+
+    fn convert_timestamps(&self) -> Result<Vec<Timestamp>, Problem> {
+        let column = self.get_column(Reserved::Timestamp);
+        if let ArrowColumn::Timestamp(array) = column
+            && array.null_count() == 0
+        {
+            array.values().iter().try_for_each(|&timestamp| check_timestamp(timestamp).map(drop))?;
+            return Ok(array.values().to_vec());
+        }
+        let mut timestamps = Vec::with_capacity(self.row_count);
+        column.visit_cells(
+            0..self.row_count,
+            #[inline(always)]
+            |cell| cell.to_timestamp(&self.binding.conventions).map(|timestamp| timestamps.push(timestamp)),
+        )?;
+        Ok(timestamps)
     }
 
     fn convert_event_types(&self) -> Result<DictionaryColumn, Problem> {
@@ -129,13 +152,20 @@ impl Converter<'_> {
         if property_type == PropertyType::String {
             return self.convert_strings(column).map(PropertyColumn::String);
         }
-        let mut numbers =
-            NumberColumn { values: Vec::with_capacity(self.row_count), validity: Vec::with_capacity(self.row_count) };
-        column.visit_cells(
-            0..self.row_count,
-            #[inline(always)]
-            |cell| cell.to_number(property_type, name, &self.binding.conventions).map(|number| numbers.push(number)),
-        )?;
+        let mut numbers = NumberColumn { values: vec![0; self.row_count], validity: vec![false; self.row_count] };
+        for rows in column.find_valid_rows(self.row_count) {
+            let mut row = rows.start;
+            column.visit_cells(
+                rows,
+                #[inline(always)]
+                |cell| {
+                    let number = cell.to_number(property_type, name, &self.binding.conventions)?;
+                    (numbers.values[row], numbers.validity[row]) = (number.unwrap_or(0), number.is_some());
+                    row += 1;
+                    Ok(())
+                },
+            )?;
+        }
         Ok(wrap_numbers(property_type, numbers))
     }
 
@@ -158,10 +188,11 @@ fn copy_dictionary(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColum
     let entries = array.values().as_string::<i32>().iter().flatten();
     let dictionary =
         entries.map(|entry| Cell::String(entry).to_text().map(Option::unwrap_or_default)).collect::<Result<_, _>>()?;
-    let codes = array.keys().values().iter().map(|&key| (key as u32).wrapping_add(1));
-    let codes = match array.keys().nulls() {
-        Some(validity) => codes.zip(validity).map(|(code, is_valid)| code * u32::from(is_valid)).collect(),
-        None => codes.collect(),
-    };
+    let mut codes: Vec<u32> = array.keys().values().iter().map(|&key| (key as u32).wrapping_add(1)).collect();
+    if let Some(validity) = array.keys().nulls() {
+        for (codes, bits) in codes.chunks_mut(64).zip(validity.inner().bit_chunks().iter_padded()) {
+            codes.iter_mut().enumerate().for_each(|(index, code)| *code &= ((bits >> index) as u32 & 1).wrapping_neg());
+        }
+    }
     Ok(DictionaryColumn { codes, dictionary })
 }

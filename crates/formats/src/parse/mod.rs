@@ -12,3 +12,4 @@ pub(crate) use conventions::Conventions;
 pub(crate) use date::DateReadings;
 pub(crate) use number::{NumberReadings, parse_integer};
 pub(crate) use problem::Problem;
+pub(crate) use timestamp::check_timestamp;

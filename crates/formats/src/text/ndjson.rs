@@ -48,9 +48,11 @@ struct ObjectSplitter {
 
 impl ObjectSplitter {
     fn split_object<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a str, Box<RowProblem>> {
-        self.fields.clear();
-        self.keys.previous_index = None;
         let text = decode_row(bytes)?;
+        if self.split_simple_object(text).is_some() {
+            return Ok(text);
+        }
+        self.start_object();
         if !text.starts_with('{') {
             return Err(build_row_problem(bytes, Problem::NotJsonObject));
         }
@@ -60,6 +62,46 @@ impl ObjectSplitter {
             Err(error) => {
                 let message = error.to_string().replace("line 1 column", "byte");
                 Err(build_row_problem(bytes, Problem::InvalidJson(message.into())))
+            }
+        }
+    }
+
+    fn start_object(&mut self) {
+        self.fields.clear();
+        self.keys.previous_index = None;
+    }
+
+    /// The fast path: a flat object without escapes whose keys were all seen before. It returns `None` for any other
+    /// text, which then goes to the JSON library.
+    #[inline]
+    fn split_simple_object(&mut self, text: &str) -> Option<()> {
+        let bytes = text.as_bytes();
+        if bytes.iter().fold(false, |found, &byte| found | (byte == b'\\') | (byte < b' ')) {
+            return None;
+        }
+        self.start_object();
+        let skip_spaces = |index: usize| index + bytes[index..].iter().take_while(|&&byte| byte == b' ').count();
+        let skip_byte = |index: usize, expected| {
+            let index = skip_spaces(index);
+            (*bytes.get(index)? == expected).then_some(index + 1)
+        };
+        let mut index = skip_byte(0, b'{')?;
+        loop {
+            let key_start = skip_byte(index, b'"')?;
+            let key_end = find_quote(bytes, key_start)?;
+            let column_index = self.keys.find_index(&text[key_start..key_end])?;
+            let start = skip_spaces(skip_byte(key_end + 1, b':')?);
+            let (kind, range, end) = if *bytes.get(start)? == b'"' {
+                let end = find_quote(bytes, start + 1)?;
+                (FieldKind::String, start + 1..end, end + 1)
+            } else {
+                let end = start + bytes[start..].iter().position(|byte| matches!(byte, b',' | b'}' | b' '))?;
+                (classify_simple_literal(&bytes[start..end])?, start..end, end)
+            };
+            self.fields.fields.push(Field { column_index, kind, range, is_escaped: false });
+            match skip_byte(end, b',') {
+                Some(next_index) => index = next_index,
+                None => return (skip_byte(end, b'}')? == bytes.len()).then_some(()),
             }
         }
     }
@@ -85,6 +127,27 @@ impl ObjectSplitter {
         };
         self.fields.fields.push(Field { column_index, kind, range, is_escaped });
         Ok(())
+    }
+}
+
+#[inline]
+fn find_quote(bytes: &[u8], start: usize) -> Option<usize> {
+    Some(start + bytes[start..].iter().position(|&byte| byte == b'"')?)
+}
+
+/// Recognises `null`, the booleans and the JSON numbers that have no exponent.
+#[inline]
+fn classify_simple_literal(literal: &[u8]) -> Option<FieldKind> {
+    let unsigned = literal.strip_prefix(b"-").unwrap_or(literal);
+    let (whole, rest) = unsigned.split_at(unsigned.iter().take_while(|byte| byte.is_ascii_digit()).count());
+    match (literal, whole, rest) {
+        (b"null", ..) => Some(FieldKind::Null),
+        (b"true", ..) => Some(FieldKind::Boolean(true)),
+        (b"false", ..) => Some(FieldKind::Boolean(false)),
+        (_, [] | [b'0', _, ..], _) | (.., b".") => None,
+        (.., []) => Some(FieldKind::Number),
+        (.., [b'.', fraction @ ..]) => fraction.iter().all(u8::is_ascii_digit).then_some(FieldKind::Number),
+        _ => None,
     }
 }
 
@@ -120,6 +183,16 @@ struct Keys {
     previous_index: Option<usize>,
 }
 
+impl Keys {
+    #[inline]
+    fn find_index(&mut self, key: &str) -> Option<usize> {
+        let expected_index = self.previous_index.map_or(0, |index| index + 1);
+        let is_expected = self.names.get(expected_index).is_some_and(|name| name == key);
+        self.previous_index = if is_expected { Some(expected_index) } else { self.indexes.get(key).copied() };
+        self.previous_index
+    }
+}
+
 impl<'de> DeserializeSeed<'de> for &mut Keys {
     type Value = usize;
 
@@ -135,21 +208,14 @@ impl Visitor<'_> for &mut Keys {
         formatter.write_str("a key")
     }
 
-    #[inline]
     fn visit_str<E: de::Error>(self, key: &str) -> Result<usize, E> {
-        let expected_index = self.previous_index.map_or(0, |index| index + 1);
-        let index = if self.names.get(expected_index).is_some_and(|name| name == key) {
-            expected_index
-        } else if let Some(&index) = self.indexes.get(key) {
-            index
-        } else if self.names.len() < MAX_COLUMN_COUNT {
-            self.indexes.insert(key.to_owned(), self.names.len());
-            self.names.push(key.to_owned());
-            self.names.len() - 1
-        } else {
+        if let Some(index) = self.find_index(key) {
+            return Ok(index);
+        } else if self.names.len() == MAX_COLUMN_COUNT {
             return Err(E::custom(format!("the rows exceed the limit of {MAX_COLUMN_COUNT} distinct keys")));
-        };
-        self.previous_index = Some(index);
-        Ok(index)
+        }
+        self.indexes.insert(key.to_owned(), self.names.len());
+        self.names.push(key.to_owned());
+        Ok(self.names.len() - 1)
     }
 }
