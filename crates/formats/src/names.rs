@@ -74,7 +74,7 @@ impl ColumnNames {
         if let Some(reserved) = Reserved::find_exact(spelling).or_else(|| self.find_restyled(spelling)) {
             return Role::Reserved(reserved);
         }
-        let is_renamed = spelling != column.trim();
+        let is_renamed = spelling != column;
         if (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
             return Role::Dropped;
         }
@@ -88,7 +88,6 @@ impl ColumnNames {
     }
 
     fn rename<'a>(&'a self, column: &'a str) -> &'a str {
-        let column = column.trim();
         let find = |is_match: fn(&str, &str) -> bool| self.renames.iter().find(|(from, _)| is_match(from, column));
         find(|from, column| from == column).or_else(|| find(is_same_name)).map_or(column, |(_, to)| to)
     }

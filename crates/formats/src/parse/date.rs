@@ -116,9 +116,11 @@ impl DateReadings {
             8 => Self::from_parts(first / 10_000, first / 100 % 100, first % 100),
             4 => {
                 let separator = scanner.take_one_of(b"-/.")?;
-                let (month, _) = scanner.take_number(2)?;
+                let (month, month_length) = scanner.take_number(2)?;
                 scanner.take_one_of(&[separator])?;
-                Self::from_parts(first, month, scanner.take_number(2)?.0)
+                let (day, day_length) = scanner.take_number(2)?;
+                let is_cut_off = separator == b'-' && day_length < month_length && scanner.0.is_empty();
+                Self::from_parts(first, month, day).filter(|_| !is_cut_off)
             }
             1 | 2 => Self::take_with_year_last(first, scanner),
             _ => None,

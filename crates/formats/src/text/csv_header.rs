@@ -18,7 +18,10 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
         let delimiter = split_by_each_delimiter(line)
             .min_by_key(|(_, fields)| fields.len().abs_diff(header.len()))
             .map_or(b',', |(delimiter, _)| delimiter);
-        return Ok((Dialect { delimiter, is_padded: false }, header.clone()));
+        return Ok((
+            Dialect { delimiter, is_padded: false },
+            header.iter().map(|name| name.trim().to_owned()).collect(),
+        ));
     }
     let mut closest: Option<(_, Vec<String>)> = None;
     for _ in 0..=MAX_TITLE_LINE_COUNT {

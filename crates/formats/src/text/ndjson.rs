@@ -132,7 +132,7 @@ impl ObjectSplitter {
 
 #[inline]
 fn find_quote(bytes: &[u8], start: usize) -> Option<usize> {
-    Some(start + bytes[start..].iter().position(|&byte| byte == b'"')?)
+    Some(start + memchr(b'"', &bytes[start..])?)
 }
 
 /// Recognises `null`, the booleans and the JSON numbers that have no exponent.

@@ -1,0 +1,56 @@
+//! Truncated and damaged inputs are errors, never panics or fewer events.
+
+use std::io::Write;
+
+use proptest::prelude::*;
+use userseq_formats::{Format, read_body};
+
+use crate::round_trip::{build_schema, encode_events, generate_events, get_proptest_config};
+
+pub fn compress_with_gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+proptest! {
+    #![proptest_config(get_proptest_config(2))]
+
+    #[test]
+    fn every_prefix_of_a_binary_input_is_an_error(events in generate_events(16)) {
+        let csv = encode_events(&events, Format::Csv);
+        let inputs = [
+            (Format::Parquet, encode_events(&events, Format::Parquet)),
+            (Format::Arrow, encode_events(&events, Format::Arrow)),
+            (Format::Csv, compress_with_gzip(&csv)),
+            (Format::Csv, zstd::encode_all(&csv[..], 1).unwrap()),
+        ];
+        for (format, bytes) in inputs {
+            let bytes = bytes::Bytes::from(bytes);
+            prop_assert!(read_body(bytes.clone(), format, &build_schema()).is_ok());
+            for length in 1..bytes.len() {
+                prop_assert!(read_body(bytes.slice(..length), format, &build_schema()).is_err(), "{:?} {}", format, length);
+            }
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(get_proptest_config(500))]
+
+    #[test]
+    fn damaged_bodies_yield_an_error_or_consistent_batches(
+        events in generate_events(16),
+        changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
+    ) {
+        for format in Format::ALL {
+            let mut bytes = encode_events(&events, format);
+            for (index, byte) in changes.iter().filter(|_| !events.is_empty()) {
+                *index.get_mut(&mut bytes) = *byte;
+            }
+            for batch in read_body(bytes.into(), format, &build_schema()).map_or(Vec::new(), |body| body.batches) {
+                prop_assert!(batch.iter_events().all(|event| !event.event_type.is_empty()));
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Tests of the readers and writers through the public API.
+
+mod arrow_types;
+mod corruption;
+mod csv;
+mod inference;
+mod inputs;
+mod ndjson;
+mod round_trip;
+mod support;
+mod timestamps;
