@@ -74,7 +74,7 @@ impl LocalCluster {
         let mut command = Command::new(binary);
         command.args(["cluster", "start", "--threads", "2", "--nodes", &node_count.to_string()]);
         command.args(["--port", &find_free_ports(node_count).to_string(), "--data-dir"]).arg(directory.path());
-        let launcher = spawn_logged(&mut command, directory.path())?;
+        let launcher = spawn_logged(&mut command, &directory.path().join("launcher.log"))?;
         let mut cluster = Self { nodes: Vec::new(), launcher, directory };
         let cluster_file = cluster.directory().join("cluster.json");
         wait_until("cluster start writes cluster.json", || match cluster.launcher.try_wait()? {
@@ -85,7 +85,7 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Returns the directory that holds the data directories and the log.
+    /// Returns the directory that holds the data directories and the logs.
     pub fn directory(&self) -> &Path {
         self.directory.path()
     }
@@ -102,7 +102,14 @@ impl LocalCluster {
 
     /// Returns what the processes wrote to standard output and standard error.
     pub fn read_log(&self) -> Result<String> {
-        Ok(fs::read_to_string(self.directory().join(LOG_FILE_NAME))?)
+        let mut log = String::new();
+        for entry in fs::read_dir(self.directory())? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "log") {
+                log += &fs::read_to_string(path)?;
+            }
+        }
+        Ok(log)
     }
 
     /// Returns whether the process of the node `index` exists.
@@ -139,7 +146,8 @@ impl LocalCluster {
     pub fn restart_node(&mut self, index: usize) -> Result<()> {
         ensure!(!self.is_running(index)?, "node {index} is still running");
         let node = &mut self.nodes[index];
-        let child = spawn_logged(Command::new(&node.argv[0]).args(&node.argv[1..]), self.directory.path())?;
+        let log_path = self.directory.path().join(format!("node-{index}.log"));
+        let child = spawn_logged(Command::new(&node.argv[0]).args(&node.argv[1..]), &log_path)?;
         (node.pid, node.child) = (Some(child.id() as i32), Some(child));
         Ok(())
     }
@@ -189,10 +197,8 @@ impl Drop for LocalCluster {
     }
 }
 
-const LOG_FILE_NAME: &str = "processes.log";
-
-fn spawn_logged(command: &mut Command, directory: &Path) -> Result<Child> {
-    let log = File::options().create(true).append(true).open(directory.join(LOG_FILE_NAME))?;
+fn spawn_logged(command: &mut Command, log_path: &Path) -> Result<Child> {
+    let log = File::options().create(true).append(true).open(log_path)?;
     let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
     child.with_context(|| format!("cannot run {:?}", command.get_program()))
 }

@@ -1,0 +1,140 @@
+//! One way of storing a dataset: its partitions, block sizes, grouping of commits, merges, splits and restarts.
+
+use std::fmt;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::Rng;
+use userseq_model::{Event, EventBatch, HashRange, OccurrenceCounter, Schema};
+use userseq_storage::{MemoryDisk, Slice, Snapshot, Store, StoreOptions};
+use userseq_testkit::CommitKind;
+use userseq_testkit::random::{Random, create_random, pick};
+
+pub struct Layout {
+    random: Random,
+    /// Whether stores are merged, split and reopened between commits.
+    is_maintained: bool,
+    disk: Arc<MemoryDisk>,
+    options: StoreOptions,
+    stores: Vec<Store>,
+    /// The live commits that have not been applied yet, and the sequence and schema of the last.
+    pending_slices: Vec<Slice>,
+    pending_commit: Option<(u64, Schema)>,
+    user_hashes: Vec<u64>,
+}
+
+fn get_directory(range: HashRange) -> String {
+    range.to_string()
+}
+
+impl Layout {
+    /// One store with the default options.
+    pub fn create_plain() -> Result<Self> {
+        Self::new(create_random(0), false, StoreOptions::default(), 1)
+    }
+
+    /// A few stores with blocks so small that users span several.
+    pub fn create_random(seed: u64) -> Result<Self> {
+        let mut random = create_random(seed);
+        let block_rows = pick(&mut random, &[4, 16, 100, 1_000]);
+        let run_rows = block_rows * pick(&mut random, &[4, 1_000]);
+        let max_memory_layer_rows = pick(&mut random, &[0, 1 << 20]);
+        let store_count = random.random_range(1..=3);
+        Self::new(
+            random,
+            true,
+            StoreOptions { block_rows, run_rows, max_memory_layer_rows, ..StoreOptions::default() },
+            store_count,
+        )
+    }
+
+    fn new(random: Random, is_maintained: bool, options: StoreOptions, store_count: usize) -> Result<Self> {
+        let disk = Arc::new(MemoryDisk::new());
+        let open_store = |range| Store::open(disk.clone(), &get_directory(range), range, options.clone());
+        let stores = HashRange::FULL.split(store_count).map(open_store).collect::<Result<_, _>>()?;
+        let (pending_slices, user_hashes) = (Vec::new(), Vec::new());
+        Ok(Self { random, is_maintained, disk, options, stores, pending_slices, pending_commit: None, user_hashes })
+    }
+
+    /// Returns the user hash of every committed row.
+    pub fn user_hashes(&self) -> &[u64] {
+        &self.user_hashes
+    }
+
+    pub fn commit(&mut self, sequence: u64, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
+        self.user_hashes.extend(events.iter().map(|event| event.user_id.as_id().hash_user()));
+        let batch_rows = events.len() / self.random.random_range(1..=3) + 1;
+        let mut batches: Vec<EventBatch> =
+            events.chunks(batch_rows).map(|rows| EventBatch::from_events(schema, rows)).collect();
+        if kind == CommitKind::Live {
+            let mut occurrences = OccurrenceCounter::default();
+            batches.iter_mut().for_each(|batch| occurrences.assign(batch));
+            self.pending_slices.push(Slice::from_batches(&batches)?);
+            self.pending_commit = Some((sequence, schema.clone()));
+        } else {
+            let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_, _>>()?;
+            // Pending live commits land between the preparation of a load and its commit.
+            let loads: Vec<_> = self.stores.iter().map(|store| store.prepare_load(schema, &slices)).collect();
+            self.apply_pending_commits()?;
+            for (store, load) in self.stores.iter().zip(loads) {
+                store.apply_load(sequence, load?)?;
+            }
+        }
+        if self.is_maintained && self.random.random_bool(0.3) {
+            return Ok(());
+        }
+        self.apply_pending_commits()?;
+        if self.is_maintained { self.maintain_store() } else { Ok(()) }
+    }
+
+    pub fn compact(&mut self) -> Result<()> {
+        self.apply_pending_commits()?;
+        Ok(self.stores.iter().try_for_each(Store::compact)?)
+    }
+
+    pub fn get_snapshots(&mut self, sequence: u64) -> Result<Vec<Snapshot>> {
+        self.apply_pending_commits()?;
+        Ok(self.stores.iter().map(|store| store.snapshot(sequence)).collect::<Result<_, _>>()?)
+    }
+
+    pub fn count_events(&mut self, sequence: u64) -> Result<u64> {
+        Ok(self.get_snapshots(sequence)?.iter().map(Snapshot::count_events).sum::<Result<_, _>>()?)
+    }
+
+    fn apply_pending_commits(&mut self) -> Result<()> {
+        let Some((sequence, schema)) = self.pending_commit.take() else { return Ok(()) };
+        let slices = std::mem::take(&mut self.pending_slices);
+        Ok(self.stores.iter().try_for_each(|store| store.apply_live(sequence, &schema, &slices))?)
+    }
+
+    /// Merges, reopens or splits one store, or leaves it as it is.
+    fn maintain_store(&mut self) -> Result<()> {
+        let store = self.stores.swap_remove(self.random.random_range(0..self.stores.len()));
+        let range = store.hash_range();
+        match self.random.random_range(0..6) {
+            0 | 1 => {
+                while store.merge_deltas()? {}
+                self.stores.push(store);
+            }
+            2 => {
+                store.flush()?;
+                drop(store);
+                self.stores.push(Store::open(self.disk.clone(), &get_directory(range), range, self.options.clone())?);
+            }
+            3 => {
+                for half in range.split(2) {
+                    self.stores.push(Store::derive(&[&store], &get_directory(half), half)?);
+                }
+            }
+            _ => self.stores.push(store),
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Layout {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let run_counts: Vec<_> = self.stores.iter().map(|store| store.statistics().run_count).collect();
+        write!(formatter, "with run counts {run_counts:?} and {:?}", self.options)
+    }
+}

@@ -1,0 +1,96 @@
+//! Runs a query as a coordinator does, with random ranges, nodes and merge order.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, bail};
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use userseq_engine::{Engine, Outcome, Partial, ScanControl, ScanRequest};
+use userseq_model::{HashRange, QueryResult, Schema, Timestamp};
+use userseq_storage::Snapshot;
+use userseq_testkit::random::Random;
+
+const MAX_ROUND_COUNT: usize = 40;
+const MEMORY_BUDGET_BYTES: usize = 1 << 30;
+
+static ENGINES: LazyLock<[Engine; 3]> = LazyLock::new(|| [0, 0, 3].map(Engine::new));
+static NEXT_QUERY_ID: AtomicU64 = AtomicU64::new(0);
+
+/// A query at one snapshot.
+#[derive(Debug)]
+pub struct Question {
+    pub schema: Schema,
+    pub json: String,
+    pub sequence: u64,
+    pub watermark: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Answer {
+    pub result: QueryResult,
+    pub warnings: Vec<String>,
+    pub event_count: u64,
+}
+
+/// The index of an engine and the ranges that it scans.
+type Assignment = (usize, Vec<(Snapshot, HashRange)>);
+
+pub fn scatter_query(
+    question: &Question,
+    snapshots: &[Snapshot],
+    user_hashes: &[u64],
+    random: &mut Random,
+) -> Result<Answer> {
+    let query_id = NEXT_QUERY_ID.fetch_add(1, Ordering::Relaxed).into();
+    let mut request = ScanRequest::new(query_id, &question.json, &question.schema)?;
+    let mut assignments = assign_ranges(snapshots, user_hashes, random);
+    for _ in 0..MAX_ROUND_COUNT {
+        let received_request: ScanRequest = copy_through_wire(&request)?;
+        let mut partials: Vec<Partial> = Vec::new();
+        for (engine_index, ranges) in &assignments {
+            let control = ScanControl::new(MEMORY_BUDGET_BYTES);
+            partials.push(copy_through_wire(&ENGINES[*engine_index].scan(&received_request, ranges, &control)?)?);
+        }
+        while partials.len() > 1 {
+            partials.shuffle(random);
+            let other = partials.swap_remove(1);
+            partials[0].merge(other);
+        }
+        match request.finish(partials.swap_remove(0), question.watermark)? {
+            Outcome::Done { result, warnings, event_count } => return Ok(Answer { result, warnings, event_count }),
+            Outcome::NextRound(next_request) => request = next_request,
+        }
+        // After a failover, a later round runs on other ranges and nodes than the first.
+        if random.random_bool(0.3) {
+            assignments = assign_ranges(snapshots, user_hashes, random);
+        }
+    }
+    bail!("the query did not finish in {MAX_ROUND_COUNT} rounds")
+}
+
+fn copy_through_wire<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> Result<T> {
+    Ok(postcard::from_bytes(&postcard::to_vec(value)?)?)
+}
+
+/// Cuts the snapshots just before or after some users, and deals the ranges to a few nodes.
+fn assign_ranges(snapshots: &[Snapshot], user_hashes: &[u64], random: &mut Random) -> Vec<Assignment> {
+    let cut_count = random.random_range(0..=3);
+    let cut_hashes: Vec<u64> = user_hashes.choose_multiple(random, cut_count).copied().collect();
+    let mut ends: Vec<u64> = cut_hashes.iter().map(|hash| hash - random.random_range(0..=1)).collect();
+    ends.sort_unstable();
+    let node_count = random.random_range(1..=4);
+    let mut assignments: Vec<Assignment> =
+        (0..node_count).map(|_| (random.random_range(0..ENGINES.len()), Vec::new())).collect();
+    for snapshot in snapshots {
+        let HashRange { mut first, last } = snapshot.hash_range();
+        for end in ends.iter().copied().filter(|end| *end < last).chain([last]) {
+            if first <= end {
+                assignments[random.random_range(0..node_count)].1.push((snapshot.clone(), HashRange::new(first, end)));
+                first = end.saturating_add(1);
+            }
+        }
+    }
+    assignments.retain(|(_, ranges)| !ranges.is_empty());
+    assignments
+}
