@@ -4,7 +4,9 @@ use std::cmp::Ordering;
 
 use userseq_model::{Id, IdColumn};
 
+use super::sort::sort_by_spread_key;
 use super::table::Table;
+use super::users::User;
 use crate::format::ContainerWriter;
 use crate::run::{BlockDescriptor, BlockInfo, SectionDescriptor};
 
@@ -16,6 +18,9 @@ pub(crate) enum DuplicatePolicy {
     /// Identical rows with derived ids are numbered from 0 and all kept. Otherwise the first row is kept.
     RenumberDerived,
 }
+
+/// The mean length of the sorted sequences in a user's rows above which merging them beats distributing the rows.
+const MIN_SORTED_SEQUENCE_LEN: usize = 64;
 
 /// A timestamp and the number of its row in the table.
 type SortKey = (i64, u32);
@@ -33,11 +38,11 @@ impl SectionBuilder {
         self.end_offsets.last().map_or(0, |&offset| offset as usize)
     }
 
-    fn finish_user(&mut self, user_index: u32, table: &mut Table, policy: DuplicatePolicy) {
+    fn finish_user(&mut self, user_index: u32, table: &mut Table, policy: DuplicatePolicy, scratch: &mut Vec<SortKey>) {
         let start = self.finished_len();
         let keys = &mut self.keys[start..];
         if !keys.is_sorted_by(|left, right| left.0 < right.0) {
-            keys.sort_by_key(|key| key.0);
+            sort_by_timestamp(keys, scratch);
             let kept_count = resolve_ties(keys, table, policy);
             self.keys.truncate(start + kept_count);
         }
@@ -63,6 +68,16 @@ impl SectionBuilder {
         self.user_indexes.clear();
         self.end_offsets.clear();
         descriptor
+    }
+}
+
+/// Sorts stably. A merge yields a few sorted sequences, which the standard sort joins in linear time.
+fn sort_by_timestamp(keys: &mut [SortKey], scratch: &mut Vec<SortKey>) {
+    let descent_count = keys.windows(2).filter(|pair| pair[0].0 > pair[1].0).count();
+    if descent_count * MIN_SORTED_SEQUENCE_LEN < keys.len() {
+        keys.sort_by_key(|key| key.0);
+    } else {
+        sort_by_spread_key(keys, scratch, |key| key.0.abs_diff(i64::MIN));
     }
 }
 
@@ -110,7 +125,8 @@ fn compare_rows(table: &Table, left_row: u32, right_row: u32, policy: DuplicateP
 /// Collects users, in (hash, id) order, until they are written as one block.
 #[derive(Default)]
 pub(super) struct BlockBuilder {
-    users: Vec<u32>,
+    users: Vec<User>,
+    scratch: Vec<SortKey>,
     /// Indexed by type code.
     sections: Vec<SectionBuilder>,
     /// The type codes of the user that is being added.
@@ -120,9 +136,9 @@ pub(super) struct BlockBuilder {
 }
 
 impl BlockBuilder {
-    /// Adds `rows`, which belong to the table's user `user` and must not be empty. Under
+    /// Adds `rows`, which belong to `user` and must not be empty. Under
     /// [`DuplicatePolicy::RenumberDerived`], derived ids must have occurrence 0.
-    pub fn add_user(&mut self, table: &mut Table, user: u32, rows: &[u32], policy: DuplicatePolicy) {
+    pub fn add_user(&mut self, table: &mut Table, user: User, rows: &[u32], policy: DuplicatePolicy) {
         self.sections.resize_with(table.event_types.entries().len(), SectionBuilder::default);
         for &row in rows {
             let type_code = table.type_codes[row as usize];
@@ -133,7 +149,7 @@ impl BlockBuilder {
             section.keys.push((table.timestamps[row as usize], row));
         }
         for type_code in self.user_types.drain(..) {
-            self.sections[type_code as usize].finish_user(self.users.len() as u32, table, policy);
+            self.sections[type_code as usize].finish_user(self.users.len() as u32, table, policy, &mut self.scratch);
         }
         self.users.push(user);
         self.added_row_count += rows.len();
@@ -142,8 +158,8 @@ impl BlockBuilder {
     /// Writes the collected users, if there are any, and starts a new block.
     pub fn write(&mut self, table: &Table, writer: &mut ContainerWriter) -> Option<(BlockInfo, BlockDescriptor)> {
         let info = BlockInfo {
-            first_hash: table.users.hashes[*self.users.first()? as usize],
-            last_hash: table.users.hashes[*self.users.last()? as usize],
+            first_hash: self.users.first()?.hash,
+            last_hash: self.users.last()?.hash,
             event_count: self.sections.iter().map(|section| section.keys.len()).sum(),
             user_count: self.users.len(),
         };

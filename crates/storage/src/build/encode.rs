@@ -1,6 +1,7 @@
 //! Writes selected rows of a [`Table`] as columns.
 
 use super::table::{Table, TableProperty};
+use super::users::User;
 use crate::format::{
     ColumnDescriptor, ContainerWriter, Dictionaries, IdsDescriptor, PropertyDescriptor, RowColumns, StoredProperty,
     TextsDescriptor,
@@ -8,9 +9,9 @@ use crate::format::{
 
 impl Table {
     /// Writes the hashes and ids of `users`.
-    pub fn write_users(&self, writer: &mut ContainerWriter, users: &[u32]) -> (ColumnDescriptor, IdsDescriptor) {
-        let hashes = writer.write_column(users.iter().map(|&user| self.users.hashes[user as usize] as i64));
-        (hashes, IdsDescriptor::write(writer, &self.users.ids, users))
+    pub fn write_users(&self, writer: &mut ContainerWriter, users: &[User]) -> (ColumnDescriptor, IdsDescriptor) {
+        let hashes = writer.write_column(users.iter().map(|user| user.hash as i64));
+        (hashes, IdsDescriptor::write(writer, users.iter().map(|user| user.id_word), &self.users.texts))
     }
 
     /// Writes `rows`. The columns that scans read come first, so that read-ahead skips the others.
@@ -18,15 +19,26 @@ impl Table {
         let timestamps = writer.write_column(rows.iter().map(|&row| self.timestamps[row as usize]));
         let write_property = |&index: &usize| write_property(writer, index, &self.properties[index], rows);
         let properties = self.name_order.iter().filter_map(write_property).collect();
-        let origins = writer.write_column(rows.iter().map(|&row| self.origins[row as usize].into()));
-        RowColumns { timestamps, properties, origins, event_ids: IdsDescriptor::write(writer, &self.event_ids, rows) }
+        let origins = if !self.origins.is_empty() {
+            writer
+                .write_column(rows.iter().map(|&row| self.origins.get(row as usize).map_or(0, |&origin| origin.into())))
+        } else {
+            ColumnDescriptor::constant(rows.len(), 0)
+        };
+        let id_words = rows.iter().map(|&row| self.event_ids.words[row as usize]);
+        RowColumns {
+            timestamps,
+            properties,
+            origins,
+            event_ids: IdsDescriptor::write(writer, id_words, &self.event_ids.texts),
+        }
     }
 
     /// Writes the strings of all rows that were ever appended.
     pub fn write_dictionaries(&self, writer: &mut ContainerWriter) -> Dictionaries {
         let write_dictionary = |column: &TableProperty| {
             let entries = column.dictionary.entries();
-            let texts = (0..entries.len()).map(|index| entries.get(index));
+            let texts = (0..entries.len()).map(|index| entries.get(index).as_bytes());
             let dictionary = (!entries.is_empty()).then(|| TextsDescriptor::write(writer, texts));
             StoredProperty { property: column.property.clone(), dictionary }
         };

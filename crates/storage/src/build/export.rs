@@ -1,12 +1,14 @@
 //! Decodes runs back into event batches.
 
 use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::{EventBatch, HashRange, PropertyColumn, PropertyType};
 
 use super::BuildPlan;
 use super::table::{Table, TableProperty};
+use super::users::UserGroups;
 use crate::{Result, RunView};
 
 const BATCH_ROWS: usize = 1 << 16;
@@ -31,14 +33,17 @@ fn read_table(runs: &[RunView], range: HashRange) -> Result<Table> {
     Ok(table)
 }
 
-fn split_into_batches(table: Table) -> impl Iterator<Item = EventBatch> {
-    let rows = table.group_by_user().rows;
-    (0..rows.len())
+fn split_into_batches(mut table: Table) -> impl Iterator<Item = EventBatch> {
+    let groups = table.take_user_groups();
+    let row_count = groups.rows.len();
+    (0..row_count)
         .step_by(BATCH_ROWS)
-        .map(move |start| create_batch(&table, &rows[start..rows.len().min(start + BATCH_ROWS)]))
+        .map(move |start| create_batch(&table, &groups, start..row_count.min(start + BATCH_ROWS)))
 }
 
-fn create_batch(table: &Table, rows: &[u32]) -> EventBatch {
+/// Decodes the rows at `positions` in `groups`.
+fn create_batch(table: &Table, groups: &UserGroups, positions: Range<usize>) -> EventBatch {
+    let rows = &groups.rows[positions.clone()];
     let indexes = || rows.iter().map(|&row| row as usize);
     let create_property = |column: &TableProperty| (column.property.name.clone(), create_column(column, rows));
     let mut batch = EventBatch {
@@ -49,8 +54,10 @@ fn create_batch(table: &Table, rows: &[u32]) -> EventBatch {
         properties: table.properties.iter().map(create_property).collect(),
         ..EventBatch::default()
     };
-    for row in indexes() {
-        batch.user_ids.push(table.users.ids.get(table.row_users[row] as usize));
+    let mut user_index = groups.offsets.partition_point(|&offset| offset as usize <= positions.start) - 1;
+    for (row, position) in indexes().zip(positions) {
+        user_index += usize::from(groups.offsets[user_index + 1] as usize == position);
+        batch.user_ids.push(table.users.get_id(groups.users[user_index]));
         batch.event_ids.push(table.event_ids.get(row));
     }
     batch

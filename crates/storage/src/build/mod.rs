@@ -8,10 +8,12 @@ mod block_builder;
 mod encode;
 mod export;
 mod run_writer;
+mod sort;
 mod source;
 mod table;
 #[cfg(test)]
 mod tests;
+mod users;
 
 use std::sync::Arc;
 
@@ -20,7 +22,7 @@ use userseq_model::{HashRange, Property, Schema};
 pub(crate) use block_builder::DuplicatePolicy;
 pub(crate) use export::read_batches;
 use run_writer::RunWriter;
-pub(crate) use source::{Source, SourceReader, map_properties};
+pub(crate) use source::{CodeMap, Source, SourceReader, map_properties};
 pub(crate) use table::Table;
 
 use crate::parallel::map_in_parallel;
@@ -87,6 +89,7 @@ impl<'a> BuildPlan<'a> {
             return Ok(None);
         }
         let mut table = Table::new(self.properties.clone());
+        table.reserve_rows(row_count.min(options.block_rows));
         let mut readers = self.open_readers(&table, hash_range)?;
         let mut writer = RunWriter::new(directory, options.block_rows, self.duplicate_policy)?;
         for chunk in hash_range.split(row_count.div_ceil(options.chunk_rows())) {

@@ -40,7 +40,7 @@ impl<'a> RunWriter<'a> {
         if self.duplicate_policy == DuplicatePolicy::RenumberDerived {
             table.event_ids.words.iter_mut().for_each(|word| *word = IdColumn::DERIVED_TAG.min(*word));
         }
-        let groups = table.group_by_user();
+        let groups = table.take_user_groups();
         for (&user, offsets) in groups.users.iter().zip(groups.offsets.windows(2)) {
             let rows = &groups.rows[offsets[0] as usize..offsets[1] as usize];
             if self.block.added_row_count + rows.len() > self.block_rows {

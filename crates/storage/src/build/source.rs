@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use userseq_model::{HashRange, Property};
+use userseq_model::{DictionaryBuilder, HashRange, IdColumn, Property};
 
-use super::table::{EXCLUDED, Table};
+use super::table::Table;
+use super::users::User;
 use crate::format::{Container, Dictionaries, RowColumns};
-use crate::{Block, PackedColumn, Result, RunView, Slice, StorageError};
+use crate::{Block, PackedColumn, Result, RunView, Slice, StorageError, StoredIds};
 
 /// An input of a build.
 pub(crate) enum Source<'a> {
@@ -65,7 +66,7 @@ pub(crate) fn map_properties<'a>(
 }
 
 /// Translates the dictionary codes of one source into those of a table, interning each string on its first use.
-pub(super) struct CodeMap {
+pub(crate) struct CodeMap {
     /// Indexed by source code. Codes past the end are not cached.
     codes: Vec<u32>,
 }
@@ -136,49 +137,50 @@ impl<'a> SourceReader<'a> {
         let (hashes, ids) = (container.read_column(&footer.user_hashes)?, footer.user_ids.read(container)?);
         let users = hashes.find_hashes(range);
         let offsets = container.read_column(&footer.user_offsets)?;
-        let get_user = |user| table.users.intern(hashes.get(user) as u64, ids.get(user));
-        let rows = append_row_users(&mut table.row_users, offsets, users, slice.row_count(), get_user);
+        let rows = visit_entries(offsets, users, slice.row_count(), table.timestamps.len(), |user, table_rows| {
+            let user = table.users.create_user(hashes.get(user) as u64, ids.get(user));
+            table.users.push(user, table_rows);
+        });
         let type_codes = container.read_column(&footer.type_codes)?;
-        for type_code in type_codes.iter_range(rows.clone()) {
-            let type_code = self.translate_type(type_code as u32, table);
-            table.type_codes.push(type_code);
-        }
+        let translate = |type_code| self.translate_type(type_code as u32, &mut table.event_types);
+        table.type_codes.extend(type_codes.iter_range(rows.clone()).map(translate));
         self.read_rows(&footer.rows, rows, table)
     }
 
     fn read_block(&mut self, view: &RunView, block: Block, range: HashRange, table: &mut Table) -> Result<()> {
         let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
         let users = hashes.find_hashes(range);
-        let table_users: Vec<u32> =
-            users.clone().map(|user| table.users.intern(hashes.get(user) as u64, ids.get(user))).collect();
+        let table_users: Vec<User> =
+            users.clone().map(|user| table.users.create_user(hashes.get(user) as u64, ids.get(user))).collect();
         for section in block.sections() {
             let (user_indexes, entries) = (section.user_indexes()?, section.find_entries(users.clone())?);
             if entries.is_empty() {
                 continue;
             }
-            let get_user = |entry| {
-                let index = (user_indexes.get(entry) as usize).wrapping_sub(users.start);
-                table_users.get(index).copied().unwrap_or(EXCLUDED)
-            };
-            let first_row = table.row_users.len();
-            let offsets = section.user_offsets()?;
-            let rows = append_row_users(&mut table.row_users, offsets, entries, section.row_count(), get_user);
-            if let Some(hidden) = view.hidden_rows(block.index(), section.type_code()) {
-                for (user, is_hidden) in table.row_users[first_row..].iter_mut().zip(hidden.iter_range(rows.clone())) {
-                    *user = if is_hidden == 0 { *user } else { EXCLUDED };
+            let (offsets, first_table_row) = (section.user_offsets()?, table.timestamps.len());
+            let first_section_row = offsets.get(entries.start) as usize;
+            let hidden = view.hidden_rows(block.index(), section.type_code());
+            let rows = visit_entries(offsets, entries, section.row_count(), first_table_row, |entry, table_rows| {
+                let user = table_users.get((user_indexes.get(entry) as usize).wrapping_sub(users.start));
+                match (user, hidden) {
+                    (Some(&user), Some(hidden)) => table.users.push_filtered(user, table_rows, |row| {
+                        hidden.get_raw(row - first_table_row + first_section_row) != 0
+                    }),
+                    (Some(&user), None) => table.users.push(user, table_rows),
+                    (None, _) => {}
                 }
-            }
-            let type_code = self.translate_type(section.type_code(), table);
-            table.type_codes.resize(table.row_users.len(), type_code);
+            });
+            let type_code = self.translate_type(section.type_code(), &mut table.event_types);
+            table.type_codes.resize(first_table_row + rows.len(), type_code);
             self.read_rows(&section.descriptor.rows, rows, table)?;
         }
         Ok(())
     }
 
     #[inline]
-    fn translate_type(&mut self, type_code: u32, table: &mut Table) -> u32 {
+    fn translate_type(&mut self, type_code: u32, event_types: &mut DictionaryBuilder) -> u32 {
         let intern = |index: usize| {
-            table.event_types.intern(self.source.dictionaries().event_types.get(index).map_or("", String::as_str))
+            event_types.intern(self.source.dictionaries().event_types.get(index).map_or("", String::as_str))
         };
         self.type_map.translate(type_code.saturating_add(1), intern) - 1
     }
@@ -190,17 +192,17 @@ impl<'a> SourceReader<'a> {
 
         let origins = container.read_column(&columns.origins)?.iter_range(rows.clone());
         match *self.source {
-            Source::Slice(_) => table.origins.extend(origins.map(|origin| origin as u32)),
-            Source::CommittedSlice(_) | Source::Run { origins: [], .. } => {
-                table.origins.resize(table.timestamps.len(), 0)
+            Source::CommittedSlice(_) | Source::Run { origins: [], .. } => {}
+            Source::Slice(_) => {
+                table.origins.resize(first_row, 0);
+                table.origins.extend(origins.map(|origin| origin as u32));
             }
             Source::Run { origins: origin_map, .. } => {
+                table.origins.resize(first_row, 0);
                 table.origins.extend(origins.map(|origin| origin_map.get(origin as usize).copied().unwrap_or(0)));
             }
         }
-
-        let event_ids = columns.event_ids.read(container)?;
-        rows.clone().for_each(|row| table.event_ids.push(event_ids.get(row)));
+        append_ids(&mut table.event_ids, columns.event_ids.read(container)?, rows.clone());
 
         for descriptor in &columns.properties {
             let (table_index, code_map) = &mut self.property_maps[descriptor.index];
@@ -220,19 +222,32 @@ impl<'a> SourceReader<'a> {
     }
 }
 
-/// Appends the user of every row of `entries` and returns those rows, which never exceed `row_count`.
-fn append_row_users(
-    row_users: &mut Vec<u32>,
+fn append_ids(output: &mut IdColumn, ids: StoredIds, rows: Range<usize>) {
+    if ids.texts.is_empty() {
+        // A malformed column may refer to a text that does not exist.
+        let drop_text_tag = |word: u64| if word & IdColumn::DERIVED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
+        output.words.extend(ids.words.iter_range(rows).map(|word| drop_text_tag(word as u64)));
+    } else {
+        rows.for_each(|row| output.push(ids.get(row)));
+    }
+}
+
+/// Calls `visit` with each of `entries` and the table rows that it gets if the first is `first_table_row`.
+/// Returns the source rows of all entries, which never exceed `row_count`.
+#[inline]
+fn visit_entries(
     offsets: PackedColumn,
     entries: Range<usize>,
     row_count: usize,
-    mut get_user: impl FnMut(usize) -> u32,
+    first_table_row: usize,
+    mut visit: impl FnMut(usize, Range<usize>),
 ) -> Range<usize> {
-    let start = (offsets.get(entries.start) as usize).min(row_count);
-    let (first_row, mut end) = (row_users.len(), start);
+    let first_row = (offsets.get(entries.start) as usize).min(row_count);
+    let mut start = first_row;
     for entry in entries {
-        end = (offsets.get(entry + 1) as usize).clamp(end, row_count);
-        row_users.resize(first_row + end - start, get_user(entry));
+        let end = (offsets.get(entry + 1) as usize).max(start).min(row_count);
+        visit(entry, start - first_row + first_table_row..end - first_row + first_table_row);
+        start = end;
     }
-    start..end
+    first_row..start
 }

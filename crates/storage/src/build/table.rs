@@ -1,18 +1,15 @@
-//! Decoded, unsorted rows with interned users and strings.
+//! Decoded, unsorted rows with interned strings.
 
 use std::cmp::Ordering;
 
-use hashbrown::HashTable;
 use userseq_model::{
-    DictionaryBuilder, DictionaryColumn, EventBatch, Id, IdColumn, Property, PropertyColumn, PropertyType,
+    DictionaryBuilder, DictionaryColumn, EventBatch, IdColumn, Property, PropertyColumn, PropertyType,
 };
 
 use super::source::CodeMap;
+use super::users::{UserGroups, UserSpans};
 use crate::identity::Scalar;
 use crate::{Result, StorageError};
-
-/// The user of a row that is left out of the output.
-pub(super) const EXCLUDED: u32 = u32::MAX;
 
 /// The values of one property. Rows past the end of `codes` are null.
 pub(super) struct TableProperty {
@@ -52,51 +49,14 @@ impl TableProperty {
     }
 }
 
-/// The distinct users of a table, in order of first appearance.
-#[derive(Default)]
-pub(super) struct Users {
-    pub hashes: Vec<u64>,
-    pub ids: IdColumn,
-    indexes: HashTable<u32>,
-}
-
-impl Users {
-    /// Returns the index of the user, adding it if it is new.
-    #[inline]
-    pub fn intern(&mut self, hash: u64, id: Id) -> u32 {
-        // The hashes of a narrow range share their high bits, which the hash table relies on.
-        let mix = |hash: u64| hash.wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let Self { hashes, ids, indexes } = self;
-        if let Some(&index) = indexes.find(mix(hash), |&index| ids.get(index as usize) == id) {
-            return index;
-        }
-        let index = hashes.len() as u32;
-        hashes.push(hash);
-        ids.push(id);
-        indexes.insert_unique(mix(hash), index, |&index| mix(hashes[index as usize]));
-        index
-    }
-}
-
-/// The rows of a table, grouped by user.
-pub(crate) struct UserGroups {
-    /// The users that have rows, sorted by (hash, id).
-    pub users: Vec<u32>,
-    /// The start of each user in `rows`, followed by the row count.
-    pub offsets: Vec<u32>,
-    /// Row numbers, ascending within a user.
-    pub rows: Vec<u32>,
-}
-
 /// Rows in the order in which they were appended.
 pub(crate) struct Table {
-    pub(super) users: Users,
+    pub(super) users: UserSpans,
     pub(super) event_types: DictionaryBuilder,
-    /// The index in `users` of each row's user, or [`EXCLUDED`].
-    pub(super) row_users: Vec<u32>,
     /// Indexes into the entries of `event_types`.
     pub type_codes: Vec<u32>,
     pub(super) timestamps: Vec<i64>,
+    /// Rows past its end have origin 0.
     pub(super) origins: Vec<u32>,
     pub(super) event_ids: IdColumn,
     pub(super) properties: Vec<TableProperty>,
@@ -115,9 +75,8 @@ impl Table {
             numbers: Vec::new(),
         };
         Self {
-            users: Users::default(),
+            users: UserSpans::default(),
             event_types: DictionaryBuilder::default(),
-            row_users: Vec::new(),
             type_codes: Vec::new(),
             timestamps: Vec::new(),
             origins: Vec::new(),
@@ -127,10 +86,17 @@ impl Table {
         }
     }
 
-    /// Removes all rows and users, and keeps the dictionaries.
+    /// Reserves memory for `row_count` more rows in the columns that every row has.
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.users.reserve(row_count);
+        self.type_codes.reserve(row_count);
+        self.timestamps.reserve(row_count);
+        self.event_ids.words.reserve(row_count);
+    }
+
+    /// Removes all rows, which must have been grouped, and keeps the dictionaries.
     pub(super) fn clear_rows(&mut self) {
-        self.users = Users::default();
-        self.row_users.clear();
+        self.users.texts = Default::default();
         self.type_codes.clear();
         self.timestamps.clear();
         self.origins.clear();
@@ -149,16 +115,25 @@ impl Table {
         let first_row = self.timestamps.len();
         for row in 0..batch.len() {
             let user_id = batch.user_ids.get(row);
-            self.row_users.push(self.users.intern(user_id.hash_user(), user_id));
+            let user = self.users.create_user(user_id.hash_user(), user_id);
+            self.users.push(user, first_row + row..first_row + row + 1);
         }
         append_codes(&batch.event_types, &mut self.event_types, &mut self.type_codes);
         self.type_codes[first_row..].iter_mut().for_each(|code| *code -= 1);
         self.timestamps.extend(&batch.timestamps);
-        self.origins.resize(self.timestamps.len(), origin);
-        (0..batch.len()).for_each(|row| self.event_ids.push(batch.event_ids.get(row)));
+        if origin != 0 {
+            self.origins.resize(first_row, 0);
+            self.origins.resize(self.timestamps.len(), origin);
+        }
+        if batch.event_ids.texts.is_empty() {
+            self.event_ids.words.extend(&batch.event_ids.words);
+        } else {
+            (0..batch.len()).for_each(|row| self.event_ids.push(batch.event_ids.get(row)));
+        }
         for property in &mut self.properties {
             let Some(column) = batch.find_property(&property.property.name) else { continue };
             property.pad_to(first_row);
+            property.codes.reserve(self.timestamps.capacity() - first_row);
             match column {
                 PropertyColumn::String(texts) => append_codes(texts, &mut property.dictionary, &mut property.codes),
                 PropertyColumn::Integer(numbers)
@@ -174,42 +149,12 @@ impl Table {
 
     /// Leaves the rows whose origin satisfies `predicate` out of the output.
     pub fn exclude_origins(&mut self, predicate: impl Fn(u32) -> bool) {
-        for (user, _) in self.row_users.iter_mut().zip(&self.origins).filter(|(_, origin)| predicate(**origin)) {
-            *user = EXCLUDED;
-        }
+        self.users.exclude_rows(|row| predicate(self.origins.get(row).copied().unwrap_or(0)));
     }
 
-    /// Groups the rows that are not excluded with a stable counting sort.
-    pub fn group_by_user(&self) -> UserGroups {
-        let mut cursors = vec![0u32; self.users.hashes.len()];
-        for &user in &self.row_users {
-            if let Some(row_count) = cursors.get_mut(user as usize) {
-                *row_count += 1;
-            }
-        }
-        let mut keys: Vec<(u64, u32)> = self.users.hashes.iter().copied().zip(0..).collect();
-        keys.retain(|&(_, user)| cursors[user as usize] > 0);
-        keys.sort_unstable_by_key(|&(hash, _)| hash);
-        for collisions in keys.chunk_by_mut(|left, right| left.0 == right.0).filter(|keys| keys.len() > 1) {
-            collisions.sort_unstable_by_key(|&(_, user)| self.users.ids.get(user as usize));
-        }
-        let users: Vec<u32> = keys.into_iter().map(|(_, user)| user).collect();
-
-        let mut offsets = Vec::with_capacity(users.len() + 1);
-        let mut row_count = 0;
-        for &user in &users {
-            offsets.push(row_count);
-            row_count += std::mem::replace(&mut cursors[user as usize], row_count);
-        }
-        offsets.push(row_count);
-        let mut rows = vec![0; row_count as usize];
-        for (&user, row) in self.row_users.iter().zip(0..) {
-            if let Some(cursor) = cursors.get_mut(user as usize) {
-                rows[*cursor as usize] = row;
-                *cursor += 1;
-            }
-        }
-        UserGroups { users, offsets, rows }
+    /// Groups the rows that are not excluded. A second call returns only the rows appended since the first.
+    pub fn take_user_groups(&mut self) -> UserGroups {
+        self.users.take_groups()
     }
 
     /// Orders two rows by their non-null (name, value) pairs, as derived ids are ordered.

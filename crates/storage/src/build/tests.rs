@@ -1,8 +1,12 @@
 use std::sync::Arc;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
 
 use super::Table;
+use super::sort::sort_by_spread_key;
+use super::users::User;
 use crate::{MemoryDisk, Result, Slice, Store, StoreOptions};
 
 /// Returns a slice in which each of `user_ids` has the same event and the same hash.
@@ -17,8 +21,11 @@ fn create_colliding_slice(user_ids: &[&str]) -> Result<Slice> {
     let events: Vec<Event> = user_ids.iter().map(create_event).collect();
     let mut table = Table::new(Vec::new());
     table.append_batch(&EventBatch::from_events(&Schema::default(), &events), 0)?;
-    table.users.hashes.fill(42);
-    Slice::encode(&table, HashRange::FULL)
+    let groups = table.take_user_groups();
+    for (&user, &row) in groups.users.iter().zip(&groups.rows).rev() {
+        table.users.push(User { hash: 42, ..user }, row as usize..row as usize + 1);
+    }
+    Slice::encode(&mut table, HashRange::FULL)
 }
 
 #[test]
@@ -41,4 +48,19 @@ fn users_with_one_hash_stay_distinct() -> Result<()> {
     }
     assert_eq!(user_ids, ["7", "a", "b", "c", "d"]);
     Ok(())
+}
+
+#[test]
+fn distribution_sort_is_stable_for_even_and_skewed_keys() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for len in [0, 1, 24, 25, 1000, 40_000] {
+        for shifts in [0..1, 0..64, 55..56, 63..64] {
+            let mut items: Vec<(u64, usize)> =
+                (0..len).map(|index| (rng.random::<u64>() >> rng.random_range(shifts.clone()), index)).collect();
+            let mut expected = items.clone();
+            expected.sort_unstable();
+            sort_by_spread_key(&mut items, &mut Vec::new(), |item| item.0);
+            assert_eq!(items, expected);
+        }
+    }
 }

@@ -1,9 +1,10 @@
 //! Columns of strings and of ids.
 
 use std::iter;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Id, IdColumn};
+use userseq_model::{Id, IdColumn, TextColumn};
 
 use super::{ColumnDescriptor, Container, ContainerWriter};
 use crate::{PackedColumn, Result};
@@ -16,13 +17,23 @@ pub(crate) struct TextsDescriptor {
 }
 
 impl TextsDescriptor {
-    pub fn write<'a>(writer: &mut ContainerWriter, texts: impl Iterator<Item = &'a str> + Clone) -> Self {
+    pub fn write<'a>(writer: &mut ContainerWriter, texts: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
         let end_offsets = texts.clone().scan(0, |offset, text| {
             *offset += text.len() as i64;
             Some(*offset)
         });
         let offsets = writer.write_column(iter::once(0).chain(end_offsets));
-        Self { offsets, bytes: writer.write_bytes(texts.map(str::as_bytes)) }
+        Self { offsets, bytes: writer.write_bytes(texts) }
+    }
+
+    /// Writes the strings at the indexes in `range`.
+    pub fn copy(writer: &mut ContainerWriter, texts: Dictionary, range: Range<usize>) -> Self {
+        let byte_range = texts.offsets.get_offset_range(range.clone());
+        let offsets = texts.offsets.iter_range(range.start..range.end + 1);
+        Self {
+            offsets: writer.write_column(offsets.map(|offset| offset.wrapping_sub(byte_range.start as i64))),
+            bytes: writer.write_bytes(texts.bytes.get(byte_range).into_iter()),
+        }
     }
 
     #[inline]
@@ -61,6 +72,17 @@ impl<'a> Dictionary<'a> {
         self.try_get(index).unwrap_or_default()
     }
 
+    /// Returns the encoded size.
+    pub(crate) fn byte_count(&self) -> usize {
+        self.bytes.len() + self.len() * self.offsets.width() as usize / 8
+    }
+
+    /// Like [`Self::get`], without checking that the bytes are UTF-8.
+    #[inline]
+    pub(crate) fn get_bytes(&self, index: usize) -> &'a [u8] {
+        self.bytes.get(self.offsets.get_offset_range(index..index + 1)).unwrap_or_default()
+    }
+
     /// Returns the entry at `index` if its offsets are in bounds and it is UTF-8.
     #[inline]
     pub(crate) fn try_get(&self, index: usize) -> Option<&'a str> {
@@ -76,20 +98,37 @@ pub(crate) struct IdsDescriptor {
 }
 
 impl IdsDescriptor {
-    /// Writes the ids of `rows`.
-    pub fn write(writer: &mut ContainerWriter, ids: &IdColumn, rows: &[u32]) -> Self {
-        if ids.texts.is_empty() {
-            let words = writer.write_column(rows.iter().map(|&row| ids.words[row as usize] as i64));
-            return Self { words, texts: None };
+    /// Writes the ids of `words`, whose text indexes refer to `texts`.
+    pub fn write(writer: &mut ContainerWriter, words: impl Iterator<Item = u64>, texts: &TextColumn) -> Self {
+        if texts.is_empty() {
+            return Self { words: writer.write_column(words.map(|word| word as i64)), texts: None };
         }
-        let mut selected = IdColumn::default();
-        rows.iter().for_each(|&row| selected.push(ids.get(row as usize)));
-        let words = if selected.texts.len() == rows.len() {
-            ColumnDescriptor::constant(rows.len(), IdColumn::TEXT_TAG as i64)
+        Self::write_with_texts(writer, words.map(|word| IdColumn::decode_word(word, |index| texts.get(index))))
+    }
+
+    /// Writes the ids at the indexes in `range`.
+    pub fn copy(writer: &mut ContainerWriter, ids: StoredIds, range: Range<usize>) -> Self {
+        if ids.texts.is_empty() {
+            Self { words: writer.copy_column(ids.words, range), texts: None }
+        } else if ids.texts.len() == ids.words.len() {
+            Self {
+                words: writer.copy_column(ids.words, range.clone()),
+                texts: Some(TextsDescriptor::copy(writer, ids.texts, range)),
+            }
         } else {
-            writer.write_column(selected.words.iter().map(|&word| word as i64))
+            Self::write_with_texts(writer, range.map(|index| ids.get(index)))
+        }
+    }
+
+    fn write_with_texts<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = Id<'a>>) -> Self {
+        let mut column = IdColumn::default();
+        ids.for_each(|id| column.push(id));
+        let words = if column.texts.len() == column.len() {
+            ColumnDescriptor::constant(column.len(), IdColumn::TEXT_TAG as i64)
+        } else {
+            writer.write_column(column.words.iter().map(|&word| word as i64))
         };
-        let texts = (0..selected.texts.len()).map(|index| selected.texts.get(index));
+        let texts = (0..column.texts.len()).map(|index| column.texts.get(index).as_bytes());
         Self { words, texts: Some(TextsDescriptor::write(writer, texts)) }
     }
 

@@ -9,6 +9,7 @@
 //! its descriptor, so a scan verifies only the columns that it reads. Readers ignore bytes after the footer fields
 //! that they know, so a later release can append optional fields without changing the version.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, Bytes};
@@ -16,7 +17,7 @@ use crc32c::{crc32c, crc32c_append};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::packed::{PADDING_BYTES, PackedColumn, Packing, pack_values};
+use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
 use crate::{Result, StorageError};
 
 const FORMAT_VERSION: u32 = 1;
@@ -127,12 +128,23 @@ pub(crate) struct ContainerWriter {
 }
 
 impl ContainerWriter {
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { buffer: Vec::with_capacity(byte_count + byte_count / 4), ..Self::default() }
+    }
+
+    /// Appends the values of `column` at the indexes in `range`, with their packing unchanged.
+    pub fn copy_column(&mut self, column: PackedColumn, range: Range<usize>) -> ColumnDescriptor {
+        let start = self.buffer.len();
+        let packing = copy_bits(column, range, &mut self.buffer);
+        self.describe_column(start, packing)
+    }
+
     /// Appends a packed column.
     pub fn write_column(&mut self, values: impl Iterator<Item = i64>) -> ColumnDescriptor {
         self.values.clear();
         self.values.extend(values);
         let start = self.buffer.len();
-        let packing = pack_values(&self.values, &mut self.buffer);
+        let packing = pack_values(&mut self.values, &mut self.buffer);
         self.describe_column(start, packing)
     }
 

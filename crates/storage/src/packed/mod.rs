@@ -12,7 +12,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use userseq_model::HashRange;
 
-pub(crate) use encode::pack_values;
+pub(crate) use encode::{copy_bits, pack_values};
 
 /// The number of readable bytes that follow every packed column.
 pub const PADDING_BYTES: usize = 64;

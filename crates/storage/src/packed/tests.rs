@@ -5,7 +5,7 @@ use super::{PADDING_BYTES, PackedColumn, pack_values};
 
 fn with_packed<T>(values: &[i64], check: impl FnOnce(PackedColumn) -> T) -> T {
     let mut bytes = Vec::new();
-    let packing = pack_values(values, &mut bytes);
+    let packing = pack_values(&mut values.to_vec(), &mut bytes);
     bytes.extend([0xFF; PADDING_BYTES]);
     check(PackedColumn::new(&bytes, packing))
 }
@@ -16,7 +16,7 @@ fn values_of_every_width_and_scale_round_trip() {
     for width in 0..=64 {
         for scale in [1, 3, 1000, 1 << 20] {
             let base: i64 = rng.random();
-            let values: Vec<i64> = (0..rng.random_range(0..100))
+            let values: Vec<i64> = (0..rng.random_range(0..200))
                 .map(|_| rng.random::<u64>().checked_shr(64 - width).unwrap_or(0))
                 .map(|raw| base.wrapping_add(raw.wrapping_mul(scale) as i64))
                 .collect();

@@ -1,5 +1,6 @@
 //! The form in which events travel and are logged: rows grouped by user in hash order, otherwise in input order.
 
+mod cut;
 mod validate;
 
 use std::ops::Range;
@@ -16,6 +17,7 @@ use crate::{Result, StorageError};
 /// The most rows of one slice.
 pub const MAX_SLICE_ROWS: usize = 1 << 25;
 
+const TYPICAL_ROW_BYTES: usize = 20;
 const SLICE_MAGIC: Magic = *b"USQS";
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -49,10 +51,11 @@ impl Slice {
             schema.add_property(name, column.property_type()).map_err(|error| StorageError::Invalid(error.message))?;
         }
         let mut table = Table::new(schema.properties);
+        table.reserve_rows(row_count);
         for (batch, batch_index) in batches.iter().zip(0..) {
             table.append_batch(batch, batch_index)?;
         }
-        Self::encode(&table, HashRange::FULL)
+        Self::encode(&mut table, HashRange::FULL)
     }
 
     /// Opens encoded bytes without copying them, and verifies their checksums.
@@ -82,23 +85,16 @@ impl Slice {
         Ok(self.container.read_column(&self.footer.user_offsets)?.get_offset_range(self.find_users(range)?).len())
     }
 
-    /// Returns the rows whose user hash is in `range`. It costs nothing if `range` covers the slice's range.
-    pub fn cut(&self, range: HashRange) -> Result<Self> {
-        if range.covers(self.hash_range()) {
-            return Ok(self.clone());
-        }
-        Self::encode(&self.read_table(range)?, range.intersect(self.hash_range()).unwrap_or(range))
-    }
-
     /// Returns the slice without the rows of the batches at `batch_indexes` in [`Self::from_batches`].
     pub fn without_batches(&self, batch_indexes: &[usize]) -> Result<Self> {
         if batch_indexes.is_empty() {
             return Ok(self.clone());
         }
         let excluded: hashbrown::HashSet<usize> = batch_indexes.iter().copied().collect();
-        let mut table = self.read_table(self.hash_range())?;
+        let mut table = Table::new(self.footer.dictionaries.list_properties());
+        SourceReader::new(&Source::Slice(self), &table, HashRange::FULL)?.read_range(HashRange::FULL, &mut table)?;
         table.exclude_origins(|origin| excluded.contains(&(origin as usize)));
-        Self::encode(&table, self.hash_range())
+        Self::encode(&mut table, self.hash_range())
     }
 
     pub(crate) fn find_users(&self, range: HashRange) -> Result<Range<usize>> {
@@ -116,15 +112,9 @@ impl Slice {
         Ok(Self { container: Arc::new(container), footer: Arc::new(footer) })
     }
 
-    fn read_table(&self, range: HashRange) -> Result<Table> {
-        let mut table = Table::new(self.footer.dictionaries.list_properties());
-        SourceReader::new(&Source::Slice(self), &table, range)?.read_range(range, &mut table)?;
-        Ok(table)
-    }
-
-    pub(crate) fn encode(table: &Table, hash_range: HashRange) -> Result<Self> {
-        let groups = table.group_by_user();
-        let mut writer = ContainerWriter::default();
+    pub(crate) fn encode(table: &mut Table, hash_range: HashRange) -> Result<Self> {
+        let groups = table.take_user_groups();
+        let mut writer = ContainerWriter::with_capacity(groups.rows.len() * TYPICAL_ROW_BYTES);
         let (user_hashes, user_ids) = table.write_users(&mut writer, &groups.users);
         let footer = SliceFooter {
             hash_range,
