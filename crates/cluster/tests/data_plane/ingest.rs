@@ -1,0 +1,169 @@
+//! Live batches, the log and back-pressure.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tokio::time::sleep;
+use userseq_model::{ErrorCode, PropertyColumn, PropertyType, Value};
+use userseq_reference::{Commit, CommitKind};
+
+use crate::harness::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_single_node_ingests_loads_compacts_and_survives_power_loss() {
+    let mut cluster = Cluster::start(1, create_config()).await;
+    cluster.ingest(0, 0..200).await;
+    cluster.load(0, 100..400).await;
+    cluster.ingest(0, 350..450).await;
+    cluster.cut_power(0).await;
+    cluster.start_node(0).await;
+    cluster.check_events().await;
+    cluster.node(0).compact(DATASET).await.unwrap();
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn acknowledged_batches_survive_a_power_loss_of_every_node() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    for round in 0..12 {
+        cluster.ingest(round as usize % 3, round * 20..round * 20 + 50).await;
+        sleep(Duration::from_millis(700)).await;
+    }
+    cluster.ingest(0, 900..910).await;
+    for index in 0..3 {
+        cluster.cut_power(index).await;
+    }
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_batches_share_a_segment_and_a_repeated_key_adds_nothing() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let first_sequence = cluster.ingest(1, 0..10).await;
+    let requests = [
+        (vec![create_batch(10..50, 1)], "a"),
+        (vec![create_batch(50..90, 2)], "commit 0"),
+        (vec![create_batch(40..60, 3)], "b"),
+        (vec![create_batch(90..99, 4), create_batch(99..120, 4)], "a"),
+        (vec![create_batch(120..130, 5), create_batch(125..140, 6)], "c"),
+    ];
+    let calls = requests.iter().map(|(batches, key)| cluster.node(0).ingest(DATASET, batches.clone(), Some(key)));
+    let sequences: Vec<u64> = try_join_all(calls).await.unwrap().iter().map(|receipt| receipt.sequence).collect();
+    assert_eq!((sequences[1], sequences[3]), (first_sequence, sequences[0]));
+    sleep(Duration::from_millis(500)).await;
+    assert!(cluster.get_state().segments.values().any(|segment| segment.batches.len() == 3));
+    for index in [0, 2, 4] {
+        let batches = requests[index].0.clone();
+        cluster.commits.push(Commit { sequence: sequences[index], kind: CommitKind::Live, batches });
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn datasets_share_the_log_and_keep_their_events_apart() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..50).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.node(1).put_dataset("other", create_schema().properties, None).await.unwrap();
+    cluster.node(2).ingest("other", vec![create_batch(40..70, 9)], None).await.unwrap();
+    cluster.ingest(2, 50..60).await;
+    cluster.check_events().await;
+    assert_eq!(read_events(cluster.node(0).export("other", None).await.unwrap()).await.unwrap().len(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_dataset_or_property_is_rejected_by_name() {
+    let cluster = Cluster::start(1, create_config()).await;
+    let error = cluster.node(0).ingest("missing", vec![create_batch(0..1, 0)], None).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::NotFound);
+    for (name, expected) in [("color", "unknown property \"color\""), ("version", "has type integer")] {
+        let mut batch = create_batch(0..1, 0);
+        let column = PropertyColumn::from_values(PropertyType::Boolean, [Value::Boolean(true)].iter());
+        batch.properties = vec![(name.to_owned(), column)];
+        let error = cluster.node(0).ingest(DATASET, vec![batch], None).await.unwrap_err();
+        assert!(error.code == ErrorCode::InvalidRequest && error.message.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_gets_a_stand_in_when_a_holder_is_unreachable() {
+    let mut cluster = Cluster::start(6, create_config()).await;
+    let get_holders = async |cluster: &mut Cluster, event_ids| {
+        let sequence = cluster.ingest(0, event_ids).await;
+        wait_until("the commit is known", async || cluster.get_state().last_sequence >= sequence).await;
+        let state = cluster.get_state();
+        state.segments.values().find(|segment| segment.batches[0].sequence == Some(sequence)).unwrap().holders.clone()
+    };
+    let own_id = cluster.node(0).catalog().node_id();
+    let first_holders = get_holders(&mut cluster, 0..10).await;
+    let state = cluster.get_state();
+    let lost_holder = *first_holders.iter().find(|id| **id != own_id && Some(**id) != state.leader).unwrap();
+    cluster.network.block_link(&Cluster::get_address(0), &state.members[&lost_holder].peer.address);
+    let holders = get_holders(&mut cluster, 10..20).await;
+    assert!(holders.len() == 3 && !holders.contains(&lost_holder), "{holders:?}");
+    cluster.network.unblock_links();
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_are_deleted_below_the_log_floor_and_compaction_frees_the_delta() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.load(0, 0..100).await;
+    for round in 0..20 {
+        cluster.ingest(1, round * 5..round * 5 + 20).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    cluster.node(2).compact(DATASET).await.unwrap();
+    for index in 0..3 {
+        let count_runs = || cluster.list_files(index, "replicas/").iter().filter(|path| path.ends_with(".run")).count();
+        let is_collected = async || cluster.list_files(index, "slices/").is_empty() && count_runs() == 2;
+        wait_until("only one base run per partition is left", is_collected).await;
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_queue_refuses_batches_and_then_recovers() {
+    let mut config = create_config();
+    config.settings.max_pending_event_count = 250;
+    let mut cluster = Cluster::start(3, config).await;
+    let batches: Vec<_> = (0..4).map(|index| vec![create_batch(index * 100..index * 100 + 100, 0)]).collect();
+    let results = join_all(batches.iter().map(|batches| cluster.node(0).ingest(DATASET, batches.clone(), None))).await;
+    let codes: Vec<_> = results.iter().map(|result| result.as_ref().err().map(|error| error.code)).collect();
+    assert_eq!(codes, [None, None, Some(ErrorCode::Overloaded), Some(ErrorCode::Overloaded)]);
+    for (receipt, batches) in results.into_iter().flatten().zip(batches) {
+        cluster.commits.push(Commit { sequence: receipt.sequence, kind: CommitKind::Live, batches });
+    }
+    cluster.ingest(0, 1000..2000).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_are_refused_before_the_disks_fill() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    for disk in &cluster.disks {
+        disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes));
+    }
+    let error = cluster.node(0).ingest(DATASET, vec![create_batch(0..100, 0)], None).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(None));
+    cluster.ingest(0, 50..60).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_keeps_its_snapshot_beyond_the_retention() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let sequence = cluster.ingest(0, 0..500).await;
+    cluster.check_events().await;
+    let export = cluster.node(1).export(DATASET, Some(sequence)).await.unwrap();
+    cluster.load(0, 0..600).await;
+    cluster.node(0).compact(DATASET).await.unwrap();
+    sleep(Duration::from_secs(200)).await;
+    let error = cluster.node(1).export(DATASET, Some(sequence)).await.err().unwrap();
+    assert_eq!(error.code, ErrorCode::SnapshotExpired);
+    cluster.compare_events(&read_events(export).await.unwrap(), sequence);
+}

@@ -1,0 +1,97 @@
+//! Bulk loads.
+
+use std::time::Duration;
+
+use userseq_catalog::LoadPart;
+use userseq_cluster::SliceAddress;
+use userseq_model::ErrorCode;
+
+use crate::harness::*;
+
+const FIRST_SLICE: SliceAddress = SliceAddress { part: 0, attempt: 1, slice_index: 0 };
+
+#[tokio::test(start_paused = true)]
+async fn parts_are_ordered_by_number_and_the_first_finished_attempt_counts() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..150).await;
+    let load_id = cluster.node(0).begin_load(DATASET, Some("nightly")).await.unwrap().load_id;
+    let parts = [vec![create_batch(100..200, 10), create_batch(190..210, 11)], vec![create_batch(150..300, 20)]];
+    cluster.node(1).add_load_slice(load_id, FIRST_SLICE, encode_slice(&create_batch(500..600, 30))).await.unwrap();
+    cluster.stage_part(2, load_id, 5, 2, &parts[1]).await;
+    cluster.stage_part(1, load_id, 0, 3, &parts[0]).await;
+    cluster.stage_part(0, load_id, 0, 4, &[create_batch(600..700, 40)]).await;
+    cluster.stage_part(0, load_id, 9, 5, &[]).await;
+    cluster.check_events().await;
+
+    let resumed_load = cluster.node(2).begin_load(DATASET, Some("nightly")).await.unwrap();
+    assert_eq!((resumed_load.load_id, resumed_load.finished_parts), (load_id, vec![0, 5, 9]));
+    let sequence = cluster.commit_load(1, (load_id, parts.concat())).await;
+    let receipt = cluster.node(2).commit_load(load_id).await.unwrap();
+    assert_eq!((receipt.sequence, receipt.event_count), (sequence, 270));
+    assert_eq!(cluster.node(0).begin_load(DATASET, Some("nightly")).await.unwrap().committed, Some(receipt));
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_missed_the_staging_copies_it_from_a_peer() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.cut_power(2).await;
+    let load = cluster.stage_load(0, 0..300).await;
+    cluster.start_node(2).await;
+    cluster.wait_until_healthy().await;
+    cluster.cut_power(1).await;
+    cluster.commit_load(0, load).await;
+    cluster.check_events().await;
+    cluster.start_node(1).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_survives_splits_and_moves_between_its_staging_and_its_commit() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..100).await;
+    let load = cluster.stage_load(0, 50..400).await;
+    for _ in 0..6 {
+        cluster.add_node().await;
+    }
+    let is_spread = async || cluster.node(0).get_status().await.unwrap().nodes.iter().all(|node| node.event_count > 0);
+    wait_until("nine nodes have joined", async || cluster.get_state().members.len() == 9).await;
+    wait_until("every node stores events", is_spread).await;
+    cluster.commit_load(7, load).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborted_and_abandoned_loads_leave_nothing() {
+    let mut config = create_config();
+    config.catalog.load_timeout = Duration::from_secs(20);
+    let cluster = Cluster::start(3, config).await;
+    let (aborted_id, _) = cluster.stage_load(0, 0..100).await;
+    let (abandoned_id, _) = cluster.stage_load(1, 100..200).await;
+    assert_eq!(cluster.list_files(2, "slices/").len(), 4);
+    cluster.node(2).abort_load(aborted_id).await.unwrap();
+    let is_collected = async || (0..3).all(|index| cluster.list_files(index, "slices/").is_empty());
+    wait_until("the staged slices are deleted", is_collected).await;
+    for load_id in [aborted_id, abandoned_id] {
+        assert_eq!(cluster.node(0).commit_load(load_id).await.unwrap_err().code, ErrorCode::NotFound);
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_with_a_missing_or_malformed_slice_is_rejected_and_delays_no_live_batch() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let node = cluster.node(0).clone();
+    let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+    let slice = encode_slice(&create_batch(0..100, 0));
+    let error = node.add_load_slice(load_id, FIRST_SLICE, slice.slice(1..)).await.unwrap_err();
+    assert!(error.code == ErrorCode::InvalidRequest && error.message.contains("slice 0 of part 0"), "{error}");
+
+    node.add_load_slice(load_id, FIRST_SLICE, slice).await.unwrap();
+    node.finish_load_part(load_id, 0, LoadPart { attempt: 1, slice_count: 2, event_count: 200 }).await.unwrap();
+    let error = node.commit_load(load_id).await.unwrap_err();
+    assert!(error.code == ErrorCode::InvalidRequest && error.message.contains("slice 1 of part 0"), "{error}");
+    cluster.ingest(1, 0..10).await;
+    cluster.load(2, 5..20).await;
+    cluster.check_events().await;
+}

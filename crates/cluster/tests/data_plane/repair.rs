@@ -1,0 +1,152 @@
+//! Outages, old, empty, damaged and failing disks, and changes of the cluster's size.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use userseq_storage::{Disk, MemoryDisk};
+
+use crate::harness::*;
+
+/// Starts a cluster whose first events exist only in its replicas, so that a new replica must copy a peer.
+async fn start_truncated_cluster(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(node_count, create_config()).await;
+    cluster.load(0, 0..400).await;
+    cluster.ingest(0, 350..500).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster
+}
+
+fn list_store_directories(cluster: &Cluster, index: usize) -> BTreeSet<String> {
+    cluster.disks[index].list("replicas").unwrap().into_iter().collect()
+}
+
+async fn wait_until_stores_are_replaced(cluster: &Cluster, index: usize, old_directories: &BTreeSet<String>) {
+    let is_replaced = async || list_store_directories(cluster, index).is_disjoint(old_directories);
+    wait_until("the stores are replaced", is_replaced).await;
+    cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_continue_through_a_short_outage_which_moves_no_replica() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let directories = list_store_directories(&cluster, 0);
+    cluster.cut_power(0).await;
+    cluster.ingest(1, 500..600).await;
+    cluster.load(2, 550..700).await;
+    cluster.check_events().await;
+    cluster.start_node(0).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.check_events().await;
+    assert_eq!(list_store_directories(&cluster, 0), directories);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_an_old_disk_copies_its_replicas_from_a_peer() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let (old_disk, directories) = (cluster.disks[1].fork(), list_store_directories(&cluster, 1));
+    cluster.load(0, 450..700).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.ingest(1, 700..800).await;
+    cluster.restart_on_disk(1, old_disk).await;
+    cluster.check_events().await;
+    wait_until_stores_are_replaced(&cluster, 1, &directories).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_data_survives_emptying_every_disk_in_turn() {
+    let mut cluster = start_truncated_cluster(3).await;
+    for index in 0..3 {
+        let first_id = 500 + index as i64 * 50;
+        cluster.ingest(index, first_id..first_id + 50).await;
+        cluster.restart_on_disk(index, MemoryDisk::new()).await;
+        cluster.wait_until_healthy().await;
+        wait_until("the old member is forgotten", async || cluster.get_state().members.len() == 3).await;
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_finds_damaged_files_and_the_replica_is_rebuilt() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let directories = list_store_directories(&cluster, 2);
+    for path in cluster.list_files(2, "replicas/").iter().filter(|path| path.ends_with(".run")) {
+        cluster.disks[2].corrupt_byte(path, 0).unwrap();
+    }
+    wait_until_stores_are_replaced(&cluster, 2, &directories).await;
+    cluster.ingest(2, 0..600).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_manifest_and_damaged_segments_are_replaced_at_a_restart() {
+    let mut cluster = start_truncated_cluster(3).await;
+    let directories = list_store_directories(&cluster, 2);
+    cluster.ingest(2, 500..600).await;
+    cluster.cut_power(2).await;
+    let manifests = cluster.list_files(2, "replicas/").into_iter().filter(|path| path.ends_with("manifest"));
+    for path in manifests.chain(cluster.list_files(2, "slices/")) {
+        cluster.disks[2].corrupt_byte(&path, 8).unwrap();
+    }
+    cluster.start_node(2).await;
+    wait_until_stores_are_replaced(&cluster, 2, &directories).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_takes_only_its_node_out_of_service() {
+    let mut cluster = start_truncated_cluster(3).await;
+    cluster.disks[1].set_capacity(Some(0));
+    cluster.ingest(0, 500..600).await;
+    let node_id = cluster.node(1).catalog().node_id();
+    wait_until("the node is down", async || !cluster.get_state().is_up(node_id)).await;
+    assert!(cluster.node(1).check_ready().is_err());
+    cluster.load(2, 550..700).await;
+    cluster.cut_power(1).await;
+    cluster.check_events().await;
+    cluster.disks[1].set_capacity(None);
+    cluster.start_node(1).await;
+    cluster.wait_until_healthy().await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_segments_and_replicas_of_a_lost_node_are_rebuilt_elsewhere() {
+    let mut config = create_config();
+    config.settings.flush_interval = Duration::from_secs(3600);
+    let mut cluster = Cluster::start(4, config).await;
+    cluster.ingest(1, 0..300).await;
+    let lost_id = cluster.node(1).catalog().node_id();
+    cluster.check_events().await;
+    assert!(cluster.get_state().segments.values().all(|segment| segment.holders.contains(&lost_id)));
+    cluster.cut_power(1).await;
+    let is_rebuilt = async || {
+        let state = cluster.get_state();
+        let segment = state.segments.values().next().unwrap();
+        let has_moved = state.placement.partitions.iter().all(|partition| !partition.is_stored_on(lost_id));
+        has_moved && segment.holders.len() == 3 && !segment.holders.contains(&lost_id)
+    };
+    wait_until("nothing refers to the lost node", is_rebuilt).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_grows_from_one_node_and_shrinks_again_under_writes() {
+    let mut cluster = start_truncated_cluster(1).await;
+    for index in 1..9 {
+        cluster.add_node().await;
+        cluster.ingest(index, index as i64 * 100..index as i64 * 100 + 150).await;
+        sleep(Duration::from_secs(2)).await;
+    }
+    cluster.wait_until_healthy().await;
+    cluster.check_events().await;
+    for index in 0..8 {
+        cluster.ingest(index, 1000 + index as i64 * 50..1100 + index as i64 * 50).await;
+        retry(async || cluster.node(8).remove_node(&Cluster::get_address(index)).await).await;
+        wait_until("the removed node is empty", async || cluster.list_files(index, "replicas/").is_empty()).await;
+        cluster.cut_power(index).await;
+    }
+    cluster.load(8, 0..100).await;
+    cluster.check_events().await;
+}
