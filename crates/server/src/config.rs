@@ -22,3 +22,19 @@ pub struct NodeConfig {
     /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
     pub secret_file: Option<PathBuf>,
 }
+
+impl NodeConfig {
+    /// Returns the settings of a node that listens on a free loopback port and joins nobody.
+    pub fn new(data_directory: PathBuf) -> Self {
+        Self {
+            data_directory,
+            listen: "127.0.0.1:0".to_owned(),
+            advertise: "127.0.0.1:0".to_owned(),
+            join: Vec::new(),
+            zone: "default".to_owned(),
+            thread_count: None,
+            memory_limit: None,
+            secret_file: None,
+        }
+    }
+}

@@ -81,13 +81,10 @@ impl Server {
     /// Starts to serve. The node joins its cluster in the background.
     pub async fn start(config: NodeConfig) -> Result<Self, ServerError> {
         let secret = config.secret_file.as_deref().map(ClusterSecret::read_file).transpose()?;
-        let listen_address = resolve_address("--listen", &config.listen, secret.is_some()).await?;
         if secret.is_none() {
-            resolve_address("--advertise", &config.advertise, false).await?;
-            for address in &config.join {
-                resolve_address("--join", address, false).await?;
-            }
+            require_loopback(&config).await?;
         }
+        let listen_address = resolve_address("--listen", &config.listen).await?;
         let (listener, bound_port) = bind_listener(listen_address).map_err(with_address("--listen", &config.listen))?;
         let (host, port) = split_address(&config.advertise).map_err(with_address("--advertise", &config.advertise))?;
         let address = format!("{host}:{}", if port == 0 { bound_port } else { port });
@@ -145,13 +142,23 @@ fn split_address(address: &str) -> io::Result<(&str, u16)> {
     parts.filter(|(host, _)| !host.is_empty()).ok_or_else(|| io::Error::other("expected HOST:PORT"))
 }
 
-async fn resolve_address(option: &'static str, address: &str, has_secret: bool) -> Result<SocketAddr, ServerError> {
-    let resolved: Vec<SocketAddr> =
-        tokio::net::lookup_host(address).await.map_err(with_address(option, address))?.collect();
-    if !has_secret && !resolved.iter().all(|resolved| resolved.ip().is_loopback()) {
-        return Err(ServerError::MissingSecret { option, address: address.to_owned() });
+async fn resolve_address(option: &'static str, address: &str) -> Result<SocketAddr, ServerError> {
+    let resolved = tokio::net::lookup_host(address).await;
+    let first = resolved.and_then(|mut addresses| addresses.next().ok_or(io::ErrorKind::NotFound.into()));
+    first.map_err(with_address(option, address))
+}
+
+async fn require_loopback(config: &NodeConfig) -> Result<(), ServerError> {
+    let join_addresses = config.join.iter().map(|address| ("--join", address));
+    for (option, address) in
+        [("--listen", &config.listen), ("--advertise", &config.advertise)].into_iter().chain(join_addresses)
+    {
+        let mut resolved = tokio::net::lookup_host(address).await.map_err(with_address(option, address))?;
+        if !resolved.all(|resolved| resolved.ip().is_loopback()) {
+            return Err(ServerError::MissingSecret { option, address: address.clone() });
+        }
     }
-    resolved.first().copied().ok_or_else(|| with_address(option, address)(io::ErrorKind::NotFound.into()))
+    Ok(())
 }
 
 /// Returns the listener and its port.
@@ -161,4 +168,30 @@ fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, u16)> {
     socket.bind(address)?;
     let port = socket.local_addr()?.port();
     Ok((socket.listen(LISTEN_BACKLOG)?, port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Calls only the check, which opens no socket.
+    #[tokio::test]
+    async fn every_address_must_be_loopback() {
+        let find_refused_option = async |listen: &str, advertise: &str, join: &str| {
+            let config = NodeConfig {
+                listen: listen.to_owned(),
+                advertise: advertise.to_owned(),
+                join: vec![join.to_owned()],
+                ..NodeConfig::new(PathBuf::new())
+            };
+            require_loopback(&config).await.err().map(|error| match error {
+                ServerError::MissingSecret { option, .. } => option,
+                error => panic!("unexpected error: {error}"),
+            })
+        };
+        assert_eq!(find_refused_option("127.0.0.1:1", "localhost:1", "[::1]:1").await, None);
+        assert_eq!(find_refused_option("0.0.0.0:1", "127.0.0.1:1", "127.0.0.1:1").await, Some("--listen"));
+        assert_eq!(find_refused_option("127.0.0.1:1", "[::]:1", "127.0.0.1:1").await, Some("--advertise"));
+        assert_eq!(find_refused_option("127.0.0.1:1", "127.0.0.1:1", "0.0.0.0:1").await, Some("--join"));
+    }
 }

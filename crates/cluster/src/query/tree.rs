@@ -153,7 +153,15 @@ impl Tree {
         };
         let hedge = async {
             tokio::time::sleep_until(*hedge_time.wait().await).await;
-            if node_error.initialized() { None } else { self.hedge_call(round, call, exclusions).await }
+            let mut retry_delay = MIN_HEDGE_DELAY;
+            while !node_error.initialized() && round.priority != Priority::Hedge {
+                if let Some(aggregate) = self.hedge_call(round, call, exclusions).await {
+                    return Some(aggregate);
+                }
+                retry_delay *= 2;
+                tokio::time::sleep(retry_delay).await;
+            }
+            None
         };
         tokio::select! {
             biased;
@@ -173,8 +181,9 @@ impl Tree {
         }
     }
 
+    /// Returns `None` if the budget is spent, or if the other replicas are busy or down.
     async fn hedge_call(&self, round: &Round, call: &Call, exclusions: &Exclusions) -> Option<Aggregate> {
-        if round.priority == Priority::Hedge || !self.health.try_acquire_hedge() {
+        if !self.health.try_acquire_hedge() {
             return None;
         }
         let round = Round { priority: Priority::Hedge, ..round.clone() };

@@ -19,7 +19,7 @@ use crate::listener::ConnectionInfo;
 use crate::security::Claims;
 
 /// The tracing target of the audit log.
-pub(super) const AUDIT_TARGET: &str = "audit";
+pub(super) const AUDIT_TARGET: &str = "userseq::audit";
 /// The conventional status of a request whose client left before the response.
 const CLIENT_CLOSED_STATUS: u16 = 499;
 

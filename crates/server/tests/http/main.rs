@@ -1,0 +1,9 @@
+//! The HTTP interface, against nodes that run in this process on loopback ports and temporary directories.
+
+mod cluster;
+mod events;
+mod harness;
+mod loads;
+mod queries;
+mod requests;
+mod security;
