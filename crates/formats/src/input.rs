@@ -1,4 +1,4 @@
-//! The three ways in which events arrive: a file, a stream and a request body.
+//! Files, which can be read many times, and streams, which can be read once.
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -7,17 +7,15 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, Schema};
+use userseq_model::Schema;
 
-use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::reader::{BlockReader, Descriptor};
-use crate::source::{Source, decompress_bytes};
+use crate::source::Source;
 use crate::survey::{LazySurvey, Survey};
 use crate::{Batches, Error, Format, ReadOptions, Result, Units};
 
 /// The bytes of text in a unit.
 const CHUNK_BYTES: usize = 4 << 20;
-const BODY_NAME: &str = "request body";
 
 /// A file, or bytes in memory, that can be read any number of times.
 #[derive(Clone)]
@@ -100,44 +98,4 @@ fn find_format_by_extension(path: &Path) -> Option<Format> {
 pub fn read_stream(name: &str, reader: Box<dyn Read + Send>, options: &ReadOptions, schema: &Schema) -> Result<Units> {
     let descriptor = Descriptor { name: name.to_owned(), format: None, options: options.clone(), min_chunk_bytes: 1 };
     Units::new(&descriptor, BlockReader::open(&descriptor, reader, None)?, None, schema)
-}
-
-/// The events of a request body.
-#[derive(Debug)]
-pub struct Body {
-    /// The events, in order.
-    pub batches: Vec<EventBatch>,
-    /// See [`Units::has_occurrence_column`].
-    pub has_occurrence_column: bool,
-}
-
-/// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
-pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
-    let bytes = decompress_bytes(bytes, MAX_BODY_BYTES).map_err(|cause| Error::from_read(BODY_NAME, cause))?;
-    let mut units = Input::from_bytes(BODY_NAME, bytes, Some(format), &ReadOptions::default())?.read_units(schema)?;
-    let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
-    for unit in &mut units {
-        for batch in unit?.read_batches() {
-            let batch = batch?;
-            cell_count += (batch.len() * (batch.properties.len() + 4)) as u64;
-            text_byte_count += count_text_bytes(&batch);
-            if cell_count > MAX_BODY_CELL_COUNT || text_byte_count > MAX_BODY_BYTES {
-                let message = format!(
-                    "exceeds the limit of {MAX_BODY_CELL_COUNT} values or {MAX_BODY_BYTES} bytes of text; send smaller batches"
-                );
-                return Err(Error::TooLarge { input: BODY_NAME.to_owned(), message });
-            }
-            batches.push(batch);
-        }
-    }
-    Ok(Body { batches, has_occurrence_column: units.has_occurrence_column() })
-}
-
-fn count_text_bytes(batch: &EventBatch) -> u64 {
-    let dictionaries = batch.properties.iter().filter_map(|(_, column)| match column {
-        userseq_model::PropertyColumn::String(column) => Some(&column.dictionary),
-        _ => None,
-    });
-    let texts = dictionaries.chain([&batch.user_ids.texts, &batch.event_ids.texts, &batch.event_types.dictionary]);
-    texts.map(|text| text.byte_count() as u64).sum()
 }

@@ -9,6 +9,7 @@
 
 mod arrow;
 mod binding;
+mod body;
 mod builder;
 mod check;
 mod error;
@@ -28,10 +29,12 @@ mod text;
 mod unit;
 mod write;
 
+pub use arrow::is_panic_recoverable;
+pub use body::{Body, read_body};
 pub use check::{CheckReport, check_inputs};
 pub use error::{Error, Result, RowError};
 pub use infer::infer_schema;
-pub use input::{Body, Input, read_body, read_stream};
+pub use input::{Input, read_stream};
 pub use options::{DateOrder, DecimalSeparator, Format, ReadOptions};
 pub use rejected::RejectedRows;
 pub use unit::{Batches, Unit, Units};

@@ -30,6 +30,15 @@ impl Format {
         Self::ALL.into_iter().find(|format| format.content_type().eq_ignore_ascii_case(media_type))
     }
 
+    /// Returns the binary format with which `bytes` start, if any.
+    pub(crate) fn from_magic(bytes: &[u8]) -> Option<Self> {
+        match bytes {
+            [b'P', b'A', b'R', b'1', ..] => Some(Self::Parquet),
+            [0xff, 0xff, 0xff, 0xff, ..] | [b'A', b'R', b'R', b'O', b'W', b'1', ..] => Some(Self::Arrow),
+            _ => None,
+        }
+    }
+
     /// The media type.
     pub fn content_type(self) -> &'static str {
         match self {

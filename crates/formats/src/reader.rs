@@ -137,13 +137,11 @@ fn detect_format(descriptor: &Descriptor, magic: &[u8]) -> Result<Option<Format>
         ))
     };
     match magic {
-        [b'P', b'A', b'R', b'1', ..] => Ok(Some(Format::Parquet)),
-        [0xff, 0xff, 0xff, 0xff, ..] | [b'A', b'R', b'R', b'O', b'W', b'1', ..] => Ok(Some(Format::Arrow)),
         [b'P', b'K', 3, 4, ..] | [0xd0, 0xcf, 0x11, 0xe0, ..] => unsupported("this is a workbook or a ZIP archive"),
         [b'B', b'Z', b'h', b'1'..=b'9', b'1', ..] | [0xfd, b'7', b'z', b'X', b'Z', ..] => {
             unsupported("this is a bzip2 or xz file")
         }
-        _ => Ok(descriptor.format),
+        _ => Ok(Format::from_magic(magic).or(descriptor.format)),
     }
 }
 

@@ -71,23 +71,6 @@ impl Content {
     }
 }
 
-/// Returns the decompressed `bytes`, or `FileTooLarge` past `max_byte_count`.
-pub(crate) fn decompress_bytes(bytes: Bytes, max_byte_count: u64) -> io::Result<Bytes> {
-    let content = Content::open(Box::new(Cursor::new(bytes.clone())))?;
-    let decompressed = if content.is_compressed {
-        let mut buffer = Vec::new();
-        content.reader.take(max_byte_count + 1).read_to_end(&mut buffer)?;
-        buffer.into()
-    } else {
-        bytes
-    };
-    if decompressed.len() as u64 > max_byte_count {
-        let message = format!("exceeds the limit of {max_byte_count} bytes after decompression; send smaller batches");
-        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
-    }
-    Ok(decompressed)
-}
-
 fn peek_magic(mut reader: Reader) -> io::Result<(Vec<u8>, Reader)> {
     let mut magic = Vec::new();
     reader.by_ref().take(MAGIC_LENGTH).read_to_end(&mut magic)?;

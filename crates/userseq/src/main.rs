@@ -18,6 +18,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    abort_on_panic();
     match run_command(commands::CommandLine::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -25,6 +26,18 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// A broken invariant in one thread must stop the process, not leave a node running without that thread. The build
+/// cannot use `panic = "abort"` for this, because file decoders report corrupt input by panicking.
+fn abort_on_panic() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !userseq_formats::is_panic_recoverable() {
+            report_panic(panic);
+            std::process::abort();
+        }
+    }));
 }
 
 fn run_command(command_line: commands::CommandLine) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
 use userseq_model::{MICROS_PER_DAY, PropertyType};
 
+use super::panic_guard::run_decoder;
 use crate::parse::Cell;
 
 /// The decimal places of a `decimal` property.
@@ -33,7 +34,11 @@ pub(crate) enum ArrowColumn {
 }
 
 impl ArrowColumn {
-    pub(crate) fn new(field: &Field, array: &ArrayRef) -> Result<Self, ArrowError> {
+    pub(crate) fn new(field: &Field, array: &ArrayRef) -> Result<Self, String> {
+        run_decoder(|| Self::convert(field, array)).map_err(|cause| format!("column {:?}: {cause}", field.name()))
+    }
+
+    fn convert(field: &Field, array: &ArrayRef) -> Result<Self, ArrowError> {
         let cast =
             |data_type| cast_with_options(array, &data_type, &CastOptions { safe: false, ..CastOptions::default() });
         let get_integers = || Ok::<_, ArrowError>(cast(DataType::Int64)?.as_primitive::<Int64Type>().clone());
@@ -60,8 +65,8 @@ impl ArrowColumn {
             {
                 Self::Dictionary(cast(get_dictionary_type())?.as_dictionary().clone())
             }
-            DataType::Dictionary(_, value_type) => Self::new(field, &cast((**value_type).clone())?)?,
-            DataType::RunEndEncoded(_, values) => Self::new(field, &cast(values.data_type().clone())?)?,
+            DataType::Dictionary(_, value_type) => Self::convert(field, &cast((**value_type).clone())?)?,
+            DataType::RunEndEncoded(_, values) => Self::convert(field, &cast(values.data_type().clone())?)?,
             DataType::FixedSizeBinary(16)
                 if field.metadata().get(EXTENSION_TYPE_NAME_KEY).is_some_and(|name| name == "arrow.uuid") =>
             {

@@ -25,8 +25,7 @@ pub(crate) fn convert_record_batch(
     let mut columns = Vec::new();
     for ((field, array), &target) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(targets) {
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
-        let describe = |cause| Error::from_input(&binding.input, format!("column {:?}: {cause}", field.name()));
-        columns.push(column.map_err(describe)?);
+        columns.push(column.map_err(|cause| Error::from_input(&binding.input, cause))?);
     }
     let converter =
         Converter { binding, targets, header: get_header(batch.schema_ref()), columns, row_count: batch.num_rows() };

@@ -13,6 +13,7 @@ use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
 
 use super::get_dictionary_type;
+use super::panic_guard::run_decoder;
 use crate::source::Source;
 use crate::{Error, Result};
 
@@ -26,10 +27,10 @@ pub(crate) struct ParquetFile {
 
 impl ParquetFile {
     pub(crate) fn open(input: &str, source: Source) -> Result<Self> {
-        let metadata = match &source {
+        let metadata = run_decoder(|| match &source {
             Source::File(path) => File::open(&**path).map_err(Into::into).and_then(|file| read_footer(&file)),
             Source::Memory(bytes) => read_footer(bytes),
-        };
+        });
         let describe =
             |cause| Error::from_input(input, format!("not a complete Parquet file; it may be truncated ({cause})"));
         Ok(Self { input: input.into(), source, metadata: metadata.map_err(describe)? })
@@ -43,32 +44,37 @@ impl ParquetFile {
         self.metadata.metadata().row_groups()
     }
 
+    pub(crate) fn count_decompressed_bytes(&self) -> u64 {
+        let chunks = self.row_groups().iter().flat_map(RowGroupMetaData::columns);
+        chunks.map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
+    }
+
     /// Returns the rows of one row group, in batches of `batch_row_count`.
     pub(crate) fn read_row_group(
         &self,
         index: usize,
         batch_row_count: usize,
     ) -> Box<dyn Iterator<Item = Result<RecordBatch>> + Send> {
-        let reader = match &self.source {
+        let reader = run_decoder(|| match &self.source {
             Source::File(path) => {
                 File::open(&**path).map_err(Into::into).and_then(|file| self.build_reader(file, index, batch_row_count))
             }
             Source::Memory(bytes) => self.build_reader(bytes.clone(), index, batch_row_count),
-        };
+        });
         let input = self.input.clone();
         let describe =
             move |cause: String| Error::from_input(&input, format!("Parquet row group {index} is corrupt: {cause}"));
         let mut reader = match reader {
             Ok(reader) => reader,
-            Err(cause) => return Box::new(std::iter::once(Err(describe(cause.to_string())))),
+            Err(cause) => return Box::new(std::iter::once(Err(describe(cause)))),
         };
         let mut unread_row_count = self.row_groups()[index].num_rows();
-        Box::new(std::iter::from_fn(move || match reader.next() {
+        Box::new(std::iter::from_fn(move || match run_decoder(|| reader.next().transpose()).transpose() {
             Some(Ok(batch)) if batch.num_rows() as i64 <= unread_row_count => {
                 unread_row_count -= batch.num_rows() as i64;
                 Some(Ok(batch))
             }
-            Some(Err(cause)) => Some(Err(describe(cause.to_string()))),
+            Some(Err(cause)) => Some(Err(describe(cause))),
             None if unread_row_count == 0 => None,
             _ => Some(Err(describe("its row count differs from the footer's".to_owned()))),
         }))

@@ -149,11 +149,12 @@ fn take_meridiem(scanner: &mut Scanner<'_>) -> Option<i32> {
 #[inline]
 fn parse_offset(text: &str) -> Option<Offset> {
     let mut scanner = Scanner(text);
-    if ["Z", "UTC", "GMT"].iter().any(|name| scanner.take_word(name)) && matches!(scanner.0, "" | "[UTC]") {
+    let has_name = ["Z", "UTC", "GMT"].iter().any(|name| scanner.take_word(name));
+    if has_name && matches!(scanner.0, "" | "[UTC]") {
         return Some(Offset::UTC);
     }
     let sign = if scanner.take_one_of(b"+-")? == b'-' { -1 } else { 1 };
-    let (hours, _) = scanner.take_number(2)?;
+    let (hours, _) = scanner.take_number(2).filter(|(_, length)| *length == 2 || has_name)?;
     let has_colon = scanner.take_one_of(b":").is_some();
     let minutes = match scanner.take_number(2) {
         Some((minutes @ ..60, 2)) => minutes,

@@ -2,8 +2,10 @@
 
 use std::io::Write;
 
+use arrow_array::{ArrayRef, Int64Array, RecordBatch};
+use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
 use proptest::prelude::*;
-use userseq_formats::{Format, read_body};
+use userseq_formats::{Error, Format, read_body};
 
 use crate::round_trip::{build_schema, encode_events, generate_events, get_proptest_config};
 
@@ -53,4 +55,17 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn compression_cannot_hide_the_size_of_a_body() {
+    let zeros: ArrayRef = std::sync::Arc::new(Int64Array::from(vec![0; 1 << 20]));
+    let batch = RecordBatch::try_from_iter([("user_id", zeros)]).unwrap();
+    let options = IpcWriteOptions::default().try_with_compression(Some(arrow_ipc::CompressionType::ZSTD)).unwrap();
+    let mut writer = StreamWriter::try_new_with_options(Vec::new(), &batch.schema(), options).unwrap();
+    (0..33).for_each(|_| writer.write(&batch).unwrap());
+    let result = read_body(writer.into_inner().unwrap().into(), Format::Arrow, &build_schema());
+    assert!(matches!(result, Err(Error::TooLarge { .. })), "{result:?}");
+    let result = read_body(compress_with_gzip(&compress_with_gzip(b"\n")).into(), Format::Csv, &build_schema());
+    assert!(result.unwrap_err().to_string().contains("compressed twice"));
 }

@@ -1,0 +1,86 @@
+//! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
+
+use bytes::Bytes;
+use userseq_model::{EventBatch, PropertyColumn, Schema};
+
+use crate::arrow::{ParquetFile, count_decompressed_stream_bytes};
+use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
+use crate::names::Reserved;
+use crate::source::{Content, Source};
+use crate::{Error, Format, Input, ReadOptions, Result};
+
+const BODY_NAME: &str = "request body";
+
+/// The events of a request body.
+#[derive(Debug)]
+pub struct Body {
+    /// The events, in order.
+    pub batches: Vec<EventBatch>,
+    /// See [`Units::has_occurrence_column`](crate::Units::has_occurrence_column).
+    pub has_occurrence_column: bool,
+}
+
+/// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
+pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
+    let bytes = decompress_body(bytes)?;
+    check_byte_count(count_decoded_bytes(&bytes))?;
+    let mut units = Input::from_bytes(BODY_NAME, bytes, Some(format), &ReadOptions::default())?.read_units(schema)?;
+    let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
+    for unit in &mut units {
+        for batch in unit?.read_batches() {
+            let batch = batch?;
+            cell_count += (batch.len() * (batch.properties.len() + Reserved::ALL.len())) as u64;
+            check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
+            text_byte_count += count_text_bytes(&batch);
+            check_byte_count(text_byte_count)?;
+            batches.push(batch);
+        }
+    }
+    Ok(Body { batches, has_occurrence_column: units.has_occurrence_column() })
+}
+
+/// Removes one layer of gzip or zstd. A second layer is refused, since its size would go unchecked.
+fn decompress_body(bytes: Bytes) -> Result<Bytes> {
+    let describe = |cause| Error::from_read(BODY_NAME, cause);
+    let open = |bytes: &Bytes| Source::Memory(bytes.clone()).open().and_then(Content::open).map_err(describe);
+    let content = open(&bytes)?;
+    if !content.is_compressed {
+        return Ok(bytes);
+    }
+    let mut buffer = Vec::new();
+    std::io::copy(&mut std::io::Read::take(content.reader, MAX_BODY_BYTES + 1), &mut buffer).map_err(describe)?;
+    let bytes = Bytes::from(buffer);
+    if open(&bytes)?.is_compressed { Err(Error::from_input(BODY_NAME, "compressed twice")) } else { Ok(bytes) }
+}
+
+/// Returns the size of `bytes` once the format's own compression is removed, as far as its headers tell.
+fn count_decoded_bytes(bytes: &Bytes) -> u64 {
+    let decoded_byte_count = match Format::from_magic(bytes) {
+        Some(Format::Parquet) => ParquetFile::open(BODY_NAME, Source::Memory(bytes.clone()))
+            .map_or(0, |file| file.count_decompressed_bytes()),
+        Some(Format::Arrow) => count_decompressed_stream_bytes(bytes),
+        _ => 0,
+    };
+    decoded_byte_count.max(bytes.len() as u64)
+}
+
+fn count_text_bytes(batch: &EventBatch) -> u64 {
+    let dictionaries = batch.properties.iter().filter_map(|(_, column)| match column {
+        PropertyColumn::String(column) => Some(&column.dictionary),
+        _ => None,
+    });
+    let texts = dictionaries.chain([&batch.user_ids.texts, &batch.event_ids.texts, &batch.event_types.dictionary]);
+    texts.map(|text| text.byte_count() as u64).sum()
+}
+
+fn check_byte_count(byte_count: u64) -> Result<()> {
+    check_limit(byte_count, MAX_BODY_BYTES, "bytes after decompression")
+}
+
+fn check_limit(count: u64, max_count: u64, unit: &str) -> Result<()> {
+    if count <= max_count {
+        return Ok(());
+    }
+    let message = format!("exceeds the limit of {max_count} {unit}; send smaller batches");
+    Err(Error::TooLarge { input: BODY_NAME.to_owned(), message })
+}
