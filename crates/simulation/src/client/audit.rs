@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Result, bail, ensure};
 use userseq_cluster::Node;
-use userseq_model::Event;
+use userseq_model::{Event, OwnedId};
 use userseq_reference::Dataset;
 
 use super::Client;
@@ -36,11 +36,15 @@ impl Client {
         let commits = self.record.lock().history.list_commits();
         let mut surplus_counts: HashMap<Event, i64> = HashMap::new();
         let expected_events = Dataset::replay(&self.domain.schema, &commits);
-        for (event, count) in expected_events
+        for (mut event, count) in expected_events
             .iter_events(snapshot)
             .map(|event| (event, -1))
             .chain(events.into_iter().map(|event| (event, 1)))
         {
+            if let OwnedId::Derived(occurrence) = &mut event.event_id {
+                // The reference does not number identical rows. Their count is still compared.
+                *occurrence = 0;
+            }
             *surplus_counts.entry(event).or_default() += count;
         }
         surplus_counts.retain(|_, count| *count != 0);

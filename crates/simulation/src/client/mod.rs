@@ -3,6 +3,7 @@
 mod audit;
 mod load;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ struct Record {
     /// Errors that no fault explains.
     unexpected_errors: Vec<String>,
     pending_write_count: usize,
+    /// The machines whose last response was an error.
+    failing_machines: BTreeSet<usize>,
 }
 
 /// The clients of one dataset. Cheap to clone.
@@ -44,7 +47,7 @@ impl Client {
         let domain = Arc::new(cluster.random.with_generator(|random| Domain::generate(random, DOMAIN_SIZE)));
         let history = History::new(domain.schema.clone());
         let record =
-            Record { history, generated_rows: Vec::new(), unexpected_errors: Vec::new(), pending_write_count: 0 };
+            Record { history, generated_rows: Vec::new(), unexpected_errors: Vec::new(), pending_write_count: 0, failing_machines: BTreeSet::new() };
         let client = Self { cluster, dataset, domain, record: Arc::new(Mutex::new(record)) };
         let put_dataset = |node: Node| {
             let schema = client.domain.schema.clone();
@@ -185,7 +188,10 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.cluster.call(index, request).await.inspect_err(|error| {
+        let response = self.cluster.call(index, request).await;
+        self.record.lock().failing_machines.remove(&index);
+        response.inspect_err(|error| {
+            self.record.lock().failing_machines.insert(index);
             tracing::debug!("machine {index} returned {:?}: {error}", error.code);
             if !is_explained_by_fault(error) && !self.cluster.has_failed(index) {
                 self.record
@@ -210,8 +216,13 @@ impl Client {
         }
     }
 
+    /// Like a client that fails over, mostly avoids the machines that fail.
     fn choose_machine(&self) -> usize {
-        self.cluster.random.choose(&self.cluster.list_machines()).expect("the cluster has a machine")
+        let (random, machines) = (&self.cluster.random, self.cluster.list_machines());
+        let mut healthy_machines = machines.clone();
+        healthy_machines.retain(|index| !self.record.lock().failing_machines.contains(index));
+        let healthy_machine = random.choose(&healthy_machines).filter(|_| random.draw_bool(0.9));
+        healthy_machine.or_else(|| random.choose(&machines)).expect("the cluster has a machine")
     }
 
     async fn choose_retry_machine(&self) -> usize {
