@@ -20,10 +20,10 @@ pub struct ClientArguments {
     /// Nodes of the cluster, tried in turn. A cluster with a secret also needs a token in USERSEQ_TOKEN
     #[arg(long = "url", env = "USERSEQ_URL", value_name = "URL[,URL...]", value_delimiter = ',', global = true)]
     pub urls: Vec<String>,
-    /// The form of the output
+    /// Print tables, or the HTTP response as JSON
     #[arg(long, value_enum, default_value = "table", global = true)]
     pub format: OutputFormat,
-    /// How long to retry while the cluster is unreachable or overloaded [default: 30s for writes, 0s for reads]
+    /// How long to retry an unreachable or overloaded cluster [default: 30s for writes, 0s for reads]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, global = true)]
     retry_timeout: Option<Duration>,
 }

@@ -10,9 +10,7 @@ use serde::Serialize;
 /// How a command prints its result.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum OutputFormat {
-    /// Tables for reading in a terminal
     Table,
-    /// The HTTP response, on one line
     Json,
 }
 

@@ -15,6 +15,7 @@ use userseq_generator::{Config, Generator};
 
 use super::generate::parse_count;
 use super::query::render_query;
+use crate::connection::wait_until_visible;
 use crate::local_cluster::{LocalCluster, find_free_ports};
 use crate::output::print_text;
 use crate::progress::start_bar;
@@ -71,6 +72,7 @@ impl DemoArguments {
             let commit = send_live_batch(&client, generator, index).await?;
             (sequence, event_count) = (commit.sequence, event_count + commit.event_count);
         }
+        wait_until_visible(&client, sequence).await;
         let event_count = format_count(event_count);
         print_text(format!(
             "Sent {event_count} live events, some late or duplicated; more arrive during the queries\n"

@@ -107,7 +107,7 @@ impl DataArguments {
 
 #[derive(Args)]
 pub struct GenerateArguments {
-    /// The directory for the files, which have a million events each; - writes one stream to standard output
+    /// The directory for the files, which have up to about a million events each; - writes one stream to standard output
     #[arg(value_name = "DIR")]
     output_directory: PathBuf,
     /// The format of the files

@@ -1,0 +1,60 @@
+//! The benchmark driver, at a scale that only shows whether it works and whether its checks can fail.
+
+use serde_json::{Value, json};
+use userseq_testkit::cluster::wait_until;
+
+use crate::shell::{Shell, assert_contains};
+
+/// Runs a benchmark whose queries must all be answered correctly, and returns its report.
+fn run_bench(shell: &Shell, arguments: &str) -> Value {
+    let report = shell.run_json(&format!("bench {arguments} --events 50000 --query-seed 1"))["run"].take();
+    assert_eq!(report["query_errors"], json!({}));
+    assert_eq!(report["verification"]["mismatches"], json!([]));
+    report
+}
+
+#[test]
+fn every_mode_matches_the_reference_on_what_earlier_runs_left() {
+    let shell = Shell::start_cluster(3);
+    let mix = run_bench(&shell, "mix --queries 30 --rate 20");
+    assert_eq!(mix["queries"][10]["query_count"], 30);
+    assert_eq!(mix["verification"]["answer_count"], 21);
+    assert!(mix["feeds"][0]["visibility_seconds"]["max"].is_f64(), "{mix}");
+
+    let ingest = run_bench(&shell, "ingest --ingest-events 5000 --rate 2");
+    let feeds = ingest["feeds"].as_array().unwrap();
+    assert_eq!(feeds.iter().map(|feed| &feed["event_count"]).collect::<Vec<_>>(), [&json!(5000); 4]);
+
+    let nightly = run_bench(&shell, "nightly --nightly-events 30000 --rate 5");
+    assert_eq!(nightly["nightly_load"]["event_count"], 30_000);
+
+    let dashboard = run_bench(&shell, "dashboard --queries 40 --distinct-queries 10");
+    assert_eq!(dashboard["queries"][10]["query_count"], 40);
+    assert_eq!(dashboard["event_count"], shell.count_events("bench"));
+}
+
+#[test]
+fn a_run_completes_the_feed_of_one_that_was_killed() {
+    let shell = Shell::start_cluster(1);
+    shell.run("bench load --events 50000 --live-batch-size 10");
+    let mut process = shell.spawn("bench mix --rate 0.01");
+    let feed_started = wait_until("the feed has started", || Ok(shell.count_events("bench") > 50_000));
+    process.kill().and_then(|()| process.wait()).unwrap();
+    feed_started.unwrap();
+    assert!(run_bench(&shell, "mix --queries 1 --feed-rate 0")["event_count"].as_u64() > Some(50_000));
+}
+
+#[test]
+fn one_foreign_event_voids_a_run() {
+    let shell = Shell::start_cluster(1);
+    shell.run("bench load --events 50000");
+    shell.write_file("extra.csv", "user_id,timestamp,event_type\nstranger,2026-11-15,click\n");
+    shell.run("ingest bench extra.csv");
+    let output = shell.spawn("bench mix --queries 1 --feed-rate 0").wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let expected_parts = ["has 50000 events, but a query read 50001", "results differ"];
+    assert_contains(&String::from_utf8_lossy(&output.stdout), &expected_parts);
+
+    shell.run("load ads extra.csv");
+    assert_contains(&shell.run_failing("bench --dataset ads"), &["not created by a benchmark"]);
+}

@@ -1,0 +1,99 @@
+//! The commands that run node processes.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use userseq_testkit::cluster::{find_free_ports, wait_until};
+
+use crate::shell::{Shell, assert_contains, format_purchases};
+
+/// A command that runs nodes. A test that fails kills it, and its nodes with it.
+struct Launcher(Child);
+
+impl Launcher {
+    /// Starts the command, and waits for the line that names its URLs. Later commands of `shell` use them.
+    fn start(shell: &mut Shell, arguments: &str) -> Self {
+        let mut launcher = Self(shell.spawn(arguments));
+        let mut lines = BufReader::new(launcher.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        shell.url = lines.find_map(|line| Some(line.split_once("USERSEQ_URL=")?.1.to_owned()));
+        assert!(shell.url.is_some(), "{:?}", launcher.0.stderr.take().map(std::io::read_to_string));
+        launcher
+    }
+
+    fn stop(mut self, signal: Signal) -> Option<i32> {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for Launcher {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+fn is_any_node_listening(shell: &Shell) -> bool {
+    shell.url.as_ref().unwrap().split(',').any(|url| TcpStream::connect(url.trim_start_matches("http://")).is_ok())
+}
+
+#[test]
+fn cluster_start_describes_its_nodes_stops_them_and_reopens() {
+    let mut shell = Shell::create_offline();
+    let port = find_free_ports(3);
+    let arguments = format!("cluster start --nodes 3 --data-dir data --port {port} --threads 1");
+    let launcher = Launcher::start(&mut shell, &arguments);
+    let description: Value = serde_json::from_slice(&fs::read(shell.get_path("data/cluster.json")).unwrap()).unwrap();
+    let last_node = &description["nodes"][2];
+    assert_eq!(last_node["url"], format!("http://127.0.0.1:{}", port + 2));
+    assert_eq!(last_node["data_dir"].as_str(), shell.get_path("data/node-2").canonicalize().unwrap().to_str());
+    assert_contains(&shell.run("status"), &["zone-a", "zone-b", "zone-c", "0 under-replicated, 0 unavailable"]);
+    shell.write_file("a.csv", format_purchases(&[(1, "1.5"), (2, "2")]));
+    shell.run("load ads a.csv");
+
+    assert_eq!(launcher.stop(Signal::TERM), Some(0));
+    assert!(!is_any_node_listening(&shell) && !shell.get_path("data/cluster.json").exists());
+    let launcher = Launcher::start(&mut shell, &arguments);
+    assert_eq!(shell.count_events("ads"), 2);
+    assert_eq!(launcher.stop(Signal::INT), Some(0));
+    assert!(!is_any_node_listening(&shell));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn nodes_end_even_if_cluster_start_is_killed() {
+    let mut shell = Shell::create_offline();
+    let arguments = format!("cluster start --nodes 1 --data-dir data --port {}", find_free_ports(1));
+    assert_eq!(Launcher::start(&mut shell, &arguments).stop(Signal::KILL), None);
+    wait_until("the node ends", || Ok(!is_any_node_listening(&shell))).unwrap();
+}
+
+#[test]
+fn cluster_start_names_a_port_that_is_in_use() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let arguments = format!("cluster start --nodes 1 --data-dir data --port {}", address.port());
+    assert_contains(&Shell::create_offline().run_failing(&arguments), &[&address.to_string(), "in use"]);
+}
+
+#[test]
+fn demo_prints_four_analyses_and_removes_its_files() {
+    let shell = Shell::create_offline();
+    let output = shell.run("demo --events 50000");
+    assert_contains(&output, &["Loaded 50,000 events", "3. purchase", "week 1", "purchase ← /", "time_decay"]);
+    assert_eq!(output.matches(", watermark ").count(), 4, "{output}");
+    assert_eq!(fs::read_dir(shell.get_path("")).unwrap().count(), 0);
+}
+
+#[test]
+fn demo_keeps_running_until_interrupted() {
+    let mut shell = Shell::create_offline();
+    let launcher = Launcher::start(&mut shell, "demo --events 50000 --keep-running");
+    assert!(shell.count_events("ads") > 50_000);
+    assert_eq!(launcher.stop(Signal::INT), Some(0));
+    assert!(!is_any_node_listening(&shell));
+    assert_eq!(fs::read_dir(shell.get_path("")).unwrap().count(), 0);
+}

@@ -1,0 +1,114 @@
+//! Bulk loads and exports.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, assert_contains, format_purchases, wait_for_success};
+
+fn sum_revenue(shell: &Shell) -> Value {
+    shell.query_rows("ads", json!({"type": "count", "sum": "revenue"}))[0]["sum"].take()
+}
+
+#[test]
+fn first_copy_wins_within_a_load_and_a_later_load_corrects_it() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("a.csv", format_purchases(&[(1, "1.5"), (2, "2")]));
+    shell.write_file("b.csv", format_purchases(&[(1, "100")]));
+    let first_commit = shell.run_json("load ads a.csv b.csv --idempotency-key monday");
+    assert_eq!(first_commit["event_count"], 3);
+    assert_eq!(sum_revenue(&shell), 3.5);
+
+    assert!(shell.run_json("load ads b.csv")["sequence"].as_u64() > first_commit["sequence"].as_u64());
+    assert_eq!(shell.run_json("load ads a.csv b.csv --idempotency-key monday"), first_commit);
+    assert_eq!(sum_revenue(&shell), 102);
+}
+
+#[test]
+fn bad_input_is_named_and_leaves_nothing_loaded() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("good.csv", format_purchases(&[(1, "1.5")]));
+    shell.write_file("cut.csv", format_purchases(&[(2, "2")]) + "u3,17934,purchase,3,1\n");
+    assert_contains(&shell.run_failing("load ads good.csv cut.csv"), &["cut.csv", "3", "timestamp", "17934"]);
+    assert_contains(&shell.run_failing("load ads good.csv missing.csv"), &["missing.csv"]);
+    assert_eq!(shell.run_json("dataset list")["datasets"], json!([]));
+
+    shell.run("dataset put ads revenue=decimal");
+    shell.write_file("type.csv", format_purchases(&[(4, "4"), (5, "free")]));
+    assert_contains(&shell.run_failing("load ads good.csv type.csv"), &["type.csv", "revenue", "free"]);
+    shell.write_file("column.csv", "user_id,timestamp,event_type,colour\nu,2026-11-01,click,red\n");
+    assert_contains(&shell.run_failing("load ads good.csv column.csv"), &["column.csv", "colour"]);
+
+    assert_eq!(shell.run_json("load ads type.csv --rejected-rows rejected.ndjson")["event_count"], 1);
+    assert_contains(&fs::read_to_string(shell.get_path("rejected.ndjson")).unwrap(), &["free"]);
+    assert_eq!(sum_revenue(&shell), 4);
+}
+
+#[test]
+fn a_failure_after_the_first_slice_aborts_the_load_and_frees_its_key() {
+    let shell = Shell::start_cluster(1);
+    shell.run("generate . --events 1e6 --bots 0");
+    let complete_file = fs::read(shell.get_path("history-00000.parquet")).unwrap();
+    shell.write_file("cut.parquet", &complete_file[..complete_file.len() / 2]);
+    shell.run("load-begin ads history-00000.parquet");
+    let error = shell.run_failing("load ads history-00000.parquet cut.parquet --idempotency-key monday");
+    assert_contains(&error, &["cut.parquet"]);
+
+    shell.write_file("good.csv", format_purchases(&[(1, "1.5")]));
+    assert_eq!(shell.run_json("load ads good.csv --idempotency-key monday")["event_count"], 1);
+    assert_eq!(shell.count_events("ads"), 1);
+}
+
+#[test]
+fn a_file_without_rows_creates_an_empty_dataset() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("empty.csv", format_purchases(&[]));
+    assert_eq!(shell.run_json("load ads empty.csv")["event_count"], 0);
+    assert_eq!(shell.count_events("ads"), 0);
+}
+
+#[test]
+fn parts_from_several_processes_commit_together_in_part_order() {
+    let shell = Shell::start_cluster(3);
+    for part in 0..3 {
+        shell.write_file(&format!("{part}.csv"), format_purchases(&[(9, &format!("{part}.5")), (part, "1")]));
+    }
+    let key = shell.run_json("load-begin ads 0.csv")["load"].as_str().unwrap().to_owned();
+    let add_part = |part: u32| shell.spawn(&format!("load-add ads --load {key} --part {part} {part}.csv"));
+    for process in [add_part(2), add_part(1), add_part(1)] {
+        wait_for_success(process);
+    }
+    let commit_command = format!("load-commit ads --load {key} --parts 3");
+    assert_contains(&shell.run_failing(&commit_command), &["expected 3 parts", "[1, 2]"]);
+    wait_for_success(add_part(0));
+    assert_contains(&wait_for_success(add_part(2)), &[r#""already_finished":true"#]);
+    assert_eq!(shell.count_events("ads"), 0);
+
+    let commit = shell.run_json(&commit_command);
+    assert_eq!(commit["event_count"], 6);
+    assert_eq!(sum_revenue(&shell), 3.5);
+    assert_eq!(shell.run_json(&commit_command), commit);
+    assert_contains(&shell.run_failing(&format!("load-abort ads --load {key}")), &["already committed"]);
+}
+
+#[test]
+fn an_export_loads_back_to_the_same_answers() {
+    let shell = Shell::start_cluster(3);
+    shell.run("generate . --events 20000 --bots 0 --ids uuid");
+    shell.run("load ads history-00000.parquet");
+    shell.write_file("twins.csv", "user_id,timestamp,event_type\n07,2026-11-02,click\n07,2026-11-02,click\n");
+    let sequence = shell.run_json("ingest ads twins.csv")["sequence"].take();
+
+    let export = shell.run_json("export ads out");
+    assert!(export["snapshot"].as_u64() >= sequence.as_u64());
+    let file = export["files"][0].as_str().unwrap();
+    assert_eq!(shell.run_json(&format!("load copy {file}"))["event_count"], 20_002);
+    let query = json!({"type": "count", "breakdown": ["event_type", "campaign", "page"], "sum": "revenue"});
+    shell.write_file("query.json", query.to_string());
+    let expected_rows = shell.run_json("reference query.json history-00000.parquet twins.csv")["rows"].take();
+    assert_eq!(shell.query_rows("ads", query.clone()), expected_rows);
+    assert_eq!(shell.query_rows("copy", query), expected_rows);
+
+    shell.run(&format!("load ads {file}"));
+    assert_eq!(shell.count_events("ads"), 20_002);
+}

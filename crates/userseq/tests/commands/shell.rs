@@ -1,0 +1,97 @@
+//! A temporary working directory from which to run commands, with or without a cluster.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use userseq_testkit::cluster::LocalCluster;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_userseq");
+
+pub struct Shell {
+    directory: TempDir,
+    pub url: Option<String>,
+    pub cluster: Option<LocalCluster>,
+}
+
+impl Shell {
+    pub fn create_offline() -> Self {
+        Self { directory: TempDir::new().unwrap(), url: None, cluster: None }
+    }
+
+    pub fn start_cluster(node_count: u16) -> Self {
+        let cluster = LocalCluster::start(Path::new(BINARY), node_count).unwrap();
+        Self { url: Some(cluster.list_urls().join(",")), cluster: Some(cluster), ..Self::create_offline() }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn write_file(&self, name: &str, content: impl AsRef<[u8]>) {
+        fs::write(self.get_path(name), content).unwrap();
+    }
+
+    /// Starts `userseq` with the words of `arguments`, and pipes for its three streams.
+    pub fn spawn(&self, arguments: &str) -> Child {
+        let mut command = Command::new(BINARY);
+        command.args(arguments.split_whitespace()).current_dir(&self.directory).env("TMPDIR", self.directory.path());
+        command.env_remove("USERSEQ_URL").env_remove("USERSEQ_TOKEN");
+        command.envs(self.url.iter().map(|url| ("USERSEQ_URL", url)));
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    /// Runs a command that must succeed, and returns its standard output.
+    pub fn run(&self, arguments: &str) -> String {
+        wait_for_success(self.spawn(arguments))
+    }
+
+    /// Runs a command that must succeed, and parses its standard output.
+    pub fn run_json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run(&format!("{arguments} --format json"))).unwrap()
+    }
+
+    /// Runs a command that must fail, and returns its error, which must be one line.
+    pub fn run_failing(&self, arguments: &str) -> String {
+        let Output { status, stderr, .. } = self.spawn(arguments).wait_with_output().unwrap();
+        let error = String::from_utf8(stderr).unwrap();
+        assert_eq!(status.code(), Some(1), "{arguments}: {error}");
+        assert!(error.starts_with("error: ") && error.lines().count() == 1, "{error}");
+        error
+    }
+
+    /// Returns the rows of `query`, which is sent through standard input.
+    pub fn query_rows(&self, dataset: &str, query: Value) -> Value {
+        let mut process = self.spawn(&format!("query {dataset} - --format json"));
+        write!(process.stdin.take().unwrap(), "{query}").unwrap();
+        serde_json::from_str::<Value>(&wait_for_success(process)).unwrap()["rows"].take()
+    }
+
+    pub fn count_events(&self, dataset: &str) -> u64 {
+        self.query_rows(dataset, json!({"type": "count"}))[0]["events"].as_u64().unwrap()
+    }
+}
+
+/// Waits for `process`, which must succeed, and returns its standard output.
+pub fn wait_for_success(process: Child) -> String {
+    let Output { status, stdout, stderr } = process.wait_with_output().unwrap();
+    let stdout = String::from_utf8(stdout).unwrap();
+    assert!(status.success(), "{status}: {stdout}{}", String::from_utf8_lossy(&stderr));
+    stdout
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected_parts: &[&str]) {
+    for part in expected_parts {
+        assert!(text.contains(part), "expected {part:?} in:\n{text}");
+    }
+}
+
+/// Returns a CSV file of purchases, each given as its event id and revenue.
+pub fn format_purchases(purchases: &[(u32, &str)]) -> String {
+    let rows = purchases.iter().map(|(id, revenue)| format!("u{id},2026-11-01T10:00:00Z,purchase,{id},{revenue}\n"));
+    "user_id,timestamp,event_type,event_id,revenue\n".to_owned() + &rows.collect::<String>()
+}
