@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use userseq_model::HashRange;
-use userseq_model::query::Analysis;
+use userseq_model::query::{Analysis, MAX_FUNNEL_STEPS};
 use userseq_storage::Snapshot;
 
 use crate::analyses::attribution::AttributionScanner;
@@ -55,7 +55,11 @@ impl Engine {
             let plan = Arc::new(Plan::new(query, &request.schema, reads, inputs, &self.dictionaries)?);
             let mut partial = match &query.analysis {
                 Analysis::Count(_) => self.scan_groups(&plan, control, CountScanner::new(&plan))?,
-                Analysis::Funnel(analysis) => self.scan_groups(&plan, control, FunnelScanner::new(&plan, analysis))?,
+                Analysis::Funnel(analysis) => match analysis.steps.len() {
+                    ..=4 => self.scan_groups(&plan, control, FunnelScanner::<4>::new(&plan, analysis))?,
+                    5..=8 => self.scan_groups(&plan, control, FunnelScanner::<8>::new(&plan, analysis))?,
+                    _ => self.scan_groups(&plan, control, FunnelScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
+                },
                 Analysis::Retention(analysis) => {
                     self.scan_groups(&plan, control, RetentionScanner::new(&plan, analysis))?
                 }

@@ -10,7 +10,9 @@ use super::{accumulate_from_end, grow_to};
 use crate::calendar::{Calendar, find_ordinal, get_first_date};
 use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
-use crate::scan::{ChunkBuffer, EventRef, GroupSums, Grouper, Piece, Plan, Reads, Scanner, Selection, Series, User, simd};
+use crate::scan::{
+    ChunkBuffer, EventRef, GroupSums, Grouper, Piece, Plan, Reads, Scanner, Selection, Series, User, simd,
+};
 
 const START: usize = 0;
 const RETURN: usize = 1;
@@ -64,7 +66,10 @@ impl RetentionScanner {
                 occupied | find_returns(piece, start, &first_period, period_count, &mut self.timestamps)
             });
             let counts = &mut self.counters[counts_offset + period - cohort..][..period_count];
-            simd::vectorize(#[inline(always)] || counts.iter_mut().enumerate().for_each(|(index, count)| *count += (occupied >> index) as u32 & 1));
+            simd::vectorize(
+                #[inline(always)]
+                || counts.iter_mut().enumerate().for_each(|(index, count)| *count += (occupied >> index) as u32 & 1),
+            );
             period += period_count;
         }
     }
@@ -81,13 +86,21 @@ impl RetentionScanner {
 
 /// Returns a bit for each of up to 64 periods as long as `first_period`: whether `piece` has a return in it.
 #[inline]
-fn find_returns(piece: &Piece, start: &EventRef, first_period: &Range<Timestamp>, period_count: usize, buffer: &mut ChunkBuffer<Timestamp>) -> u64 {
+fn find_returns(
+    piece: &Piece,
+    start: &EventRef,
+    first_period: &Range<Timestamp>,
+    period_count: usize,
+    buffer: &mut ChunkBuffer<Timestamp>,
+) -> u64 {
     let length = first_period.end - first_period.start;
     let mut times = first_period.start.max(start.time)..first_period.start + length * period_count as i64;
     let (rows, mut occupied) = (piece.find_rows(&times), 0);
     if rows.len() <= SEARCH_ROWS_PER_PERIOD * period_count {
         for rows in piece.split_around(rows, start) {
-            piece.for_each_chunk(rows, |chunk| occupied |= simd::find_occupied_periods(chunk.read_timestamps(buffer), first_period.start, length));
+            piece.for_each_chunk(rows, |chunk| {
+                occupied |= simd::find_occupied_periods(chunk.read_timestamps(buffer), first_period.start, length)
+            });
         }
         return occupied;
     }

@@ -106,7 +106,8 @@ impl Grouper {
     #[inline]
     pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {
         if let Numbering::Direct { radixes } = &self.numbering
-            && let (&[group_count], [FieldColumn::Text { codes, ids }]) = (&radixes[..], &chunk.source.fields[self.fields.clone()])
+            && let (&[group_count], [FieldColumn::Text { codes, ids }]) =
+                (&radixes[..], &chunk.source.fields[self.fields.clone()])
         {
             return Groups::from_codes(chunk.read_codes(codes, &mut self.groups), ids, group_count as usize);
         }

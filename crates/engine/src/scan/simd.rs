@@ -212,7 +212,10 @@ pub(crate) fn find_occupied_periods(timestamps: &[i64], start: i64, length: i64)
     let frequency = 1.0 / length as f64;
     // The half keeps the quotient far enough from a whole number for the rounding of the product not to matter.
     let get_period = |time: i64| round_to_integer(((time - start) as f64 + 0.5) * frequency - 0.5);
-    vectorize(#[inline(always)] || timestamps.iter().fold(0, |periods, time| periods | 1u64.wrapping_shl(get_period(*time) as u32)))
+    vectorize(
+        #[inline(always)]
+        || timestamps.iter().fold(0, |periods, time| periods | 1u64.wrapping_shl(get_period(*time) as u32)),
+    )
 }
 
 /// Rounds a float below 2^51 in magnitude to the nearest integer, with operations that vectorise everywhere.

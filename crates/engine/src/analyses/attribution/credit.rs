@@ -97,7 +97,8 @@ impl CreditTable {
             }
             return;
         }
-        let multipliers = shifts.map(|shift| 1i64 << shift);
+        // Hiding that they are powers of two keeps a multiplication, which is faster than a 128-bit shift.
+        let multipliers = std::hint::black_box(shifts.map(|shift| 1i64 << shift));
         let mantissas: Rate = std::array::from_fn(|index| scaled[index] / multipliers[index] as f64);
         for (group, weight) in groups.iter().zip(weights) {
             let convert =

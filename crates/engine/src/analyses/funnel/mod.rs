@@ -86,6 +86,9 @@ impl Steps {
     /// at or after `min_time`.
     #[inline]
     fn find_earliest_time(&self, user: User, step: usize, min_time: Timestamp, next_time: Timestamp) -> Timestamp {
+        if self.exclusions[step].is_empty() {
+            return min_time;
+        }
         self.get_exclusions(user, step).find_last(min_time..next_time).map_or(min_time, |exclusion| exclusion.time)
     }
 
@@ -96,20 +99,21 @@ impl Steps {
     }
 }
 
+/// Scans funnels of up to `N` steps.
 #[derive(Clone)]
-pub(crate) struct FunnelScanner {
+pub(crate) struct FunnelScanner<const N: usize> {
     steps: Arc<Steps>,
-    starts: Starts,
-    algorithm: Algorithm,
+    starts: Starts<N>,
+    algorithm: Algorithm<N>,
 }
 
 #[derive(Clone)]
-enum Algorithm {
+enum Algorithm<const N: usize> {
     Search(Box<ChainSearch>),
-    Sweep(Box<Sweep>),
+    Sweep(Box<Sweep<N>>),
 }
 
-impl FunnelScanner {
+impl<const N: usize> FunnelScanner<N> {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
         let steps = Arc::new(Steps::new(plan, funnel));
         let starts = Starts::new(plan, &steps);
@@ -122,7 +126,7 @@ impl FunnelScanner {
     }
 }
 
-impl Scanner for FunnelScanner {
+impl<const N: usize> Scanner for FunnelScanner<N> {
     type Output = GroupSums;
 
     fn prefetch(&self, user: User) {

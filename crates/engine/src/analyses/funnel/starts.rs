@@ -12,11 +12,12 @@ use userseq_model::Timestamp;
 use super::super::grow_to;
 use super::Steps;
 use super::held_join::HeldJoin;
+use super::sweep_state::StepTimes;
 use crate::control::get_heap_bytes;
 use crate::scan::{Chunk, GroupSums, Grouper, Groups, Plan, User};
 
 #[derive(Clone)]
-pub(super) struct Starts {
+pub(super) struct Starts<const N: usize> {
     steps: Arc<Steps>,
     grouper: Grouper,
     counts: DepthCounts,
@@ -24,7 +25,7 @@ pub(super) struct Starts {
     reached_groups: Vec<Vec<u32>>,
     /// Indexed by depth: the disjoint time ranges of the starts that reach it, latest first.
     reached_times: Vec<Vec<Range<Timestamp>>>,
-    join: HeldJoin,
+    join: HeldJoin<N>,
 }
 
 #[derive(Clone)]
@@ -41,7 +42,7 @@ impl DepthCounts {
     /// Counts the current user at `depth` in each of `groups`, unless already counted there. Call it deepest first.
     #[inline]
     fn add_groups(&mut self, depth: usize, groups: Groups) {
- let group_count = groups.group_count;
+        let group_count = groups.group_count;
         let last_user_numbers = &mut grow_to(&mut self.last_user_numbers, group_count)[..group_count];
         let user_counts = &mut grow_to(&mut self.user_counts[depth], group_count)[..group_count];
         let user_number = self.user_number;
@@ -52,7 +53,7 @@ impl DepthCounts {
     }
 }
 
-impl Starts {
+impl<const N: usize> Starts<N> {
     pub fn new(plan: &Arc<Plan>, steps: &Arc<Steps>) -> Self {
         let depth_count = steps.count + 1;
         let is_held_field = |field| plan.operand.as_ref().is_some_and(|operand| operand.is_same_field(field));
@@ -67,7 +68,7 @@ impl Starts {
             },
             reached_groups: vec![Vec::new(); depth_count],
             reached_times: vec![Vec::new(); depth_count + 1],
-            join: HeldJoin::new(Grouper::for_operand(plan, size_of::<[u64; 2]>()), steps.count, is_group_implied),
+            join: HeldJoin::new(Grouper::for_operand(plan, size_of::<[u64; 2]>()), is_group_implied),
         }
     }
 
@@ -77,7 +78,12 @@ impl Starts {
 
     /// Returns the groups of the events of `chunk` if they are starts, and their held groups if they are held.
     #[inline]
-    pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>, is_start: bool, is_held: bool) -> [Option<Groups<'a>>; 2] {
+    pub fn read_groups<'a>(
+        &'a mut self,
+        chunk: &Chunk<'a, '_>,
+        is_start: bool,
+        is_held: bool,
+    ) -> [Option<Groups<'a>>; 2] {
         [is_start.then(|| self.grouper.read_groups(chunk)), is_held.then(|| self.join.held_grouper.read_groups(chunk))]
     }
 
@@ -93,19 +99,17 @@ impl Starts {
         self.reached_groups[depth].push(group);
     }
 
-    /// Records an event of the second step, which is not later than those before it. `finish_times` are its own time
-    /// and the earliest of each later step.
+    /// Records an event of the second step, which is not later than those before it.
     #[inline]
-    pub fn add_second_step(&mut self, user: User, held_group: Option<u32>, finish_times: &[Timestamp]) {
-        let (steps, time) = (&*self.steps, finish_times[0]);
+    pub fn add_second_step(&mut self, user: User, held_group: Option<u32>, finish_times: StepTimes<N>) {
+        let (steps, time) = (&*self.steps, finish_times[1]);
         let min_time = steps.find_earliest_time(user, 0, time - steps.window, time);
-        let min_start_times = finish_times.iter().map(|finish_time| min_time.max(finish_time - steps.window));
+        let min_start_times = finish_times.map(|finish_time| min_time.max(finish_time - steps.window));
         if let Some(held_group) = held_group {
             return self.join.add_second_step(time, held_group, min_start_times);
         }
-        for (ranges, start) in
-            self.reached_times[2..].iter_mut().zip(min_start_times.take_while(|start| *start <= time))
-        {
+        let starts = min_start_times.into_iter().skip(1).take_while(|start| *start <= time);
+        for (ranges, start) in self.reached_times[2..].iter_mut().zip(starts) {
             match ranges.last_mut() {
                 Some(range) if range.start <= time + 1 => range.start = range.start.min(start),
                 _ => ranges.push(start..time + 1),
@@ -118,7 +122,9 @@ impl Starts {
         let pieces = user.get_series(0).pieces.iter().filter(|piece| !is_swept_start[piece.source.type_id as usize]);
         let Self { steps, grouper, counts, reached_groups, reached_times, join } = self;
         for piece in pieces.clone() {
-            join.join_piece(piece, &steps.start_times, steps.window, |start, depth| reached_groups[depth].push(grouper.get_group(start) as u32));
+            join.join_piece(piece, &steps.start_times, steps.window, |start, depth| {
+                reached_groups[depth].push(grouper.get_group(start) as u32)
+            });
         }
         join.clear();
         counts.user_number += 1;

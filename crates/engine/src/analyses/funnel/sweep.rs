@@ -4,6 +4,7 @@
 //! results for the second step tell [`Starts`] how deep any start event gets. A start event whose type another step
 //! accepts could be needed twice, so it takes part in the pass instead. Events are merged in slabs of bounded size.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use userseq_model::Timestamp;
 use super::Steps;
 use super::matching::Matching;
 use super::starts::Starts;
-use super::sweep_state::{FinishTimes, UNREACHABLE, ValueNumbers};
+use super::sweep_state::{FinishTimes, StepTimes, UNREACHABLE, ValueNumbers};
 use crate::control::get_heap_bytes;
 use crate::scan::{EventId, Piece, Plan, SortedRuns, User};
 
@@ -35,43 +36,41 @@ struct Item {
 }
 
 #[derive(Clone)]
-pub(super) struct Sweep {
+pub(super) struct Sweep<const N: usize> {
     items: SortedRuns<Item>,
-    chains: Chains,
+    chains: Chains<N>,
     /// Whether start events of each type id take part in the pass.
     is_swept_start: Vec<bool>,
-    has_swept_starts: bool,
 }
 
 #[derive(Clone)]
-struct Chains {
+struct Chains<const N: usize> {
     steps: Arc<Steps>,
-    state: FinishTimes,
+    has_swept_starts: bool,
+    state: FinishTimes<N>,
     values: ValueNumbers,
     matching: Matching,
-    /// The first items of the chains at the current time. They join `state` when all of them are computed.
-    pending_items: Vec<Item>,
-    /// Their finish times, one row per item.
-    pending_times: Vec<Timestamp>,
+    /// The chains at the current time, by their first item. They join `state` when all of them are computed.
+    pending_chains: Vec<(Item, StepTimes<N>)>,
 }
 
-impl Sweep {
+impl<const N: usize> Sweep<N> {
     pub fn new(plan: &Plan, steps: &Arc<Steps>) -> Self {
         let is_swept =
             |type_id| plan.accepts_type(0, type_id) && (1..steps.count).any(|step| plan.accepts_type(step, type_id));
         let is_swept_start: Vec<bool> = (0..=plan.event_types.len() as u32).map(is_swept).collect();
         let chains = Chains {
             steps: steps.clone(),
+            has_swept_starts: is_swept_start.contains(&true),
             state: FinishTimes::new(steps.count),
             values: ValueNumbers::default(),
             matching: Matching::default(),
-            pending_items: Vec::new(),
-            pending_times: Vec::new(),
+            pending_chains: Vec::new(),
         };
-        Self { items: SortedRuns::default(), chains, has_swept_starts: is_swept_start.contains(&true), is_swept_start }
+        Self { items: SortedRuns::default(), chains, is_swept_start }
     }
 
-    pub fn scan_user(&mut self, user: User, starts: &mut Starts) {
+    pub fn scan_user(&mut self, user: User, starts: &mut Starts<N>) {
         let steps = &self.chains.steps;
         let start_pieces = user.get_series(0).pieces;
         let first_time =
@@ -99,9 +98,9 @@ impl Sweep {
         user: User,
         step_count: usize,
         mut times: Range<Timestamp>,
-        starts: &mut Starts,
+        starts: &mut Starts<N>,
     ) -> Timestamp {
-        let Self { items, chains: Chains { steps, values, .. }, is_swept_start, has_swept_starts } = self;
+        let Self { items, chains: Chains { steps, values, has_swept_starts, .. }, is_swept_start } = self;
         let for_each_piece = |visit: &mut dyn FnMut(&Piece, usize, bool)| {
             for step in usize::from(!*has_swept_starts)..step_count {
                 let pieces = user.get_series(step).pieces.iter();
@@ -137,24 +136,24 @@ impl Sweep {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let Chains { state, values, pending_items, pending_times, .. } = &self.chains;
-        self.items.memory_bytes()
-            + state.memory_bytes()
-            + values.memory_bytes()
-            + get_heap_bytes(pending_items)
-            + get_heap_bytes(pending_times)
+        let Chains { state, values, pending_chains, .. } = &self.chains;
+        self.items.memory_bytes() + state.memory_bytes() + values.memory_bytes() + get_heap_bytes(pending_chains)
     }
 }
 
-impl Chains {
+impl<const N: usize> Chains<N> {
     /// Advances the pass over all the `items` of one timestamp.
     #[inline]
-    fn add_items(&mut self, user: User, items: &mut [Item], starts: &mut Starts) {
-        self.pending_items.clear();
-        self.pending_times.clear();
+    fn add_items(&mut self, user: User, items: &mut [Item], starts: &mut Starts<N>) {
+        if let [item @ Item { is_exclusion: false, .. }] = items {
+            return self.add_chain(user, item, self.open_chain(item), starts);
+        }
+        self.pending_chains.clear();
         if items.iter().all(|item| item.event == items[0].event) {
             // One event fills one step, so every chain continues at a later time.
-            items.iter().filter(|item| !item.is_exclusion).for_each(|item| _ = self.open_chain(item));
+            for item in items.iter().filter(|item| !item.is_exclusion) {
+                self.pending_chains.push((*item, self.open_chain(item)));
+            }
         } else {
             self.open_tied_chains(items);
         }
@@ -162,32 +161,35 @@ impl Chains {
         for exclusion in items.iter().filter(|item| item.is_exclusion) {
             self.state.clear_step(exclusion.step as usize + 1);
         }
-        for (item, finish_times) in self.pending_items.iter().zip(self.pending_times.chunks_exact(self.steps.count)) {
-            let step = item.step as usize;
-            if step == 0 {
-                starts.add_swept_start(
-                    item.group,
-                    finish_times.partition_point(|time| time - self.steps.window <= item.time),
-                );
-                continue;
-            }
-            if step == 1 {
-                let held_group = self.steps.continues_hold(1).then(|| self.values.get_group(item.value));
-                starts.add_second_step(user, held_group, &finish_times[1..]);
-            }
-            self.state.add_chain(&self.steps, step, item.value, finish_times);
+        for index in 0..self.pending_chains.len() {
+            let (item, finish_times) = self.pending_chains[index];
+            self.add_chain(user, &item, finish_times, starts);
         }
     }
 
-    /// Adds the pending chain that starts at `item` and continues at a later time. Returns the offset of its times.
-    #[inline]
-    fn open_chain(&mut self, item: &Item) -> usize {
-        let (offset, step) = (self.pending_times.len(), item.step as usize);
-        self.pending_items.push(*item);
-        self.pending_times
-            .extend((0..self.steps.count).map(|index| if index <= step { item.time } else { UNREACHABLE }));
-        self.state.continue_chains(&self.steps, step + 1, item.value, &mut self.pending_times[offset..]);
-        offset
+    /// Returns the finish times of the best chain that starts at `item` and continues at a later time.
+    #[inline(always)]
+    fn open_chain(&self, item: &Item) -> StepTimes<N> {
+        let step = item.step as usize;
+        let mut finish_times = std::array::from_fn(|index| select_unpredictable(index <= step, item.time, UNREACHABLE));
+        self.state.continue_chains(&self.steps, step + 1, item.value, &mut finish_times);
+        finish_times
+    }
+
+    /// Makes the chain that starts at `item` available to the step before it.
+    #[inline(always)]
+    fn add_chain(&mut self, user: User, item: &Item, finish_times: StepTimes<N>, starts: &mut Starts<N>) {
+        if item.step == 0 {
+            let depth = finish_times.iter().filter(|time| **time <= item.time + self.steps.window).count();
+            return starts.add_swept_start(item.group, depth);
+        }
+        if item.step == 1 {
+            let held_group = self.steps.continues_hold(1).then(|| self.values.get_group(item.value));
+            starts.add_second_step(user, held_group, finish_times);
+        }
+        if item.step > 1 || self.has_swept_starts {
+            self.state.add_chain(&self.steps, item.step as usize, item.value, finish_times);
+        }
     }
 
     /// Adds the pending chains of several events that share a timestamp, and may fill several steps at it.
@@ -199,15 +201,16 @@ impl Chains {
             // Each start event has its own group. For later steps, only the best of alike events matters.
             let alternative_count = if alike_items[0].step == 0 { 1 } else { alike_items.len() };
             for first_items in alike_items.chunks(alternative_count) {
-                let offset = self.open_chain(&first_items[0]);
-                self.extend_tied_chain(items, first_items, first_items[0].value, offset);
+                let mut finish_times = self.open_chain(&first_items[0]);
+                self.extend_tied_chain(items, first_items, first_items[0].value, &mut finish_times);
+                self.pending_chains.push((first_items[0], finish_times));
             }
         }
     }
 
-    /// Improves the pending chain at `offset`, which starts with one of `first_items`, by filling as many further
-    /// steps as possible from the sorted `items`.
-    fn extend_tied_chain(&mut self, items: &[Item], first_items: &[Item], value: u32, offset: usize) {
+    /// Improves the chain that starts with one of `first_items` by filling as many further steps as possible from
+    /// the sorted `items`.
+    fn extend_tied_chain(&mut self, items: &[Item], first_items: &[Item], value: u32, finish_times: &mut StepTimes<N>) {
         let Item { time, step: first_step, .. } = first_items[0];
         self.matching.clear();
         self.matching.add_step(first_items.iter().map(|item| item.event), self.steps.count);
@@ -216,7 +219,7 @@ impl Chains {
             if self.steps.held.contains(&step) {
                 if value == NO_VALUE {
                     for alike_items in candidates.chunk_by(|left, right| left.value == right.value) {
-                        self.extend_tied_chain(items, first_items, alike_items[0].value, offset);
+                        self.extend_tied_chain(items, first_items, alike_items[0].value, finish_times);
                     }
                     return;
                 }
@@ -225,7 +228,6 @@ impl Chains {
             if !self.matching.add_step(candidates.iter().map(|item| item.event), self.steps.count) {
                 return;
             }
-            let finish_times = &mut self.pending_times[offset..];
             finish_times[step] = time;
             self.state.continue_chains(&self.steps, step + 1, value, finish_times);
         }

@@ -1,5 +1,7 @@
 //! What the backward sweep knows about the events that it has passed.
 
+use std::hint::select_unpredictable;
+
 use userseq_model::Timestamp;
 
 use super::Steps;
@@ -8,22 +10,27 @@ use crate::control::get_heap_bytes;
 /// The finish time of a step that no chain reaches. A window can be subtracted from it, and it stays unreachable.
 pub(super) const UNREACHABLE: Timestamp = i64::MAX;
 
+/// A time per step. `N` is at least the number of steps; a fixed size makes the loops over it free of branches.
+pub(super) type StepTimes<const N: usize> = [Timestamp; N];
+
+#[inline]
+pub(super) fn lower_times<const N: usize>(times: &mut StepTimes<N>, limits: &StepTimes<N>) {
+    *times = std::array::from_fn(|step| times[step].min(limits[step]));
+}
+
 /// For each step, the earliest time at which a chain that enters at that step can reach each later step.
 ///
 /// A step that shares the held value with the one before it has one such row per value; others have a single row.
 #[derive(Clone)]
-pub(super) struct FinishTimes {
-    step_count: usize,
-    /// Rows of `step_count` times, indexed by step. The entries before a row's own step are unused.
-    times: Vec<Timestamp>,
-    /// A row is empty unless this equals the generation of its step.
-    row_generations: Vec<u64>,
+pub(super) struct FinishTimes<const N: usize> {
+    /// A row is empty unless its generation is that of its step. Its times before its own step repeat that step's.
+    rows: Vec<(u64, StepTimes<N>)>,
     step_generations: Vec<u64>,
 }
 
-impl FinishTimes {
+impl<const N: usize> FinishTimes<N> {
     pub fn new(step_count: usize) -> Self {
-        Self { step_count, times: Vec::new(), row_generations: Vec::new(), step_generations: vec![1; step_count] }
+        Self { rows: Vec::new(), step_generations: vec![1; step_count + 1] }
     }
 
     /// Forgets the chains that enter at `step`.
@@ -34,47 +41,40 @@ impl FinishTimes {
 
     /// Returns the row of `step` for a chain whose held value has the number `value` within this user.
     #[inline]
-    fn get_row_index(&self, steps: &Steps, step: usize, value: u32) -> usize {
+    fn get_row_index(steps: &Steps, step: usize, value: u32) -> usize {
         if steps.continues_hold(step) {
-            self.step_count + value as usize * (steps.held.len() - 1) + step - steps.held.start - 1
+            steps.count + value as usize * (steps.held.len() - 1) + step - steps.held.start
         } else {
             step
         }
     }
 
-    /// Lowers `finish_times[step..]` to those of the chains that enter at `step`.
+    /// Lowers `finish_times`, of a chain that has filled the steps before `step`, to those of the chains that enter
+    /// at `step`.
     #[inline]
-    pub fn continue_chains(&self, steps: &Steps, step: usize, value: u32, finish_times: &mut [Timestamp]) {
-        let row_index = self.get_row_index(steps, step, value);
-        if step < self.step_count && self.row_generations.get(row_index) == Some(&self.step_generations[step]) {
-            lower_times(&mut finish_times[step..], &self.times[row_index * self.step_count..][step..self.step_count]);
+    pub fn continue_chains(&self, steps: &Steps, step: usize, value: u32, finish_times: &mut StepTimes<N>) {
+        if let Some((generation, times)) = self.rows.get(Self::get_row_index(steps, step, value)) {
+            lower_times(
+                finish_times,
+                select_unpredictable(*generation == self.step_generations[step], times, &[UNREACHABLE; N]),
+            );
         }
     }
 
     /// Records a chain that enters at `step`.
     #[inline]
-    pub fn add_chain(&mut self, steps: &Steps, step: usize, value: u32, finish_times: &[Timestamp]) {
-        let row_index = self.get_row_index(steps, step, value);
-        if row_index >= self.row_generations.len() {
-            self.row_generations.resize(row_index + 1, 0);
-            self.times.resize((row_index + 1) * self.step_count, UNREACHABLE);
+    pub fn add_chain(&mut self, steps: &Steps, step: usize, value: u32, mut finish_times: StepTimes<N>) {
+        self.continue_chains(steps, step, value, &mut finish_times);
+        let row_index = Self::get_row_index(steps, step, value);
+        if row_index >= self.rows.len() {
+            self.rows.resize(row_index + 1, (0, finish_times));
         }
-        let is_current = std::mem::replace(&mut self.row_generations[row_index], self.step_generations[step])
-            == self.step_generations[step];
-        let row = &mut self.times[row_index * self.step_count..][step..self.step_count];
-        for (time, new_time) in row.iter_mut().zip(&finish_times[step..]) {
-            *time = if is_current { (*time).min(*new_time) } else { *new_time };
-        }
+        self.rows[row_index] = (self.step_generations[step], finish_times);
     }
 
     pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.times) + get_heap_bytes(&self.row_generations)
+        get_heap_bytes(&self.rows)
     }
-}
-
-#[inline]
-pub(super) fn lower_times(times: &mut [Timestamp], limits: &[Timestamp]) {
-    times.iter_mut().zip(limits).for_each(|(time, limit)| *time = (*time).min(*limit));
 }
 
 /// Numbers the held values of one user from 0, so that the sweep's state grows with the user and not the dataset.
@@ -93,10 +93,12 @@ impl ValueNumbers {
     #[inline]
     pub fn get_number(&mut self, group: usize) -> u32 {
         let number = &mut super::super::grow_to(&mut self.numbers, group + 1)[group];
-        if self.groups.get(*number as usize) != Some(&(group as u32)) {
-            *number = self.groups.len() as u32;
-            self.groups.push(group as u32);
-        }
+        // Whether a value repeats is unpredictable, so both cases take the same instructions.
+        self.groups.push(group as u32);
+        let new_number = self.groups.len() - 1;
+        let known_number = (*number as usize).min(new_number);
+        *number = select_unpredictable(self.groups[known_number] == group as u32, known_number, new_number) as u32;
+        self.groups.truncate(new_number + usize::from(*number as usize == new_number));
         *number
     }
 
