@@ -73,6 +73,7 @@ async fn submit(context: &Context, request: Submit, deadline: Instant) -> Result
         let Some(peer) = candidates.pop() else {
             return Err(CatalogError::NoQuorum("this node has not joined a cluster".to_owned()));
         };
+        let peer = context.addresses.resolve(&peer);
         let timeout = (context.config.proposal_timeout / 3).min(deadline - Instant::now());
         let has_other_leader = |state: &CatalogState| state.leader != leader && state.leader != Some(peer.id);
         let response = tokio::select! {

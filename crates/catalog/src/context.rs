@@ -1,7 +1,9 @@
 //! What the catalog's tasks on one node share.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use userseq_runtime::{Environment, NodeId, Peer, Request, Rpc};
 use userseq_storage::Disk;
@@ -12,6 +14,21 @@ use crate::raft::VoterSlot;
 use crate::tree::Tree;
 use crate::{BootId, CatalogConfig, Voters};
 
+/// The addresses at which voters answered during this boot. They override the Raft membership, which cannot be
+/// corrected until voters that restarted at new addresses have found each other.
+#[derive(Clone, Default)]
+pub(crate) struct AddressBook(Arc<Mutex<BTreeMap<NodeId, String>>>);
+
+impl AddressBook {
+    pub fn insert(&self, peer: Peer) {
+        self.0.lock().insert(peer.id, peer.address);
+    }
+
+    pub fn resolve(&self, peer: &Peer) -> Peer {
+        Peer { id: peer.id, address: self.0.lock().get(&peer.id).unwrap_or(&peer.address).clone() }
+    }
+}
+
 pub(crate) struct Context {
     pub rpc: Rpc,
     pub disk: Arc<dyn Disk>,
@@ -19,6 +36,7 @@ pub(crate) struct Context {
     pub node_id: NodeId,
     pub boot_id: BootId,
     pub identity: IdentityFile,
+    pub addresses: AddressBook,
     pub feed: Arc<Feed>,
     pub tree: Tree,
     pub voter: VoterSlot,

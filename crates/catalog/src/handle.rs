@@ -6,7 +6,7 @@ use tokio::sync::watch;
 use userseq_runtime::{NodeId, Rpc};
 use userseq_storage::Disk;
 
-use crate::context::Context;
+use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;
 use crate::{BootId, CatalogConfig, CatalogError, CatalogState, Progress, Proposal, client, join, leader, raft, tree};
 
@@ -25,6 +25,7 @@ impl Catalog {
             disk,
             config,
             identity,
+            addresses: AddressBook::default(),
             feed: Arc::default(),
             tree: tree::Tree::default(),
             voter: raft::VoterSlot::default(),
@@ -33,6 +34,7 @@ impl Catalog {
             ),
             out_of_service_reason: OnceLock::new(),
         });
+        context.addresses.insert(context.get_peer());
         raft::start(&context).await?;
         leader::register_services(&context);
         client::start(&context);

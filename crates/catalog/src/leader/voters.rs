@@ -15,7 +15,7 @@ use super::Leader;
 use super::placement::count_conflicts;
 use super::progress::is_lost;
 use crate::raft::RaftNode;
-use crate::{CatalogConfig, CatalogState, Lifecycle, Member, REPLICA_COUNT, VoterId};
+use crate::{CatalogConfig, CatalogState, Lifecycle, Member, REPLICA_COUNT, Voter, VoterId};
 
 /// A learner that is at most this many entries behind has caught up.
 const MAX_LEARNER_LAG: u64 = 256;
@@ -59,6 +59,10 @@ impl Leader<'_> {
             || (is_forming && state.members.len() < state.initial_node_count.min(REPLICA_COUNT))
         {
             return None;
+        }
+        let moved_nodes = find_moved_voters(state);
+        if !moved_nodes.is_empty() {
+            return Some(Step::Change(ChangeMembers::SetNodes(moved_nodes)));
         }
         let logs = self.list_usable_logs(state);
         let current: BTreeSet<NodeId> = logs.keys().copied().collect();
@@ -105,7 +109,6 @@ impl Leader<'_> {
     /// Returns the voters that hold their log, and the learners whose node has not rebooted.
     fn list_usable_logs(&self, state: &CatalogState) -> BTreeMap<NodeId, VoterId> {
         let usable_logs = state.voters.nodes.iter().filter(|(id, voter)| match state.members.get(&voter.peer.id) {
-            Some(member) if member.peer != voter.peer && **id != self.voter.id => false,
             Some(member) if voter.is_learner => member.is_up() && member.boot_id == voter.first_boot_id,
             _ => !self.voter.is_log_missing(**id),
         });
@@ -126,6 +129,15 @@ impl Leader<'_> {
         matched.is_some_and(|matched| Some(matched.index + MAX_LEARNER_LAG) >= metrics.last_log_index)
             && self.voter.estimate_wall_time(VoterId(id), &self.context.config).is_some()
     }
+}
+
+/// Returns the corrected entries of the voters whose nodes have registered another address.
+fn find_moved_voters(state: &CatalogState) -> BTreeMap<u64, RaftNode> {
+    let correct = |(id, voter): (&VoterId, &Voter)| {
+        let peer = state.get_peer(voter.peer.id).filter(|peer| **peer != voter.peer)?.clone();
+        Some((id.0, RaftNode { peer, first_boot_id: voter.first_boot_id }))
+    };
+    state.voters.nodes.iter().filter_map(correct).collect()
 }
 
 /// Returns the nodes that should vote. With all voters in one replica group (or 3 + 2 in two), the loss of one replica

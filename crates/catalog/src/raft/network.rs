@@ -21,7 +21,7 @@ use userseq_runtime::{Peer, Request, Rpc, frame};
 use super::machine::{Checkpoint, CheckpointMeta};
 use super::{RaftNode, RunningVoter, Types, Vote};
 use crate::VoterId;
-use crate::context::Context;
+use crate::context::{AddressBook, Context};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -149,6 +149,7 @@ async fn receive<M: Message>(context: Arc<Context>, envelope: Envelope<M>) -> Re
 #[derive(Clone)]
 pub(super) struct Network {
     pub rpc: Rpc,
+    pub addresses: AddressBook,
     pub observations: Observations,
     pub timeout: Duration,
 }
@@ -170,7 +171,7 @@ pub(super) struct Connection {
 impl Connection {
     async fn send<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Reply, Unreachable<Types>> {
         let envelope = Envelope { recipient: self.recipient, message };
-        let response = self.network.rpc.call(&self.peer, &envelope, timeout).await;
+        let response = self.network.rpc.call(&self.network.addresses.resolve(&self.peer), &envelope, timeout).await;
         let observe = |observation| self.network.observations.lock().insert(self.recipient, observation);
         match response.map_err(|error| Unreachable::new(&error))? {
             Ok((reply, wall_time)) => {

@@ -9,17 +9,19 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use userseq_runtime::{Request, RpcError};
+use userseq_runtime::{Peer, Request, RpcError};
 
 use super::{LogId, Vote};
 use crate::context::Context;
 use crate::{VoterId, Voters};
 
-/// A sole voter asks at most this many seeds whether the cluster has grown since its disk was written.
+/// The most seeds that one survey asks.
 const MAX_SEED_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
-struct GetVoterStatus;
+struct GetVoterStatus {
+    sender: Peer,
+}
 
 impl Request for GetVoterStatus {
     const SERVICE: &'static str = "catalog.voter_status";
@@ -28,6 +30,7 @@ impl Request for GetVoterStatus {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct VoterStatus {
+    responder: Peer,
     /// The newest membership that the node knows, committed or not.
     pub voters: Arc<Voters>,
     /// `None` if the node holds no log, which counts like an empty one.
@@ -49,11 +52,14 @@ pub(super) struct Survey {
 }
 
 pub(super) fn register_services(context: &Arc<Context>) {
-    context.serve(|context, _: GetVoterStatus| async move { get_local_status(&context) });
+    context.serve(|context, GetVoterStatus { sender }| async move {
+        context.addresses.insert(sender);
+        get_local_status(&context)
+    });
 }
 
 fn get_local_status(context: &Context) -> VoterStatus {
-    let mut status = VoterStatus { voters: context.get_known_voters(), log: None };
+    let mut status = VoterStatus { responder: context.get_peer(), voters: context.get_known_voters(), log: None };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
@@ -64,21 +70,25 @@ fn get_local_status(context: &Context) -> VoterStatus {
 }
 
 impl Survey {
-    /// Asks the voters that this node knows, then those of any newer membership that they name.
+    /// Asks the voters that this node knows, then those of any newer membership that they name. Asks the seeds if a
+    /// voter is silent, since it may have a new address, or if there is no other voter, since the cluster may have grown.
     pub async fn run(context: &Context) -> Self {
         let status = get_local_status(context);
         let mut survey = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
         survey.responses.insert(context.rpc.address().to_owned(), Ok(status));
         loop {
-            let mut addresses = survey.list_relevant_addresses(context);
+            let mut addresses = survey.list_voter_addresses(context);
+            if survey.is_sole_voter(context) || survey.responses.values().any(Result::is_err) {
+                addresses.extend(context.iterate_seeds().take(MAX_SEED_COUNT).cloned());
+            }
             addresses.retain(|address| !survey.responses.contains_key(address));
             if addresses.is_empty() {
                 return survey;
             }
-            let timeout = context.config.failure_timeout;
+            let (request, timeout) = (GetVoterStatus { sender: context.get_peer() }, context.config.failure_timeout);
             let responses =
-                join_all(addresses.iter().map(|address| context.rpc.call_address(address, &GetVoterStatus, timeout)))
-                    .await;
+                join_all(addresses.iter().map(|address| context.rpc.call_address(address, &request, timeout))).await;
+            responses.iter().flatten().for_each(|status| context.addresses.insert(status.responder.clone()));
             survey.responses.extend(addresses.into_iter().zip(responses));
             let known_voters = survey.responses.values().flatten().map(|status| &status.voters);
             survey.voters = known_voters.max_by_key(|voters| voters.position).unwrap_or(&survey.voters).clone();
@@ -87,13 +97,13 @@ impl Survey {
 
     /// Returns the addresses whose answers are still needed. If there are none, the voter may start.
     pub fn list_awaited_addresses(&self, context: &Context) -> Vec<String> {
-        let mut addresses: Vec<String> = self.list_relevant_addresses(context).into_iter().collect();
         if !self.is_sole_voter(context) {
-            addresses.retain(|address| self.responses[address].is_err());
-            return addresses;
+            let has_answered = |address: &String| self.responses.get(address).is_some_and(Result::is_ok);
+            return self.list_voter_addresses(context).into_iter().filter(|address| !has_answered(address)).collect();
         }
         // A founder that expected more nodes cannot tell a crash before they joined from an old copy of its disk.
         let is_forming = context.identity.get().initial_node_count.is_some_and(|node_count| node_count > 1);
+        let mut addresses: Vec<String> = context.iterate_seeds().take(MAX_SEED_COUNT).cloned().collect();
         let seed_count = addresses.len();
         addresses.retain(|address| !matches!(self.responses[address], Ok(_) | Err(RpcError::Refused(_))));
         if is_forming && 2 * addresses.len() >= seed_count { addresses } else { Vec::new() }
@@ -118,10 +128,7 @@ impl Survey {
         self.iterate_logs().filter(|(_, log)| has_vote(log)).filter_map(|(_, log)| log.last_log_id).max()
     }
 
-    fn list_relevant_addresses(&self, context: &Context) -> BTreeSet<String> {
-        if self.is_sole_voter(context) {
-            return context.iterate_seeds().take(MAX_SEED_COUNT).cloned().collect();
-        }
-        self.voters.iterate_peers().map(|peer| peer.address.clone()).collect()
+    fn list_voter_addresses(&self, context: &Context) -> BTreeSet<String> {
+        self.voters.iterate_peers().map(|peer| context.addresses.resolve(peer).address).collect()
     }
 }

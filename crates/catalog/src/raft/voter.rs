@@ -46,6 +46,7 @@ impl RunningVoter {
         let observations = Observations::default();
         let network = Network {
             rpc: context.rpc.clone(),
+            addresses: context.addresses.clone(),
             observations: observations.clone(),
             timeout: context.config.failure_timeout,
         };

@@ -4,7 +4,7 @@
 //! - A lease commits segments in increasing order of their number, one [`CommitSegments`] at a time.
 //! - Once [`CatalogState::is_segment_garbage`] holds, it holds forever and the segment can never be committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -122,7 +122,8 @@ impl CatalogState {
             let lifecycle = self.members.get(*node_id).map(|member| member.lifecycle);
             matches!(lifecycle, Some(Lifecycle::Active | Lifecycle::Draining))
         };
-        let (copy_count, min_copy_count) = (holders.iter().filter(is_present).count(), self.get_min_copy_count());
+        let (copy_count, min_copy_count) =
+            (holders.iter().filter(is_present).collect::<BTreeSet<_>>().len(), self.get_min_copy_count());
         if copy_count < min_copy_count {
             return Err(Rejection::Stale(format!("a segment has {copy_count} copies and needs {min_copy_count}")));
         }

@@ -14,6 +14,8 @@ mod loads;
 mod log;
 mod members;
 mod placement;
+#[cfg(test)]
+pub(crate) mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

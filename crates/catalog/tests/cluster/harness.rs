@@ -26,7 +26,9 @@ pub struct Node {
 pub struct Cluster {
     pub network: MemoryNetwork,
     pub nodes: Vec<Node>,
-    config: CatalogConfig,
+    pub config: CatalogConfig,
+    /// Added to the index of a node to give the number in its address.
+    pub address_offset: usize,
 }
 
 pub fn get_address(index: usize) -> String {
@@ -55,7 +57,7 @@ impl Cluster {
         let filter = tracing_subscriber::EnvFilter::from_default_env();
         drop(tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init());
         let config = CatalogConfig { join: (0..3).map(get_address).collect(), ..config };
-        let mut cluster = Self { network: MemoryNetwork::new(seed), nodes: Vec::new(), config };
+        let mut cluster = Self { network: MemoryNetwork::new(seed), nodes: Vec::new(), config, address_offset: 0 };
         cluster.add_nodes(node_count).await;
         assert_eq!(cluster.nodes[0].catalog.init(node_count).await, Ok(true));
         cluster.wait_until_settled().await;
@@ -70,7 +72,7 @@ impl Cluster {
     }
 
     async fn boot(&self, index: usize, disk: MemoryDisk) -> Node {
-        let (rpc, host) = self.network.add_node(&get_address(index));
+        let (rpc, host) = self.network.add_node(&get_address(self.address_offset + index));
         let environment = rpc.environment().clone();
         let config = CatalogConfig { zone: format!("zone{}", index % 3), ..self.config.clone() };
         let catalog = Catalog::start(rpc, Arc::new(disk.clone()), config).await.unwrap();

@@ -1,6 +1,7 @@
 //! Whole catalogs of many nodes on a paused runtime, with an in-memory network and disks.
 
 mod commits;
+mod faults;
 mod harness;
 mod placement;
 mod voters;

@@ -191,3 +191,20 @@ async fn failed_fsync_takes_the_leader_out_of_service() {
     assert!(cluster.nodes[leader].catalog.get_out_of_service_reason().is_some());
     assert_eq!(cluster.commit((leader + 1) % 3, "a").await, Ok(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn cluster_reopens_at_other_addresses() {
+    for (node_count, address_offset) in [(1, 100), (3, 100), (6, 100), (3, 1)] {
+        let mut cluster = Cluster::start(node_count, 19).await;
+        assert_eq!(cluster.commit(0, "a").await, Ok(1));
+        (0..node_count).for_each(|index| cluster.kill(index));
+        cluster.address_offset = address_offset;
+        cluster.config.join = (0..node_count).map(|index| get_address(address_offset + index)).collect();
+        for index in 0..node_count {
+            cluster.restart(index).await;
+        }
+        cluster.wait_until_settled().await;
+        assert_eq!(cluster.commit(node_count - 1, "b").await, Ok(2));
+        assert!(cluster.get_state().voters.iterate_peers().all(|peer| cluster.config.join.contains(&peer.address)));
+    }
+}

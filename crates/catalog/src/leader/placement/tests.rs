@@ -1,1 +1,181 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
+use super::*;
+use crate::state::tests::create_registration;
+use crate::{BootId, MarkDown, Progress, RangeProgress, Voter, VoterId};
+
+/// Drives the planner by hand. Move targets never finish unless a test reports for them.
+struct Fixture {
+    state: CatalogState,
+    reports: ReportTable,
+    report_number: u64,
+    config: CatalogConfig,
+    available_bytes: u64,
+    /// Returns the number of events in a range.
+    count_events: fn(HashRange) -> u64,
+}
+
+impl Fixture {
+    /// Places a cluster whose nodes have the given (zone, machine) pairs.
+    fn new(nodes: impl IntoIterator<Item = (usize, usize)>) -> Self {
+        let mut state = CatalogState::default();
+        for (number, (zone, machine)) in (0..).zip(nodes) {
+            let registration = create_registration(number, zone, machine);
+            let voter = Voter { peer: registration.peer.clone(), first_boot_id: BootId(1), is_learner: false };
+            Arc::make_mut(&mut state.voters).nodes.insert(VoterId(number), voter);
+            state.apply(&registration).unwrap();
+        }
+        state.initial_node_count = state.members.len();
+        let config = CatalogConfig { repair_delay: Duration::ZERO, ..CatalogConfig::default() };
+        let count_events = |range: HashRange| (range.width() >> 40) as u64;
+        let mut fixture = Self {
+            state,
+            reports: ReportTable::default(),
+            report_number: 0,
+            config,
+            available_bytes: u64::MAX,
+            count_events,
+        };
+        assert!(fixture.step());
+        fixture
+    }
+
+    fn with_zones(node_count: usize) -> Self {
+        Self::new((0..node_count).map(|index| (index % 3, index)))
+    }
+
+    fn report(&mut self, node_id: NodeId, placement_version: u64, includes_targets: bool) {
+        let is_held = |partition: &&Partition| {
+            partition.replicas.contains(&node_id) || (includes_targets && partition.is_stored_on(node_id))
+        };
+        let describe = |&Partition { range, .. }: &Partition| {
+            let event_count = (self.count_events)(range);
+            RangeProgress {
+                range,
+                applied_sequence: 0,
+                durable_sequence: 0,
+                event_count,
+                byte_count: event_count,
+                is_recovering: false,
+            }
+        };
+        let ranges = self.state.placement.partitions.iter().filter(is_held).map(describe).collect();
+        self.report_number += 1;
+        let progress = Progress { placement_version, ranges, available_bytes: self.available_bytes };
+        self.reports.insert((node_id, BootId(1)), self.report_number, Arc::new(progress));
+    }
+
+    fn report_all(&mut self, includes_targets: bool) {
+        for node_id in self.state.members.clone().keys() {
+            self.report(*node_id, self.state.placement.version, includes_targets);
+        }
+    }
+
+    fn step(&mut self) -> bool {
+        let command = Planner::default().plan(&self.state, &self.reports, &self.config);
+        command.map(|command| self.state.apply(&command).unwrap()).is_some()
+    }
+
+    fn settle(&mut self, finishes_moves: bool) {
+        let is_settled = (0..200).any(|_| {
+            self.report_all(finishes_moves);
+            !self.step()
+        });
+        assert!(is_settled, "the placement keeps changing");
+    }
+
+    fn mark_down(&mut self, node_id: NodeId) {
+        self.state.apply(&MarkDown { boots: vec![(node_id, BootId(1))] }).unwrap();
+    }
+
+    fn list_moves(&self) -> Vec<(&Partition, NodeId)> {
+        let partitions = self.state.placement.partitions.iter();
+        partitions
+            .flat_map(|partition| partition.incoming.iter().map(move |incoming| (partition, incoming.target)))
+            .collect()
+    }
+
+    fn count_distinct(&self, partition: &Partition, get_domain: fn(&Member) -> &String) -> usize {
+        partition.replicas.iter().map(|node_id| get_domain(&self.state.members[node_id])).collect::<BTreeSet<_>>().len()
+    }
+}
+
+#[test]
+fn every_cluster_size_uses_every_node_and_spreads_copies_over_machines_and_zones() {
+    for (machine_count, nodes_per_machine, zone_count) in
+        (1..14).flat_map(|count| [(count, 1, 3), (count, 3, 3), (count, 2, 1), (count, 1, 2), (count, 1, 5)])
+    {
+        let machines = (0..machine_count * nodes_per_machine).map(|index| index / nodes_per_machine);
+        let mut fixture = Fixture::new(machines.map(|machine| (machine % zone_count, machine)));
+        fixture.settle(true);
+        let (shape, partitions) = ((machine_count, nodes_per_machine, zone_count), &fixture.state.placement.partitions);
+        for partition in partitions {
+            assert_eq!(partition.replicas.len(), fixture.state.members.len().min(3), "{shape:?}");
+            assert_eq!(fixture.count_distinct(partition, |member| &member.machine), machine_count.min(3), "{shape:?}");
+            assert_eq!(
+                fixture.count_distinct(partition, |member| &member.zone),
+                machine_count.min(zone_count).min(3),
+                "{shape:?}"
+            );
+        }
+        let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iterate_nodes).collect();
+        assert_eq!(used_nodes.len(), fixture.state.members.len(), "{shape:?}");
+    }
+}
+
+#[test]
+fn repair_is_throttled_and_starts_with_last_copies() {
+    let mut fixture = Fixture::with_zones(6);
+    let groups = fixture.state.placement.groups.clone();
+    [groups[0][0], groups[1][1], groups[1][2]].into_iter().for_each(|node_id| fixture.mark_down(node_id));
+    fixture.settle(false);
+    let mut move_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
+    for (partition, target) in fixture.list_moves() {
+        *move_counts.entry(target).or_default() += 1;
+        assert!(target == groups[1][0] || fixture.state.count_live_replicas(partition) == 1);
+    }
+    assert_eq!(move_counts.values().collect::<Vec<_>>(), [&2; 3]);
+    fixture.settle(true);
+    assert_eq!(fixture.state.count_under_replicated_partitions(), 0);
+}
+
+#[test]
+fn repair_does_not_fill_a_disk() {
+    let mut fixture = Fixture::with_zones(6);
+    fixture.available_bytes = 1_000_000;
+    fixture.mark_down(NodeId(0));
+    fixture.settle(false);
+    assert!(fixture.list_moves().is_empty());
+    fixture.available_bytes = 3_000_000;
+    fixture.settle(false);
+    assert_eq!(fixture.list_moves().iter().filter(|(_, target)| *target == NodeId(3)).count(), 1);
+}
+
+#[test]
+fn target_is_not_promoted_by_a_report_from_before_its_move_or_its_boot() {
+    let mut fixture = Fixture::with_zones(4);
+    fixture.mark_down(NodeId(0));
+    fixture.settle(false);
+    let (target, version) = (fixture.list_moves()[0].1, fixture.state.placement.version);
+    fixture.report(target, 1, true);
+    assert!(!fixture.step());
+    fixture.report(target, version, true);
+    let before_reboot = fixture.state.clone();
+    fixture.state.members[&target].boot_id = BootId(2);
+    assert!(!fixture.step());
+    fixture.state = before_reboot;
+    assert!(fixture.step());
+}
+
+#[test]
+fn large_partitions_split_but_one_heavy_user_does_not_cause_endless_splits() {
+    let mut fixture = Fixture::with_zones(3);
+    fixture.config.max_partition_event_count = 600_000;
+    fixture.count_events = |range| (range.width() >> 40) as u64 + if range.contains(12_345) { 10_000_000 } else { 0 };
+    fixture.settle(true);
+    let partitions = &fixture.state.placement.partitions;
+    assert!(partitions[1..].iter().all(|partition| (fixture.count_events)(partition.range) <= 600_000));
+    assert!((32..40).contains(&partitions.len()), "{} partitions", partitions.len());
+}

@@ -1,0 +1,208 @@
+use userseq_model::{ErrorCode, Property, PropertyType};
+use userseq_runtime::Peer;
+
+use super::*;
+use crate::Rejection;
+
+pub(crate) fn create_registration(number: u64, zone: usize, machine: usize) -> RegisterMember {
+    RegisterMember {
+        peer: Peer { id: NodeId(number), address: format!("node{number}:1") },
+        zone: format!("zone{zone}"),
+        machine: format!("machine{machine}"),
+        boot_id: BootId(1),
+        previous_boot_id: None,
+        initial_node_count: None,
+    }
+}
+
+fn create_put(name: &str, property_type: PropertyType) -> PutDataset {
+    let properties =
+        vec![Property { name: name.into(), property_type }, Property { name: "revenue".into(), property_type }];
+    PutDataset { name: "events".into(), properties, event_order: None }
+}
+
+struct Fixture {
+    state: CatalogState,
+    dataset_id: DatasetId,
+    lease_id: LeaseId,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut state = CatalogState::default();
+        (0..3).for_each(|index| state.apply(&create_registration(index as u64, index, index)).unwrap());
+        let dataset_id = state.apply(&create_put("price", PropertyType::Decimal)).unwrap().id;
+        let lease_id = state.apply(&OpenLease { owner: NodeId(0), boot_id: BootId(1), token: 0 }).unwrap();
+        Self { state, dataset_id, lease_id }
+    }
+
+    fn create_commit(&self, number: u64, keys: &[Option<&str>]) -> CommitSegments {
+        let create_batch = |key: &Option<&str>| {
+            NewBatch::new(self.dataset_id, 1, key.map(|key| IdempotencyKey::new(self.dataset_id, key)))
+        };
+        let segment = NewSegment {
+            number,
+            holders: vec![NodeId(0), NodeId(1)],
+            byte_count: 1,
+            batches: keys.iter().map(create_batch).collect(),
+        };
+        CommitSegments { lease_id: self.lease_id, segments: vec![segment] }
+    }
+
+    fn commit(&mut self, number: u64, keys: &[Option<&str>]) -> Result<Vec<Sequence>, Rejection> {
+        self.state.apply(&self.create_commit(number, keys)).map(|reply| reply.concat())
+    }
+
+    fn close_epoch(&mut self, watermark: i64) {
+        let command =
+            CloseEpoch { watermark, elapsed: Duration::from_secs(10), snapshot_retention: Duration::from_secs(60) };
+        self.state.apply(&command).unwrap();
+    }
+
+    fn create_floor(&self, sequence: Sequence) -> AdvanceLogFloor {
+        AdvanceLogFloor { sequence, placement_version: 0, member_version: self.state.member_version }
+    }
+
+    fn reboot_writer(&mut self) {
+        let reboot =
+            RegisterMember { boot_id: BootId(2), previous_boot_id: Some(BootId(1)), ..create_registration(0, 0, 0) };
+        self.state.apply(&reboot).unwrap();
+    }
+
+    fn is_garbage(&self, number: u64) -> bool {
+        self.state.is_segment_garbage(SegmentId { lease_id: self.lease_id, number })
+    }
+}
+
+#[test]
+fn schema_conflict_rejects_the_whole_command() {
+    let mut state = Fixture::new().state;
+    let before = state.clone();
+    let Err(Rejection::Client(error)) = state.apply(&create_put("page", PropertyType::String)) else {
+        panic!("accepted")
+    };
+    assert!(error.code == ErrorCode::InvalidRequest && error.message.contains("revenue"), "{error}");
+    let event_order = Some(vec!["click".to_owned()]);
+    assert!(state.apply(&PutDataset { event_order, ..create_put("tax", PropertyType::Decimal) }).is_err());
+    for name in ["", "..", "a/b", &"x".repeat(129)] {
+        assert!(state.apply(&PutDataset { name: name.into(), ..create_put("tax", PropertyType::Decimal) }).is_err());
+    }
+    assert_eq!(state, before);
+}
+
+#[test]
+fn repeated_commit_returns_the_same_sequences_and_an_older_one_is_rejected() {
+    let mut fixture = Fixture::new();
+    for _ in 0..2 {
+        assert_eq!(fixture.commit(0, &[Some("a"), None, Some("a")]), Ok(vec![1, 2, 1]));
+    }
+    let segment = fixture.state.segments.values().next().unwrap();
+    assert_eq!(segment.batches.iter().map(|batch| batch.sequence).collect::<Vec<_>>(), [Some(1), Some(2), None]);
+    assert_eq!(fixture.commit(2, &[None]), Ok(vec![3]));
+    assert!(matches!(fixture.commit(1, &[None]), Err(Rejection::Stale(_))));
+    assert_eq!([0, 1, 2, 3].map(|number| fixture.is_garbage(number)), [false, true, false, false]);
+}
+
+#[test]
+fn one_copy_does_not_commit() {
+    let mut fixture = Fixture::new();
+    for holders in [vec![NodeId(0)], vec![NodeId(0), NodeId(0)], vec![NodeId(0), NodeId(9)]] {
+        let mut command = fixture.create_commit(0, &[None]);
+        command.segments[0].holders = holders;
+        assert!(matches!(fixture.state.apply(&command), Err(Rejection::Stale(_))));
+    }
+}
+
+#[test]
+fn paused_writer_cannot_commit_a_segment_that_became_garbage() {
+    let mut fixture = Fixture::new();
+    fixture.commit(0, &[None]).unwrap();
+    fixture.state.apply(&MarkDown { boots: vec![(NodeId(0), BootId(1))] }).unwrap();
+    assert_eq!((fixture.is_garbage(0), fixture.is_garbage(1)), (false, true));
+    assert_eq!(fixture.commit(1, &[None]), Err(Rejection::LeaseClosed(fixture.lease_id)));
+    assert!(!fixture.state.is_segment_garbage(SegmentId { lease_id: LeaseId(99), number: 0 }), "a lagging state");
+}
+
+#[test]
+fn delayed_commands_of_an_earlier_boot_have_no_effect() {
+    let mut fixture = Fixture::new();
+    fixture.commit(0, &[None]).unwrap();
+    fixture.close_epoch(1);
+    fixture.state.apply(&PublishSnapshot { sequence: 1 }).unwrap();
+    let floor = fixture.create_floor(1);
+    fixture.reboot_writer();
+    let before = fixture.state.clone();
+    assert!(fixture.state.apply(&floor).is_err());
+    assert!(fixture.state.apply(&create_registration(0, 0, 0)).is_err());
+    assert!(fixture.state.apply(&OpenLease { owner: NodeId(0), boot_id: BootId(1), token: 1 }).is_err());
+    fixture.state.apply(&MarkDown { boots: vec![(NodeId(0), BootId(1))] }).unwrap();
+    assert_eq!(fixture.state, before);
+}
+
+#[test]
+fn epochs_form_a_chain_and_watermarks_never_decrease() {
+    let mut fixture = Fixture::new();
+    for (number, watermark) in [(0, 100), (1, 50)] {
+        fixture.commit(number, &[None, None]).unwrap();
+        fixture.close_epoch(watermark);
+    }
+    let [first, second] = [2, 4].map(|sequence| fixture.state.epochs[&sequence]);
+    assert_eq!((second.previous_sequence, second.previous_hash, second.watermark), (2, first.hash, 100));
+    assert_ne!(first.hash, second.hash);
+    fixture.state.apply(&PublishSnapshot { sequence: 3 }).unwrap();
+    fixture.close_epoch(200);
+    assert_eq!(fixture.state.published, PublishedSnapshot { sequence: 2, watermark: 100 });
+    fixture.state.apply(&PublishSnapshot { sequence: 4 }).unwrap();
+    fixture.state.apply(&PublishSnapshot { sequence: 2 }).unwrap();
+    fixture.close_epoch(300);
+    assert_eq!(fixture.state.published, PublishedSnapshot { sequence: 4, watermark: 300 });
+}
+
+#[test]
+fn floors_release_only_published_epochs_and_old_snapshots() {
+    let mut fixture = Fixture::new();
+    for number in 0..2 {
+        fixture.commit(number, &[None]).unwrap();
+        fixture.close_epoch(1);
+    }
+    fixture.state.apply(&PublishSnapshot { sequence: 1 }).unwrap();
+    fixture.state.apply(&fixture.create_floor(2)).unwrap();
+    assert_eq!((fixture.state.log_floor, fixture.is_garbage(0), fixture.is_garbage(1)), (1, true, false));
+    assert_eq!(fixture.state.iterate_commits(0, 9).map(|(sequence, _)| sequence).collect::<Vec<_>>(), [2]);
+    (0..6).for_each(|_| fixture.close_epoch(1));
+    assert!(fixture.state.get_snapshot_floor() == 0 && fixture.state.find_snapshot(0).is_some());
+    fixture.close_epoch(1);
+    assert!(fixture.state.get_snapshot_floor() == 1 && fixture.state.find_snapshot(0).is_none());
+}
+
+#[test]
+fn load_commits_once_with_the_first_attempt_of_each_part() {
+    let Fixture { mut state, dataset_id, .. } = Fixture::new();
+    let begin = BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "nightly") };
+    let load_id = state.apply(&begin).unwrap().id;
+    let create_part = |part_number, attempt| FinishPart {
+        load_id,
+        part_number,
+        part: LoadPart { attempt, slice_count: 1, event_count: 5 },
+    };
+    assert_eq!([7, 8].map(|attempt| state.apply(&create_part(0, attempt)).unwrap().attempt), [7, 7]);
+    assert!(state.apply(&CommitLoad { load_id, placement_version: 0 }).is_err(), "not sealed");
+    assert_eq!(state.apply(&SealLoad { load_id }).unwrap().count_events(), 5);
+    assert!(state.apply(&create_part(1, 7)).is_err());
+    assert!(state.apply(&CommitLoad { load_id, placement_version: 1 }).is_err());
+    assert_eq!([0, 1].map(|placement_version| state.apply(&CommitLoad { load_id, placement_version })), [Ok(1), Ok(1)]);
+    assert!(state.apply(&AbortLoad { load_id }).is_err());
+    assert_eq!(state.apply(&begin).unwrap().status, LoadStatus::Committed(1));
+    assert!(!state.is_load_garbage(load_id));
+}
+
+#[test]
+fn aborted_load_cannot_commit_and_frees_its_key() {
+    let Fixture { mut state, dataset_id, .. } = Fixture::new();
+    let begin = BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "nightly") };
+    let load_id = state.apply(&begin).unwrap().id;
+    state.apply(&SealLoad { load_id }).unwrap();
+    state.apply(&AbortLoad { load_id }).unwrap();
+    assert!(state.is_load_garbage(load_id) && state.apply(&CommitLoad { load_id, placement_version: 0 }).is_err());
+    assert_ne!(state.apply(&begin).unwrap().id, load_id);
+}
