@@ -1,4 +1,4 @@
-//! Scripted cases for the log, bulk loads, replicas and repair, on in-memory nodes with a paused clock.
+//! Scripted cases for the log, bulk loads, replicas, repair and queries, on in-memory nodes with a paused clock.
 //!
 //! Set `USERSEQ_LOG=debug` to see the nodes' logs.
 
@@ -6,4 +6,5 @@ mod crashes;
 mod harness;
 mod ingest;
 mod loads;
+mod queries;
 mod repair;

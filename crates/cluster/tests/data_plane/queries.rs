@@ -1,0 +1,178 @@
+//! Snapshots, failover, hedging and sharing of queries. Durations are in simulated time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use userseq_model::{ErrorCode, Query, QueryResponse, Result, compare_results};
+use userseq_reference::Dataset;
+
+use crate::harness::{Cluster, DATASET, create_config, create_schema, wait_until};
+
+const COUNT: &str = r#""type": "count", "breakdown": ["event_type"]"#;
+const PATHS: &str = r#""type": "paths", "anchor": {}, "label": "version", "limit": 2"#;
+
+/// Starts a cluster whose events are visible on every node.
+async fn start_cluster(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(node_count, create_config()).await;
+    for first_id in [0, 200, 400] {
+        cluster.ingest(0, first_id..first_id + 200).await;
+    }
+    cluster.wait_until_log_is_truncated().await;
+    cluster
+}
+
+/// Runs the query with `fields` on node `index`, and compares an answer with the reference at its snapshot.
+async fn run_query(cluster: &Cluster, index: usize, fields: &str) -> Result<Arc<QueryResponse>> {
+    let query_json = format!("{{{fields}}}");
+    let response = cluster.node(index).query(DATASET, &query_json).await?;
+    let query = Query::parse(&query_json, &create_schema()).unwrap();
+    let reference = Dataset::replay(&create_schema(), &cluster.commits);
+    compare_results(&reference.run_query(&query, response.snapshot, response.watermark), &response.result).unwrap();
+    Ok(response)
+}
+
+fn block_link(cluster: &Cluster, source: usize, destination: usize) {
+    cluster.network.block_link(&Cluster::get_address(source), &Cluster::get_address(destination));
+}
+
+/// Returns the indexes of the nodes that replicate the first partition.
+fn find_first_replicas(cluster: &Cluster) -> Vec<usize> {
+    let state = cluster.get_state();
+    let is_replica =
+        |index: &usize| state.placement.partitions[0].replicas.contains(&cluster.node(*index).catalog().node_id());
+    (0..cluster.disks.len()).filter(is_replica).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_of_two_levels_counts_every_user_once_despite_a_dead_zone() {
+    let mut cluster = start_cluster(24).await;
+    for fields in [COUNT, PATHS] {
+        assert_eq!(run_query(&cluster, 5, fields).await.unwrap().stats.node_count, 24);
+    }
+    for index in (0..24).step_by(3) {
+        cluster.cut_power(index).await;
+    }
+    for index in (0..24).filter(|index| index % 3 != 0) {
+        assert_eq!(run_query(&cluster, index, PATHS).await.unwrap().stats.node_count, 16);
+    }
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_replica_answers_without_a_quorum_and_reports_the_lag() {
+    let mut cluster = start_cluster(3).await;
+    cluster.cut_power(0).await;
+    cluster.cut_power(1).await;
+    sleep(Duration::from_secs(20)).await;
+    let response = run_query(&cluster, 2, COUNT).await.unwrap();
+    assert!(response.lag_seconds >= 20.0 && response.stats.event_count == 600);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_whose_replicas_are_dead_or_silent_fails_the_query() {
+    let mut cluster = start_cluster(6).await;
+    let replicas = find_first_replicas(&cluster);
+    let coordinator = (0..6).find(|index| !replicas.contains(index)).unwrap();
+    cluster.cut_power(replicas[0]).await;
+    block_link(&cluster, coordinator, replicas[1]);
+    block_link(&cluster, replicas[2], coordinator);
+    let error = run_query(&cluster, coordinator, &format!(r#"{COUNT}, "timeout": "10s""#)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::PartitionUnavailable);
+    assert!(replicas.iter().all(|index| error.message.contains(&Cluster::get_address(*index))), "{error}");
+
+    cluster.network.unblock_links();
+    run_query(&cluster, coordinator, COUNT).await.unwrap();
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_replica_is_avoided_until_it_answers_again() {
+    let cluster = start_cluster(3).await;
+    block_link(&cluster, 0, 2);
+    // More queries than the hedge budget covers, so that the others depend on the probes.
+    let uncached = format!(r#"{COUNT}, "cache": false, "timeout": "1s""#);
+    for response in join_all((0..20).map(|_| run_query(&cluster, 0, &uncached))).await {
+        assert_eq!(response.unwrap().stats.node_count, 2);
+    }
+    assert!(run_query(&cluster, 0, COUNT).await.unwrap().stats.elapsed_seconds < 0.05);
+
+    cluster.network.unblock_links();
+    let uses_every_node = async || run_query(&cluster, 0, COUNT).await.unwrap().stats.node_count == 3;
+    wait_until("the replica is used again", uses_every_node).await;
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_hangs_on_a_responsive_replica_is_hedged() {
+    let cluster = start_cluster(3).await;
+    block_link(&cluster, 0, 2);
+    let heal = async {
+        sleep(Duration::from_millis(20)).await;
+        cluster.network.unblock_links();
+    };
+    let (response, ()) = tokio::join!(run_query(&cluster, 0, COUNT), heal);
+    assert_eq!(response.unwrap().stats.node_count, 2);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returned_snapshot_is_readable_on_any_node_until_it_expires() {
+    let mut cluster = start_cluster(3).await;
+    let snapshot = run_query(&cluster, 0, COUNT).await.unwrap().snapshot;
+    let sequence = cluster.ingest(1, 600..700).await;
+    let newer = run_query(&cluster, 1, &format!(r#"{COUNT}, "min_snapshot": {sequence}"#)).await.unwrap();
+    assert_eq!(newer.stats.event_count, 700);
+
+    let read_snapshot =
+        async |sequence: u64| run_query(&cluster, 2, &format!(r#"{COUNT}, "snapshot": {sequence}"#)).await;
+    assert_eq!(read_snapshot(newer.snapshot).await.unwrap().stats.event_count, 700);
+    assert_eq!(read_snapshot(snapshot).await.unwrap().stats.event_count, 600);
+    assert_eq!(read_snapshot(sequence + 1).await.unwrap_err().code, ErrorCode::InvalidRequest);
+    sleep(2 * create_config().catalog.snapshot_retention).await;
+    assert_eq!(read_snapshot(snapshot).await.unwrap_err().code, ErrorCode::SnapshotExpired);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn identical_concurrent_queries_share_one_execution_unless_cache_is_false() {
+    let cluster = start_cluster(3).await;
+    let run_pair = async |first: &str, second: &str| {
+        let (first, second) = tokio::join!(run_query(&cluster, 0, first), run_query(&cluster, 0, second));
+        Arc::ptr_eq(&first.unwrap(), &second.unwrap())
+    };
+    let uncached = format!(r#"{COUNT}, "cache": false"#);
+    assert!(run_pair(COUNT, COUNT).await);
+    assert!(!run_pair(COUNT, PATHS).await);
+    assert!(!run_pair(&uncached, &uncached).await);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_does_not_join_an_execution_older_than_a_returned_snapshot() {
+    let mut cluster = start_cluster(3).await;
+    let node = cluster.node(0).clone();
+    let query_json = format!("{{{COUNT}}}");
+    // Polled only until it has sent its calls, so it stays in progress at the old snapshot.
+    let mut suspended = Box::pin(node.query(DATASET, &query_json));
+    assert!(futures::poll!(&mut suspended).is_pending());
+
+    let sequence = cluster.ingest(0, 600..700).await;
+    run_query(&cluster, 0, &format!(r#"{PATHS}, "min_snapshot": {sequence}"#)).await.unwrap();
+    assert_eq!(run_query(&cluster, 0, COUNT).await.unwrap().snapshot, sequence);
+    assert!(suspended.await.unwrap().snapshot < sequence);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_over_its_memory_budget_is_refused() {
+    let config = userseq_cluster::NodeConfig { memory_limit: Some(64), ..create_config() };
+    let mut cluster = Cluster::start(1, config).await;
+    let sequence = cluster.ingest(0, 0..200).await;
+    let error = run_query(&cluster, 0, &format!(r#"{COUNT}, "min_snapshot": {sequence}"#)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::TooLarge);
+    assert!(error.message.contains("16 bytes"), "the second attempt has a quarter of the limit: {error}");
+    cluster.shut_down().await;
+}
