@@ -47,7 +47,7 @@ pub struct Settings {
     pub group_commit_interval: Duration,
     /// A segment takes no further batch once it has this many events.
     pub segment_event_count: usize,
-    /// A segment with fewer events is stored as one slice instead of one per partition.
+    /// A slice with fewer events is stored and sent whole instead of being cut by partition.
     pub min_cut_event_count: usize,
     /// Live batches are refused while this node has this many events waiting for their commit.
     pub max_pending_event_count: usize,

@@ -39,6 +39,7 @@ pub struct CommitReceipt {
 #[derive(Clone)]
 pub struct Node {
     context: Arc<Context>,
+    files: Arc<SliceFiles>,
     replicas: Arc<Replicas>,
     writer: Arc<log::Writer>,
     coordinator: Arc<Coordinator>,
@@ -54,10 +55,10 @@ impl Node {
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
         let replicas = Replicas::start(&context, files.clone(), offers.clone(), throttle.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
-        context.environment().spawn(log::repair_segments(context.clone(), files, throttle));
-        let writer = Arc::new(log::Writer::start(&context));
+        context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
+        let writer = Arc::new(log::Writer::start(&context, files.clone()));
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        Ok(Self { context, replicas, writer, coordinator })
+        Ok(Self { context, files, replicas, writer, coordinator })
     }
 
     /// The node's catalog, which founds the cluster, describes it and knows whether the node is out of service.
@@ -182,7 +183,7 @@ impl Node {
     /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
     pub async fn add_load_slice(&self, load_id: u64, address: SliceAddress, slice: Bytes) -> Result<u64> {
         self.catalog().check_ready()?;
-        load::stage_slice(&self.context, LoadId(load_id), address, slice).await
+        load::stage_slice(&self.context, &self.files, LoadId(load_id), address, slice).await
     }
 
     /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts.

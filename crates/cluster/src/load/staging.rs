@@ -4,6 +4,7 @@
 //! replica that missed it copies it from one of these when it prepares the load.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -14,11 +15,12 @@ use userseq_storage::{Slice, StorageError};
 
 use super::SliceAddress;
 use crate::context::{Context, create_unavailable_error};
-use crate::slices::{FileKey, Piece, WriteFile, encode_file};
+use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
 
 /// Validates and stages the encoded slice `bytes`. Returns its row count.
 pub(crate) async fn stage_slice(
     context: &Context,
+    files: &Arc<SliceFiles>,
     load_id: LoadId,
     address: SliceAddress,
     bytes: Bytes,
@@ -36,25 +38,25 @@ pub(crate) async fn stage_slice(
     let cut_slice = move || {
         let slice = Slice::decode(bytes)?;
         slice.validate(&dataset.schema)?;
-        let files = if is_part_finished { BTreeMap::new() } else { encode_node_files(&job_state, &slice)? };
-        Ok((slice.row_count() as u64, files))
+        let row_count = slice.row_count() as u64;
+        Ok((row_count, if is_part_finished { BTreeMap::new() } else { encode_node_files(&job_state, slice)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
-    let (row_count, files) = result.map_err(|error| {
+    let (row_count, contents) = result.map_err(|error| {
         Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
     })?;
     if !is_part_finished {
-        write_node_files(context, &state, FileKey::Staged(load_id, address), files).await?;
+        write_node_files(context, files, &state, FileKey::Staged(load_id, address), contents).await?;
     }
     Ok(row_count)
 }
 
 /// Returns, for each node that is up, a file with the pieces of its partitions.
-fn encode_node_files(state: &CatalogState, slice: &Slice) -> Result<BTreeMap<NodeId, Bytes>, StorageError> {
-    let mut pieces = Vec::new();
+fn encode_node_files(state: &CatalogState, slice: Slice) -> Result<BTreeMap<NodeId, Bytes>, StorageError> {
+    let pieces = Piece::cut_by_partition(slice, &state.placement)?;
     let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
-    for (index, partition) in state.placement.partitions.iter().enumerate() {
-        pieces.push(Piece::cut(slice, partition.range)?);
+    for (index, piece) in pieces.iter().enumerate() {
+        let partition = &state.placement.find_partitions(piece.range)[0];
         for node_id in partition.iterate_nodes().filter(|node_id| state.is_up(*node_id)) {
             indexes_by_node.entry(node_id).or_default().push(index);
         }
@@ -70,15 +72,16 @@ fn encode_node_files(state: &CatalogState, slice: &Slice) -> Result<BTreeMap<Nod
 
 async fn write_node_files(
     context: &Context,
+    files: &Arc<SliceFiles>,
     state: &CatalogState,
     key: FileKey,
-    files: BTreeMap<NodeId, Bytes>,
+    contents: BTreeMap<NodeId, Bytes>,
 ) -> Result<()> {
-    let writes = files.into_iter().map(|(node_id, content)| async move {
+    let writes = contents.into_iter().map(|(node_id, content)| async move {
         // A node that this one cannot reach, though the catalog can, would otherwise cost every slice a long timeout.
         let settings = context.settings();
         let timeout = if context.is_suspected(node_id) { settings.rpc_timeout } else { settings.bulk_rpc_timeout };
-        (node_id, context.call(node_id, &WriteFile { key, content }, timeout).await)
+        (node_id, files.write_on(node_id, &WriteFile { key, content }, timeout).await)
     });
     let results: BTreeMap<NodeId, Result<()>> = join_all(writes).await.into_iter().collect();
     state.placement.partitions.iter().try_for_each(|partition| check_copies(state, partition, &results))

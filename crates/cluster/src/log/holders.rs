@@ -4,6 +4,7 @@
 //! exist. It gets fewer only if every other node has failed or is suspected, and never fewer than the catalog's minimum.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -12,7 +13,7 @@ use userseq_model::{ErrorCode, Result};
 use userseq_runtime::NodeId;
 
 use crate::context::{Context, create_unavailable_error};
-use crate::slices::WriteFile;
+use crate::slices::{SliceFiles, WriteFile};
 
 /// The number of nodes beyond [`REPLICA_COUNT`] that a segment is offered to.
 const MAX_STAND_IN_COUNT: usize = 3;
@@ -43,7 +44,11 @@ pub(super) fn list_candidates(context: &Context, state: &CatalogState) -> VecDeq
 }
 
 /// Writes a new segment and returns the nodes that have synced it.
-pub(super) async fn replicate_segment(context: &Context, request: &WriteFile) -> Result<Vec<NodeId>> {
+pub(super) async fn replicate_segment(
+    context: &Context,
+    files: &Arc<SliceFiles>,
+    request: &WriteFile,
+) -> Result<Vec<NodeId>> {
     let (state, settings) = (context.catalog.get_state(), context.settings());
     let (mut suspects, mut candidates): (VecDeque<_>, VecDeque<_>) =
         list_candidates(context, &state).into_iter().partition(|node_id| context.is_suspected(*node_id));
@@ -62,7 +67,7 @@ pub(super) async fn replicate_segment(context: &Context, request: &WriteFile) ->
         if let Some(node_id) = next_holder {
             attempts_left -= 1;
             awaited_nodes.push(node_id);
-            writes.push(async move { (node_id, context.call(node_id, request, settings.rpc_timeout).await) });
+            writes.push(async move { (node_id, files.write_on(node_id, request, settings.rpc_timeout).await) });
             continue;
         }
         match tokio::time::timeout(settings.stand_in_delay, writes.next()).await {

@@ -127,7 +127,7 @@ impl Repairer {
         while holders.len() < expected_count {
             let node_id = take_next_holder(state, &mut candidates, &holders)?;
             self.throttle.wait_for_budget(request.content.len()).await;
-            if self.context.call(node_id, &request, self.context.settings().rpc_timeout).await.is_ok() {
+            if self.files.write_on(node_id, &request, self.context.settings().rpc_timeout).await.is_ok() {
                 holders.push(node_id);
             }
         }

@@ -11,14 +11,14 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence};
-use userseq_model::{EventBatch, HashRange, Result};
+use userseq_model::{EventBatch, Result};
 use userseq_storage::{Slice, StorageError};
 
 use super::admission::Admission;
 use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
 use crate::context::{Context, create_unavailable_error};
-use crate::slices::{FileKey, Piece, WriteFile, encode_file};
+use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
 
 /// The fewest segments that one writer sorts and replicates at a time.
 const MIN_CONCURRENT_SEGMENT_COUNT: usize = 4;
@@ -39,10 +39,11 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub fn start(context: &Arc<Context>) -> Self {
+    pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>) -> Self {
         let (queue, receiver) = mpsc::unbounded_channel();
         let grouper = Grouper {
             context: context.clone(),
+            files,
             queue: receiver,
             committer: Committer::start(context),
             write_slots: Arc::new(Semaphore::new(context.config.get_job_limit().max(MIN_CONCURRENT_SEGMENT_COUNT))),
@@ -72,6 +73,7 @@ impl Writer {
 
 struct Grouper {
     context: Arc<Context>,
+    files: Arc<SliceFiles>,
     queue: mpsc::UnboundedReceiver<QueuedBatch>,
     committer: Committer,
     write_slots: Arc<Semaphore>,
@@ -141,10 +143,10 @@ impl Grouper {
             replies.push(batch.reply);
             permits.push(batch.permit);
         }
-        let context = self.context.clone();
+        let (context, files) = (self.context.clone(), self.files.clone());
         let write = self.context.environment().spawn(async move {
             let _slot = slot;
-            write_segment(&context, id, inputs, batches).await
+            write_segment(&context, &files, id, inputs, batches).await
         });
         self.committer.push(PendingSegment { lease_id, write, replies, permits });
     }
@@ -165,6 +167,7 @@ fn group_batches(batches: Vec<QueuedBatch>) -> Vec<Vec<QueuedBatch>> {
 
 async fn write_segment(
     context: &Context,
+    files: &Arc<SliceFiles>,
     id: SegmentId,
     inputs: Vec<EventBatch>,
     batches: Vec<NewBatch>,
@@ -173,15 +176,12 @@ async fn write_segment(
     let min_cut_event_count = context.settings().min_cut_event_count;
     let encode_segment = move || -> Result<_, StorageError> {
         let slice = Slice::from_batches(&inputs)?;
-        let ranges = match slice.row_count() < min_cut_event_count {
-            true => vec![HashRange::FULL],
-            false => placement.partitions.iter().map(|partition| partition.range).collect(),
-        };
-        let pieces: Result<Vec<Piece>, _> = ranges.into_iter().map(|range| Piece::cut(&slice, range)).collect();
-        Ok(encode_file(&pieces?))
+        let is_small = slice.row_count() < min_cut_event_count;
+        let pieces = if is_small { vec![Piece::from(slice)] } else { Piece::cut_by_partition(slice, &placement)? };
+        Ok(encode_file(&pieces))
     };
     let content = context.environment().run_blocking(encode_segment).await?;
     let byte_count = content.len() as u64;
-    let holders = replicate_segment(context, &WriteFile { key: FileKey::Segment(id), content }).await?;
+    let holders = replicate_segment(context, files, &WriteFile { key: FileKey::Segment(id), content }).await?;
     Ok(NewSegment { number: id.number, holders, byte_count, batches })
 }

@@ -43,18 +43,27 @@ pub(crate) enum FetchError {
 
 impl SliceFiles {
     pub(super) async fn serve_pieces(self: Arc<Self>, request: ReadPieces) -> Result<Vec<Option<Piece>>> {
-        Ok(self.read_pieces(request.keys, request.range).await)
+        let ReadPieces { keys, range } = request;
+        let pieces = self.read_pieces(&keys, range).await;
+        let min_cut_event_count = self.context.settings().min_cut_event_count;
+        let narrow_piece =
+            move |piece: Piece| match piece.slice.as_ref().filter(|slice| slice.row_count() >= min_cut_event_count) {
+                Some(slice) if piece.range != range => Piece::cut(slice, range).ok(),
+                _ => Some(piece),
+            };
+        let narrow_pieces = move || pieces.into_iter().map(|piece| piece.and_then(narrow_piece)).collect();
+        Ok(self.context.environment().run_blocking(narrow_pieces).await)
     }
 
     /// Returns a piece that covers `range` for each of `segments`, with one request per holder and attempt.
     pub async fn fetch_segments(
-        self: &Arc<Self>,
+        &self,
         state: &CatalogState,
         segments: &[Arc<Segment>],
         range: HashRange,
     ) -> Result<Vec<Piece>> {
         let keys: Vec<FileKey> = segments.iter().map(|segment| FileKey::Segment(segment.id)).collect();
-        let mut pieces = self.read_pieces(keys.clone(), range).await;
+        let mut pieces = self.read_pieces(&keys, range).await;
         let mut holder_orders: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();
         for attempt in 0.. {
             let mut indexes_by_holder: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
@@ -105,7 +114,7 @@ impl SliceFiles {
     ) -> Result<Piece, FetchError> {
         let key = FileKey::Staged(load_id, address);
         loop {
-            if let Some(piece) = self.read_pieces(vec![key], range).await.pop().flatten() {
+            if let Some(piece) = self.read_pieces(&[key], range).await.pop().flatten() {
                 return Ok(piece);
             }
             let piece = self.search_staged_piece(key, range).await?.ok_or(FetchError::Missing(address))?;

@@ -7,13 +7,14 @@
 //! The frame carries the format version and the index's checksum; each slice carries its own. A range without rows
 //! has an entry of zero bytes, so that "no rows" differs from "not stored here".
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, LeaseId, LoadId, SegmentId};
+use userseq_catalog::{CatalogState, LeaseId, LoadId, Placement, SegmentId};
 use userseq_model::HashRange;
-use userseq_runtime::frame;
+use userseq_runtime::{NodeId, frame};
 use userseq_storage::{Slice, StorageError};
 
 use crate::SliceAddress;
@@ -79,8 +80,23 @@ impl Piece {
         Ok(Self { range, slice })
     }
 
+    /// Returns the pieces in which a new file stores `slice`. Nodes that store every partition need no cut.
+    pub fn cut_by_partition(slice: Slice, placement: &Placement) -> Result<Vec<Self>, StorageError> {
+        let first_nodes: BTreeSet<NodeId> = placement.partitions[0].iterate_nodes().collect();
+        if placement.partitions.iter().all(|partition| first_nodes == partition.iterate_nodes().collect()) {
+            return Ok(vec![Self::from(slice)]);
+        }
+        placement.partitions.iter().map(|partition| Self::cut(&slice, partition.range)).collect()
+    }
+
     fn as_bytes(&self) -> &[u8] {
         self.slice.as_ref().map_or(&[], |slice| slice.as_bytes())
+    }
+}
+
+impl From<Slice> for Piece {
+    fn from(slice: Slice) -> Self {
+        Self { range: HashRange::FULL, slice: Some(slice) }
     }
 }
 
@@ -95,12 +111,8 @@ pub(crate) fn encode_file<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> By
     sections.concat().into()
 }
 
-/// Verifies and returns the pieces of `file` whose range satisfies `is_selected`. `name` is for error messages.
-pub(crate) fn decode_file(
-    name: &str,
-    file: &Bytes,
-    is_selected: impl Fn(HashRange) -> bool,
-) -> Result<Vec<Piece>, StorageError> {
+/// Verifies and returns the pieces of `file`. `name` is for error messages.
+pub(super) fn decode_file(name: &str, file: &Bytes) -> Result<Vec<Piece>, StorageError> {
     let create_error = |reason: String| StorageError::Corrupt { name: name.to_owned(), reason };
     let create_truncation_error = || create_error(format!("it ends after {} bytes", file.len()));
     let (index_length, rest) = file.split_first_chunk().ok_or_else(create_truncation_error)?;
@@ -110,10 +122,11 @@ pub(crate) fn decode_file(
     let mut pieces = Vec::new();
     for (range, byte_count) in index {
         let bytes = rest.split_off(..byte_count).ok_or_else(create_truncation_error)?;
-        if is_selected(range) {
-            let slice = (byte_count > 0).then(|| Slice::decode(file.slice_ref(bytes))).transpose()?;
-            pieces.push(Piece { range, slice });
-        }
+        let slice = (byte_count > 0).then(|| Slice::decode(file.slice_ref(bytes))).transpose()?;
+        pieces.push(Piece { range, slice });
+    }
+    if !rest.is_empty() {
+        return Err(create_error(format!("it has {} bytes after its last slice", rest.len())));
     }
     Ok(pieces)
 }

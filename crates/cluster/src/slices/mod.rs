@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A file is indexed, and its write acknowledged, only once it is durable. It never changes.
-//! - A file is deleted only once [`FileKey::is_garbage`] holds. A damaged file stays, for its intact pieces.
+//! - A file is deleted only once [`FileKey::is_garbage`] holds.
 //! - Partitions are split but never merged, so one piece covers any partition that is at least as new as the file.
 //!
 //! A key can have several files (`slices/<key>.<nonce>`): a repair or a retry adds one and overwrites none.
@@ -14,6 +14,8 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,8 +23,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::LoadId;
 use userseq_model::{HashRange, Result};
-use userseq_runtime::Request;
-use userseq_storage::StorageError;
+use userseq_runtime::{NodeId, Request};
+use userseq_storage::{Disk, StorageError};
 
 pub(crate) use self::fetch::FetchError;
 use self::file::decode_file;
@@ -54,17 +56,41 @@ impl Request for ReadFile {
     type Response = Result<Bytes>;
 }
 
-#[derive(Clone)]
+/// One durable file.
 struct StoredFile {
-    nonce: u64,
-    is_damaged: bool,
+    path: String,
+    is_damaged: AtomicBool,
+    /// The verified pieces, while the node's partitions are reading them. Locked during the verification.
+    pieces: Mutex<Option<Arc<[Piece]>>>,
+}
+
+impl StoredFile {
+    fn new(path: String, pieces: Option<Arc<[Piece]>>) -> Arc<Self> {
+        Arc::new(Self { path, is_damaged: AtomicBool::new(false), pieces: Mutex::new(pieces) })
+    }
+
+    /// Returns the verified pieces, or `None` if the file is damaged. Blocks.
+    fn read_pieces(&self, disk: &dyn Disk) -> Option<Arc<[Piece]>> {
+        let mut pieces = self.pieces.lock();
+        if pieces.is_none() && !self.is_damaged.load(Ordering::Relaxed) {
+            let content = disk.read(&self.path).map_err(with_path(&self.path));
+            match content.and_then(|content| decode_file(&self.path, &content)) {
+                Ok(decoded) => *pieces = Some(decoded.into()),
+                Err(error) => {
+                    tracing::warn!("{} will be read from another node: {error}", self.path);
+                    self.is_damaged.store(true, Ordering::Relaxed);
+                }
+            }
+        }
+        pieces.clone()
+    }
 }
 
 #[derive(Default)]
 struct Index {
-    files: BTreeMap<FileKey, Vec<StoredFile>>,
-    /// The segments written in the last few seconds, which every partition is about to read.
-    recent_segments: BTreeMap<FileKey, (Instant, Bytes)>,
+    files: BTreeMap<FileKey, Vec<Arc<StoredFile>>>,
+    /// When each key whose pieces may be in memory was last used.
+    use_times: BTreeMap<FileKey, Instant>,
     /// The bytes staged in this boot, per load.
     staged_bytes: BTreeMap<LoadId, u64>,
 }
@@ -88,7 +114,18 @@ impl SliceFiles {
 
     /// Returns whether this node has a file of `key` that is not known to be damaged.
     pub fn contains(&self, key: FileKey) -> bool {
-        self.index.lock().files.get(&key).is_some_and(|files| files.iter().any(|file| !file.is_damaged))
+        self.index.lock().files.get(&key).into_iter().flatten().any(|file| !file.is_damaged.load(Ordering::Relaxed))
+    }
+
+    /// Durably adds a file on `node_id`, which may be this node.
+    pub async fn write_on(self: &Arc<Self>, node_id: NodeId, request: &WriteFile, timeout: Duration) -> Result<()> {
+        if node_id != self.context.node_id() {
+            return self.context.call(node_id, request, timeout).await;
+        }
+        let write = tokio::time::timeout(timeout, self.write(request.key, request.content.clone())).await;
+        write.map_err(|_| {
+            create_unavailable_error(format!("the disk did not sync {} within {timeout:?}", request.key))
+        })?
     }
 
     /// Durably adds a file. Fails with `overloaded` if the disk is too full.
@@ -103,12 +140,14 @@ impl SliceFiles {
         self.context.check_disk_space(required_bytes).await?;
         let (files, nonce, now) = (self.clone(), self.context.environment().generate_random(), Instant::now());
         let write_file = move |context: &Context| {
-            let path = format_path(key, nonce);
+            let path = format!("{DIRECTORY}/{key}.{nonce}");
             context.disk.write_atomic(&path, &content).map_err(with_path(&path))?;
+            // Every partition is about to read a new segment.
+            let pieces = matches!(key, FileKey::Segment(_)).then(|| decode_file(&path, &content)).transpose()?;
             let mut index = files.index.lock();
-            index.files.entry(key).or_default().push(StoredFile { nonce, is_damaged: false });
+            index.files.entry(key).or_default().push(StoredFile::new(path, pieces.map(Arc::from)));
             match key {
-                FileKey::Segment(_) => drop(index.recent_segments.insert(key, (now, content))),
+                FileKey::Segment(_) => drop(index.use_times.insert(key, now)),
                 FileKey::Staged(load_id, _) => *index.staged_bytes.entry(load_id).or_default() += byte_count,
             }
             Ok(())
@@ -117,84 +156,67 @@ impl SliceFiles {
     }
 
     /// Returns the verified content of a local file of `key`.
-    pub async fn read_file(self: &Arc<Self>, key: FileKey) -> Result<Bytes> {
-        let files = self.clone();
-        let read_file = move || {
-            files.find_in_files(key, |name, content| decode_file(name, &content, |_| true).map(|_| Some(content)))
-        };
+    pub async fn read_file(&self, key: FileKey) -> Result<Bytes> {
+        let (files, disk) = (self.get_files(key), self.context.disk.clone());
+        let read_file = move || Some(encode_file(&*files.iter().find_map(|file| file.read_pieces(&*disk))?));
         let content = self.context.environment().run_blocking(read_file).await;
         content.ok_or_else(|| create_unavailable_error(format!("{} has no intact {key}", self.context.rpc.address())))
     }
 
     /// Returns, for each of `keys`, a local piece that covers `range`.
-    async fn read_pieces(self: &Arc<Self>, keys: Vec<FileKey>, range: HashRange) -> Vec<Option<Piece>> {
-        let files = self.clone();
-        let find_piece = move |name: &str, content| Ok(decode_file(name, &content, |piece| piece.covers(range))?.pop());
-        let read_pieces = move || keys.into_iter().map(|key| files.find_in_files(key, find_piece)).collect();
+    async fn read_pieces(&self, keys: &[FileKey], range: HashRange) -> Vec<Option<Piece>> {
+        let files_by_key: Vec<_> = keys.iter().map(|key| self.get_files(*key)).collect();
+        let disk = self.context.disk.clone();
+        let find_piece = move |file: &Arc<StoredFile>| {
+            file.read_pieces(&*disk)?.iter().find(|piece| piece.range.covers(range)).cloned()
+        };
+        let read_pieces = move || files_by_key.iter().map(|files| files.iter().find_map(&find_piece)).collect();
         self.context.environment().run_blocking(read_pieces).await
     }
 
-    /// Returns the first value that `find` returns for a file of `key`, and marks the files on which it fails.
-    fn find_in_files<T>(
-        &self,
-        key: FileKey,
-        find: impl Fn(&str, Bytes) -> Result<Option<T>, StorageError>,
-    ) -> Option<T> {
-        let (files, recent_content) = {
-            let index = self.index.lock();
-            (index.files.get(&key)?.clone(), index.recent_segments.get(&key).map(|(_, content)| content.clone()))
-        };
-        if let Some(Ok(found)) = recent_content.map(|content| find("a recent segment", content)) {
-            return found;
-        }
-        files.iter().rev().find_map(|file| {
-            let path = format_path(key, file.nonce);
-            let content = self.context.disk.read(&path).map_err(with_path(&path));
-            content.and_then(|content| find(&path, content)).unwrap_or_else(|error| {
-                self.mark_damaged(key, file.nonce, &error);
-                None
-            })
-        })
-    }
-
-    fn mark_damaged(&self, key: FileKey, nonce: u64, error: &StorageError) {
+    fn get_files(&self, key: FileKey) -> Vec<Arc<StoredFile>> {
         let mut index = self.index.lock();
-        let mut files = index.files.get_mut(&key).into_iter().flatten();
-        // The key is absent if the file was collected during the read.
-        if let Some(file) = files.find(|file| file.nonce == nonce && !file.is_damaged) {
-            tracing::warn!("{key} is damaged and will be read from another node: {error}");
-            file.is_damaged = true;
+        let files = index.files.get(&key).cloned().unwrap_or_default();
+        if !files.is_empty() {
+            index.use_times.insert(key, Instant::now());
         }
+        files
     }
 
     async fn collect_garbage(self: Arc<Self>) {
         self.context.catalog.wait_until_ready().await;
         loop {
             self.context.sleep_before_retry().await;
-            let paths = self.remove_garbage_from_index();
-            let remove_files = move |context: &Context| {
-                paths.iter().try_for_each(|path| context.disk.remove_file(path).map_err(with_path(path)))
+            let (unused_files, garbage) = self.remove_garbage_from_index();
+            let release_files = move |context: &Context| {
+                unused_files.iter().for_each(|file| *file.pieces.lock() = None);
+                garbage.iter().try_for_each(|file| {
+                    let _pieces = file.pieces.lock();
+                    // A reader that already has the handle must not mistake the deletion for damage.
+                    file.is_damaged.store(true, Ordering::Relaxed);
+                    context.disk.remove_file(&file.path).map_err(with_path(&file.path))
+                })
             };
-            if self.context.run_storage_job(remove_files).await.is_err() {
+            if self.context.run_storage_job(release_files).await.is_err() {
                 return;
             }
         }
     }
 
-    /// Forgets the files that nobody needs and returns their paths.
-    fn remove_garbage_from_index(&self) -> Vec<String> {
+    /// Returns the files that need not stay in memory, and those that nobody needs at all.
+    fn remove_garbage_from_index(&self) -> (Vec<Arc<StoredFile>>, Vec<Arc<StoredFile>>) {
         let state = self.context.catalog.get_state();
-        let cache_timeout = 2 * self.context.config.catalog.epoch_interval;
-        let mut index = self.index.lock();
-        index.recent_segments.retain(|_, (write_time, _)| write_time.elapsed() < cache_timeout);
-        index.staged_bytes.retain(|load_id, _| !state.is_load_garbage(*load_id));
-        let garbage = index.files.extract_if(.., |key, _| key.is_garbage(&state));
-        garbage.flat_map(|(key, files)| files.into_iter().map(move |file| format_path(key, file.nonce))).collect()
+        // All partitions read a segment within one epoch, but they take turns to prepare a load.
+        let get_timeout = |key: &FileKey| match key {
+            FileKey::Segment(_) => 2 * self.context.config.catalog.epoch_interval,
+            FileKey::Staged(..) => self.context.settings().straggler_timeout,
+        };
+        let Index { files, use_times, staged_bytes } = &mut *self.index.lock();
+        staged_bytes.retain(|load_id, _| !state.is_load_garbage(*load_id));
+        let garbage = files.extract_if(.., |key, _| key.is_garbage(&state)).flat_map(|(_, files)| files).collect();
+        let unused_keys = use_times.extract_if(.., |key, use_time| use_time.elapsed() >= get_timeout(key));
+        (unused_keys.filter_map(|(key, _)| files.get(&key)).flatten().cloned().collect(), garbage)
     }
-}
-
-fn format_path(key: FileKey, nonce: u64) -> String {
-    format!("{DIRECTORY}/{key}.{nonce}")
 }
 
 /// Lists the files on disk and removes those whose write was interrupted.
@@ -205,12 +227,11 @@ fn read_index(context: &Context) -> Result<Index, StorageError> {
     disk.sync_directory(DIRECTORY).map_err(with_path(DIRECTORY))?;
     let mut index = Index::default();
     for name in disk.list(DIRECTORY).map_err(with_path(DIRECTORY))? {
-        let parsed = name.split_once('.').and_then(|(key, nonce)| Some((FileKey::parse(key)?, nonce.parse().ok()?)));
-        if let Some((key, nonce)) = parsed {
-            index.files.entry(key).or_default().push(StoredFile { nonce, is_damaged: false });
-        } else if name.ends_with(".tmp") {
-            let path = format!("{DIRECTORY}/{name}");
+        let path = format!("{DIRECTORY}/{name}");
+        if name.ends_with(".tmp") {
             disk.remove_file(&path).map_err(with_path(&path))?;
+        } else if let Some(key) = name.split_once('.').and_then(|(key, _nonce)| FileKey::parse(key)) {
+            index.files.entry(key).or_default().push(StoredFile::new(path, None));
         }
     }
     Ok(index)

@@ -1,3 +1,4 @@
+use bytes::Bytes;
 use userseq_catalog::{LeaseId, LoadId, SegmentId};
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
 use userseq_storage::Slice;
@@ -32,9 +33,20 @@ fn keys_round_trip_through_file_names() {
     assert_eq!(FileKey::parse("segment-7"), None);
 }
 
+/// The slices inside a file have a stored sample of their own, in the storage crate.
+#[test]
+fn format_version_1_stays_readable() {
+    let file = Bytes::from_static(&[13, 0, 0, 0, 1, 2, 0, 100, 0, 101, 232, 7, 0, 157, 21, 120, 209]);
+    let ranges: Vec<HashRange> = decode_file("file", &file).unwrap().iter().map(|piece| piece.range).collect();
+    assert_eq!(ranges, [HashRange::new(0, 100), HashRange::new(101, 1000)]);
+    let address = SliceAddress { part: 1, attempt: 2, slice_index: 3 };
+    assert_eq!(FileKey::parse("load-9-1-2-3"), Some(FileKey::Staged(LoadId(9), address)));
+    assert_eq!(FileKey::parse("segment-7-8"), Some(FileKey::Segment(SegmentId { lease_id: LeaseId(7), number: 8 })));
+}
+
 #[test]
 fn ranges_without_rows_keep_their_entry() {
-    let pieces = decode_file("file", &encode_file(&create_pieces(3, 16)), |_| true).unwrap();
+    let pieces = decode_file("file", &encode_file(&create_pieces(3, 16))).unwrap();
     assert!(HashRange::FULL.is_tiled_by(pieces.iter().map(|piece| piece.range)));
     assert_eq!(count_rows(&pieces), 3);
 }
@@ -43,10 +55,10 @@ fn ranges_without_rows_keep_their_entry() {
 fn every_truncation_and_changed_byte_is_detected_or_harmless() {
     let file = encode_file(&create_pieces(20, 2));
     for offset in 0..file.len() {
-        assert!(decode_file("file", &file.slice(..offset), |_| true).is_err(), "length {offset}");
+        assert!(decode_file("file", &file.slice(..offset)).is_err(), "length {offset}");
         let mut changed_file = file.to_vec();
         changed_file[offset] ^= 0x10;
-        if let Ok(pieces) = decode_file("file", &changed_file.into(), |_| true) {
+        if let Ok(pieces) = decode_file("file", &changed_file.into()) {
             assert_eq!(count_rows(&pieces), 20, "offset {offset}");
         }
     }
