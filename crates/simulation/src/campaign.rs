@@ -78,6 +78,7 @@ impl Campaign {
             .iter()
             .map(|group| group.iter().copied().filter_map(get_machine).collect())
             .collect();
+        tracing::info!("the replica groups are {groups:?}");
         let mut chosen = Vec::new();
         while let Some(index) = self.random.choose(&candidates) {
             chosen.push(index);

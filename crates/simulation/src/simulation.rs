@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
+use userseq_catalog::CatalogState;
 use userseq_model::MICROS_PER_SECOND;
 use userseq_storage::MemoryDisk;
 
@@ -17,6 +18,8 @@ use crate::{Client, Cluster, wait_until};
 /// The workload pauses while this many writes of a dataset are unacknowledged.
 const MAX_PENDING_WRITE_COUNT: usize = 8;
 const BOOT_DURATION: Duration = Duration::from_millis(200);
+/// The leader starts a change of voters that is due within this time.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 /// The lag of the watermark that an idle, healthy cluster must get below.
 const MAX_IDLE_LAG: i64 = 5 * MICROS_PER_SECOND;
 
@@ -104,7 +107,15 @@ impl Simulation {
         sleep(BOOT_DURATION).await;
         self.restart_failed_machines();
         let sequence = self.get_last_sequence();
-        wait_until("convergence", async || check_converged(&self.cluster, sequence).await).await
+        wait_until("convergence", async || {
+            check_converged(&self.cluster, sequence).await?;
+            let get_versions = |state: Arc<CatalogState>| (state.voters.position, state.member_version);
+            let versions = get_versions(self.cluster.get_state());
+            sleep(SETTLING_TIME).await;
+            ensure!(versions == get_versions(self.cluster.get_state()), "the voters or members keep changing");
+            check_converged(&self.cluster, sequence).await
+        })
+        .await
     }
 
     /// Requires that a live batch and a load commit and that each machine of `indexes` then answers with them.

@@ -46,8 +46,13 @@ impl Client {
     pub(crate) async fn create_dataset(cluster: Cluster, dataset: &'static str) -> Self {
         let domain = Arc::new(cluster.random.with_generator(|random| Domain::generate(random, DOMAIN_SIZE)));
         let history = History::new(domain.schema.clone());
-        let record =
-            Record { history, generated_rows: Vec::new(), unexpected_errors: Vec::new(), pending_write_count: 0, failing_machines: BTreeSet::new() };
+        let record = Record {
+            history,
+            generated_rows: Vec::new(),
+            unexpected_errors: Vec::new(),
+            pending_write_count: 0,
+            failing_machines: BTreeSet::new(),
+        };
         let client = Self { cluster, dataset, domain, record: Arc::new(Mutex::new(record)) };
         let put_dataset = |node: Node| {
             let schema = client.domain.schema.clone();
@@ -91,7 +96,8 @@ impl Client {
         let (dataset, json, sent_at) = (self.dataset, query_json.clone(), self.cluster.clock.get_time());
         let cluster = self.cluster.clone();
         let query = |node: Node| async move {
-            let mut response = QueryResponse::clone(&*node.query(dataset, &json).await?);
+            let mut response =
+                QueryResponse::clone(&*node.query(dataset, &json).await.map_err(|error| error.with_context(&json))?);
             if cluster.get_clock_offset(index) != 0 {
                 // The lag is read off the node's wrong clock. The watermark must be right regardless.
                 response.lag_seconds =
