@@ -34,6 +34,13 @@ pub struct RangeProgress {
 }
 
 impl Progress {
+    /// Returns whether the leader needs to hear of the change. Free space drifts even on an idle node.
+    pub(crate) fn differs_from(&self, previous: &Self) -> bool {
+        self.placement_version != previous.placement_version
+            || self.ranges != previous.ranges
+            || self.available_bytes.abs_diff(previous.available_bytes) > previous.available_bytes / 100
+    }
+
     /// Returns the reported range that covers `range`.
     pub fn find_range(&self, range: HashRange) -> Option<&RangeProgress> {
         self.ranges.iter().find(|progress| progress.range.covers(range))

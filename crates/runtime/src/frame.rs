@@ -53,7 +53,10 @@ pub fn verify(frame: &[u8]) -> Result<&[u8], FrameError> {
 }
 
 pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FrameError> {
-    Ok(decode_prefix(payload)?.0)
+    match decode_prefix(payload)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(FrameError::Payload(format!("{} trailing bytes", rest.len()))),
+    }
 }
 
 /// Decodes the leading value of `payload` and returns it with the remaining bytes.

@@ -81,6 +81,7 @@ fn damaged_or_newer_frames_are_rejected() {
         assert_eq!(frame::decode::<String>(&damaged), Err(FrameError::Checksum));
         assert_eq!(frame::decode::<String>(&bytes[..index]), Err(FrameError::Checksum));
     }
+    assert!(matches!(frame::decode::<u8>(&bytes), Err(FrameError::Payload(_))), "trailing bytes are accepted");
     let newer = [&[2][..], &crc32c::crc32c(&[2]).to_le_bytes()].concat();
     assert_eq!(frame::decode::<()>(&newer), Err(FrameError::Version(2)));
 }

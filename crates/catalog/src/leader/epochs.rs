@@ -47,7 +47,7 @@ impl Leader<'_> {
         loop {
             let state = self.context.feed.wait_until(|state| state.closed_sequence > state.published.sequence).await;
             let sequence = progress::find_publishable_sequence(&state, &reports.borrow_and_update());
-            if state.find_epoch_at_most(sequence).is_some_and(|epoch| epoch.sequence > state.published.sequence) {
+            if let Some(sequence) = sequence {
                 self.propose(PublishSnapshot { sequence }).await;
                 continue;
             }

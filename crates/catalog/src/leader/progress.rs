@@ -32,8 +32,9 @@ pub(super) fn is_lost(state: &CatalogState, node_id: NodeId, delay: Duration) ->
     })
 }
 
-/// Returns the highest sequence that a majority of every partition's replicas has applied.
-pub(super) fn find_publishable_sequence(state: &CatalogState, reports: &ReportTable) -> Sequence {
+/// Returns the highest sequence that a majority of every partition's replicas has applied, if that includes a new epoch.
+pub(super) fn find_publishable_sequence(state: &CatalogState, reports: &ReportTable) -> Option<Sequence> {
+    let next_sequence = state.iterate_epochs(state.published.sequence).next()?.sequence;
     let find_majority_sequence = |partition: &Partition| {
         let get_applied =
             |node_id: &NodeId| find_copy(state, reports, partition, *node_id).map_or(0, |copy| copy.applied_sequence);
@@ -41,7 +42,9 @@ pub(super) fn find_publishable_sequence(state: &CatalogState, reports: &ReportTa
         sequences.sort_unstable();
         sequences[(sequences.len() - 1) / 2]
     };
-    state.placement.partitions.iter().map(find_majority_sequence).min().unwrap_or(0)
+    let mut sequences = state.placement.partitions.iter().map(find_majority_sequence);
+    sequences
+        .try_fold(state.closed_sequence, |lowest, sequence| (sequence >= next_sequence).then(|| lowest.min(sequence)))
 }
 
 /// Raises the floor to what every partition has flushed. Every replica and move target holds it until it is lost, so

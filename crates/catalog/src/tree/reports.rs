@@ -86,7 +86,7 @@ pub(crate) struct Reports {
 impl Reports {
     pub fn set_progress(&self, progress: Progress) {
         let mut own = self.own.lock();
-        if own.as_ref().is_none_or(|report| *report.progress != progress) {
+        if own.as_ref().is_none_or(|report| progress.differs_from(&report.progress)) {
             *own = Some(Report {
                 number: own.as_ref().map_or(0, |report| report.number + 1),
                 progress: Arc::new(progress),

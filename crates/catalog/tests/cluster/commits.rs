@@ -139,3 +139,13 @@ async fn busiest_node_receives_no_more_messages_in_a_larger_cluster() {
     let (small_rate, large_rate) = (measure_idle_message_rate(100).await, measure_idle_message_rate(300).await);
     assert!(large_rate < small_rate * 3 / 2, "{small_rate} messages/s with 100 nodes, {large_rate} with 300");
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement that takes minutes; see journal/catalog-tree.md"]
+async fn measure_idle_message_rates() {
+    let mut rates = Vec::new();
+    for node_count in [3, 30, 300, 1000, 3000] {
+        rates.push(measure_idle_message_rate(node_count).await);
+    }
+    assert!(rates[4] < 2 * rates[2], "{rates:?}");
+}

@@ -176,6 +176,12 @@ impl Cluster {
     }
 }
 
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..self.nodes.len()).for_each(|index| self.kill(index));
+    }
+}
+
 async fn imitate_replicas(catalog: Catalog) {
     catalog.wait_until_ready().await;
     let mut states = catalog.watch_state();

@@ -2,6 +2,7 @@
 
 mod commits;
 mod faults;
+mod format;
 mod harness;
 mod placement;
 mod voters;
