@@ -90,6 +90,12 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Counts each user once for every run of the newest snapshot that holds it.
+fn count_stored_users(store: &Store) -> Result<usize> {
+    let snapshot = store.snapshot(store.applied_sequence())?;
+    Ok(snapshot.runs().iter().flat_map(|view| view.run().blocks()).map(|block| block.user_count).sum())
+}
+
 fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) -> Result<()> {
     let (schema, config, mut stages) = (generator.schema(), generator.config(), Stages::default());
     let store = Store::open(disk, "store", HashRange::FULL, StoreOptions::default())?;
@@ -99,7 +105,8 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let base = store.statistics();
 
     let batches_per_epoch = config.live_rate.div_ceil(config.live_batch_size as u64);
-    let (mut layer_count_sum, mut peak_memory_bytes) = (0, 0);
+    let (mut layer_count_sum, mut user_count_sum, mut peak_memory_bytes) = (0, 0, 0);
+    let base_user_count = count_stored_users(&store)?;
     for epoch in 0..epoch_count {
         let indexes = epoch * batches_per_epoch..(epoch + 1) * batches_per_epoch;
         let batches: Vec<_> = indexes.map(|index| generator.generate_live_batch(index)).collect();
@@ -109,6 +116,7 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
         store.set_floor(epoch.saturating_sub(FLUSH_INTERVAL_EPOCHS));
         while stages.measure("merge", || store.merge_deltas())? {}
         layer_count_sum += store.statistics().layer_count;
+        user_count_sum += count_stored_users(&store)?;
         peak_memory_bytes = peak_memory_bytes.max(store.statistics().memory_bytes);
         if (epoch + 1) % FLUSH_INTERVAL_EPOCHS == 0 {
             stages.measure("flush", || store.flush())?;
@@ -119,13 +127,15 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     store.set_floor(u64::MAX);
     store.flush()?;
     let end = store.statistics();
-    let delta_bytes = (end.disk_bytes - base.disk_bytes) as f64;
+    // Small layers inflate the delta, so the amplification is relative to the size of an event in the base.
+    let stored_bytes = base.disk_bytes as f64 / base.event_count as f64;
+    let written_bytes = (end.written_bytes - base.written_bytes) as f64 / (end.event_count - base.event_count) as f64;
     println!(
-        "bytes/event: base {:.2}, delta {:.2}; write amplification {:.2}; mean layers {:.1}; peak memory {} MB",
-        base.disk_bytes as f64 / base.event_count as f64,
-        delta_bytes / (end.event_count - base.event_count) as f64,
-        (end.written_bytes - base.written_bytes) as f64 / delta_bytes,
+        "bytes/event: base {stored_bytes:.2}, written {written_bytes:.1}; write amplification {:.2}; \
+         mean layers {:.1}; mean runs per user {:.2}; peak unflushed {} MB",
+        written_bytes / stored_bytes,
         layer_count_sum as f64 / epoch_count as f64,
+        user_count_sum as f64 / epoch_count as f64 / base_user_count as f64,
         peak_memory_bytes >> 20,
     );
     measure_nightly_load(&store, generator, live_event_count / 3)

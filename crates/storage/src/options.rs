@@ -9,13 +9,22 @@ pub struct StoreOptions {
     pub block_rows: usize,
     /// The target row count of a run, whose blocks share dictionaries.
     pub run_rows: usize,
-    /// A merge with more rows writes its output to disk instead of keeping it in memory until the next flush.
+    /// The most rows of a merged layer that is kept in memory. A larger one is written to disk at once.
     pub max_memory_layer_rows: usize,
+    /// The rows up to which flushed layers are merged in memory, without rewriting their files, however small the
+    /// store. The limit grows with the store, up to `max_memory_layer_rows`.
+    pub min_cached_rows: usize,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { parallelism: 1, block_rows: 1 << 20, run_rows: 32 << 20, max_memory_layer_rows: 8 << 20 }
+        Self {
+            parallelism: 1,
+            block_rows: 1 << 20,
+            run_rows: 32 << 20,
+            max_memory_layer_rows: 8 << 20,
+            min_cached_rows: 1 << 16,
+        }
     }
 }
 

@@ -11,19 +11,23 @@ use userseq_model::HashRange;
 use crate::mask::Mask;
 use crate::{Block, PackedColumn, Result, Run, RunView, Section, compare_event_ids};
 
+/// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
+/// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
+const TARGET_PREFERENCE: usize = 4;
+
 /// Returns the rows of `target` whose identity is also in one of `others`. Existing masks are ignored.
 pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
     let mut mask = Mask::default();
     for other in others.iter().filter(|other| overlaps(other.run.time_range(), target.run.time_range())) {
         let Some(range) = target.hash_range.intersect(other.hash_range) else { continue };
-        let is_target_sparser = target.run.estimate_rows(range) <= other.run.estimate_rows(range);
-        let (outer, inner) = if is_target_sparser { (target, other) } else { (other, target) };
+        let is_target_outer = target.run.estimate_rows(range) <= other.run.estimate_rows(range) * TARGET_PREFERENCE;
+        let (outer, inner) = if is_target_outer { (target, other) } else { (other, target) };
         let mut matches = Vec::new();
         visit_section_pairs(&outer.run, &inner.run, range, |pair| {
             matches.clear();
             pair.find_matches(&mut matches)?;
-            let side = if is_target_sparser { &pair.outer } else { &pair.inner };
-            let rows = matches.iter().map(|rows| if is_target_sparser { rows.0 } else { rows.1 });
+            let side = if is_target_outer { &pair.outer } else { &pair.inner };
+            let rows = matches.iter().map(|rows| if is_target_outer { rows.0 } else { rows.1 });
             mask.hide_rows(side.block.index(), side.section, rows);
             Ok(())
         })?;

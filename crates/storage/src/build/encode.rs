@@ -38,7 +38,7 @@ impl Table {
     pub fn write_dictionaries(&self, writer: &mut ContainerWriter) -> Dictionaries {
         let write_dictionary = |column: &TableProperty| {
             let entries = column.dictionary.entries();
-            let texts = (0..entries.len()).map(|index| entries.get(index).as_bytes());
+            let texts = (0..entries.len()).map(|index| entries.get(index));
             let dictionary = (!entries.is_empty()).then(|| TextsDescriptor::write(writer, texts));
             StoredProperty { property: column.property.clone(), dictionary }
         };

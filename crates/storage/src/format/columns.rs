@@ -2,6 +2,7 @@
 
 use std::iter;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{Id, IdColumn, TextColumn};
@@ -14,16 +15,18 @@ use crate::{PackedColumn, Result};
 pub(crate) struct TextsDescriptor {
     offsets: ColumnDescriptor,
     bytes: ColumnDescriptor,
+    #[serde(skip)]
+    is_utf8: AtomicBool,
 }
 
 impl TextsDescriptor {
-    pub fn write<'a>(writer: &mut ContainerWriter, texts: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+    pub fn write<'a>(writer: &mut ContainerWriter, texts: impl Iterator<Item = &'a str> + Clone) -> Self {
         let end_offsets = texts.clone().scan(0, |offset, text| {
             *offset += text.len() as i64;
             Some(*offset)
         });
         let offsets = writer.write_column(iter::once(0).chain(end_offsets));
-        Self { offsets, bytes: writer.write_bytes(texts) }
+        Self { offsets, bytes: writer.write_bytes(texts), is_utf8: false.into() }
     }
 
     /// Writes the strings at the indexes in `range`.
@@ -32,14 +35,22 @@ impl TextsDescriptor {
         let offsets = texts.offsets.iter_range(range.start..range.end + 1);
         Self {
             offsets: writer.write_column(offsets.map(|offset| offset.wrapping_sub(byte_range.start as i64))),
-            bytes: writer.write_bytes(texts.bytes.get(byte_range).into_iter()),
+            bytes: writer.write_bytes(texts.text.get(byte_range).into_iter()),
+            is_utf8: false.into(),
         }
     }
 
     #[inline]
     pub fn read<'a>(&self, container: &'a Container) -> Result<Dictionary<'a>> {
         let bytes = &container.read_column(&self.bytes)?.bytes()[..self.bytes.packing.byte_count()];
-        Ok(Dictionary { offsets: container.read_column(&self.offsets)?, bytes })
+        if !self.is_utf8.load(Ordering::Relaxed) {
+            container.require(str::from_utf8(bytes).is_ok(), "a string is not UTF-8")?;
+            self.is_utf8.store(true, Ordering::Relaxed);
+        }
+        // SAFETY: a descriptor is read only with the container that it was decoded from, whose bytes never change and
+        // were checked above, by this call or an earlier one.
+        let text = unsafe { str::from_utf8_unchecked(bytes) };
+        Ok(Dictionary { offsets: container.read_column(&self.offsets)?, text })
     }
 }
 
@@ -47,12 +58,12 @@ impl TextsDescriptor {
 #[derive(Clone, Copy, Debug)]
 pub struct Dictionary<'a> {
     offsets: PackedColumn<'a>,
-    bytes: &'a [u8],
+    text: &'a str,
 }
 
 impl<'a> Dictionary<'a> {
     pub(crate) fn empty() -> Self {
-        Self { offsets: PackedColumn::constant(1, 0), bytes: &[] }
+        Self { offsets: PackedColumn::constant(1, 0), text: "" }
     }
 
     /// Returns the number of entries.
@@ -74,19 +85,13 @@ impl<'a> Dictionary<'a> {
 
     /// Returns the encoded size.
     pub(crate) fn byte_count(&self) -> usize {
-        self.bytes.len() + self.len() * self.offsets.width() as usize / 8
+        self.text.len() + self.len() * self.offsets.width() as usize / 8
     }
 
-    /// Like [`Self::get`], without checking that the bytes are UTF-8.
-    #[inline]
-    pub(crate) fn get_bytes(&self, index: usize) -> &'a [u8] {
-        self.bytes.get(self.offsets.get_offset_range(index..index + 1)).unwrap_or_default()
-    }
-
-    /// Returns the entry at `index` if its offsets are in bounds and it is UTF-8.
+    /// Returns the entry at `index` if its offsets are in bounds and at character boundaries.
     #[inline]
     pub(crate) fn try_get(&self, index: usize) -> Option<&'a str> {
-        str::from_utf8(self.bytes.get(self.offsets.get_offset_range(index..index + 1))?).ok()
+        self.text.get(self.offsets.get_offset_range(index..index + 1))
     }
 }
 
@@ -128,7 +133,7 @@ impl IdsDescriptor {
         } else {
             writer.write_column(column.words.iter().map(|&word| word as i64))
         };
-        let texts = (0..column.texts.len()).map(|index| column.texts.get(index).as_bytes());
+        let texts = (0..column.texts.len()).map(|index| column.texts.get(index));
         Self { words, texts: Some(TextsDescriptor::write(writer, texts)) }
     }
 

@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The footer checksum is the CRC-32C of everything between the columns and itself. Each column also has a checksum in
-//! its descriptor, so a scan verifies only the columns that it reads. Readers ignore bytes after the footer fields
-//! that they know, so a later release can append optional fields without changing the version.
+//! its descriptor, so a scan verifies only the columns that it reads. A footer must decode with no byte left
+//! over: any change to its fields needs a new version.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -75,7 +75,7 @@ impl Container {
         if version != FORMAT_VERSION {
             return Err(StorageError::UnsupportedVersion { name: name.to_owned(), version });
         }
-        let footer = postcard::from_bytes(&bytes[column_bytes + PADDING_BYTES..footer_end])
+        let footer = postcard::from_bytes_exact(&bytes[column_bytes + PADDING_BYTES..footer_end])
             .map_err(|error| StorageError::corrupt(name, error))?;
         Ok((
             Self { bytes, name: name.to_owned(), checksum, column_bytes, columns_checksum, is_verified: false },
@@ -149,9 +149,9 @@ impl ContainerWriter {
     }
 
     /// Appends the concatenation of `strings` as a column of width 8.
-    pub fn write_bytes<'a>(&mut self, strings: impl Iterator<Item = &'a [u8]>) -> ColumnDescriptor {
+    pub fn write_bytes<'a>(&mut self, strings: impl Iterator<Item = &'a str>) -> ColumnDescriptor {
         let start = self.buffer.len();
-        strings.for_each(|bytes| self.buffer.extend_from_slice(bytes));
+        strings.for_each(|text| self.buffer.extend_from_slice(text.as_bytes()));
         self.describe_column(start, Packing { len: self.buffer.len() - start, base: 0, scale: 1, width: 8 })
     }
 

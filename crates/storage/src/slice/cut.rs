@@ -92,7 +92,7 @@ fn cut_strings(
     }
     let (mut code_map, mut entries) = (CodeMap::new(dictionary.len(), rows.len()), Vec::new());
     let mut add_entry = |index| {
-        entries.push(dictionary.get_bytes(index));
+        entries.push(dictionary.get(index));
         entries.len() as u32
     };
     let codes =

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::directory::MANIFEST_NAME;
 use super::layer::Layer;
 use super::manifest::Manifest;
-use super::merge::Merge;
+use super::merge::{Destination, Merge};
 use super::{RunFile, Store};
 use crate::{Result, Run};
 
@@ -39,13 +39,18 @@ impl Store {
 
     pub(super) fn write_checkpoint(&self) -> Result<Checkpoint> {
         let mut checkpoint = self.checkpoint.lock();
-        let merge = Merge::claim(self, &mut self.state.lock(), Layer::is_in_memory);
-        merge.run(true)?;
+        let merge = Merge::claim(self, &mut self.state.lock(), |layer| !layer.is_flushed());
+        merge.run(Destination::Disk)?;
 
         let state = self.state.lock();
         let (sequences, mut layers) = (state.sequences.clone(), state.layers.clone());
         drop(state);
-        layers.iter_mut().filter(|layer| layer.is_in_memory()).try_for_each(|layer| self.write_layer(layer))?;
+        layers.iter_mut().filter(|layer| !layer.is_flushed()).try_for_each(|layer| self.write_layer(layer))?;
+        let list_durable_layers = |layer: &Layer| {
+            let retired_at = layer.retired_at;
+            Vec::from_iter(layer.list_durable_layers().iter().map(|durable| Layer { retired_at, ..durable.clone() }))
+        };
+        let layers: Vec<Layer> = layers.iter().flat_map(list_durable_layers).collect();
 
         let applied_sequence = sequences.applied();
         let next = Checkpoint::new(Manifest::describe(self.hash_range, sequences, &layers).encode(), &layers);

@@ -68,11 +68,14 @@ pub(super) struct Layer {
     /// Whether a running merge has the layer as an input.
     pub is_claimed: bool,
     pub runs: Vec<LayerRun>,
+    /// For a cached layer, whose runs are in memory: layers on disk that have the same visible rows at every retained
+    /// sequence. The manifest lists these instead, and nothing reads them before a restart.
+    pub backing_layers: Arc<[Layer]>,
 }
 
 impl Layer {
     pub fn new(id: u64, sequences: Vec<u64>, runs: Vec<LayerRun>) -> Self {
-        Self { id, sequences, retired_at: None, is_claimed: false, runs }
+        Self { id, sequences, retired_at: None, is_claimed: false, runs, backing_layers: Arc::default() }
     }
 
     pub fn is_current(&self) -> bool {
@@ -83,12 +86,27 @@ impl Layer {
         self.sequences[0] <= sequence && self.retired_at.is_none_or(|retired_at| sequence < retired_at)
     }
 
-    pub fn is_in_memory(&self) -> bool {
-        self.runs.iter().any(|run| run.file.is_none())
+    pub fn is_cached(&self) -> bool {
+        !self.backing_layers.is_empty()
+    }
+
+    /// Returns whether the layer's rows are in files, its own or those of its backing layers.
+    pub fn is_flushed(&self) -> bool {
+        self.is_cached() || self.runs.iter().all(|run| run.file.is_some())
+    }
+
+    /// Returns the layers that represent this one on disk.
+    pub fn list_durable_layers(&self) -> &[Self] {
+        if self.is_cached() { &self.backing_layers } else { std::slice::from_ref(self) }
+    }
+
+    /// Returns whether no hidden row is visible in any snapshot from `floor` on.
+    pub fn has_static_masks(&self, floor: u64) -> bool {
+        self.iter_mask_sequences().all(|sequence| sequence <= self.sequences[0].max(floor))
     }
 
     /// Returns the sequences at which rows were hidden.
-    pub fn iter_mask_sequences(&self) -> impl Iterator<Item = u64> {
+    fn iter_mask_sequences(&self) -> impl Iterator<Item = u64> {
         self.runs.iter().flat_map(|run| &run.masks).map(|(sequence, _)| *sequence)
     }
 
@@ -135,6 +153,8 @@ impl Layer {
                 mask.extend(previous);
             }
             run.masks.push((sequence, Arc::new(mask)));
+            // Backing layers lack this mask, so the next flush must write the layer itself.
+            self.backing_layers = Arc::default();
         }
     }
 

@@ -71,7 +71,8 @@ impl Manifest {
     pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {
         let (container, compressed) = Container::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
         let encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
-        let manifest: Self = postcard::from_bytes(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
+        let manifest: Self =
+            postcard::from_bytes_exact(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
         let is_valid = manifest.sequences.is_valid() && manifest.layers.iter().all(|layer| !layer.sequences.is_empty());
         container.require(is_valid, "its sequences are inconsistent").map(|()| manifest)
     }

@@ -1,15 +1,28 @@
 //! Merges layers while commits continue.
 //!
 //! A merge claims its inputs, builds its output without a lock, and publishes it in one step. Retained snapshots
-//! survive in one of two ways. A merge of in-memory layers records in each row the sequence from which it is visible,
-//! and drops its inputs. Any other merge keeps its inputs, as retired layers, until the floor passes them.
+//! survive in one of two ways. A merge of unflushed layers, or into the cache, records in each row the sequence from
+//! which it is visible, and drops its inputs. Any other merge keeps its inputs, as retired layers, until the floor
+//! passes them.
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
-use super::policy::{choose_disk_merge, choose_memory_merge};
+use super::policy::{MergeChoice, choose_disk_merge, choose_memory_merge};
 use super::state::State;
 use crate::build::BuildPlan;
-use crate::{Result, RunView};
+use crate::{Result, RunView, StoreOptions};
+
+/// Where the output of a merge goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Destination {
+    /// Memory, until the next flush.
+    Memory,
+    /// Memory, with the files of the inputs as its durable form. The inputs must be flushed and have static masks.
+    /// Small layers have about one row per user and take four times the bytes of large ones, so rewriting them on disk
+    /// would dominate the bytes written.
+    Cache,
+    Disk,
+}
 
 /// The claim of one merge on its inputs. Dropping it releases them.
 pub(super) struct Merge<'a> {
@@ -47,22 +60,24 @@ impl<'a> Merge<'a> {
     }
 
     /// Builds and publishes the output, unless it would only repeat the input.
-    pub fn run(self, is_output_on_disk: bool) -> Result<()> {
+    pub fn run(self, destination: Destination) -> Result<()> {
         if self.is_redundant() {
             return Ok(());
         }
-        let keeps_history = self.inputs.iter().all(|layer| {
-            let first_sequence = layer.sequences[0].max(self.floor);
-            layer.is_in_memory() && layer.iter_mask_sequences().all(|sequence| sequence <= first_sequence)
-        });
-        let output = self.build_output(keeps_history, is_output_on_disk)?;
+        let keeps_history = destination == Destination::Cache
+            || self.inputs.iter().all(|layer| !layer.is_flushed() && layer.has_static_masks(self.floor));
+        let mut output = self.build_output(keeps_history, destination == Destination::Disk)?;
+        if destination == Destination::Cache {
+            output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
+        }
         self.publish(output, keeps_history)
     }
 
     fn is_redundant(&self) -> bool {
         let is_compact =
             |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
-        self.inputs.len() <= 1 && self.inputs.iter().flat_map(|layer| &layer.runs).all(is_compact)
+        self.inputs.len() <= 1
+            && self.inputs.iter().all(|layer| !layer.is_cached() && layer.runs.iter().all(is_compact))
     }
 
     fn build_output(&self, keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
@@ -116,12 +131,12 @@ impl<'a> Merge<'a> {
 }
 
 impl Store {
-    /// Runs one merge of similarly sized in-memory layers, if one is due, and returns whether one was. It is short.
+    /// Runs one merge of similarly sized unflushed layers, if one is due, and returns whether one was. It is short.
     pub fn merge_memory_layers(&self) -> Result<bool> {
         self.merge_chosen_layers(choose_memory_merge)
     }
 
-    /// Runs one merge of similarly sized layers on disk, or a base swap, if one is due, and returns whether one was.
+    /// Runs one merge of similarly sized flushed layers, or a base swap, if one is due, and returns whether one was.
     ///
     /// Concurrent calls merge different layers, so a long merge need not delay short ones.
     pub fn merge_disk_layers(&self) -> Result<bool> {
@@ -133,17 +148,14 @@ impl Store {
         Ok(self.merge_memory_layers()? || self.merge_disk_layers()?)
     }
 
-    fn merge_chosen_layers(&self, choose_inputs: fn(&State) -> Option<Vec<u64>>) -> Result<bool> {
+    fn merge_chosen_layers(&self, choose_merge: fn(&State, &StoreOptions) -> Option<MergeChoice>) -> Result<bool> {
         let mut state = self.state.lock();
-        let Some(input_ids) = choose_inputs(&state).filter(|_| state.waiting_compaction_count == 0) else {
+        let Some(choice) = choose_merge(&state, &self.options).filter(|_| state.waiting_compaction_count == 0) else {
             return Ok(false);
         };
-        let merge = Merge::claim(self, &mut state, |layer| input_ids.contains(&layer.id));
+        let merge = Merge::claim(self, &mut state, |layer| choice.input_ids.contains(&layer.id));
         drop(state);
-        let row_count: usize = merge.inputs.iter().map(Layer::estimate_visible_rows).sum();
-        let is_output_on_disk =
-            row_count > self.options.max_memory_layer_rows || !merge.inputs.iter().all(Layer::is_in_memory);
-        merge.run(is_output_on_disk).map(|()| true)
+        merge.run(choice.destination).map(|()| true)
     }
 
     /// Merges everything that was applied before the call into one base layer, then flushes.
@@ -154,7 +166,7 @@ impl Store {
         state.waiting_compaction_count -= 1;
         let merge = Merge::claim(self, &mut state, |_| true);
         drop(state);
-        merge.run(true)?;
+        merge.run(Destination::Disk)?;
         self.flush().map(drop)
     }
 }

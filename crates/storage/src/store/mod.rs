@@ -48,7 +48,7 @@ pub struct StoreStatistics {
     pub layer_count: usize,
     /// The size of the runs that the next flush writes.
     pub memory_bytes: u64,
-    /// The size of the run files that retained snapshots read.
+    /// The size of the run files of the retained snapshots.
     pub disk_bytes: u64,
     /// The bytes written to disk since the store was opened.
     pub written_bytes: u64,
@@ -170,7 +170,7 @@ impl Store {
     pub fn statistics(&self) -> StoreStatistics {
         let state = self.state.lock();
         let count_bytes = |is_in_memory: bool| {
-            let runs = state.layers.iter().flat_map(|layer| &layer.runs);
+            let runs = state.layers.iter().flat_map(Layer::list_durable_layers).flat_map(|layer| &layer.runs);
             runs.filter(|run| run.file.is_none() == is_in_memory).map(|run| run.run.byte_count() as u64).sum()
         };
         StoreStatistics {

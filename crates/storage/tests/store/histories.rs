@@ -38,11 +38,11 @@ struct History {
 impl History {
     fn run_step(&mut self, step: usize) -> Result<()> {
         self.store.set_history_tag(self.store.applied_sequence(), step as u64);
-        match self.rng.random_range(0..24) {
+        match self.rng.random_range(0..27) {
             0..10 => self.model.commit_random(&mut self.rng, false).apply(&self.store)?,
             10..13 => self.advance_load()?,
             13..17 => while self.store.merge_deltas()? && self.rng.random() {},
-            17 => assert_eq!(self.store.flush()?, self.model.last_sequence()),
+            17 | 24 | 25 => assert_eq!(self.store.flush()?, self.model.last_sequence()),
             18 => self.store.compact()?,
             19 | 20 => self.store.set_floor(self.model.last_sequence().saturating_sub(self.rng.random_range(0..12))),
             21 => self.crash()?,

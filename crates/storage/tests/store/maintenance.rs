@@ -59,7 +59,7 @@ fn steady_feed_keeps_few_layers_and_never_rewrites_a_large_user() -> Result<()> 
         if epoch % 20 == 0 {
             store.flush()?;
         }
-        assert!(store.statistics().layer_count <= 14);
+        assert!(store.statistics().layer_count <= 10);
     }
     assert!(Arc::ptr_eq(&base, store.snapshot(501)?.runs()[0].run()));
     assert_eq!(store.statistics().event_count, 350_000);
@@ -80,6 +80,28 @@ fn load_that_replaces_the_delta_triggers_a_swap_that_frees_the_disk() -> Result<
     store.set_floor(3);
     store.flush()?;
     assert_eq!((store.statistics().event_count, disk.list_all_files().len()), (11_000, 2));
+    Ok(())
+}
+
+#[test]
+fn small_flushed_layers_merge_without_writing_until_a_load_replaces_their_rows() -> Result<()> {
+    let (disk, store) = create_store_with_base(100_000, 50)?;
+    let schema = Schema::default();
+    for sequence in 2..7 {
+        store.apply_live(sequence, &schema, &create_slices(sequence * 100_000..sequence * 100_000 + 100, 50)?)?;
+        store.flush()?;
+        let written_bytes = store.statistics().written_bytes;
+        while store.merge_disk_layers()? {}
+        assert_eq!((store.statistics().layer_count, store.statistics().written_bytes), (2, written_bytes));
+    }
+    let count_recovered_events =
+        |sequence| open_store(&disk.fork().lose_power(), DIRECTORY)?.snapshot(sequence)?.count_events();
+    store.flush()?;
+    assert_eq!((count_recovered_events(4)?, disk.list_all_files().len()), (100_300, 7));
+
+    store.apply_load(7, store.prepare_load(&schema, &create_slices(300_090..300_110, 50)?)?)?;
+    store.flush()?;
+    assert_eq!((count_recovered_events(4)?, count_recovered_events(7)?), (100_300, 100_510));
     Ok(())
 }
 

@@ -36,7 +36,7 @@ pub fn create_rng(seed: u64) -> ChaCha8Rng {
 
 /// Returns sizes at which a few dozen events span several blocks, time slices and runs.
 pub fn create_small_options() -> StoreOptions {
-    StoreOptions { parallelism: 1, block_rows: 12, run_rows: 50, max_memory_layer_rows: 100 }
+    StoreOptions { parallelism: 1, block_rows: 12, run_rows: 50, max_memory_layer_rows: 100, min_cached_rows: 80 }
 }
 
 pub fn open_store(disk: &MemoryDisk, directory: &str) -> Result<Store> {
