@@ -5,7 +5,7 @@
 pub struct StoreOptions {
     /// The most threads that one operation uses. With 1, everything runs on the caller's thread.
     pub parallelism: usize,
-    /// The most rows of a block. A user with more rows is stored as time slices of about this size.
+    /// The row count above which a block is closed. A user with more rows is stored as time slices.
     pub block_rows: usize,
     /// The target row count of a run, whose blocks share dictionaries.
     pub run_rows: usize,
@@ -25,12 +25,5 @@ impl Default for StoreOptions {
             max_memory_layer_rows: 8 << 20,
             min_cached_rows: 1 << 16,
         }
-    }
-}
-
-impl StoreOptions {
-    /// Returns the target row count of a chunk. The margin lets a chunk of above-average size still fit one block.
-    pub(crate) fn chunk_rows(&self) -> usize {
-        (self.block_rows * 3 / 4).max(1)
     }
 }

@@ -5,8 +5,10 @@
 //! dictionaries whatever the size of the input.
 
 mod block_builder;
+mod chunks;
 mod encode;
 mod export;
+mod large_user;
 mod run_writer;
 mod sort;
 mod source;
@@ -84,19 +86,12 @@ impl<'a> BuildPlan<'a> {
         options: &StoreOptions,
         directory: Option<&Directory>,
     ) -> Result<Option<(RunView, Option<Arc<RunFile>>)>> {
-        let row_count = self.estimate_rows(hash_range)?;
-        if row_count == 0 {
+        if self.estimate_rows(hash_range)? == 0 {
             return Ok(None);
         }
-        let mut table = Table::new(self.properties.clone());
-        table.reserve_rows(row_count.min(options.block_rows));
-        let mut readers = self.open_readers(&table, hash_range)?;
-        let mut writer = RunWriter::new(directory, options.block_rows, self.duplicate_policy)?;
-        for chunk in hash_range.split(row_count.div_ceil(options.chunk_rows())) {
-            table.clear_rows();
-            readers.iter_mut().try_for_each(|reader| reader.read_range(chunk, &mut table))?;
-            writer.write_table(&mut table)?;
-        }
+        let (mut table, block_rows) = (Table::new(self.properties.clone()), options.block_rows.max(1));
+        let mut writer = RunWriter::new(directory, block_rows, self.duplicate_policy)?;
+        self.visit_chunks(hash_range, block_rows, &mut table, |table| writer.write_table(table))?;
         Ok(writer.finish(&table)?.map(|(run, file)| (RunView { run: Arc::new(run), hash_range, mask: None }, file)))
     }
 }

@@ -11,9 +11,6 @@ use crate::run::{BlockDescriptor, BlockInfo, RUN_MAGIC, RunFooter};
 use crate::store::{Directory, RunFile, RunFileWriter};
 use crate::{Result, Run};
 
-/// The number of timestamps that are sampled for each time slice of a large user.
-const SAMPLES_PER_TIME_SLICE: usize = 256;
-
 pub(super) struct RunWriter<'a> {
     file: Option<RunFileWriter<'a>>,
     container: ContainerWriter,
@@ -30,12 +27,12 @@ impl<'a> RunWriter<'a> {
             container: ContainerWriter::default(),
             block: BlockBuilder::default(),
             blocks: Vec::new(),
-            block_rows: block_rows.max(1),
+            block_rows,
             duplicate_policy,
         })
     }
 
-    /// Writes all rows of `table`, whose users must follow those of earlier calls.
+    /// Writes all rows of `table`, which must follow those of earlier calls, and ends the block.
     pub fn write_table(&mut self, table: &mut Table) -> Result<()> {
         if self.duplicate_policy == DuplicatePolicy::RenumberDerived {
             table.event_ids.words.iter_mut().for_each(|word| *word = IdColumn::DERIVED_TAG.min(*word));
@@ -46,14 +43,7 @@ impl<'a> RunWriter<'a> {
             if self.block.added_row_count + rows.len() > self.block_rows {
                 self.write_block(table)?;
             }
-            if rows.len() <= self.block_rows {
-                self.block.add_user(table, user, rows, self.duplicate_policy);
-                continue;
-            }
-            for time_slice in split_by_time(&table.timestamps, rows, self.block_rows) {
-                self.block.add_user(table, user, &time_slice, self.duplicate_policy);
-                self.write_block(table)?;
-            }
+            self.block.add_user(table, user, rows, self.duplicate_policy);
         }
         self.write_block(table)
     }
@@ -77,19 +67,4 @@ impl<'a> RunWriter<'a> {
             None => (Run::open(bytes, "an in-memory run", true)?, None),
         }))
     }
-}
-
-/// Divides `rows` into non-empty groups of about `block_rows` rows with disjoint, ascending time ranges.
-fn split_by_time(timestamps: &[i64], rows: &[u32], block_rows: usize) -> Vec<Vec<u32>> {
-    let stride = block_rows.div_ceil(SAMPLES_PER_TIME_SLICE);
-    let mut samples: Vec<i64> = rows.iter().step_by(stride).map(|&row| timestamps[row as usize]).collect();
-    samples.sort_unstable();
-    let slice_count = rows.len().div_ceil(block_rows);
-    let bounds: Vec<i64> = (1..slice_count).map(|index| samples[index * samples.len() / slice_count]).collect();
-    let mut time_slices = vec![Vec::new(); slice_count];
-    for &row in rows {
-        time_slices[bounds.partition_point(|&bound| bound <= timestamps[row as usize])].push(row);
-    }
-    time_slices.retain(|rows| !rows.is_empty());
-    time_slices
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use userseq_model::{DictionaryBuilder, HashRange, IdColumn, Property};
 
+use super::large_user::UserRows;
 use super::table::Table;
 use super::users::User;
 use crate::format::{Container, Dictionaries, RowColumns};
@@ -103,7 +104,7 @@ impl CodeMap {
 
 /// Reads one source into one table, chunk by chunk.
 pub(crate) struct SourceReader<'a> {
-    source: &'a Source<'a>,
+    pub(super) source: &'a Source<'a>,
     type_map: CodeMap,
     /// For each property of the source, its index in the table and its code map.
     property_maps: Vec<(usize, CodeMap)>,
@@ -141,9 +142,7 @@ impl<'a> SourceReader<'a> {
             let user = table.users.create_user(hashes.get(user) as u64, ids.get(user));
             table.users.push(user, table_rows);
         });
-        let type_codes = container.read_column(&footer.type_codes)?;
-        let translate = |type_code| self.translate_type(type_code as u32, &mut table.event_types);
-        table.type_codes.extend(type_codes.iter_range(rows.clone()).map(translate));
+        self.read_types(container.read_column(&footer.type_codes)?, rows.clone(), table);
         self.read_rows(&footer.rows, rows, table)
     }
 
@@ -177,6 +176,23 @@ impl<'a> SourceReader<'a> {
         Ok(())
     }
 
+    /// Appends `rows`, which are some of those of `part`.
+    pub(super) fn read_user_rows(&mut self, part: &UserRows, rows: &[usize], table: &mut Table) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let (user, first_row) = (table.users.create_user(part.hash, part.id), table.timestamps.len());
+        table.users.push(user, first_row..first_row + rows.len());
+        self.read_types(part.type_codes, rows.iter().copied(), table);
+        self.read_rows(part.columns, rows.iter().copied(), table)
+    }
+
+    fn read_types(&mut self, type_codes: PackedColumn, rows: impl Iterator<Item = usize>, table: &mut Table) {
+        table
+            .type_codes
+            .extend(rows.map(|row| self.translate_type(type_codes.get(row) as u32, &mut table.event_types)));
+    }
+
     #[inline]
     fn translate_type(&mut self, type_code: u32, event_types: &mut DictionaryBuilder) -> u32 {
         let intern = |index: usize| {
@@ -185,12 +201,17 @@ impl<'a> SourceReader<'a> {
         self.type_map.translate(type_code.saturating_add(1), intern) - 1
     }
 
-    fn read_rows(&mut self, columns: &RowColumns, rows: Range<usize>, table: &mut Table) -> Result<()> {
+    fn read_rows(
+        &mut self,
+        columns: &RowColumns,
+        rows: impl Iterator<Item = usize> + Clone,
+        table: &mut Table,
+    ) -> Result<()> {
         let container = self.source.container();
         let first_row = table.timestamps.len();
-        table.timestamps.extend(container.read_column(&columns.timestamps)?.iter_range(rows.clone()));
+        table.timestamps.extend(container.read_column(&columns.timestamps)?.gather(rows.clone()));
 
-        let origins = container.read_column(&columns.origins)?.iter_range(rows.clone());
+        let origins = container.read_column(&columns.origins)?.gather(rows.clone());
         match *self.source {
             Source::CommittedSlice(_) | Source::Run { origins: [], .. } => {}
             Source::Slice(_) => {
@@ -207,14 +228,14 @@ impl<'a> SourceReader<'a> {
         for descriptor in &columns.properties {
             let (table_index, code_map) = &mut self.property_maps[descriptor.index];
             let (property, view) = (&mut table.properties[*table_index], descriptor.read(container)?);
-            let values = view.values.iter_range(rows.clone());
+            let values = view.values.gather(rows.clone());
             property.pad_to(first_row);
             if property.is_string() {
                 let dictionary = self.source.dictionaries().read_dictionary(container, descriptor.index)?;
                 let mut intern = |index| property.dictionary.intern(dictionary.get(index));
                 property.codes.extend(values.map(|code| code_map.translate(code as u32, &mut intern)));
             } else {
-                property.codes.extend(view.validity.iter_range(rows.clone()).map(|flag| u32::from(flag != 0)));
+                property.codes.extend(view.validity.gather(rows.clone()).map(|flag| u32::from(flag != 0)));
                 property.numbers.extend(values);
             }
         }
@@ -222,11 +243,11 @@ impl<'a> SourceReader<'a> {
     }
 }
 
-fn append_ids(output: &mut IdColumn, ids: StoredIds, rows: Range<usize>) {
+fn append_ids(output: &mut IdColumn, ids: StoredIds, rows: impl Iterator<Item = usize>) {
     if ids.texts.is_empty() {
         // A malformed column may refer to a text that does not exist.
         let drop_text_tag = |word: u64| if word & IdColumn::DERIVED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
-        output.words.extend(ids.words.iter_range(rows).map(|word| drop_text_tag(word as u64)));
+        output.words.extend(ids.words.gather(rows).map(|word| drop_text_tag(word as u64)));
     } else {
         rows.for_each(|row| output.push(ids.get(row)));
     }

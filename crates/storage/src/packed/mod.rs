@@ -138,6 +138,12 @@ impl<'a> PackedColumn<'a> {
         range.map(move |index| self.get(index))
     }
 
+    /// Returns the values at `indexes`.
+    #[inline]
+    pub(crate) fn gather(self, indexes: impl Iterator<Item = usize>) -> impl Iterator<Item = i64> {
+        indexes.map(move |index| self.get(index))
+    }
+
     /// Returns the first index in `range` whose value fails `predicate`, which must hold for a prefix of the range.
     #[inline]
     pub fn partition_point(&self, range: Range<usize>, predicate: impl Fn(i64) -> bool) -> usize {

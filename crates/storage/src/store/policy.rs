@@ -60,11 +60,14 @@ pub(super) fn choose_memory_merge(state: &State, options: &StoreOptions) -> Opti
     Some(MergeChoice::new(&inputs, if fits_memory { Destination::Memory } else { Destination::Disk }))
 }
 
-/// Returns the base swap or the merge of flushed layers that is due.
+/// Returns the base swap, the trimming or the merge of flushed layers that is due.
 pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option<MergeChoice> {
     let (layers, store_rows) = (list_candidates(state, true), count_rows(state.iter_current_layers()));
     if layers.iter().map(|layer| layer.estimate_hidden_rows()).sum::<usize>() * SWAP_HIDDEN_DIVISOR > store_rows {
         return Some(MergeChoice::new(&layers, Destination::Disk));
+    }
+    if let Some(layer) = layers.iter().find(|layer| needs_trimming(layer)) {
+        return Some(MergeChoice::new(&[layer], Destination::Disk));
     }
     let max_cached_rows =
         (store_rows / CACHED_STORE_DIVISOR).max(options.min_cached_rows).min(options.max_memory_layer_rows);
@@ -73,6 +76,13 @@ pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option
         && inputs.iter().flat_map(|layer| layer.list_durable_layers()).count() <= MAX_BACKING_LAYER_COUNT
         && inputs.iter().all(|layer| layer.has_static_masks(state.sequences.floor()));
     Some(MergeChoice::new(&inputs, if is_cached { Destination::Cache } else { Destination::Disk }))
+}
+
+/// Returns whether a split left a third of the rows in the layer's files to other stores. Rewriting the layer frees
+/// them, and keeps a repair or a move from copying them.
+fn needs_trimming(layer: &Layer) -> bool {
+    let stored_rows: usize = layer.runs.iter().map(|run| run.run.event_count()).sum();
+    layer.runs.iter().map(|run| run.run.estimate_rows(run.hash_range)).sum::<usize>() * 3 < stored_rows * 2
 }
 
 /// Returns the largest layer that is due, followed by all smaller ones. `get_ratio` takes a layer's row count.

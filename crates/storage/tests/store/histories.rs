@@ -91,6 +91,8 @@ impl History {
             self.model.replay(half)?;
             if self.rng.random() {
                 half.compact()?;
+            } else if self.rng.random() {
+                while half.merge_deltas()? {}
             }
             self.model.check_store(half)?;
         }

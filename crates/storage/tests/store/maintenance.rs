@@ -8,6 +8,7 @@ use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
 use userseq_storage::{MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::model::{DIRECTORY, create_populated_store, open_store};
+use crate::scan::scan_snapshot;
 
 /// Returns one event for each of `event_ids`, spread over `user_count` users.
 fn create_slices(event_ids: Range<u64>, user_count: u64) -> Result<[Slice; 1]> {
@@ -102,6 +103,31 @@ fn small_flushed_layers_merge_without_writing_until_a_load_replaces_their_rows()
     store.apply_load(7, store.prepare_load(&schema, &create_slices(300_090..300_110, 50)?)?)?;
     store.flush()?;
     assert_eq!((count_recovered_events(4)?, count_recovered_events(7)?), (100_300, 100_510));
+    Ok(())
+}
+
+#[test]
+fn split_writes_no_run_and_is_trimmed_in_the_background() -> Result<()> {
+    let (_, store) = create_store_with_base(10_000, 500)?;
+    let half = Store::derive(&[&store], "half", HashRange::new(0, u64::MAX / 2))?;
+    let (shared, event_count) = (half.statistics(), half.snapshot(1)?.count_events()?);
+    assert_eq!((shared.disk_bytes, shared.written_bytes), (store.statistics().disk_bytes, 0));
+    assert!(half.merge_disk_layers()? && !half.merge_disk_layers()?);
+    assert!(half.statistics().disk_bytes < shared.disk_bytes * 2 / 3);
+    assert_eq!(half.statistics().event_count, event_count);
+    Ok(())
+}
+
+#[test]
+fn large_user_is_stored_as_time_slices_of_bounded_size() -> Result<()> {
+    let options = StoreOptions { block_rows: 1000, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, options)?;
+    store.apply_live(1, &Schema::default(), &create_slices(0..20_000, 1)?)?;
+    store.apply_live(2, &Schema::default(), &create_slices(20_000..23_000, 100)?)?;
+    store.compact()?;
+    let snapshot = store.snapshot(2)?;
+    assert_eq!(scan_snapshot(&snapshot)?.len(), 23_000);
+    assert!(snapshot.runs()[0].run().blocks().iter().all(|block| block.event_count <= 1000));
     Ok(())
 }
 

@@ -1,0 +1,101 @@
+//! Decodes the sources of a build one chunk at a time.
+
+use userseq_model::HashRange;
+
+use super::BuildPlan;
+use super::large_user::{choose_time_windows, list_user_rows};
+use super::source::SourceReader;
+use super::table::Table;
+use crate::Result;
+
+/// A part of the input that fits memory, or one user that must be read as time slices.
+enum Chunk {
+    Users(HashRange),
+    LargeUser(u64),
+}
+
+impl BuildPlan<'_> {
+    /// Fills `table` with each chunk of `range` in turn and calls `visit`. Chunks ascend by user and then by time, and
+    /// most have fewer than `block_rows` rows.
+    pub(super) fn visit_chunks(
+        &self,
+        range: HashRange,
+        block_rows: usize,
+        table: &mut Table,
+        mut visit: impl FnMut(&mut Table) -> Result<()>,
+    ) -> Result<()> {
+        // The margin lets a chunk of above-average size still fit one block.
+        let (row_count, chunk_rows) = (self.estimate_rows(range)?, (block_rows * 3 / 4).max(1));
+        let mut chunks = Vec::new();
+        range
+            .split(row_count.div_ceil(chunk_rows))
+            .try_for_each(|part| self.divide_range(part, block_rows, &mut chunks))?;
+        table.reserve_rows(row_count.min(block_rows));
+        let mut readers = self.open_readers(table, range)?;
+        for chunk in chunks {
+            match chunk {
+                Chunk::Users(range) => {
+                    table.clear_rows();
+                    readers.iter_mut().try_for_each(|reader| reader.read_range(range, table))?;
+                    visit(table)?;
+                }
+                Chunk::LargeUser(hash) => visit_time_slices(&mut readers, hash, chunk_rows, table, &mut visit)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the chunks of `range`: usually one, but a large user gets its own.
+    fn divide_range(&self, range: HashRange, block_rows: usize, chunks: &mut Vec<Chunk>) -> Result<()> {
+        let row_count = self.estimate_rows(range)?;
+        let large_hash = if row_count > block_rows { self.find_large_user(range, block_rows)? } else { None };
+        match large_hash {
+            Some(hash) => {
+                if hash > range.first {
+                    self.divide_range(HashRange::new(range.first, hash - 1), block_rows, chunks)?;
+                }
+                chunks.push(Chunk::LargeUser(hash));
+                if hash < range.last {
+                    self.divide_range(HashRange::new(hash + 1, range.last), block_rows, chunks)?;
+                }
+            }
+            None if row_count > 2 * block_rows => {
+                range.split(2).try_for_each(|half| self.divide_range(half, block_rows, chunks))?;
+            }
+            None => chunks.push(Chunk::Users(range)),
+        }
+        Ok(())
+    }
+
+    /// Bisects `range`, which has more than `block_rows` rows, for a single hash that has as many.
+    fn find_large_user(&self, mut range: HashRange, block_rows: usize) -> Result<Option<u64>> {
+        'bisection: while range.width() > 1 {
+            for half in range.split(2) {
+                if self.estimate_rows(half)? > block_rows {
+                    range = half;
+                    continue 'bisection;
+                }
+            }
+            return Ok(None);
+        }
+        Ok(Some(range.first))
+    }
+}
+
+fn visit_time_slices(
+    readers: &mut [SourceReader],
+    hash: u64,
+    slice_rows: usize,
+    table: &mut Table,
+    visit: &mut impl FnMut(&mut Table) -> Result<()>,
+) -> Result<()> {
+    let parts: Vec<_> = readers.iter().map(|reader| list_user_rows(reader.source, hash)).collect::<Result<_>>()?;
+    for window in choose_time_windows(parts.iter().flatten(), slice_rows) {
+        table.clear_rows();
+        for (reader, parts) in readers.iter_mut().zip(&parts) {
+            parts.iter().try_for_each(|part| reader.read_user_rows(part, &part.select_rows(&window), table))?;
+        }
+        visit(table)?;
+    }
+    Ok(())
+}
