@@ -65,8 +65,8 @@ struct StoredFile {
 }
 
 impl StoredFile {
-    fn new(path: String, pieces: Option<Arc<[Piece]>>) -> Arc<Self> {
-        Arc::new(Self { path, is_damaged: AtomicBool::new(false), pieces: Mutex::new(pieces) })
+    fn new(path: String) -> Arc<Self> {
+        Arc::new(Self { path, is_damaged: AtomicBool::new(false), pieces: Mutex::default() })
     }
 
     /// Returns the verified pieces, or `None` if the file is damaged. Blocks.
@@ -138,17 +138,14 @@ impl SliceFiles {
             FileKey::Staged(load_id, _) => 2 * byte_count + self.index.lock().staged_bytes.get(&load_id).unwrap_or(&0),
         };
         self.context.check_disk_space(required_bytes).await?;
-        let (files, nonce, now) = (self.clone(), self.context.environment().generate_random(), Instant::now());
+        let (files, nonce) = (self.clone(), self.context.environment().generate_random());
         let write_file = move |context: &Context| {
             let path = format!("{DIRECTORY}/{key}.{nonce}");
             context.disk.write_atomic(&path, &content).map_err(with_path(&path))?;
-            // Every partition is about to read a new segment.
-            let pieces = matches!(key, FileKey::Segment(_)).then(|| decode_file(&path, &content)).transpose()?;
             let mut index = files.index.lock();
-            index.files.entry(key).or_default().push(StoredFile::new(path, pieces.map(Arc::from)));
-            match key {
-                FileKey::Segment(_) => drop(index.use_times.insert(key, now)),
-                FileKey::Staged(load_id, _) => *index.staged_bytes.entry(load_id).or_default() += byte_count,
+            index.files.entry(key).or_default().push(StoredFile::new(path));
+            if let FileKey::Staged(load_id, _) = key {
+                *index.staged_bytes.entry(load_id).or_default() += byte_count;
             }
             Ok(())
         };
@@ -231,7 +228,7 @@ fn read_index(context: &Context) -> Result<Index, StorageError> {
         if name.ends_with(".tmp") {
             disk.remove_file(&path).map_err(with_path(&path))?;
         } else if let Some(key) = name.split_once('.').and_then(|(key, _nonce)| FileKey::parse(key)) {
-            index.files.entry(key).or_default().push(StoredFile::new(path, None));
+            index.files.entry(key).or_default().push(StoredFile::new(path));
         }
     }
     Ok(index)
