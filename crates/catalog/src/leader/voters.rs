@@ -1,9 +1,8 @@
-//! Keeps three or five live voters, in as few replica groups as possible.
+//! Changes the Raft membership, one step at a time, toward the voters that `placement` chooses.
 //!
 //! Invariants: a node becomes a voter only after it caught up as a learner. A membership is proposed only if its live
 //! voters are a majority of it. The leader never removes itself; it hands over first.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::ChangeMembers;
@@ -12,10 +11,9 @@ use tokio::time::sleep;
 use userseq_runtime::NodeId;
 
 use super::Leader;
-use super::placement::count_conflicts;
-use super::progress::is_lost;
+use super::placement::choose_voters;
 use crate::raft::RaftNode;
-use crate::{CatalogConfig, CatalogState, Lifecycle, Member, REPLICA_COUNT, Voter, VoterId};
+use crate::{CatalogState, Member, REPLICA_COUNT, Voter, VoterId};
 
 /// A learner that is at most this many entries behind has caught up.
 const MAX_LEARNER_LAG: u64 = 256;
@@ -138,37 +136,4 @@ fn find_moved_voters(state: &CatalogState) -> BTreeMap<u64, RaftNode> {
         Some((id.0, RaftNode { peer, first_boot_id: voter.first_boot_id }))
     };
     state.voters.nodes.iter().filter_map(correct).collect()
-}
-
-/// Returns the nodes that should vote. With all voters in one replica group (or 3 + 2 in two), the loss of one replica
-/// of every partition leaves a majority. A dead voter stays only while no live node can replace it.
-fn choose_voters(state: &CatalogState, current: &BTreeSet<NodeId>, config: &CatalogConfig) -> BTreeSet<NodeId> {
-    let active_members: Vec<&Member> =
-        state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
-    let voter_count = if active_members.len() >= config.five_voter_node_count { 5 } else { REPLICA_COUNT };
-    let is_current = |member: &Member| current.contains(&member.peer.id);
-    let is_dead = |member: &Member| is_lost(state, member.peer.id, config.failure_timeout);
-    let count_voters = |group: &&Vec<NodeId>| group.iter().filter(|node_id| current.contains(node_id)).count();
-    let mut groups: Vec<&Vec<NodeId>> = state.placement.groups.iter().collect();
-    groups.sort_by_key(|group| Reverse(count_voters(group)));
-    groups.truncate(voter_count.div_ceil(REPLICA_COUNT));
-    let get_group_rank =
-        |member: &Member| groups.iter().position(|group| group.contains(&member.peer.id)).unwrap_or(usize::MAX);
-    let mut chosen: Vec<&Member> = Vec::new();
-    while chosen.len() < voter_count {
-        let candidates =
-            active_members.iter().filter(|member| (member.is_up() || is_current(member)) && !chosen.contains(member));
-        let get_cost = |member: &&&Member| {
-            (
-                is_dead(member),
-                get_group_rank(member),
-                count_conflicts(member, chosen.iter().copied()),
-                !is_current(member),
-                member.join_order,
-            )
-        };
-        let Some(member) = candidates.min_by_key(get_cost) else { break };
-        chosen.push(member);
-    }
-    chosen.iter().map(|member| member.peer.id).collect()
 }

@@ -11,10 +11,7 @@ use userseq_runtime::NodeId;
 use crate::{Member, REPLICA_COUNT};
 
 /// Returns how many of `others` share the machine of `member`, and how many its zone.
-pub(in crate::leader) fn count_conflicts<'a>(
-    member: &Member,
-    others: impl Iterator<Item = &'a Member>,
-) -> (usize, usize) {
+pub(super) fn count_conflicts<'a>(member: &Member, others: impl Iterator<Item = &'a Member>) -> (usize, usize) {
     others.fold((0, 0), |(machine_count, zone_count), other| {
         (
             machine_count + usize::from(other.machine == member.machine),

@@ -10,17 +10,18 @@ mod groups;
 mod moves;
 #[cfg(test)]
 mod tests;
+mod voters;
 
 use std::collections::BTreeSet;
 
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
 
-pub(super) use groups::count_conflicts;
+pub(super) use voters::choose_voters;
 
 use super::progress::is_lost;
 use crate::tree::ReportTable;
-use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement, REPLICA_COUNT};
+use crate::{CatalogConfig, CatalogState, ChangePlacement, Lifecycle, Member, Partition, Placement};
 
 /// What the controller decides from.
 #[derive(Clone, Copy)]
@@ -45,14 +46,19 @@ impl Planner {
         config: &CatalogConfig,
     ) -> Option<ChangePlacement> {
         let inputs = Inputs { state, reports, config };
-        let members = list_usable_members(inputs);
+        if state.placement.partitions.is_empty() {
+            // No commit is acknowledged before the voters are where they belong.
+            let current = state.voters.iterate_peers().map(|peer| peer.id).collect();
+            let placement =
+                plan_first_placement(state, config).filter(|_| choose_voters(state, &current, config) == current)?;
+            return describe_change(state, placement);
+        }
+        let members = list_usable_members(state, config);
         if members.is_empty() {
             return None;
         }
         let mut placement = Placement::clone(&state.placement);
-        if placement.partitions.is_empty() {
-            return create_first_placement(inputs, &members).map(|placement| describe_change(state, placement))?;
-        }
+
         let nodes = members.iter().map(|member| (member.peer.id, &member.zone, &member.machine));
         if !nodes.clone().eq(self.grouped_nodes.iter().map(|(id, zone, machine)| (*id, zone, machine))) {
             self.grouped_nodes = nodes.map(|(id, zone, machine)| (id, zone.clone(), machine.clone())).collect();
@@ -68,7 +74,7 @@ impl Planner {
 }
 
 /// Returns the members that may be in a replica group, in join order.
-fn list_usable_members<'a>(Inputs { state, config, .. }: Inputs<'a>) -> Vec<&'a Member> {
+fn list_usable_members<'a>(state: &'a CatalogState, config: &CatalogConfig) -> Vec<&'a Member> {
     let has_last_copy = |partition: &&Partition| state.count_live_replicas(partition) == 1;
     let urgent: BTreeSet<&NodeId> =
         state.placement.partitions.iter().filter(has_last_copy).flat_map(|partition| &partition.replicas).collect();
@@ -85,16 +91,15 @@ fn list_usable_members<'a>(Inputs { state, config, .. }: Inputs<'a>) -> Vec<&'a 
     members
 }
 
-/// Deals equal ranges to the groups, neighbours to the same group, once the expected nodes have joined and can vote.
-fn create_first_placement(Inputs { state, config, .. }: Inputs, members: &[&Member]) -> Option<Placement> {
-    let joined_count = state.members.values().filter(|member| member.lifecycle != Lifecycle::Replaced).count();
-    let has_voters =
-        state.voters.iterate_peers().count() >= state.initial_node_count.min(members.len()).min(REPLICA_COUNT);
-    if state.initial_node_count == 0 || joined_count < state.initial_node_count || !has_voters {
+/// Deals equal ranges to the groups, neighbours to the same group, if the expected nodes have joined a new cluster.
+fn plan_first_placement(state: &CatalogState, config: &CatalogConfig) -> Option<Placement> {
+    let count_joined = || state.members.values().filter(|member| member.lifecycle != Lifecycle::Replaced).count();
+    if !state.placement.partitions.is_empty() || !(1..=count_joined()).contains(&state.initial_node_count) {
         return None;
     }
+    let members = Some(list_usable_members(state, config)).filter(|members| !members.is_empty())?;
     let mut groups = Vec::new();
-    groups::arrange(&mut groups, members);
+    groups::arrange(&mut groups, &members);
     let count_per_group = config.initial_partition_count.div_ceil(groups.len()).max(config.partitions_per_group).max(1);
     let create_partition = |(index, range)| {
         let group_index: usize = index / count_per_group;

@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 
 use userseq_runtime::NodeId;
 
+use super::Inputs;
 use super::balance::estimate_size;
-use super::{Inputs, count_conflicts};
+use super::groups::count_conflicts;
 use crate::leader::progress::find_copy;
 use crate::{Lifecycle, Move, Partition, Placement, REPLICA_COUNT};
 

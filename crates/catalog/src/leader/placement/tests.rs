@@ -22,13 +22,15 @@ impl Fixture {
     fn new(nodes: impl IntoIterator<Item = (usize, usize)>) -> Self {
         let mut state = CatalogState::default();
         for (number, (zone, machine)) in (0..).zip(nodes) {
-            let registration = create_registration(number, zone, machine);
-            let voter = Voter { peer: registration.peer.clone(), first_boot_id: BootId(1), is_learner: false };
-            Arc::make_mut(&mut state.voters).nodes.insert(VoterId(number), voter);
-            state.apply(&registration).unwrap();
+            state.apply(&create_registration(number, zone, machine)).unwrap();
         }
         state.initial_node_count = state.members.len();
         let config = CatalogConfig { repair_delay: Duration::ZERO, ..CatalogConfig::default() };
+        for node_id in choose_voters(&state, &BTreeSet::new(), &config) {
+            let voter =
+                Voter { peer: state.members[&node_id].peer.clone(), first_boot_id: BootId(1), is_learner: false };
+            Arc::make_mut(&mut state.voters).nodes.insert(VoterId(node_id.0), voter);
+        }
         let count_events = |range: HashRange| (range.width() >> 40) as u64;
         let mut fixture = Self {
             state,
@@ -122,6 +124,35 @@ fn every_cluster_size_uses_every_node_and_spreads_copies_over_machines_and_zones
         }
         let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iterate_nodes).collect();
         assert_eq!(used_nodes.len(), fixture.state.members.len(), "{shape:?}");
+    }
+}
+
+#[test]
+fn no_loss_of_one_replica_per_partition_takes_a_majority_of_the_voters() {
+    for zone_sizes in [[3, 2, 2], [5, 1, 1], [4, 4, 1], [3, 3, 3], [4, 3, 3]] {
+        let mut fixture = Fixture::new((0..3).flat_map(|zone| vec![zone; zone_sizes[zone]]).zip(0..));
+        fixture.config.five_voter_node_count = 5;
+        let Fixture { state, config, .. } = &fixture;
+        let list_nodes =
+            |mask: u32| (0..state.members.len() as u64).filter(move |number| mask >> number & 1 == 1).map(NodeId);
+        let subsets: Vec<BTreeSet<NodeId>> =
+            (0..1 << state.members.len()).map(|mask| list_nodes(mask).collect()).collect();
+        let is_survivable = |lost: &&BTreeSet<NodeId>| {
+            state
+                .placement
+                .groups
+                .iter()
+                .all(|group| group.iter().filter(|node_id| lost.contains(node_id)).count() <= 1)
+        };
+        for current in subsets.iter().filter(|subset| subset.len() == 5) {
+            let voters = choose_voters(state, current, config);
+            for lost in subsets.iter().filter(is_survivable) {
+                assert!(
+                    2 * voters.intersection(lost).count() < voters.len(),
+                    "{zone_sizes:?}: {voters:?} lose {lost:?}"
+                );
+            }
+        }
     }
 }
 

@@ -1,0 +1,61 @@
+//! Chooses the nodes that should vote.
+//!
+//! With three voters in one replica group, or five in two, the loss of one replica of every partition leaves a majority.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use userseq_runtime::NodeId;
+
+use super::groups::count_conflicts;
+use super::plan_first_placement;
+use crate::leader::progress::is_lost;
+use crate::{CatalogConfig, CatalogState, Lifecycle, Member, Placement, REPLICA_COUNT};
+
+const LARGE_VOTER_COUNT: usize = 5;
+
+/// Returns the nodes that should vote, preferring `current`. A dead voter stays only while no live node can replace it.
+pub(in crate::leader) fn choose_voters(
+    state: &CatalogState,
+    current: &BTreeSet<NodeId>,
+    config: &CatalogConfig,
+) -> BTreeSet<NodeId> {
+    let members: Vec<&Member> = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
+    let first_placement = plan_first_placement(state, config);
+    let is_large = members.len() >= config.five_voter_node_count;
+    let groups = choose_groups(first_placement.as_ref().unwrap_or(&state.placement), current, is_large);
+    let voter_count = if groups.len() == 2 { LARGE_VOTER_COUNT } else { REPLICA_COUNT };
+    let is_current = |member: &Member| current.contains(&member.peer.id);
+    let mut chosen: Vec<&Member> = Vec::new();
+    while chosen.len() < voter_count {
+        let candidates =
+            members.iter().copied().filter(|member| (member.is_up() || is_current(member)) && !chosen.contains(member));
+        let get_cost = |member: &&Member| {
+            let is_dead = is_lost(state, member.peer.id, config.failure_timeout);
+            let group_rank = groups.iter().position(|group| group.contains(&member.peer.id)).unwrap_or(usize::MAX);
+            (
+                is_dead,
+                group_rank,
+                count_conflicts(member, chosen.iter().copied()),
+                !is_current(member),
+                member.join_order,
+            )
+        };
+        let Some(member) = candidates.min_by_key(get_cost) else { break };
+        chosen.push(member);
+    }
+    chosen.iter().map(|member| member.peer.id).collect()
+}
+
+/// Returns the group with the most current voters and, in a large cluster, a second one that brings two more nodes.
+/// A group without partitions is unsuitable, because it may lose all of its nodes.
+fn choose_groups<'a>(placement: &'a Placement, current: &BTreeSet<NodeId>, is_large: bool) -> Vec<&'a Vec<NodeId>> {
+    let used_indexes: BTreeSet<usize> = placement.partitions.iter().map(|partition| partition.group_index).collect();
+    let mut groups: Vec<&Vec<NodeId>> = used_indexes.iter().map(|index| &placement.groups[*index]).collect();
+    groups.sort_by_cached_key(|group| Reverse(group.iter().filter(|node_id| current.contains(node_id)).count()));
+    let Some(&first) = groups.first() else { return Vec::new() };
+    let has_enough_nodes = |group: &&Vec<NodeId>| {
+        first.len() + group.iter().filter(|node_id| !first.contains(node_id)).count() >= LARGE_VOTER_COUNT
+    };
+    std::iter::once(first).chain(groups.into_iter().filter(|_| is_large).find(has_enough_nodes)).collect()
+}
