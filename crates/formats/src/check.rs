@@ -26,7 +26,7 @@ pub struct CheckReport {
     pub event_types: BTreeMap<String, u64>,
     /// The earliest and the latest timestamp, in RFC 3339.
     pub time_range: Option<[String; 2]>,
-    /// Inferred types that may be unintended.
+    /// Inferred types and spellings that may be unintended.
     pub notes: Vec<String>,
     /// The number of invalid rows, plus the number of inputs that cannot be read to their end.
     pub problem_count: u64,
@@ -37,7 +37,7 @@ pub struct CheckReport {
 /// Reads `inputs` under `schema`, or under the one inferred from them, and goes on past invalid rows.
 /// It fails only if no schema can be inferred.
 pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckReport> {
-    let (schema, notes) = match schema {
+    let (schema, mut notes) = match schema {
         Some(schema) => (schema.clone(), Vec::new()),
         None => infer_schema_with_notes(inputs)?,
     };
@@ -56,6 +56,7 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckRe
         problems.extend(outcome.err().map(|error| error.to_string()));
     }
     let Totals { event_types, time_range } = totals.into_inner();
+    notes.extend(describe_similar_event_types(event_types.keys()));
     Ok(CheckReport {
         properties: schema.properties.into_iter().map(|property| (property.name, property.property_type)).collect(),
         event_count: event_types.values().sum(),
@@ -65,6 +66,18 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckRe
         problem_count,
         problems,
     })
+}
+
+/// Event types are compared byte for byte, so names that differ only in case or punctuation are probably a mistake.
+fn describe_similar_event_types<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = String> {
+    let mut groups: BTreeMap<String, Vec<&String>> = BTreeMap::new();
+    for name in names {
+        groups
+            .entry(name.to_lowercase().replace(|character: char| !character.is_alphanumeric(), ""))
+            .or_default()
+            .push(name);
+    }
+    groups.into_values().filter(|names| names.len() > 1).map(|names| format!("{names:?} are different event types"))
 }
 
 #[derive(Default)]

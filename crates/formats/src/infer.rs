@@ -17,8 +17,8 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
     infer_schema_with_notes(inputs).map(|(schema, _)| schema)
 }
 
-/// Also returns a note for each column that has numbers and is nevertheless a `string`.
-pub(crate) fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
+/// Like [`infer_schema`], with a note for the user on each column that has numbers and is nevertheless a `string`.
+pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)> {
     let mut schema = Schema::default();
     let mut properties: Vec<Candidate> = Vec::new();
     for input in inputs {

@@ -33,7 +33,7 @@ pub use arrow::is_panic_recoverable;
 pub use body::{Body, read_body};
 pub use check::{CheckReport, check_inputs};
 pub use error::{Error, Result, RowError};
-pub use infer::infer_schema;
+pub use infer::{infer_schema, infer_schema_with_notes};
 pub use input::{Input, read_stream};
 pub use options::{DateOrder, DecimalSeparator, Format, ReadOptions};
 pub use rejected::RejectedRows;

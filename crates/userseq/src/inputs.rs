@@ -83,8 +83,11 @@ pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input
 
 /// Infers the properties of a new dataset from `inputs`.
 pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
-    let _spinner = start_spinner("Inferring column types");
-    Ok(userseq_formats::infer_schema(inputs)?)
+    let spinner = start_spinner("Inferring column types");
+    let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs)?;
+    drop(spinner);
+    notes.iter().for_each(|note| eprintln!("warning: {}", crate::render::escape_text(note)));
+    Ok(schema)
 }
 
 /// Starts a bar that [`parse_inputs`] advances.

@@ -11,7 +11,7 @@ use crate::corruption::compress_with_gzip;
 use crate::support::*;
 
 const TWO_BAD_ROWS: &str = "user_id,timestamp,event_type,value\n\
-    a,1800000000,click,1\nb,yesterday,click,2\nc,1800000060,view,n.a.\nd,1800000000\n";
+    a,1800000000,click,1\nb,yesterday,click,2\nc,1800000060,Click,n.a.\nd,1800000000\n";
 
 #[test]
 fn files_are_recognised_by_content() {
@@ -95,7 +95,9 @@ fn a_dry_run_reports_the_schema_and_every_problem() {
     let report = check_inputs(&inputs, None).unwrap();
     assert_eq!((report.event_count, report.problem_count, report.properties["value"]), (2, 2, PropertyType::String));
     let text = report.to_string();
-    for part in ["2027-01-15T08:00:00Z to 2027-01-15T08:01:00Z", "\"n.a.\" in row 4", "row 3", "row 5"] {
+    for part in
+        ["2027-01-15T08:00:00Z to 2027-01-15T08:01:00Z", "\"n.a.\" in row 4", "row 3", "row 5", r#"["Click", "click"]"#]
+    {
         assert!(text.contains(part), "{text} lacks {part}");
     }
     let report = check_inputs(&inputs, Some(&Schema::default())).unwrap();
