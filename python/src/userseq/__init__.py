@@ -1,0 +1,33 @@
+"""Client for userseq: exact funnels, retention, paths and attribution over per-user event sequences."""
+
+from userseq.client import Client, Commit, Dataset
+from userseq.errors import DeliveryError, RequestError, UnavailableError, UserseqError
+from userseq.matchers import Condition, Event, Exclusion, Property, Touch, UserFilter
+from userseq.producer import Producer
+from userseq.queries import Attribution, Count, Funnel, HoldConstant, Paths, Query, Retention
+from userseq.result import Result
+
+__all__ = [
+    "Attribution",
+    "Client",
+    "Commit",
+    "Condition",
+    "Count",
+    "Dataset",
+    "DeliveryError",
+    "Event",
+    "Exclusion",
+    "Funnel",
+    "HoldConstant",
+    "Paths",
+    "Producer",
+    "Property",
+    "Query",
+    "RequestError",
+    "Result",
+    "Retention",
+    "Touch",
+    "UnavailableError",
+    "UserFilter",
+    "UserseqError",
+]

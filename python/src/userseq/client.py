@@ -1,0 +1,214 @@
+"""The client of a cluster."""
+
+import contextlib
+import os
+import re
+import secrets
+import uuid
+import warnings
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from datetime import timedelta
+from typing import Any, Self
+from urllib.parse import quote
+
+import pyarrow as pa
+
+from userseq import _frames
+from userseq._frames import DataFrame, PropertyType
+from userseq._json import convert_to_fields, encode_json
+from userseq._transport import Transport
+from userseq.errors import RequestError, UserseqError
+from userseq.producer import Producer
+from userseq.queries import Query
+from userseq.result import Result
+
+# A commit returns only when the replicas have sorted the whole load.
+LOAD_COMMIT_TIMEOUT_SECONDS = 3600.0
+DEFAULT_QUERY_TIMEOUT_SECONDS = 60.0
+UNIT_SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600, "d": 86400}
+
+
+@dataclass(frozen=True)
+class Commit:
+    """The acknowledgement of a write. `event_count` includes duplicates."""
+
+    sequence: int
+    event_count: int
+
+
+@dataclass(frozen=True)
+class Dataset:
+    name: str
+    properties: dict[str, PropertyType]
+    event_order: list[str]
+
+
+class Client:
+    """Talks to any of `urls`, and moves to the next when a node fails. Thread-safe.
+
+    `urls` and `token` default to the variables USERSEQ_URL (comma-separated) and USERSEQ_TOKEN. A node gets
+    `request_timeout` seconds to answer, on top of a query's own timeout. After every node has failed once, a request is
+    retried for `retry_timeout` seconds.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        request_timeout: float = 30.0,
+        retry_timeout: float = 30.0,
+    ) -> None:
+        urls = urls or os.environ.get("USERSEQ_URL")
+        if not urls:
+            raise ValueError("pass urls, or set USERSEQ_URL")
+        self._transport = Transport(
+            urls.split(",") if isinstance(urls, str) else urls,
+            token or os.environ.get("USERSEQ_TOKEN") or None,
+            retry_timeout,
+        )
+        self._request_timeout = request_timeout
+        # The sequence of this client's last `load` or `ingest`, per dataset.
+        self._written_sequences: dict[str, int] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def get_cluster(self) -> dict[str, Any]:
+        return self._request("GET", "/v1/cluster")
+
+    def list_datasets(self) -> list[Dataset]:
+        return [_parse_dataset(body) for body in self._request("GET", "/v1/datasets")["datasets"]]
+
+    def get_dataset(self, dataset: str) -> Dataset:
+        return _parse_dataset(self._request("GET", _get_path(dataset)))
+
+    def put_dataset(
+        self, dataset: str, properties: Mapping[str, PropertyType], *, event_order: Sequence[str] | None = None
+    ) -> Dataset:
+        """Create the dataset, or add properties to it."""
+        body = {"properties": properties} | ({} if event_order is None else {"event_order": event_order})
+        return _parse_dataset(self._request("PUT", _get_path(dataset), encode_json(body).encode()))
+
+    def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:
+        """Run `query`. Unless it names a snapshot, it sees every `load` and `ingest` of this client."""
+        fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
+        if dataset in self._written_sequences and not fields.keys() & {"snapshot", "min_snapshot"}:
+            fields["min_snapshot"] = self._written_sequences[dataset]
+        body, extra_seconds = encode_json(fields).encode(), _get_timeout_seconds(fields.get("timeout"))
+        response = self._request("POST", f"{_get_path(dataset)}/query", body, extra_seconds=extra_seconds)
+        for message in response.get("warnings", []):
+            warnings.warn(message, stacklevel=2)
+        return Result(fields, response)
+
+    def ingest(self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None) -> Commit:
+        """Commit `frame` as one live batch, which never replaces an event that the dataset has."""
+        body = _frames.encode_table(_frames.convert_to_table(frame))
+        return self._record_commit(
+            dataset, self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, idempotency_key)
+        )
+
+    def load(self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None) -> Commit:
+        """Commit `frame` as one atomic bulk load, which replaces earlier copies of its events.
+
+        A missing dataset is created with the frame's column types.
+        """
+        table = _frames.convert_to_table(frame)
+        self._create_missing_dataset(dataset, table.schema)
+        load = self._request("POST", f"{_get_path(dataset)}/loads", headers=_build_key_header(idempotency_key))
+        if load["committed"]:
+            return self._record_commit(dataset, load["committed"])
+        load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
+        if not load["finished_parts"]:
+            try:
+                self._stage_table(f"{load_path}/parts/0", table)
+            except RequestError:
+                # The cluster also discards a load that stays idle.
+                with contextlib.suppress(UserseqError):
+                    self._request("DELETE", load_path)
+                raise
+        commit = self._request("POST", f"{load_path}/commit", extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+        return self._record_commit(dataset, commit)
+
+    def create_producer(self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2) -> Producer:
+        """Return a producer that commits a batch at `batch_size` events, or `linger_seconds` after its first."""
+        self.get_dataset(dataset)
+        return Producer(
+            lambda body: self._send_batch(dataset, body, "application/x-ndjson")["sequence"], batch_size, linger_seconds
+        )
+
+    def _create_missing_dataset(self, dataset: str, schema: pa.Schema) -> None:
+        try:
+            self.get_dataset(dataset)
+        except RequestError as error:
+            if error.code != "not_found":
+                raise
+            self.put_dataset(dataset, _frames.infer_properties(schema))
+
+    def _stage_table(self, part_path: str, table: pa.Table) -> None:
+        attempt, slices = secrets.randbits(63), list(_frames.split_table(table))
+        for index, (first_row, rows) in enumerate(slices):
+            path = f"{part_path}/attempts/{attempt}/slices/{index}"
+            try:
+                self._request(
+                    "PUT", path, _frames.encode_table(rows), headers={"Content-Type": _frames.ARROW_CONTENT_TYPE}
+                )
+            except RequestError as error:
+                raise _renumber_row(error, first_row) from None
+        part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}
+        self._request("PUT", part_path, encode_json(part).encode())
+
+    def _send_batch(self, dataset: str, body: bytes, content_type: str, key: str | None = None) -> dict[str, Any]:
+        headers = {"Content-Type": content_type, **_build_key_header(key)}
+        return self._request("POST", f"{_get_path(dataset)}/events", body, headers=headers)
+
+    def _record_commit(self, dataset: str, body: Mapping[str, Any]) -> Commit:
+        self._written_sequences[dataset] = max(body["sequence"], self._written_sequences.get(dataset, 0))
+        return Commit(body["sequence"], body["event_count"])
+
+    def _request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        headers: Mapping[str, str] = {},
+        extra_seconds: float = 0.0,
+    ) -> dict[str, Any]:
+        timeout = self._request_timeout + extra_seconds
+        return self._transport.request_json(method, path, body, headers=headers, timeout=timeout)
+
+
+def _get_path(dataset: str) -> str:
+    return f"/v1/datasets/{quote(dataset, safe='')}"
+
+
+def _build_key_header(idempotency_key: str | None) -> dict[str, str]:
+    return {"Idempotency-Key": idempotency_key or uuid.uuid4().hex}
+
+
+def _parse_dataset(body: Mapping[str, Any]) -> Dataset:
+    return Dataset(body["name"], body["properties"], body["event_order"])
+
+
+def _renumber_row(error: RequestError, first_row: int) -> RequestError:
+    """Replace the row number within a slice by that within the frame."""
+    message = re.sub(
+        r"^request body: row (\d+)", lambda match: f"data frame: row {first_row + int(match[1])}", error.message
+    )
+    return RequestError(error.status, error.code, message)
+
+
+def _get_timeout_seconds(timeout: object) -> float:
+    if isinstance(timeout, timedelta):
+        return timeout.total_seconds()
+    # The server reports a malformed duration.
+    match = re.fullmatch(rf"(\d+)({'|'.join(UNIT_SECONDS)})", str(timeout))
+    return int(match[1]) * UNIT_SECONDS[match[2]] if match else DEFAULT_QUERY_TIMEOUT_SECONDS

@@ -1,0 +1,108 @@
+"""The parts of a query that select events and users."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+from datetime import timedelta
+from decimal import Decimal
+from typing import TypeAlias
+
+from userseq._json import FLATTENED
+
+Scalar: TypeAlias = str | int | float | Decimal | bool
+# A `timedelta`, or text such as "90s", "12h" or "30d".
+Duration: TypeAlias = timedelta | str
+
+
+@dataclass(frozen=True)
+class Condition:
+    """A test of one property. The methods of `Property` build it."""
+
+    property: str
+    op: str
+    value: Scalar | Sequence[Scalar] | None = None
+
+
+@dataclass(frozen=True)
+class Property:
+    """A property, or `event_type`. Null passes only `ne`, `not_in` and `is_null`."""
+
+    name: str
+
+    def eq(self, value: Scalar) -> Condition:
+        return Condition(self.name, "eq", value)
+
+    def ne(self, value: Scalar) -> Condition:
+        return Condition(self.name, "ne", value)
+
+    def lt(self, value: Scalar) -> Condition:
+        return Condition(self.name, "lt", value)
+
+    def le(self, value: Scalar) -> Condition:
+        return Condition(self.name, "le", value)
+
+    def gt(self, value: Scalar) -> Condition:
+        return Condition(self.name, "gt", value)
+
+    def ge(self, value: Scalar) -> Condition:
+        return Condition(self.name, "ge", value)
+
+    def is_in(self, values: Iterable[Scalar]) -> Condition:
+        return Condition(self.name, "in", _list_values(values))
+
+    def not_in(self, values: Iterable[Scalar]) -> Condition:
+        return Condition(self.name, "not_in", _list_values(values))
+
+    def contains(self, text: str) -> Condition:
+        return Condition(self.name, "contains", text)
+
+    def starts_with(self, text: str) -> Condition:
+        return Condition(self.name, "starts_with", text)
+
+    def matches(self, regex: str) -> Condition:
+        """The regular expression is not anchored."""
+        return Condition(self.name, "regex", regex)
+
+    def is_null(self) -> Condition:
+        return Condition(self.name, "is_null")
+
+    def is_not_null(self) -> Condition:
+        return Condition(self.name, "is_not_null")
+
+
+def _list_values(values: Iterable[Scalar]) -> list[Scalar]:
+    # A string is iterable too, and would silently become its characters.
+    return [values] if isinstance(values, str) else list(values)
+
+
+@dataclass(frozen=True)
+class Event:
+    """Matches the events of one or several types, or of any type, that pass all the conditions of `where`."""
+
+    event: str | Sequence[str] | None = None
+    where: Sequence[Condition] | None = None
+
+
+@dataclass(frozen=True)
+class UserFilter:
+    """Keeps the users whose number of matches in the query's range is within the bounds; by default at least one."""
+
+    event: Event = field(default=Event(), metadata=FLATTENED)
+    _: KW_ONLY
+    min_count: int | None = None
+    max_count: int | None = None
+
+
+@dataclass(frozen=True)
+class Exclusion:
+    """Forbids matches between step `after_step` of a funnel, counted from 1, and the next step."""
+
+    event: Event = field(metadata=FLATTENED)
+    after_step: int
+
+
+@dataclass(frozen=True)
+class Touch:
+    """The events that can receive credit for a conversion at most `lookback` later; by default 30 days."""
+
+    event: Event = field(metadata=FLATTENED)
+    lookback: Duration | None = None

@@ -1,0 +1,155 @@
+"""Query builders and result tables, against a real node."""
+
+import os
+import re
+import subprocess
+import sys
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from conftest import BINARY
+
+from userseq import (
+    Attribution,
+    Client,
+    Condition,
+    Count,
+    Event,
+    Exclusion,
+    Funnel,
+    HoldConstant,
+    Paths,
+    Property,
+    Query,
+    RequestError,
+    Retention,
+    Touch,
+    UserFilter,
+)
+
+START = datetime(2024, 3, 1, tzinfo=UTC)
+EVENTS = [
+    ("a", 0, "click", "x", None),
+    ("a", 1, "page_view", None, None),
+    ("a", 25, "purchase", None, Decimal("9007199254.740993")),
+    ("b", 0, "click", "y", None),
+    ("b", 1, "purchase", None, Decimal(2)),
+    ("c", 30, "click", "x", None),
+]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_events(node_url: str) -> None:
+    names = ["user_id", "timestamp", "event_type", "campaign", "value"]
+    rows = [(user, START + timedelta(hours=hours), *rest) for user, hours, *rest in EVENTS]
+    client = Client(node_url)
+    client.load("ads", pa.Table.from_pylist([dict(zip(names, row, strict=True)) for row in rows]))
+    client.query("ads", Count())
+
+
+def get_columns(client: Client, query: Query, *names: str) -> list[tuple[Any, ...]]:
+    return [tuple(row[name] for name in names) for row in client.query("ads", query).to_arrow().to_pylist()]
+
+
+def test_count_is_exact(client: Client) -> None:
+    query = Count(Event("purchase"), sum="value", interval="day", breakdown=["value"])
+    large, small = Decimal("9007199254.740993"), Decimal(2)
+    expected = [(small, date(2024, 3, 1), small), (large, date(2024, 3, 2), large)]
+    assert get_columns(client, query, "value", "period", "sum") == expected
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected_count"),
+    [
+        (Property("value").eq(Decimal("9007199254.740993")), 1),
+        (Property("campaign").ne("x"), 4),
+        (Property("value").lt(2), 0),
+        (Property("value").le(2), 1),
+        (Property("value").gt(2.0), 1),
+        (Property("value").ge(2), 2),
+        (Property("campaign").is_in({"x", "y"}), 3),
+        (Property("event_type").not_in("click"), 3),
+        (Property("event_type").contains("_"), 1),
+        (Property("event_type").starts_with("p"), 3),
+        (Property("event_type").matches("k$"), 3),
+        (Property("value").is_null(), 4),
+        (Property("value").is_not_null(), 2),
+    ],
+)
+def test_conditions(client: Client, condition: Condition, expected_count: int) -> None:
+    assert get_columns(client, Count(Event(where=[condition])), "events") == [(expected_count,)]
+
+
+def test_common_fields(client: Client) -> None:
+    assert get_columns(client, Count(from_=date(2024, 3, 2), to=START + timedelta(hours=30)), "events") == [(1,)]
+    query = Count(user_filters=[UserFilter(Event("purchase"), max_count=0)], extra_fields={"timeout": "2m"})
+    assert get_columns(client, query, "users") == [(1,)]
+
+
+def test_funnel(client: Client) -> None:
+    steps = [Event("click"), Event("purchase")]
+    query = Funnel(steps, breakdown=["campaign"], hold_constant=HoldConstant("campaign", [1]))
+    expected = [("x", 1, 2, 1.0), ("x", 2, 1, 0.5), ("y", 1, 1, 1.0), ("y", 2, 1, 1.0)]
+    assert get_columns(client, query, "campaign", "step", "users", "share") == expected
+    for query in [Funnel(steps, window=timedelta(hours=1)), Funnel(steps, exclude=[Exclusion(Event("page_view"), 1)])]:
+        assert get_columns(client, query, "users") == [(3,), (1,)]
+
+
+def test_retention(client: Client) -> None:
+    query = Retention(Event("click"), Event("purchase"), periods=1, to="2024-03-02")
+    expected = [(date(2024, 3, 1), period, 0.5, True) for period in (0, 1)]
+    assert get_columns(client, query, "cohort", "period", "share", "is_complete") == expected
+
+
+def test_paths(client: Client) -> None:
+    result = client.query("ads", Paths(Event("purchase"), direction="backward", depth=1, limit=1))
+    assert result.to_polars()["path"].to_list() == [["purchase", "click"]]
+    assert (result.truncated, result.response["total_users"]) == (True, 2)
+
+
+def test_attribution_renames_a_group_that_collides_with_a_column(client: Client) -> None:
+    touches = [Touch(Event("click"), lookback="2h")]
+    query = Attribution(Event("purchase"), touches, value="value", models=["linear"], breakdown=["campaign", "value"])
+    assert get_columns(client, query, "campaign", "group_value", "model", "value") == [("y", None, "linear", 2.0)]
+
+
+def test_tables_carry_the_snapshot(client: Client) -> None:
+    result = client.query("ads", {"type": "count", "sum": "value", "breakdown": "event_type"})
+    frame = result.to_pandas()
+    assert frame.attrs["snapshot"] == frame["snapshot"][0] == result.to_polars()["snapshot"][0] == result.snapshot
+    assert frame["sum"].dtype == "float64"
+    assert datetime.fromisoformat(result.to_arrow().schema.metadata[b"watermark"].decode()) == result.watermark
+
+
+def test_an_empty_result_keeps_its_columns_and_warns(client: Client) -> None:
+    with pytest.warns(UserWarning, match="clik"):
+        result = client.query("ads", Count(Event("clik"), breakdown=["campaign"]))
+    assert list(result.to_pandas().columns) == ["campaign", "events", "users", "snapshot"]
+
+
+def test_errors_name_the_field(client: Client) -> None:
+    with pytest.raises(RequestError, match="colour") as error:
+        client.query("ads", Count(breakdown=["colour"]))
+    assert (error.value.status, error.value.code) == (400, "invalid_request")
+
+
+def test_example_runs_on_generated_data(node_url: str, dataset: str, tmp_path: Path) -> None:
+    environment = {**os.environ, "USERSEQ_URL": node_url}
+    subprocess.run([BINARY, "generate", tmp_path, "--events", "200000"], check=True)
+    subprocess.run([BINARY, "load", dataset, *tmp_path.glob("*.parquet")], env=environment, check=True)
+    example = Path(__file__).parents[1] / "examples/campaign_analysis.py"
+    output = subprocess.check_output([sys.executable, example, dataset], env=environment, text=True)
+    assert all(part in output for part in ["time_decay", "purchased", "Weekly return", "/p/"])
+
+
+def test_documented_examples_run(node_url: str) -> None:
+    page = (Path(__file__).parents[2] / "docs/python.md").read_text()
+    program = "\n".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
+    output = subprocess.check_output(
+        [sys.executable, "-c", program], env={**os.environ, "USERSEQ_URL": node_url}, text=True
+    )
+    assert output.splitlines()[2].split()[:5] == ["1", "summer", "2", "1", "0.5"]
