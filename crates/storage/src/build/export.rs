@@ -29,7 +29,7 @@ pub(crate) fn read_batches(runs: Arc<[RunView]>, range: HashRange) -> impl Itera
 fn read_table(runs: &[RunView], range: HashRange) -> Result<Table> {
     let plan = BuildPlan::for_runs(runs.iter().map(|view| (view, &[][..])));
     let mut table = Table::new(plan.properties.clone());
-    plan.open_readers(&table, range)?.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
+    plan.open_readers(&mut table, range)?.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
     Ok(table)
 }
 

@@ -75,7 +75,7 @@ impl<'a> BuildPlan<'a> {
         self.sources.iter().map(|source| source.estimate_rows(range)).sum()
     }
 
-    fn open_readers(&self, table: &Table, range: HashRange) -> Result<Vec<SourceReader<'_>>> {
+    fn open_readers(&self, table: &mut Table, range: HashRange) -> Result<Vec<SourceReader<'_>>> {
         let sources = self.sources.iter().filter(|source| source.hash_range().intersect(range).is_some());
         sources.map(|source| SourceReader::new(source, table, range)).collect()
     }

@@ -10,6 +10,9 @@ use super::users::User;
 use crate::format::{Container, Dictionaries, RowColumns};
 use crate::{Block, PackedColumn, Result, RunView, Slice, StorageError, StoredIds};
 
+/// The dictionary of a slice is interned whole if this many of its rows are read for each entry.
+const EAGER_ROWS_PER_ENTRY: usize = 3;
+
 /// An input of a build.
 pub(crate) enum Source<'a> {
     /// A slice whose rows keep their batch indexes as origins.
@@ -92,6 +95,10 @@ impl CodeMap {
         }
     }
 
+    fn translate_all(&mut self, mut intern: impl FnMut(usize) -> u32) {
+        self.codes[1..].iter_mut().enumerate().for_each(|(index, code)| *code = intern(index));
+    }
+
     #[inline(never)]
     fn translate_new(&mut self, code: u32, intern: impl FnOnce(usize) -> u32) -> u32 {
         let translated = intern(code as usize - 1);
@@ -112,11 +119,18 @@ pub(crate) struct SourceReader<'a> {
 
 impl<'a> SourceReader<'a> {
     /// Prepares to read parts of `range` into `table`.
-    pub fn new(source: &'a Source<'a>, table: &Table, range: HashRange) -> Result<Self> {
+    pub fn new(source: &'a Source<'a>, table: &mut Table, range: HashRange) -> Result<Self> {
         let (dictionaries, row_count) = (source.dictionaries(), source.estimate_rows(range)?);
         let table_indexes = map_properties(dictionaries, table.properties.iter().map(|column| &column.property))?;
-        let create_map = |(index, table_index)| {
-            Ok((table_index, CodeMap::new(dictionaries.read_dictionary(source.container(), index)?.len(), row_count)))
+        let create_map = |(index, table_index): (usize, usize)| {
+            let dictionary = dictionaries.read_dictionary(source.container(), index)?;
+            let mut code_map = CodeMap::new(dictionary.len(), row_count);
+            // Interning in dictionary order avoids a cache miss per string but keeps unused ones. Merges drop those.
+            if matches!(source, Source::CommittedSlice(_)) && dictionary.len() * EAGER_ROWS_PER_ENTRY <= row_count {
+                let builder = &mut table.properties[table_index].dictionary;
+                code_map.translate_all(|index| builder.intern(dictionary.get(index)));
+            }
+            Ok((table_index, code_map))
         };
         let property_maps = table_indexes.into_iter().enumerate().map(create_map).collect::<Result<_>>()?;
         Ok(Self { source, type_map: CodeMap::new(dictionaries.event_types.len(), row_count), property_maps })

@@ -36,7 +36,6 @@ pub(crate) struct UserGroups {
 #[derive(Default)]
 pub(super) struct UserSpans {
     spans: Vec<Span>,
-    scratch: Vec<Span>,
     /// The ids that are not integers.
     pub texts: TextColumn,
 }
@@ -92,7 +91,7 @@ impl UserSpans {
     pub fn take_groups(&mut self) -> UserGroups {
         let mut spans = std::mem::take(&mut self.spans);
         if !spans.is_sorted_by_key(|span| span.user.hash) {
-            sort_by_spread_key(&mut spans, &mut self.scratch, |span| span.user.hash);
+            sort_by_spread_key(&mut spans, &mut Vec::new(), |span| span.user.hash);
         }
         let is_collision = |left: User, right: User| {
             (left.hash == right.hash) & (left.id_word != right.id_word) && self.get_id(left) != self.get_id(right)

@@ -22,6 +22,8 @@ use crate::{Result, StorageError};
 
 const FORMAT_VERSION: u32 = 1;
 const TRAILER_BYTES: usize = 24;
+/// Writes that are aligned to this size let Linux cache and map the file in huge pages, which scans miss less often.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Identifies the kind of a container.
 pub(crate) type Magic = [u8; 4];
@@ -162,11 +164,14 @@ impl ContainerWriter {
         ColumnDescriptor { offset, packing, checksum: crc32c(bytes), is_verified: false.into() }
     }
 
-    /// Passes the buffered bytes to `consume` and drops them.
+    /// Passes the buffered bytes, up to the last multiple of [`HUGE_PAGE_BYTES`], to `consume` and drops them.
     pub fn drain(&mut self, consume: impl FnOnce(&[u8]) -> Result<()>) -> Result<()> {
-        consume(&self.buffer)?;
-        self.drained_bytes += self.buffer.len();
-        self.buffer.clear();
+        let byte_count = self.buffer.len() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        if byte_count > 0 {
+            consume(&self.buffer[..byte_count])?;
+            self.drained_bytes += byte_count;
+            self.buffer.drain(..byte_count);
+        }
         Ok(())
     }
 

@@ -92,7 +92,8 @@ impl Slice {
         }
         let excluded: hashbrown::HashSet<usize> = batch_indexes.iter().copied().collect();
         let mut table = Table::new(self.footer.dictionaries.list_properties());
-        SourceReader::new(&Source::Slice(self), &table, HashRange::FULL)?.read_range(HashRange::FULL, &mut table)?;
+        SourceReader::new(&Source::Slice(self), &mut table, HashRange::FULL)?
+            .read_range(HashRange::FULL, &mut table)?;
         table.exclude_origins(|origin| excluded.contains(&(origin as usize)));
         Self::encode(&mut table, self.hash_range())
     }

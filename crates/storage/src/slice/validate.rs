@@ -13,13 +13,21 @@ fn require(condition: bool, subject: &str) -> Result<()> {
     if condition { Ok(()) } else { Err(StorageError::Invalid(format!("the slice has invalid {subject}"))) }
 }
 
+/// Returns whether every value that the packing of `column` can express is in `bounds`, which saves reading them.
+fn is_packing_within(column: PackedColumn, bounds: &RangeInclusive<i64>) -> bool {
+    let max_offset = u128::from(column.scale()) * ((1 << column.width()) - 1);
+    bounds.contains(&column.base()) && max_offset <= bounds.end().abs_diff(column.base()).into()
+}
+
 fn are_texts_valid(texts: Dictionary) -> bool {
     texts.len() <= super::MAX_SLICE_ROWS && (0..texts.len()).all(|index| texts.try_get(index).is_some())
 }
 
 fn are_ids_valid(ids: StoredIds, len: usize) -> bool {
     let is_canonical = |id: Id| !matches!(id, Id::Text(text) if Id::parse(text) != id);
-    ids.words.len() == len && are_texts_valid(ids.texts) && (0..len).all(|index| is_canonical(ids.get(index)))
+    let are_all_integers = ids.texts.is_empty() && is_packing_within(ids.words, &(0..=i64::MAX));
+    ids.words.len() == len
+        && (are_all_integers || are_texts_valid(ids.texts) && (0..len).all(|index| is_canonical(ids.get(index))))
 }
 
 impl Slice {
@@ -47,7 +55,9 @@ impl Slice {
     }
 
     fn is_within(&self, column: PackedColumn, bounds: RangeInclusive<i64>) -> bool {
-        column.len() == self.row_count() && column.iter_range(0..column.len()).all(|value| bounds.contains(&value))
+        let are_values_within =
+            || column.iter_range(0..column.len()).fold(true, |all, value| all & bounds.contains(&value));
+        column.len() == self.row_count() && (is_packing_within(column, &bounds) || are_values_within())
     }
 
     fn validate_users(&self) -> Result<()> {

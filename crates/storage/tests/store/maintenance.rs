@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
-use userseq_storage::{MemoryDisk, Slice, StorageError, Store, StoreOptions};
+use userseq_storage::{LocalDisk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::model::{DIRECTORY, create_populated_store, open_store};
 use crate::scan::scan_snapshot;
@@ -128,6 +128,25 @@ fn large_user_is_stored_as_time_slices_of_bounded_size() -> Result<()> {
     let snapshot = store.snapshot(2)?;
     assert_eq!(scan_snapshot(&snapshot)?.len(), 23_000);
     assert!(snapshot.runs()[0].run().blocks().iter().all(|block| block.event_count <= 1000));
+    Ok(())
+}
+
+#[test]
+fn run_that_is_written_in_several_appends_is_intact() -> Result<()> {
+    let (schema, directory) = (Schema::default(), tempfile::tempdir()?);
+    let options = StoreOptions { block_rows: 50_000, parallelism: 2, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, options)?;
+    store.apply_load(1, store.prepare_load(&schema, &create_slices(0..300_000, 200_000)?)?)?;
+    store.flush()?;
+    store.scrub()?;
+    assert!(store.statistics().disk_bytes > 4 << 20);
+    let batches: Vec<EventBatch> = store.snapshot(1)?.read_batches(HashRange::FULL).collect::<Result<_, _>>()?;
+    let mut rows: Vec<_> = batches
+        .iter()
+        .flat_map(|batch| (0..batch.len()).map(|row| (batch.timestamps[row], batch.user_ids.words[row])))
+        .collect();
+    rows.sort_unstable();
+    assert!(rows.into_iter().eq((0..300_000).map(|timestamp| (timestamp, timestamp as u64 % 200_000))));
     Ok(())
 }
 
