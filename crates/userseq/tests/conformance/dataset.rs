@@ -1,0 +1,136 @@
+//! A dataset of a real cluster: live batches and queries through the client, and bulk loads through `userseq load`.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, Mutex, Weak};
+
+use anyhow::{Result, ensure};
+use tokio::runtime::Runtime;
+use userseq_client::wire::{Commit, DatasetDefinition};
+use userseq_client::{Client, ClientOptions, generate_idempotency_key};
+use userseq_formats::{Format, WriteOptions, encode_batches};
+use userseq_model::{Event, EventBatch, Query, QueryResponse, QueryResult, Schema, Timestamp, Value};
+use userseq_testkit::cluster::{LocalCluster, WAIT_TIMEOUT};
+use userseq_testkit::random::{Random, create_random, pick};
+use userseq_testkit::{CommitKind, TestDataset};
+
+use crate::BINARY;
+
+/// Returns a cluster of three nodes that lives while some test holds it.
+pub fn get_shared_cluster() -> Result<Arc<LocalCluster>> {
+    static CLUSTER: Mutex<Weak<LocalCluster>> = Mutex::new(Weak::new());
+    let mut shared = CLUSTER.lock().unwrap();
+    if let Some(cluster) = shared.upgrade() {
+        return Ok(cluster);
+    }
+    let cluster = Arc::new(LocalCluster::start(Path::new(BINARY), 3)?);
+    *shared = Arc::downgrade(&cluster);
+    Ok(cluster)
+}
+
+pub struct ClusterDataset {
+    pub name: String,
+    pub client: Client,
+    pub runtime: Runtime,
+    pub cluster: Arc<LocalCluster>,
+    /// Queries wait for this sequence.
+    pub last_sequence: u64,
+    random: Random,
+}
+
+impl ClusterDataset {
+    /// Names a new dataset. `seed` chooses the node to use first and the file formats.
+    pub fn create(cluster: Arc<LocalCluster>, seed: u64) -> Result<Self> {
+        let mut urls = cluster.list_urls();
+        urls.rotate_left(seed as usize % cluster.nodes.len());
+        Ok(Self {
+            name: format!("test_{}", generate_idempotency_key()),
+            client: Client::new(&urls, &ClientOptions { token: None, retry_timeout: WAIT_TIMEOUT })?,
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
+            cluster,
+            last_sequence: 0,
+            random: create_random(seed),
+        })
+    }
+
+    pub fn put_schema(&self, schema: &Schema) -> Result<()> {
+        self.runtime.block_on(self.client.put_dataset(&self.name, &DatasetDefinition::from_schema(schema)))?;
+        Ok(())
+    }
+
+    pub fn send_body(&mut self, format: Format, body: Vec<u8>, idempotency_key: Option<&str>) -> Result<Commit> {
+        let commit = self.runtime.block_on(self.client.send_events(
+            &self.name,
+            format.content_type(),
+            body.into(),
+            idempotency_key,
+        ))?;
+        self.last_sequence = self.last_sequence.max(commit.sequence);
+        Ok(commit)
+    }
+
+    /// Writes each body to a file and loads them all as one commit.
+    pub fn load_bodies(&mut self, bodies: Vec<(Format, Vec<u8>)>) -> Result<Commit> {
+        let mut paths: Vec<PathBuf> = Vec::new();
+        for (format, body) in bodies {
+            let path = self.cluster.directory().join(format!("{}-{}.{}", self.name, paths.len(), format.extension()));
+            std::fs::write(&path, body)?;
+            paths.push(path);
+        }
+        let mut command = Command::new(BINARY);
+        command
+            .args(["load", &self.name, "--format", "json", "--url", &self.cluster.list_urls().join(",")])
+            .args(paths);
+        let output = command.output()?;
+        ensure!(output.status.success(), "load failed: {}", String::from_utf8_lossy(&output.stderr));
+        let commit: Commit = serde_json::from_slice(&output.stdout)?;
+        self.last_sequence = commit.sequence;
+        Ok(commit)
+    }
+
+    fn encode_in_random_format(&mut self, schema: &Schema, events: &[Event]) -> Result<(Format, Vec<u8>)> {
+        // CSV reads an empty string as null.
+        let has_empty_string =
+            events.iter().any(|event| event.properties.values().any(|value| *value == Value::from("")));
+        let formats = [Format::Csv, Format::Ndjson, Format::Arrow, Format::Parquet];
+        let format = pick(&mut self.random, &formats[usize::from(has_empty_string)..]);
+        Ok((format, encode_events(schema, events, format)?))
+    }
+}
+
+pub fn encode_events(schema: &Schema, events: &[Event], format: Format) -> Result<Vec<u8>> {
+    Ok(encode_batches(&[EventBatch::from_events(schema, events)], format, schema, WriteOptions::default())?)
+}
+
+impl TestDataset for ClusterDataset {
+    fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
+        self.put_schema(schema)?;
+        if events.is_empty() {
+            return Ok(());
+        }
+        let commit = if kind == CommitKind::Live {
+            let (format, body) = self.encode_in_random_format(schema, events)?;
+            self.send_body(format, body, None)?
+        } else {
+            let files = events.chunks(events.len().div_ceil(pick(&mut self.random, &[1, 3])));
+            let bodies = files.map(|rows| self.encode_in_random_format(schema, rows)).collect::<Result<_>>()?;
+            self.load_bodies(bodies)?
+        };
+        ensure!(commit.event_count == events.len() as u64, "{} rows were acknowledged with {commit:?}", events.len());
+        Ok(())
+    }
+
+    fn compact(&mut self, schema: &Schema) -> Result<()> {
+        self.put_schema(schema)?;
+        Ok(self.runtime.block_on(self.client.compact(&self.name))?)
+    }
+
+    fn run_query(&mut self, schema: &Schema, json: &str, _watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
+        self.put_schema(schema)?;
+        let mut query: serde_json::Value = serde_json::from_str(json)?;
+        query["min_snapshot"] = self.last_sequence.into();
+        let body = self.runtime.block_on(self.client.query(&self.name, &query.to_string()))?;
+        let response = QueryResponse::from_json(Query::parse(json, schema)?.query_type(), &body)?;
+        Ok((response.result, response.watermark))
+    }
+}
