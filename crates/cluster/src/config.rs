@@ -7,6 +7,8 @@ use userseq_storage::StoreOptions;
 
 /// The memory for unflushed events on a node without a memory limit.
 const DEFAULT_UNFLUSHED_BYTES: u64 = 2 << 30;
+/// The typical memory of an event between its parsing and its commit.
+const PENDING_EVENT_BYTES: u64 = 128;
 /// The memory for scans on a node without a memory limit.
 const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
 
@@ -34,6 +36,12 @@ impl NodeConfig {
         self.memory_limit.map_or(DEFAULT_SCAN_BYTES, |limit| limit / 2)
     }
 
+    /// Returns the number of events that may wait for their commit on this node.
+    pub(crate) fn get_pending_event_limit(&self) -> usize {
+        let affordable_count = self.memory_limit.map_or(u64::MAX, |limit| limit / 8 / PENDING_EVENT_BYTES);
+        affordable_count.min(self.settings.max_pending_event_count as u64).clamp(1, u32::MAX.into()) as usize
+    }
+
     /// Returns the number of background jobs of one kind that may run at a time.
     pub(crate) fn get_job_limit(&self) -> usize {
         self.thread_count.div_ceil(2).max(1)
@@ -47,9 +55,12 @@ pub struct Settings {
     pub group_commit_interval: Duration,
     /// A segment takes no further batch once it has this many events.
     pub segment_event_count: usize,
+    /// One more replica group writes the log for every this many live events in an epoch.
+    pub writer_group_event_count: u64,
     /// A slice with fewer events is stored and sent whole instead of being cut by partition.
     pub min_cut_event_count: usize,
-    /// Live batches are refused while this node has this many events waiting for their commit.
+    /// Live batches are refused while this node has this many events waiting for their commit, or fewer if
+    /// memory is short.
     pub max_pending_event_count: usize,
     /// Live batches are refused while visibility lags by more than this and by `max_unpublished_event_count`.
     pub max_visibility_lag: Duration,
@@ -88,6 +99,7 @@ impl Default for Settings {
         Self {
             group_commit_interval: Duration::from_millis(10),
             segment_event_count: 128 << 10,
+            writer_group_event_count: 250_000,
             min_cut_event_count: 2048,
             max_pending_event_count: 2 << 20,
             max_visibility_lag: Duration::from_secs(15),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use userseq_catalog::{Catalog, CatalogState};
+use userseq_catalog::{Catalog, CatalogState, DatasetId, IdempotencyKey};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, NodeId, Request, Rpc};
 use userseq_storage::{Disk, StorageError};
@@ -93,6 +93,12 @@ impl Context {
                 |state: &CatalogState| get_key(state) != get_key(&previous) || !state.loads.ptr_eq(&previous.loads);
             previous = self.catalog.wait_until(has_changed).await;
         }
+    }
+
+    /// Returns a key that no other commit has.
+    pub fn generate_idempotency_key(&self, dataset_id: DatasetId) -> IdempotencyKey {
+        let (high, low) = (self.environment().generate_random(), self.environment().generate_random());
+        IdempotencyKey::new(dataset_id, &format!("{high:016x}{low:016x}"))
     }
 
     /// Sleeps for about [`Settings::retry_interval`].

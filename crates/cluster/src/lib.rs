@@ -1,8 +1,8 @@
 //! One node of a cluster, without its HTTP interface. [`Node`] is the entry point.
 //!
 //! ```text
-//! live batch -> log::Writer -> segment file on three nodes -> catalog commit
-//! bulk load  -> load::Loads -> staged files on each partition's replicas -> catalog commit
+//! live batch -> log::Log -> segment file on three nodes -> catalog commit
+//! bulk load  -> load     -> staged files on each partition's replicas -> catalog commit
 //! replica    <- its hash range of those files (slices), in commit order
 //! query      -> query::Coordinator -> tree over hash ranges -> scans of replicas -> merged partial results
 //! ```

@@ -17,6 +17,7 @@ use userseq_storage::Disk;
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
+use crate::log::{AppendBatch, Log};
 use crate::query::Coordinator;
 use crate::replica::{CompactDataset, Replicas};
 use crate::slices::SliceFiles;
@@ -41,7 +42,7 @@ pub struct Node {
     context: Arc<Context>,
     files: Arc<SliceFiles>,
     replicas: Arc<Replicas>,
-    writer: Arc<log::Writer>,
+    log: Arc<Log>,
     coordinator: Arc<Coordinator>,
 }
 
@@ -56,9 +57,9 @@ impl Node {
         let replicas = Replicas::start(&context, files.clone(), offers.clone(), throttle.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
-        let writer = Arc::new(log::Writer::start(&context, files.clone()));
+        let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        Ok(Self { context, files, replicas, writer, coordinator })
+        Ok(Self { context, files, replicas, log, coordinator })
     }
 
     /// The node's catalog, which founds the cluster, describes it and knows whether the node is out of service.
@@ -168,15 +169,15 @@ impl Node {
         }
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
-        Ok(CommitReceipt { sequence: self.writer.append(dataset.id, batches, key).await?, event_count })
+        let sequence = self.log.append(AppendBatch { dataset_id: dataset.id, inputs: batches, key }).await?;
+        Ok(CommitReceipt { sequence, event_count })
     }
 
     /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
     pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
         let dataset_id = self.get_dataset(dataset_name).await?.id;
-        let environment = self.context.environment();
-        let random_key = format!("{:016x}{:016x}", environment.generate_random(), environment.generate_random());
-        let key = IdempotencyKey::new(dataset_id, idempotency_key.unwrap_or(&random_key));
+        let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
+        let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
         Ok(LoadHandle::from(&*self.catalog().propose(BeginLoad { dataset_id, key }).await?))
     }
 

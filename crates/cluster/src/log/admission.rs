@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use userseq_catalog::{CatalogState, Commit};
+use userseq_catalog::CatalogState;
 use userseq_model::{Error, ErrorCode, Result};
 
+use super::count_live_events;
 use crate::Settings;
 use crate::context::Context;
 
@@ -22,7 +23,7 @@ pub(super) struct Admission {
 
 impl Admission {
     pub fn start(context: &Arc<Context>) -> Arc<Self> {
-        let capacity = context.settings().max_pending_event_count.min(u32::MAX as usize);
+        let capacity = context.config.get_pending_event_limit();
         let pending_events = Arc::new(Semaphore::new(capacity));
         let admission = Arc::new(Self { capacity, pending_events, lag_error: Mutex::new(Ok(())) });
         context.environment().spawn(admission.clone().monitor_lag(context.clone()));
@@ -55,10 +56,8 @@ fn check_lag(state: &CatalogState, settings: &Settings) -> Result<()> {
         return Ok(());
     }
     let mut event_count = 0;
-    for (_, commit) in state.iterate_commits(state.published.sequence, state.closed_sequence) {
-        if let Commit::Segment(segment) = commit {
-            event_count += segment.batches.iter().map(|batch| batch.event_count).sum::<u64>();
-        }
+    for segment_event_count in count_live_events(state, state.published.sequence) {
+        event_count += segment_event_count;
         if event_count > settings.max_unpublished_event_count {
             let message =
                 format!("the replicas are {lag_seconds:.0} s and at least {event_count} events behind the log");

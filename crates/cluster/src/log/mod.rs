@@ -6,7 +6,18 @@ mod admission;
 mod committer;
 mod holders;
 mod repair;
+mod router;
 mod writer;
 
-pub(crate) use repair::repair_segments;
-pub(crate) use writer::Writer;
+use userseq_catalog::{CatalogState, Commit, Sequence};
+
+pub(crate) use self::repair::repair_segments;
+pub(crate) use self::router::{AppendBatch, Log};
+
+/// Returns the event count of each segment in the closed epochs above `after`.
+fn count_live_events(state: &CatalogState, after: Sequence) -> impl Iterator<Item = u64> {
+    state.iterate_commits(after, state.closed_sequence).filter_map(|(_, commit)| match commit {
+        Commit::Segment(segment) => Some(segment.batches.iter().map(|batch| batch.event_count).sum()),
+        Commit::Load(_) => None,
+    })
+}

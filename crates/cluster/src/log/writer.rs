@@ -10,11 +10,13 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence};
+use userseq_catalog::{
+    CloseLease, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
+};
 use userseq_model::{EventBatch, Result};
 use userseq_storage::{Slice, StorageError};
 
-use super::admission::Admission;
+use super::AppendBatch;
 use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
 use crate::context::{Context, create_unavailable_error};
@@ -33,8 +35,7 @@ struct QueuedBatch {
 }
 
 /// The log writer of this node.
-pub(crate) struct Writer {
-    admission: Arc<Admission>,
+pub(super) struct Writer {
     queue: mpsc::UnboundedSender<QueuedBatch>,
 }
 
@@ -51,19 +52,12 @@ impl Writer {
             next_number: 0,
         };
         context.environment().spawn(grouper.run());
-        Self { admission: Admission::start(context), queue }
+        Self { queue }
     }
 
-    /// Commits `inputs`, which follow the dataset's schema, as one batch. After an error other than `overloaded` the
-    /// batch may still commit.
-    pub async fn append(
-        &self,
-        dataset_id: DatasetId,
-        inputs: Vec<EventBatch>,
-        key: Option<IdempotencyKey>,
-    ) -> Result<Sequence> {
-        let event_count = inputs.iter().map(EventBatch::len).sum();
-        let permit = self.admission.admit(event_count)?;
+    /// Commits `batch` and returns its sequence. `permit` is held until then, even if the caller stops waiting.
+    pub async fn append(&self, batch: AppendBatch, permit: OwnedSemaphorePermit) -> Result<Sequence> {
+        let (event_count, AppendBatch { dataset_id, inputs, key }) = (batch.count_events(), batch);
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
         let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, reply, permit });
@@ -104,7 +98,7 @@ impl Grouper {
 
     /// Waits for a batch, then collects more until `deadline` has passed or they fill a segment.
     async fn receive_batches(&mut self, deadline: Instant) -> Option<Vec<QueuedBatch>> {
-        let mut batches = vec![self.queue.recv().await?];
+        let mut batches = vec![self.wait_for_batch().await?];
         let mut event_count = batches[0].event_count;
         while event_count < self.context.settings().segment_event_count {
             let batch = match self.queue.try_recv() {
@@ -119,6 +113,23 @@ impl Grouper {
             batches.push(batch);
         }
         Some(batches)
+    }
+
+    /// Waits for a batch. Segments that failed become garbage only when their lease commits a later one or closes, so
+    /// an idle writer closes a lease whose last segment is not committed.
+    async fn wait_for_batch(&mut self) -> Option<QueuedBatch> {
+        let idle_timeout = 2 * self.context.config.catalog.proposal_timeout;
+        loop {
+            if let Ok(batch) = tokio::time::timeout(idle_timeout, self.queue.recv()).await {
+                return batch;
+            }
+            let Some(lease_id) = self.lease_id else { continue };
+            let last_number = self.context.catalog.get_state().leases.get(&lease_id).map(|lease| lease.last_number);
+            if last_number.is_some_and(|number| number != self.next_number.checked_sub(1)) {
+                // After a failure the next timeout tries again.
+                let _ = self.context.catalog.propose(CloseLease { lease_id }).await;
+            }
+        }
     }
 
     /// Returns the writer's lease, opening another if the catalog has closed it.

@@ -79,7 +79,9 @@ impl Replicas {
             let slices = remove_void_batches(&segments, pieces)?;
             store.apply_unless_frozen(epoch, || store.apply_live(sequence, &dataset.schema, &slices))
         };
+        let permit = self.limits.applications.acquire().await;
         store.run_job(&self.context, apply).await?;
+        drop(permit);
         self.notify_change();
         store.memory_merge_request.notify_one();
         self.limit_memory(store).await

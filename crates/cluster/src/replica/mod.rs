@@ -70,6 +70,7 @@ impl Table {
 
 /// Bounds on the background work of all replicas together.
 struct Limits {
+    applications: Semaphore,
     memory_merges: Semaphore,
     disk_merges: Semaphore,
     flushes: Semaphore,
@@ -101,6 +102,7 @@ impl Replicas {
     ) -> Arc<Self> {
         let job_limit = context.config.get_job_limit();
         let limits = Limits {
+            applications: Semaphore::new(2 * job_limit),
             memory_merges: Semaphore::new(job_limit),
             disk_merges: Semaphore::new(job_limit.div_ceil(2)),
             flushes: Semaphore::new(job_limit),

@@ -1,6 +1,6 @@
 //! Reads one hash range of slice files from whichever nodes have them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -64,13 +64,14 @@ impl SliceFiles {
     ) -> Result<Vec<Piece>> {
         let keys: Vec<FileKey> = segments.iter().map(|segment| FileKey::Segment(segment.id)).collect();
         let mut pieces = self.read_pieces(&keys, range).await;
-        let mut holder_orders: BTreeMap<&[NodeId], Vec<NodeId>> = BTreeMap::new();
+        let mut holder_orders: BTreeMap<BTreeSet<NodeId>, Vec<NodeId>> = BTreeMap::new();
         for attempt in 0.. {
             let mut indexes_by_holder: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
             for index in (0..segments.len()).filter(|&index| pieces[index].is_none()) {
                 let holders = &segments[index].holders;
                 let order_holders = || self.context.order_peers(state, holders.iter().copied());
-                let holder = holder_orders.entry(holders).or_insert_with(order_holders).get(attempt);
+                let holder =
+                    holder_orders.entry(holders.iter().copied().collect()).or_insert_with(order_holders).get(attempt);
                 let create_error = || create_unavailable_error(format!("no holder returned {}", keys[index]));
                 indexes_by_holder.entry(*holder.ok_or_else(create_error)?).or_default().push(index);
             }

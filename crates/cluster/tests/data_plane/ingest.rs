@@ -167,3 +167,50 @@ async fn an_export_keeps_its_snapshot_beyond_the_retention() {
     assert_eq!(error.code, ErrorCode::SnapshotExpired);
     cluster.compare_events(&read_events(export).await.unwrap(), sequence);
 }
+
+#[tokio::test(start_paused = true)]
+async fn few_nodes_write_the_log_until_the_rate_grows() {
+    let mut config = create_config();
+    config.settings.writer_group_event_count = 500;
+    let mut cluster = Cluster::start(9, config).await;
+    for index in 0..9 {
+        cluster.ingest(index, index as i64 * 10..index as i64 * 10 + 10).await;
+    }
+    assert!(cluster.get_state().leases.len() <= 3);
+    for index in (0..9).cycle().take(45) {
+        cluster.ingest(index, 0..400).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(cluster.get_state().leases.len(), 9);
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forwarded_batch_commits_once_when_the_response_of_its_writer_is_lost() {
+    let cluster = Cluster::start(6, create_config()).await;
+    let state = cluster.get_state();
+    let writer_ids = state.placement.groups.last().unwrap();
+    let is_entry = |node_id| !writer_ids.contains(&node_id) && state.leader != Some(node_id);
+    let entry_index = (0..6).find(|&index| is_entry(cluster.node(index).catalog().node_id())).unwrap();
+    for writer_id in writer_ids {
+        cluster.network.block_link(&state.members[writer_id].peer.address, &Cluster::get_address(entry_index));
+    }
+    let receipt = cluster.node(entry_index).ingest(DATASET, vec![create_batch(0..10, 0)], None).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let state = cluster.get_state();
+    assert_eq!((receipt.sequence, state.last_sequence, state.leases.len()), (1, 1, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_segment_of_a_failed_batch_is_deleted_though_its_writer_stays_idle() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.ingest(0, 0..10).await;
+    cluster.wait_until_log_is_truncated().await;
+    for disk in &cluster.disks[1..] {
+        disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes / 2));
+    }
+    cluster.node(0).ingest(DATASET, vec![create_batch(10..20, 0)], None).await.unwrap_err();
+    assert!(!cluster.list_files(0, "slices/").is_empty());
+    wait_until("the segment is deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
+    cluster.check_events().await;
+}
