@@ -66,7 +66,7 @@ pub struct Settings {
     pub max_visibility_lag: Duration,
     /// See `max_visibility_lag`.
     pub max_unpublished_event_count: u64,
-    /// A segment is also sent to a stand-in if a holder has not synced it within this time.
+    /// A holder that has not synced a segment within this time is replaced by a stand-in, or left out if none exists.
     pub stand_in_delay: Duration,
     /// The timeout of a request that moves at most a few megabytes.
     pub rpc_timeout: Duration,

@@ -121,11 +121,18 @@ impl Context {
             response = self.rpc.call(&peer, request, timeout) => response.map_err(|error| error.to_string()),
             () = self.wait_for(|state| (!state.is_up(node_id)).then_some(())), if was_up => Err("it is down".into()),
         };
-        match response {
-            Ok(_) => self.failed_calls.lock().remove(&node_id),
-            Err(_) => self.failed_calls.lock().insert(node_id, Instant::now()),
-        };
+        self.record_answer(node_id, response.is_ok());
         response.map_err(|reason| create_unavailable_error(format!("{peer} did not answer: {reason}")))?
+    }
+
+    /// Clears the suspicion of `node_id`, or raises it.
+    pub fn record_answer(&self, node_id: NodeId, has_answered: bool) {
+        let mut failed_calls = self.failed_calls.lock();
+        if has_answered {
+            failed_calls.remove(&node_id)
+        } else {
+            failed_calls.insert(node_id, Instant::now())
+        };
     }
 
     /// Returns whether a recent call to `node_id` got no answer. It only orders candidates; safety never rests on it.

@@ -1,15 +1,16 @@
 //! Chooses the holders of a segment and writes it to them.
 //!
 //! Invariant: a segment gets [`REPLICA_COUNT`] copies, in different zones and on different machines as far as these
-//! exist. It gets fewer only if every other node has failed or is suspected, and never fewer than the catalog's minimum.
+//! exist. It gets fewer only if every other node has failed or is overdue, and never fewer than the catalog's minimum.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use userseq_catalog::{CatalogState, Member, REPLICA_COUNT};
-use userseq_model::{ErrorCode, Result};
+use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
 use crate::context::{Context, create_unavailable_error};
@@ -17,6 +18,8 @@ use crate::slices::{SliceFiles, WriteFile};
 
 /// The number of nodes beyond [`REPLICA_COUNT`] that a segment is offered to.
 const MAX_STAND_IN_COUNT: usize = 3;
+/// The timeouts of a write grow by its duration at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 10e6;
 
 /// Removes from `candidates` the first node that shares the fewest failure domains with `holders`.
 pub(super) fn take_next_holder(
@@ -45,50 +48,99 @@ pub(super) fn list_candidates(context: &Context, state: &CatalogState) -> VecDeq
 
 /// Writes a new segment and returns the nodes that have synced it.
 pub(super) async fn replicate_segment(
-    context: &Context,
+    context: &Arc<Context>,
     files: &Arc<SliceFiles>,
-    request: &WriteFile,
+    request: WriteFile,
 ) -> Result<Vec<NodeId>> {
     let (state, settings) = (context.catalog.get_state(), context.settings());
-    let (mut suspects, mut candidates): (VecDeque<_>, VecDeque<_>) =
-        list_candidates(context, &state).into_iter().partition(|node_id| context.is_suspected(*node_id));
-    let (mut holders, mut awaited_nodes) = (Vec::new(), Vec::new());
+    let transfer_time = Duration::from_secs_f64(request.content.len() as f64 / MIN_BYTES_PER_SECOND);
+    let (request, timeout) = (Arc::new(request), settings.rpc_timeout + transfer_time);
+    let mut replication = Replication::new(context, &state);
     let mut writes = FuturesUnordered::new();
-    let mut failure = create_unavailable_error("too few nodes are up");
-    let mut attempts_left = REPLICA_COUNT + MAX_STAND_IN_COUNT;
-    while holders.len() < REPLICA_COUNT {
-        let expected_holders = [&holders[..], &awaited_nodes].concat();
-        let next_holder = if expected_holders.len() < REPLICA_COUNT && attempts_left > 0 {
-            let needs_suspect = candidates.is_empty() && expected_holders.len() < state.get_min_copy_count();
-            take_next_holder(&state, if needs_suspect { &mut suspects } else { &mut candidates }, &expected_holders)
-        } else {
-            None
-        };
-        if let Some(node_id) = next_holder {
-            attempts_left -= 1;
-            awaited_nodes.push(node_id);
-            writes.push(async move { (node_id, files.write_on(node_id, request, settings.rpc_timeout).await) });
-            continue;
+    while replication.holders.len() < REPLICA_COUNT {
+        while let Some(node_id) = replication.take_next_node() {
+            let (files, request) = (files.clone(), request.clone());
+            // A write outlives this call, so that a node that was only slow clears its suspicion.
+            writes.push(
+                context.environment().spawn(async move { (node_id, files.write_on(node_id, &request, timeout).await) }),
+            );
         }
-        match tokio::time::timeout(settings.stand_in_delay, writes.next()).await {
-            Ok(Some((node_id, result))) => {
-                awaited_nodes.retain(|awaited| *awaited != node_id);
-                match result {
-                    Ok(()) => holders.push(node_id),
-                    Err(error) if failure.code != ErrorCode::Overloaded => failure = error,
-                    Err(_) => {}
-                }
-            }
-            Ok(None) => break,
-            // The slow writes continue, but stand-ins now race with them.
-            Err(_) => awaited_nodes.clear(),
+        if replication.awaited_nodes.is_empty() && replication.has_enough_copies() {
+            break;
+        }
+        match tokio::time::timeout(settings.stand_in_delay + transfer_time, writes.next()).await {
+            Ok(Some(Ok((node_id, result)))) => replication.record_result(node_id, result),
+            Ok(Some(Err(_)) | None) => break,
+            // If nobody has answered, this node is the likelier cause.
+            Err(_) if replication.holders.is_empty() => replication.awaited_nodes.clear(),
+            Err(_) => replication.awaited_nodes.drain(..).for_each(|node_id| context.record_answer(node_id, false)),
         }
     }
-    let (copy_count, min_copy_count) = (holders.len(), state.get_min_copy_count());
-    if copy_count < min_copy_count {
-        return Err(
-            failure.with_context(format!("the batch was stored on {copy_count} of {min_copy_count} required nodes"))
-        );
+    replication.finish()
+}
+
+/// The choice of holders for one new segment.
+struct Replication<'a> {
+    state: &'a CatalogState,
+    candidates: VecDeque<NodeId>,
+    /// Tried only if the segment would otherwise fail.
+    suspects: VecDeque<NodeId>,
+    remaining_attempt_count: usize,
+    /// The nodes whose write is in progress and not overdue.
+    awaited_nodes: Vec<NodeId>,
+    holders: Vec<NodeId>,
+    failure: Error,
+}
+
+impl<'a> Replication<'a> {
+    fn new(context: &Context, state: &'a CatalogState) -> Self {
+        let (suspects, candidates) =
+            list_candidates(context, state).into_iter().partition(|node_id| context.is_suspected(*node_id));
+        Self {
+            state,
+            candidates,
+            suspects,
+            remaining_attempt_count: REPLICA_COUNT + MAX_STAND_IN_COUNT,
+            awaited_nodes: Vec::new(),
+            holders: Vec::new(),
+            failure: create_unavailable_error("too few nodes are up"),
+        }
     }
-    Ok(holders)
+
+    /// Returns a further node to write to, if the segment needs one and one is left.
+    fn take_next_node(&mut self) -> Option<NodeId> {
+        let expected_holders = [&self.holders[..], &self.awaited_nodes].concat();
+        if expected_holders.len() >= REPLICA_COUNT || self.remaining_attempt_count == 0 {
+            return None;
+        }
+        let needs_suspect = self.candidates.is_empty() && expected_holders.len() < self.state.get_min_copy_count();
+        let nodes = if needs_suspect { &mut self.suspects } else { &mut self.candidates };
+        let node_id = take_next_holder(self.state, nodes, &expected_holders)?;
+        self.remaining_attempt_count -= 1;
+        self.awaited_nodes.push(node_id);
+        Some(node_id)
+    }
+
+    fn record_result(&mut self, node_id: NodeId, result: Result<()>) {
+        self.awaited_nodes.retain(|awaited| *awaited != node_id);
+        match result {
+            Ok(()) => self.holders.push(node_id),
+            Err(error) if self.failure.code != ErrorCode::Overloaded => self.failure = error,
+            Err(_) => {}
+        }
+    }
+
+    fn has_enough_copies(&self) -> bool {
+        self.holders.len() >= self.state.get_min_copy_count()
+    }
+
+    fn finish(self) -> Result<Vec<NodeId>> {
+        if self.has_enough_copies() {
+            return Ok(self.holders);
+        }
+        let (copy_count, min_copy_count) = (self.holders.len(), self.state.get_min_copy_count());
+        Err(self
+            .failure
+            .with_context(format!("the batch was stored on {copy_count} of {min_copy_count} required nodes")))
+    }
 }

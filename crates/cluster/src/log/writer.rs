@@ -177,7 +177,7 @@ fn group_batches(batches: Vec<QueuedBatch>) -> Vec<Vec<QueuedBatch>> {
 }
 
 async fn write_segment(
-    context: &Context,
+    context: &Arc<Context>,
     files: &Arc<SliceFiles>,
     id: SegmentId,
     inputs: Vec<EventBatch>,
@@ -193,6 +193,6 @@ async fn write_segment(
     };
     let content = context.environment().run_blocking(encode_segment).await?;
     let byte_count = content.len() as u64;
-    let holders = replicate_segment(context, files, &WriteFile { key: FileKey::Segment(id), content }).await?;
+    let holders = replicate_segment(context, files, WriteFile { key: FileKey::Segment(id), content }).await?;
     Ok(NewSegment { number: id.number, holders, byte_count, batches })
 }

@@ -123,6 +123,7 @@ impl SliceFiles {
             return self.context.call(node_id, request, timeout).await;
         }
         let write = tokio::time::timeout(timeout, self.write(request.key, request.content.clone())).await;
+        self.context.record_answer(node_id, write.is_ok());
         write.map_err(|_| {
             create_unavailable_error(format!("the disk did not sync {} within {timeout:?}", request.key))
         })?

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use userseq_model::{ErrorCode, PropertyColumn, PropertyType, Value};
 use userseq_reference::{Commit, CommitKind};
 
@@ -212,5 +212,28 @@ async fn the_segment_of_a_failed_batch_is_deleted_though_its_writer_stays_idle()
     cluster.node(0).ingest(DATASET, vec![create_batch(10..20, 0)], None).await.unwrap_err();
     assert!(!cluster.list_files(0, "slices/").is_empty());
     wait_until("the segment is deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_holder_delays_one_batch_and_receives_its_copies_later() {
+    let mut config = create_config();
+    config.settings.flush_interval = Duration::from_secs(3600);
+    let mut cluster = Cluster::start(3, config).await;
+    let leader_id = cluster.get_state().leader;
+    let followers: Vec<usize> =
+        (0..3).filter(|&index| Some(cluster.node(index).catalog().node_id()) != leader_id).collect();
+    cluster.network.block_link(&Cluster::get_address(followers[0]), &Cluster::get_address(followers[1]));
+    let start_time = Instant::now();
+    for round in 0..10 {
+        cluster.ingest(followers[0], round * 10..round * 10 + 10).await;
+    }
+    // The clock is simulated.
+    assert!(start_time.elapsed() < 2 * create_config().settings.stand_in_delay);
+    let list_copy_counts =
+        || Vec::from_iter(cluster.get_state().segments.values().map(|segment| segment.holders.len()));
+    wait_until("the segments have two copies", async || list_copy_counts() == [2; 10]).await;
+    cluster.network.unblock_links();
+    wait_until("the segments have three copies", async || list_copy_counts() == [3; 10]).await;
     cluster.check_events().await;
 }
