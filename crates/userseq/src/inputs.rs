@@ -1,11 +1,11 @@
 //! The options that describe input files, and parsing those files in parallel.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
-use std::thread;
+use std::{fs, io, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
 use jiff::tz::TimeZone;
@@ -78,7 +78,22 @@ impl InputArguments {
 
 /// Opens every file, so that a missing one is reported before any work is done.
 pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
-    paths.iter().map(|path| Ok(Input::open(path, options)?)).collect()
+    let files = paths.iter().map(|path| list_files(path)).collect::<Result<Vec<_>>>()?;
+    files.iter().flatten().map(|path| Ok(Input::open(path, options)?)).collect()
+}
+
+/// Returns `path`, or the entries of that directory in name order. Names that start with `.` or `_` are left out,
+/// since Spark and Hadoop use those for markers and checksums.
+fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let mut entries = entries.with_context(|| format!("cannot list {}", path.display()))?;
+    entries.retain(|entry| !entry.file_name().to_string_lossy().starts_with(['.', '_']));
+    ensure!(!entries.is_empty(), "directory {} has no files", path.display());
+    entries.sort_by_key(fs::DirEntry::file_name);
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
 
 /// Infers the properties of a new dataset from `inputs`.

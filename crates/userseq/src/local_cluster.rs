@@ -46,9 +46,8 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts one node for each of `ports`. By default the nodes share the machine's cores equally.
+    /// Starts one node for each of `ports`, below the existing `directory`. By default they share the cores.
     pub fn spawn(directory: &Path, ports: &[u16], thread_count: Option<usize>) -> Result<Self> {
-        fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let thread_count = thread_count.unwrap_or_else(|| count_cores().div_ceil(ports.len()));
         let addresses: Vec<String> = ports.iter().map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST)).collect();
         // Otherwise another process on one of the ports could answer the readiness checks in place of a node.

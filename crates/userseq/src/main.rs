@@ -2,6 +2,7 @@
 
 mod commands;
 mod connection;
+mod directory_lock;
 mod inputs;
 mod local_cluster;
 mod output;

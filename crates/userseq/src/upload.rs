@@ -21,8 +21,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 /// The files of a load or of one part.
 #[derive(Args)]
 pub struct FileArguments {
-    /// Parquet, Arrow, CSV or NDJSON files, optionally compressed with gzip or zstd; - is standard input. Of two
-    /// copies of an event, the earlier one wins
+    /// Parquet, Arrow, CSV or NDJSON files, optionally compressed with gzip or zstd, or directories of them; - is
+    /// standard input. Of two copies of an event, the earlier one wins
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
     /// The number of slices parsed and sent at a time; each takes about 200 MB [default: the cores, up to 16]

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::status::print_status;
 use crate::connection::ClientArguments;
+use crate::directory_lock::lock_directory;
 use crate::local_cluster::LocalCluster;
 use crate::output::print_text;
 use crate::progress::start_spinner;
@@ -83,6 +84,7 @@ impl StartArguments {
             self.nodes,
             self.port
         );
+        let _lock = lock_directory(&self.data_dir).await?;
         let mut signals = TerminationSignals::install()?;
         let mut cluster = LocalCluster::spawn(&self.data_dir, &ports, self.threads.map(usize::from))?;
         // The file exists only while the cluster is ready, so that a script can wait for it.

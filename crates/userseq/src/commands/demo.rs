@@ -92,7 +92,7 @@ impl DemoArguments {
         if self.keep_running {
             print_text(format!(
                 "\nThe cluster runs until Ctrl-C. In another terminal:\n\n  export USERSEQ_URL={}\n  \
-                 echo '{{\"type\": \"count\", \"breakdown\": [\"event_type\"]}}' | userseq query {DATASET} -\n",
+                 userseq query {DATASET} '{{\"type\": \"count\", \"breakdown\": [\"event_type\"]}}'\n",
                 urls.join(",")
             ))?;
             std::future::pending::<()>().await;

@@ -27,7 +27,7 @@ const EXAMPLES: &str = r#"Examples:
   userseq cluster start --nodes 3 --data-dir data --port 7700
   export USERSEQ_URL=http://127.0.0.1:7700
   userseq load ads events.csv --rename event=event_type
-  echo '{"type": "count", "breakdown": ["event_type"]}' | userseq query ads -"#;
+  userseq query ads '{"type": "funnel", "steps": [{"event": "click"}, {"event": "purchase"}]}'"#;
 
 /// Exact funnels, retention, paths and attribution over per-user event sequences
 #[derive(Parser)]

@@ -10,6 +10,7 @@ use clap::Args;
 use tracing_subscriber::EnvFilter;
 use userseq_server::{NodeConfig, run_node};
 
+use crate::directory_lock::lock_directory;
 use crate::signals::TerminationSignals;
 
 const DEFAULT_LOG_FILTER: &str = "warn,userseq=info,openraft=off";
@@ -51,6 +52,7 @@ impl NodeArguments {
             .with_writer(std::io::stderr)
             .with_ansi(std::io::stderr().is_terminal())
             .init();
+        let _lock = lock_directory(&self.data_dir).await?;
         let config = NodeConfig {
             data_directory: self.data_dir,
             advertise: self.advertise.unwrap_or_else(|| self.listen.clone()),

@@ -26,7 +26,7 @@ const EXAMPLES: &str = r#"Queries:
 pub struct QueryArguments {
     /// The name of the dataset
     dataset: String,
-    /// The query as JSON; - is standard input
+    /// A file with the query as JSON, - for standard input, or the JSON itself
     file: PathBuf,
     /// Show every row and period of a long table
     #[arg(long)]
@@ -36,7 +36,7 @@ pub struct QueryArguments {
 impl QueryArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_reader()?;
-        let query_json = read_json_text(&self.file)?;
+        let query_json = read_query(&self.file)?;
         let spinner = start_spinner("Running the query");
         let text = match arguments.format {
             OutputFormat::Json => client.query(&self.dataset, &query_json).await?.trim_end().to_owned() + "\n",
@@ -52,6 +52,14 @@ pub async fn render_query(client: &Client, dataset: &str, query_json: &str, is_f
     let response_json = client.query(dataset, query_json).await?;
     let query = Query::parse(query_json, &client.get_dataset(dataset).await?.to_schema())?;
     Ok(render_response(&query, &QueryResponse::from_json(query.query_type(), &response_json)?, is_full))
+}
+
+/// Returns the query in the file `argument`, or `argument` itself if it is a JSON object and names no file.
+pub fn read_query(argument: &Path) -> Result<String> {
+    match argument.to_str() {
+        Some(text) if text.trim_start().starts_with('{') && !argument.exists() => Ok(text.to_owned()),
+        _ => read_json_text(argument),
+    }
 }
 
 /// Reads a JSON file, or standard input for `-`, without the byte-order mark that some editors write.

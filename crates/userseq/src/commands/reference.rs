@@ -11,7 +11,7 @@ use userseq_formats::Input;
 use userseq_model::{Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
-use super::query::read_json_text;
+use super::query::{read_json_text, read_query};
 use crate::inputs::{InputArguments, count_cores, infer_schema, open_inputs, parse_inputs, start_input_bar};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
@@ -24,7 +24,7 @@ A query's "snapshot" then selects the commits up to that sequence."#;
 #[derive(Args)]
 #[command(after_help = COMMITS_HELP)]
 pub struct ReferenceArguments {
-    /// The query as JSON; - is standard input
+    /// A file with the query as JSON, - for standard input, or the JSON itself
     query_file: PathBuf,
     /// The events, read as one bulk load. They must fit in memory
     #[arg(value_name = "FILE", required_unless_present = "commits", conflicts_with = "commits")]
@@ -63,15 +63,14 @@ enum EntryKind {
 
 impl ReferenceArguments {
     pub fn run(self, format: OutputFormat) -> Result<()> {
-        let query_json = read_json_text(&self.query_file)?;
+        let query_json = read_query(&self.query_file)?;
         let entries = match &self.commits {
             Some(path) => read_commit_entries(path)?,
             None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, sequence: None }],
         };
         let options = self.input.create_read_options()?;
-        let paths: Vec<PathBuf> = entries.iter().flat_map(|entry| entry.files.clone()).collect();
-        let inputs = open_inputs(&paths, &options)?;
-        let schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs), read_schema)?;
+        let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>>>()?;
+        let schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs.concat()), read_schema)?;
         let query = Query::parse(&query_json, &schema)?;
         let commits = read_commits(&entries, inputs, &schema)?;
         self.input.report_rejected_rows(&options)?;
@@ -103,16 +102,14 @@ fn read_schema(path: &Path) -> Result<Schema> {
     Ok(schema)
 }
 
-/// Reads the events of each entry. `inputs` are the opened files of all entries, in order.
-fn read_commits(entries: &[CommitEntry], inputs: Vec<Input>, schema: &Schema) -> Result<Vec<Commit>> {
-    let progress = start_input_bar("Reading", &inputs);
-    let mut inputs = inputs.into_iter();
+/// Reads the events of each entry. `inputs` holds the opened files of each.
+fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schema) -> Result<Vec<Commit>> {
+    let progress = start_input_bar("Reading", &inputs.concat());
     let mut commits: Vec<Commit> = Vec::new();
-    for entry in entries {
+    for (entry, entry_inputs) in entries.iter().zip(inputs) {
         let previous_sequence = commits.last().map_or(0, |commit| commit.sequence);
         let sequence = entry.sequence.unwrap_or(previous_sequence.saturating_add(1));
         ensure!(sequence > previous_sequence, "sequences must increase, but {sequence} follows {previous_sequence}");
-        let entry_inputs = inputs.by_ref().take(entry.files.len()).collect();
         let batches = parse_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone());
         let kind = if entry.kind == EntryKind::Live { CommitKind::Live } else { CommitKind::Bulk };
         commits.push(Commit { sequence, kind, batches: batches.collect::<Result<_>>()? });

@@ -9,7 +9,8 @@ use crate::output::{OutputFormat, print_json, print_text};
 use crate::render::{Table, escape_text, format_count};
 
 pub async fn print_status(client: &Client, format: OutputFormat) -> Result<()> {
-    let cluster = client.get_cluster().await?;
+    let mut cluster = client.get_cluster().await?;
+    cluster.nodes.sort_by(|left, right| left.url.cmp(&right.url));
     match format {
         OutputFormat::Json => print_json(&cluster),
         OutputFormat::Table => print_text(render_status(&cluster)),

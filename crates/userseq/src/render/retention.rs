@@ -48,8 +48,12 @@ pub fn build_retention_table(
 
 /// Chooses few enough of the periods `0..=last_period` to fit a terminal, the first ones and the last among them.
 fn select_periods(last_period: usize) -> Vec<usize> {
+    if last_period < LEADING_PERIOD_COUNT + SAMPLED_PERIOD_COUNT {
+        return (0..=last_period).collect();
+    }
+    // For days, the stride is a whole number of weeks.
     let last_leading_period = LEADING_PERIOD_COUNT - 1;
-    let stride = last_period.saturating_sub(last_leading_period).div_ceil(SAMPLED_PERIOD_COUNT).max(1);
+    let stride = (last_period - last_leading_period).div_ceil(SAMPLED_PERIOD_COUNT).next_multiple_of(7);
     let is_shown = |period: &usize| {
         *period <= last_leading_period
             || *period == last_period

@@ -60,6 +60,15 @@ cohort      users  day 0   day 1   day 2
 }
 
 #[test]
+fn long_retention_shows_the_first_week_then_whole_weeks_and_the_last_period() {
+    let row = json!({"group": [], "cohort": "2026-11-01", "cohort_size": 1, "users": [], "complete_periods": 0});
+    let text = render_rows(json!({"type": "retention", "start": {}, "return": {}}), json!({"rows": [row]}));
+    let periods: Vec<u32> = text.lines().next().unwrap().split(' ').filter_map(|word| word.parse().ok()).collect();
+    assert_eq!(periods, [0, 1, 2, 3, 4, 5, 6, 7, 14, 21, 28, 30]);
+    assert!(text.ends_with("--full shows every day.\n"), "{text}");
+}
+
+#[test]
 fn backward_paths_point_at_the_anchor() {
     let text = render_rows(
         json!({"type": "paths", "anchor": {}, "direction": "backward"}),

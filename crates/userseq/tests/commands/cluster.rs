@@ -80,6 +80,20 @@ fn cluster_start_names_a_port_that_is_in_use() {
 }
 
 #[test]
+fn a_data_directory_serves_one_process_at_a_time() {
+    let shell = Shell::start_cluster(1);
+    let (cluster, port) = (shell.cluster.as_ref().unwrap(), find_free_ports(1));
+    let commands = [
+        format!("cluster start --nodes 1 --port {port} --data-dir {}", cluster.directory().display()),
+        format!("node --listen 127.0.0.1:{port} --data-dir {}", cluster.nodes[0].data_dir.display()),
+    ];
+    for command in commands {
+        assert_contains(&shell.run_failing(&command), &["another userseq process"]);
+    }
+    assert!(cluster.directory().join("cluster.json").exists());
+}
+
+#[test]
 fn demo_prints_four_analyses_and_removes_its_files() {
     let shell = Shell::create_offline();
     let output = shell.run("demo --events 50000");
