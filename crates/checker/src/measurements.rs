@@ -46,7 +46,9 @@ impl Measurements {
             longest_write_gap: to_seconds(gaps.map(|pair| pair[1] - pair[0]).max().unwrap_or(0)),
             slowest_query: to_seconds(reads.map(|read| read.received_at - read.sent_at).max().unwrap_or(0)),
             visibility_delays,
-            failed_query_count: failures.filter(|failure| is_measured(&failure.node, failure.sent_at)).count(),
+            failed_query_count: failures
+                .filter(|failure| is_measured(&failure.node, failure.failed_at) && failure.sent_at >= period.start)
+                .count(),
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
+use tokio::time::{sleep, timeout};
 use userseq_client::{Client, ClientError, ClientOptions};
 use userseq_model::{ErrorCode, Event};
 use userseq_testkit::random::{Domain, DomainSize, Random, create_random, pick};
@@ -13,6 +14,8 @@ use crate::WorkloadOptions;
 use crate::record::{Failure, Operation, Record, get_wall_time};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 2_000, max_tick_count: 400, max_step_count: 6 };
 
 /// A client of exactly one node, without retries, so that the record shows every attempt.
@@ -38,14 +41,19 @@ pub struct Session {
     random: Mutex<Random>,
 }
 
-impl Operation {
-    /// Returns how long a client waits for a reply. A write that is retried after it may still commit.
-    fn get_timeout(self) -> Duration {
-        Duration::from_secs(match self {
-            Self::LiveBatch => 8,
-            Self::Administration | Self::BulkLoad => 20,
-            Self::Query | Self::Compaction | Self::Export => 60,
-        })
+impl Node {
+    /// Returns when a client gives up on a request. A query waits out a pause, so that the answer of a node that has
+    /// just woken is checked too. A write moves on to another node, although the first attempt may still commit.
+    async fn wait_until_abandoned(&self, operation: Operation) {
+        let wait_until_unresponsive = async {
+            loop {
+                sleep(HEALTH_TIMEOUT).await;
+                if operation != Operation::Query && timeout(HEALTH_TIMEOUT, self.client.check_health()).await.is_err() {
+                    break;
+                }
+            }
+        };
+        timeout(REQUEST_TIMEOUT, wait_until_unresponsive).await.ok();
     }
 }
 
@@ -104,10 +112,12 @@ impl Session {
         request: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, Failure> {
         let sent_at = get_wall_time();
-        let (code, message) = match tokio::time::timeout(operation.get_timeout(), request).await {
-            Ok(Ok(reply)) => return Ok(reply),
-            Ok(Err(error)) => (error.code(), format!("{:#}", anyhow::Error::new(error))),
-            Err(_) => (None, format!("no reply within {:?}", operation.get_timeout())),
+        let (code, message) = tokio::select! {
+            outcome = request => match outcome {
+                Ok(reply) => return Ok(reply),
+                Err(error) => (error.code(), format!("{:#}", anyhow::Error::new(error))),
+            },
+            () = node.wait_until_abandoned(operation) => (None, "the node did not reply".to_owned()),
         };
         let failure = Failure { operation, node: node.url.clone(), sent_at, failed_at: get_wall_time(), code, message };
         self.record.lock().failures.push(failure.clone());
@@ -126,7 +136,7 @@ impl Session {
                 Ok(reply) => return Ok(reply),
                 // An internal error is a violation, but the outcome of the request must still be found.
                 Err(failure) if failure.is_transient() || failure.code == Some(ErrorCode::Internal) => {
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    sleep(RETRY_DELAY).await;
                 }
                 Err(failure) => anyhow::bail!("{} rejected a request: {}", failure.node, failure.message),
             }
