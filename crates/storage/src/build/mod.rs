@@ -33,6 +33,10 @@ use crate::{Result, RunView, Slice, StoreOptions};
 
 /// A build is divided for idle threads only down to this fraction of `run_rows`, because scans prefer large runs.
 const MIN_RUN_FRACTION: usize = 8;
+/// Runs get fewer rows where their dictionaries, which are built in memory, would exceed this size.
+const MAX_DICTIONARY_BYTES: usize = 256 << 20;
+/// Blocks get fewer rows where the decoded properties of one would exceed this size.
+const MAX_DECODED_PROPERTY_BYTES: usize = 192 << 20;
 
 /// The inputs of a build. Among rows of one identity, that of the earliest source and row wins.
 pub(crate) struct BuildPlan<'a> {
@@ -66,7 +70,10 @@ impl<'a> BuildPlan<'a> {
         let row_count = self.estimate_rows(range)?;
         let run_rows = options.run_rows.max(1);
         let parallel_job_count = options.parallelism.min(row_count * MIN_RUN_FRACTION / run_rows);
-        let jobs: Vec<HashRange> = range.split(row_count.div_ceil(run_rows).max(parallel_job_count)).collect();
+        let dictionary_bytes: usize =
+            self.sources.iter().map(|source| source.estimate_dictionary_bytes(range)).sum::<Result<_>>()?;
+        let job_count = row_count.div_ceil(run_rows).max(dictionary_bytes.div_ceil(MAX_DICTIONARY_BYTES));
+        let jobs: Vec<HashRange> = range.split(job_count.max(parallel_job_count)).collect();
         let runs = map_in_parallel(options.parallelism, &jobs, |&job| self.build_run(job, options, directory))?;
         Ok(runs.into_iter().flatten().collect())
     }
@@ -89,7 +96,9 @@ impl<'a> BuildPlan<'a> {
         if self.estimate_rows(hash_range)? == 0 {
             return Ok(None);
         }
-        let (mut table, block_rows) = (Table::new(self.properties.clone()), options.block_rows.max(1));
+        let mut table = Table::new(self.properties.clone());
+        let block_rows =
+            options.block_rows.clamp(1, MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1));
         let mut writer = RunWriter::new(directory, block_rows, self.duplicate_policy)?;
         self.visit_chunks(hash_range, block_rows, &mut table, |table| writer.write_table(table))?;
         Ok(writer.finish(&table)?.map(|(run, file)| (RunView { run: Arc::new(run), hash_range, mask: None }, file)))

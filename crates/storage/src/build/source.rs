@@ -7,7 +7,7 @@ use userseq_model::{DictionaryBuilder, HashRange, IdColumn, Property};
 use super::large_user::UserRows;
 use super::table::Table;
 use super::users::User;
-use crate::format::{Container, Dictionaries, RowColumns};
+use crate::format::{Container, Dictionaries, RowColumns, TextsDescriptor};
 use crate::{Block, PackedColumn, Result, RunView, Slice, StorageError, StoredIds};
 
 /// The dictionary of a slice is interned whole if this many of its rows are read for each entry.
@@ -37,6 +37,17 @@ impl<'a> Source<'a> {
             (Self::Slice(slice) | Self::CommittedSlice(slice), Some(range)) => slice.count_rows(range),
             (Self::Run { view, .. }, Some(range)) => Ok(view.run.estimate_rows(range)),
         }
+    }
+
+    /// Estimates the size of the distinct strings of the rows in `range`, as if no two rows shared one.
+    pub fn estimate_dictionary_bytes(&self, range: HashRange) -> Result<usize> {
+        let dictionaries = self.dictionaries().properties.iter().filter_map(|stored| stored.dictionary.as_ref());
+        let byte_count: usize = dictionaries.map(TextsDescriptor::byte_count).sum();
+        let row_count = match self {
+            Self::Slice(slice) | Self::CommittedSlice(slice) => slice.row_count(),
+            Self::Run { view, .. } => view.run.event_count(),
+        };
+        Ok(byte_count * self.estimate_rows(range)? / row_count.max(1))
     }
 
     pub fn dictionaries(&self) -> &'a Dictionaries {

@@ -86,6 +86,14 @@ impl Table {
         }
     }
 
+    /// Returns the memory that the properties of one row take if none is null in every row.
+    pub(super) fn count_property_bytes_per_row(&self) -> usize {
+        self.properties
+            .iter()
+            .map(|property| size_of::<u32>() + if property.is_string() { 0 } else { size_of::<i64>() })
+            .sum()
+    }
+
     /// Reserves memory for `row_count` more rows in the columns that every row has.
     pub fn reserve_rows(&mut self, row_count: usize) {
         self.users.reserve(row_count);

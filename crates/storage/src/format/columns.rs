@@ -29,6 +29,11 @@ impl TextsDescriptor {
         Self { offsets, bytes: writer.write_bytes(texts), is_utf8: false.into() }
     }
 
+    /// Returns the total length of the strings.
+    pub fn byte_count(&self) -> usize {
+        self.bytes.packing.len.min(u32::MAX as usize)
+    }
+
     /// Writes the strings at the indexes in `range`.
     pub fn copy(writer: &mut ContainerWriter, texts: Dictionary, range: Range<usize>) -> Self {
         let byte_range = texts.offsets.get_offset_range(range.clone());

@@ -70,6 +70,9 @@ impl<'a> Merge<'a> {
         if destination == Destination::Cache {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
         }
+        // Columns are verified only on their first use. Damage since then must not get a valid checksum in the output.
+        let mut input_files = self.inputs.iter().flat_map(|layer| &layer.runs).filter(|run| run.file.is_some());
+        input_files.try_for_each(|run| run.run.container.verify_columns())?;
         self.publish(output, keeps_history)
     }
 

@@ -1,11 +1,16 @@
 //! Damaged bytes cause a corruption error, never a panic or a wrong event.
 
+use std::fs::OpenOptions;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
 use anyhow::Result;
 use bytes::Bytes;
-use userseq_model::HashRange;
-use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store};
+use userseq_model::{HashRange, Schema};
+use userseq_storage::{Disk, LocalDisk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::histories::install_export;
+use crate::maintenance::create_slices;
 use crate::model::{DIRECTORY, Model, create_populated_store, create_rng, open_store};
 
 fn invert_byte(bytes: &[u8], offset: usize) -> Bytes {
@@ -53,6 +58,22 @@ fn missing_or_swapped_run_file_is_corruption() -> Result<()> {
     assert!(open_store(&disk, DIRECTORY).unwrap_err().is_corruption());
     disk.remove_file(&paths[0])?;
     assert!(open_store(&disk, DIRECTORY).unwrap_err().is_corruption());
+    Ok(())
+}
+
+#[test]
+fn merge_detects_damage_to_a_column_that_was_already_verified() -> Result<()> {
+    let (schema, directory) = (Schema::default(), tempfile::tempdir()?);
+    let store =
+        Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+    store.apply_load(1, store.prepare_load(&schema, &create_slices(0..20_000, 10)?)?)?;
+    store.apply_live(2, &schema, &create_slices(20_000..20_010, 10)?)?;
+    let (name, bytes) = store.export()?.files.remove(0);
+    store.snapshot(2)?.read_batches(HashRange::FULL).try_for_each(|batch| batch.map(drop))?;
+
+    let file = OpenOptions::new().write(true).open(directory.path().join(DIRECTORY).join(name))?;
+    file.write_all_at(&[!bytes[bytes.len() / 4]], bytes.len() as u64 / 4)?;
+    assert!(store.compact().unwrap_err().is_corruption());
     Ok(())
 }
 

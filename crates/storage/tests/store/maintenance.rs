@@ -11,7 +11,7 @@ use crate::model::{DIRECTORY, create_populated_store, open_store};
 use crate::scan::scan_snapshot;
 
 /// Returns one event for each of `event_ids`, spread over `user_count` users.
-fn create_slices(event_ids: Range<u64>, user_count: u64) -> Result<[Slice; 1]> {
+pub fn create_slices(event_ids: Range<u64>, user_count: u64) -> Result<[Slice; 1]> {
     let create_event = |event_id: u64| Event {
         user_id: OwnedId::Integer(event_id % user_count),
         timestamp: event_id as i64,
