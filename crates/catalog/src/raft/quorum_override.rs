@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 
+use openraft::EntryPayload;
+use openraft::impls::leader_id_adv::LeaderId;
 use serde::{Deserialize, Serialize};
 use userseq_runtime::Request;
 
 use super::lifecycle::{Origin, create_sole_membership, launch};
+use super::log_file::Operation;
 use super::log_store::LogStore;
 use super::recovery::Survey;
+use super::{Entry, LogId};
 use crate::context::Context;
-use crate::{CatalogError, Position, VoterId, client};
+use crate::{CatalogError, Position, SkipLostHistory, VoterId, client};
 
 /// Puts the new history after any term that the unreachable voters can have used.
 const TERM_INCREMENT: u64 = 1_000;
@@ -63,7 +67,9 @@ async fn become_sole_voter(
     let environment = context.environment().create_child();
     let log = LogStore::open(&environment, context.disk.clone()).await?;
     let index = log.get_last_log_id().map_or(0, |log_id| log_id.index + 1);
-    let (operations, voters) = create_sole_membership(&context, voter_id, Position { term, index });
+    let (mut operations, voters) = create_sole_membership(&context, voter_id, Position { term, index });
+    let log_id = LogId { leader_id: LeaderId { term, node_id: voter_id.0 }, index: index + 1 };
+    operations.push(Operation::Append(vec![Entry { log_id, payload: EntryPayload::Normal(SkipLostHistory.into()) }]));
     let result = log.write(operations).await;
     environment.shut_down();
     result?;

@@ -84,4 +84,5 @@ define_commands![
     PublishSnapshot,
     AdvanceLogFloor,
     ChangePlacement,
+    SkipLostHistory,
 ];

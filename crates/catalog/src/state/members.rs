@@ -3,6 +3,7 @@
 //! Invariant: at most one member per address is not [`Lifecycle::Replaced`].
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -235,6 +236,23 @@ impl Proposal for DrainMember {
             return Err(Error::invalid_request(message).into());
         }
         state.update_member(node_id, |member| member.lifecycle = Lifecycle::Draining);
+        Ok(())
+    }
+}
+
+/// Follows a quorum override. Nodes may have seen ids and versions from entries that were lost, so none is reused.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SkipLostHistory;
+
+impl Proposal for SkipLostHistory {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        const SKIPPED_COUNT: u64 = 1_000_000;
+        state.leases.clear();
+        state.last_id += SKIPPED_COUNT;
+        state.member_version += SKIPPED_COUNT;
+        Arc::make_mut(&mut state.placement).version += SKIPPED_COUNT;
         Ok(())
     }
 }

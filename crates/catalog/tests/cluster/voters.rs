@@ -150,7 +150,7 @@ async fn dead_voters_are_replaced_within_seconds() {
         for round in 1..=3 {
             let victim = cluster.find_leader();
             cluster.kill(victim);
-            sleep(from_seconds(12)).await;
+            sleep(from_seconds(6)).await;
             let voters = cluster.list_voters();
             assert!(voters.len() == voter_count && !voters.contains(&victim), "voters {voters:?}, victim {victim}");
             assert_eq!(cluster.commit(voters[0], &format!("key{round}")).await, Ok(round));
@@ -207,4 +207,26 @@ async fn cluster_reopens_at_other_addresses() {
         assert_eq!(cluster.commit(node_count - 1, "b").await, Ok(2));
         assert!(cluster.get_state().voters.iterate_peers().all(|peer| cluster.config.join.contains(&peer.address)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn override_after_the_loss_of_a_majority_reuses_no_id() {
+    let cluster = Cluster::start(3, 25).await;
+    let survivor = (cluster.find_leader() + 1) % 3;
+    let others = [(survivor + 1) % 3, (survivor + 2) % 3];
+    assert_eq!(cluster.commit(survivor, "kept").await, Ok(1));
+    sleep(from_seconds(2)).await;
+    cluster.isolate(survivor);
+    assert_eq!(cluster.commit(others[0], "lost").await, Ok(2));
+    let lost_id = cluster.get_state().last_id;
+    others.into_iter().for_each(|index| cluster.kill(index));
+    let catalog = &cluster.nodes[survivor].catalog;
+    catalog.override_quorum().await.unwrap();
+    for index in others {
+        catalog.propose(DrainMember { node_id: cluster.get_id(index) }).await.unwrap();
+    }
+    cluster.wait_until_settled().await;
+    assert_eq!((cluster.commit(survivor, "kept").await, cluster.commit(survivor, "new").await), (Ok(1), Ok(2)));
+    assert!(cluster.get_state().leases.keys().all(|lease_id| lease_id.0 > lost_id));
+    cluster.wait_until("the commit is published", |state| state.published.sequence == 2).await;
 }

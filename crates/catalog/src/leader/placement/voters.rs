@@ -9,7 +9,7 @@ use userseq_runtime::NodeId;
 
 use super::groups::count_conflicts;
 use super::plan_first_placement;
-use crate::leader::progress::is_lost;
+
 use crate::{CatalogConfig, CatalogState, Lifecycle, Member, Placement, REPLICA_COUNT};
 
 const LARGE_VOTER_COUNT: usize = 5;
@@ -31,10 +31,9 @@ pub(in crate::leader) fn choose_voters(
         let candidates =
             members.iter().copied().filter(|member| (member.is_up() || is_current(member)) && !chosen.contains(member));
         let get_cost = |member: &&Member| {
-            let is_dead = is_lost(state, member.peer.id, config.failure_timeout);
             let group_rank = groups.iter().position(|group| group.contains(&member.peer.id)).unwrap_or(usize::MAX);
             (
-                is_dead,
+                !member.is_up(),
                 group_rank,
                 count_conflicts(member, chosen.iter().copied()),
                 !is_current(member),

@@ -1,0 +1,63 @@
+# Restarted voters
+
+**Problem.** Raft assumes that a disk never goes back in time. Ours may be replaced by an old copy, and the node cannot
+tell. A voter that forgot an acknowledgement can elect a leader that lacks a committed entry.
+
+## Options
+| option | outcome |
+|---|---|
+| A new Raft id after every restart | Safe, but a power loss of the whole cluster leaves no voter. Rejected on paper. |
+| Hear from enough voters to intersect every majority (3 of the 4 others, with five) | The starting design. Unsafe with five voters; see below. |
+| **Hear from every other voter**, adopt the highest vote, support no candidate behind the most advanced log | Chosen. The same as the previous option with three voters. |
+| Crash vectors: every response names the newest known boot of each voter | Would repair the second option, but the vector must be durable and ordered on disks that may revert, and openraft must retract counted votes. Not built. |
+
+The counterexample to the second option: A leads, and V acknowledges entry e. V restarts with an old disk and hears B, C
+and D, none of which has e yet. B then acknowledges e, and A commits it with {A, V, B}. A dies; {V, C, D} elect C, and e is
+lost. A quorum that is still being collected need not intersect the survey *in time*. Only its collector knows of it, so
+the survey must include every possible collector.
+
+The cost: after a power loss of a five-voter cluster in which one voter never returns, the other four wait for an
+override. While a majority keeps running there is no cost, because the leader replaces the dead voter and the survey then
+follows the new membership.
+
+With this rule, a reverted log needs no new id: `allow_log_reversion` lets the leader resend, and the bound on candidates
+covers the time until it has. Raft ids are still separate from node ids, so a node with a missing or corrupt Raft log keeps
+its replicas and only gets a new voter id.
+
+## Details that were not obvious
+- A different node at a voter's address counts as an answer with an empty log. Otherwise a power loss that also empties
+  one disk would need an operator. It is no weaker than accepting an answer from an old disk.
+- The bound on candidates can become unattainable, if the most advanced log had an unsynced tail and then lost power. The
+  survey therefore repeats while the voter is behind, and lowers the bound.
+- A disk copied while its node was the *sole* voter would elect itself. Such a node first asks its join list. If nobody
+  answers it starts alone, since a cluster that really has one node must; this case remains unprotected.
+
+## Bugs found
+| found by | bug | fix |
+|---|---|---|
+| simulation | With overlapping replica groups the fifth voter came from a third group, so one lost replica per partition could take the quorum. | Five voters only from two groups that have five nodes and hold partitions; otherwise three. |
+| simulation | The cluster was ready about 1 s before the voters were inside one group. | The first placement waits for them. |
+| review | Voters that restarted at new addresses never found each other. | The survey also asks the join list and records addresses; the leader then corrects the membership. |
+| review, confirmed by a test | After an override that lost entries, lease ids were issued twice, so two segments could share a name. | The override skips a million ids and versions. |
+| real processes | A paused leader was declared down only after its successor's own heartbeat timeout. | A new leader probes the other voters at once. |
+
+A dead voter was first replaced 2 s after it was declared down, to avoid churn. That delay only widened the window in which a
+second restart stops commits, so it was removed.
+
+## Can the tests fail?
+Planted bugs, against the 48 catalog tests and 200 seeds of the random fault test:
+
+| planted bug | failing tests | failing seeds |
+|---|---|---|
+| no survey | 4 | 12 |
+| survey, but no bound on candidates | 3 | 14 |
+| no fsync of the Raft log | 8 | 91 |
+
+## Failover
+Heartbeats every 150 ms; a follower campaigns after 1.35 to 1.8 s. From the fault to the next commit:
+
+| setting | fault | seconds |
+|---|---|---|
+| in-memory network, 4 nodes, 24 seeds | leader killed, paused, isolated or unable to receive | 1.28 to 1.62 |
+| 3 processes, HTTP ingest, shared machine at load average 60, 5 runs | `SIGKILL` of the leader | 1.52 to 1.71 |
+| the same, before the probe at election | `SIGSTOP` of the leader | 5.00 to 5.01: the segment write waited out its timeout for the third copy |
