@@ -9,6 +9,8 @@ use jiff::tz::TimeZone;
 use userseq_model::Timestamp;
 use userseq_model::query::Interval;
 
+use crate::scan::simd;
+
 /// A Monday and the first day of a month, so it starts a period of every interval.
 const ORIGIN: Date = date(2001, 1, 1);
 /// A bucket of 2^35 microseconds (9.5 hours) is shorter than any day that has a length.
@@ -91,6 +93,25 @@ impl Calendar {
     pub fn find_period(&self, timestamp: Timestamp) -> usize {
         let bucket = &self.buckets[((timestamp - self.starts[0]) >> BUCKET_SHIFT) as usize];
         bucket.periods[usize::from(timestamp >= bucket.boundary)] as usize
+    }
+
+    /// Multiplies each of `groups` by the number of periods, and adds the period of its entry in `timestamps`, which
+    /// are sorted.
+    #[inline]
+    pub fn append_periods(&self, timestamps: &[Timestamp], groups: &mut [u32]) {
+        let (radix, mut indexes) = (self.period_count() as u32, 0..0);
+        while let Some(first_time) = timestamps.get(indexes.end) {
+            let period = self.find_period(*first_time);
+            let end_time = self.starts[period + self.count_equal_periods(period).min(simd::MAX_EQUAL_PERIODS)];
+            indexes = indexes.end..timestamps.partition_point(|time| *time < end_time);
+            let find_offset =
+                simd::build_period_finder(self.starts[period], self.starts[period + 1] - self.starts[period]);
+            let pairs = groups[indexes.clone()].iter_mut().zip(&timestamps[indexes.clone()]);
+            simd::vectorize(
+                #[inline(always)]
+                || pairs.for_each(|(group, time)| *group = *group * radix + period as u32 + find_offset(time)),
+            );
+        }
     }
 
     /// Returns the times of the period `index`. Periods after the calendar's span are empty.

@@ -63,7 +63,7 @@ impl CountScanner {
     fn add_chunk(&mut self, chunk: &Chunk) {
         let groups = self.grouper.read_groups(chunk);
         let (states, user_number) = (grow_to(&mut self.groups, groups.group_count), self.user_number);
-        groups.for_each(|group| states[group].add_events(1, user_number));
+        groups.for_each_counted(|group, event_count| states[group].add_events(event_count, user_number));
         if self.plan.operand.is_some() {
             let sums = grow_to(&mut self.sums, groups.group_count);
             let [buffer, scratch] = &mut self.operands;

@@ -121,7 +121,7 @@ impl<S: Scanner> Scan<S> {
         user_filter_counts.iter().zip(selections.len() - user_filter_counts.len()..).all(|(counts, selection_index)| {
             let series = user.get_series(selection_index);
             // The number of rows bounds the count, and often decides without reading a column.
-            let row_count: usize = series.pieces.iter().map(|piece| piece.rows().len()).sum();
+            let row_count = series.count_rows();
             match (*counts.start(), row_count as u64 <= *counts.end()) {
                 (0, true) => true,
                 (1, true) => series.find_first(range.clone()).is_some(),

@@ -17,6 +17,8 @@ use crate::group_table::{GroupKey, GroupValue, add_counters};
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
+/// Counters for more groups than this are not allocated in advance unless the data has as many rows.
+const MIN_DIRECT_GROUPS: usize = 4096;
 
 /// A group in the terms of one scan: the number or text id of each field, and the index of the period.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -63,11 +65,9 @@ impl Grouper {
         let field_plans = plan.breakdown.iter().chain(&plan.operand).skip(fields.start).take(fields.len());
         let period_count = plan.calendar.iter().filter(|_| has_period).map(|calendar| Some(calendar.period_count()));
         let radixes: Option<Vec<usize>> = field_plans.map(|field| field.id_count()).chain(period_count).collect();
+        let max_group_count = (MAX_DIRECT_BYTES / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
         let numbering = match radixes {
-            Some(radixes)
-                if radixes.iter().fold(bytes_per_group, |bytes, radix| bytes.saturating_mul(*radix))
-                    <= MAX_DIRECT_BYTES =>
-            {
+            Some(radixes) if radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count => {
                 Numbering::Direct { radixes: radixes.into_iter().map(|radix| radix as u32).collect() }
             }
             _ => Numbering::Hashed { keys: Vec::new(), groups: HashTable::new(), hasher: Default::default() },
@@ -133,8 +133,8 @@ impl Grouper {
                     .zip(chunk.read_ids(field, &mut self.ids))
                     .for_each(|(group, id)| *group = *group * radix + *id);
             }
-            if let Some(radix) = radixes.get(fields.len()) {
-                groups.iter_mut().enumerate().for_each(|(index, group)| *group = *group * radix + get_period(index));
+            if let Some(calendar) = calendar {
+                calendar.append_periods(timestamps, groups);
             }
         } else {
             for (index, (group, row)) in self.groups.get_slice(chunk).iter_mut().zip(chunk.iter_rows()).enumerate() {

@@ -35,6 +35,18 @@ impl<T: Copy> SortedRuns<T> {
         }
     }
 
+    #[inline]
+    pub fn add_run(&mut self, items: impl Iterator<Item = T>) {
+        self.extend(items);
+        self.end_run();
+    }
+
+    /// Returns the items in the order in which they were added.
+    #[inline]
+    pub fn as_slice(&self) -> &[T] {
+        &self.items
+    }
+
     /// Returns the items of all ended runs, sorted by `get_key`. Equal keys keep the order of their runs.
     #[inline]
     pub fn merge(&mut self, get_key: impl Fn(&T) -> i64) -> &mut [T] {

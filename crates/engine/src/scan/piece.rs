@@ -14,7 +14,6 @@ use super::source::Source;
 /// Most searches for a match end within this many rows, so they are tested before a full mask is.
 const FIRST_PROBE_ROWS: usize = 16;
 
-#[derive(Clone)]
 pub(crate) struct Piece<'a> {
     pub source: &'a Source<'a>,
     /// The time of the first row, which need not match.

@@ -144,6 +144,11 @@ impl Plan {
         self.selections[selection_index].matcher.accepts_type[type_id as usize]
     }
 
+    /// Returns the number of rows of the scanned runs, which bounds the number of events.
+    pub fn count_rows(&self) -> usize {
+        self.runs.iter().map(|run| run.view.run().event_count()).sum()
+    }
+
     /// Returns the number of events of the scanned users.
     pub fn count_events(&self) -> Result<u64, StorageError> {
         self.inputs.iter().map(|(snapshot, hash_range)| snapshot.count_events_in(*hash_range)).sum()

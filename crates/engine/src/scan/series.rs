@@ -19,6 +19,24 @@ impl<'a> Series<'a> {
         self.pieces.is_empty()
     }
 
+    /// Returns the number of rows, which bounds the number of events.
+    #[inline]
+    pub fn count_rows(self) -> usize {
+        self.pieces.iter().map(|piece| piece.rows().len()).sum()
+    }
+
+    /// Iterates over the events at exactly `time`, in no particular order.
+    #[inline]
+    pub fn iter_events_at(self, time: Timestamp) -> impl Iterator<Item = EventRef<'a>> {
+        self.pieces.iter().filter(move |piece| (piece.first_time..=piece.last_time).contains(&time)).flat_map(
+            move |piece| {
+                let events =
+                    std::iter::successors(piece.find_next(piece.seek(time)), |event| piece.find_next(event.row + 1));
+                events.take_while(move |event| event.time == time)
+            },
+        )
+    }
+
     /// Returns the first event in `times`.
     #[inline]
     pub fn find_first(self, times: Range<Timestamp>) -> Option<EventRef<'a>> {

@@ -13,6 +13,8 @@ const SEARCH_WINDOW: usize = 32;
 /// A value can start at any bit of a byte, so a lane holds up to 7 bits fewer than its size.
 const MAX_NARROW_WIDTH: u32 = 25;
 const MAX_WIDE_WIDTH: u32 = 57;
+/// With more periods of a month, floats could misplace a time that is next to a boundary.
+pub(crate) const MAX_EQUAL_PERIODS: usize = 128;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Runs `kernel` compiled for the best instruction set, so that its plain loops are vectorised.
@@ -209,13 +211,19 @@ pub(crate) fn count_before(values: &[i64], limit: i64) -> usize {
 
 /// Returns a bit for each of 64 periods of `length` from `start`: whether it holds one of `timestamps`.
 pub(crate) fn find_occupied_periods(timestamps: &[i64], start: i64, length: i64) -> u64 {
-    let frequency = 1.0 / length as f64;
-    // The half keeps the quotient far enough from a whole number for the rounding of the product not to matter.
-    let get_period = |time: i64| round_to_integer(((time - start) as f64 + 0.5) * frequency - 0.5);
+    let periods = timestamps.iter().map(build_period_finder(start, length));
     vectorize(
         #[inline(always)]
-        || timestamps.iter().fold(0, |periods, time| periods | 1u64.wrapping_shl(get_period(*time) as u32)),
+        || periods.fold(0, |occupied, period| occupied | 1u64.wrapping_shl(period)),
     )
+}
+
+/// Returns a function that numbers the periods of `length` from `start`, for up to [`MAX_EQUAL_PERIODS`] of them.
+#[inline(always)]
+pub(crate) fn build_period_finder(start: i64, length: i64) -> impl Fn(&i64) -> u32 {
+    let frequency = 1.0 / length as f64;
+    // The half keeps the quotient far enough from a whole number for the rounding of the product not to matter.
+    move |time| round_to_integer(((time - start) as f64 + 0.5) * frequency - 0.5) as u32
 }
 
 /// Rounds a float below 2^51 in magnitude to the nearest integer, with operations that vectorise everywhere.

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use userseq_model::Id;
-use userseq_storage::{Block, PackedColumn, StorageError};
+use userseq_model::{Id, Timestamp};
+use userseq_storage::{Block, StorageError};
 
 use super::source::{SectionContext, Source};
 use super::unit::Unit;
@@ -73,8 +73,9 @@ impl<'a> UnitSources<'a> {
         for (block_index, &address) in unit.blocks.iter().enumerate() {
             let run = &plan.runs[address.run_index];
             let block = run.view.run().read_block(address.block_index)?;
-            let source_count = sources.len();
-            for section in block.sections() {
+            let hash_range = unit.hash_range.intersect(run.hash_range).expect("the unit lists blocks that overlap it");
+            let (users, source_count) = (block.find_users(hash_range)?, sources.len());
+            for section in block.sections().filter(|_| !users.is_empty()) {
                 section_id += 1;
                 let context = SectionContext { plan, block: address, section, section_id, error };
                 for selection_index in 0..plan.selections.len() {
@@ -82,11 +83,7 @@ impl<'a> UnitSources<'a> {
                     sources.extend(source.map(|source| BoundSource { source, selection_index, block_index }));
                 }
             }
-            let hashes = block.user_hashes()?;
-            let hash_range = unit.hash_range.intersect(run.hash_range).expect("the unit lists blocks that overlap it");
-            let start = hashes.partition_point(0..hashes.len(), |hash| (hash as u64) < hash_range.first);
-            let end = hashes.partition_point(start..hashes.len(), |hash| hash as u64 <= hash_range.last);
-            let indexes = if sources.len() > source_count { start..end } else { 0..0 };
+            let indexes = if sources.len() > source_count { users } else { 0..0 };
             let user_numbers = numbering.assign_numbers(&block, indexes.clone(), unit.blocks.len() == 1)?;
             blocks.push(BlockUsers { indexes, user_numbers });
         }
@@ -96,56 +93,97 @@ impl<'a> UnitSources<'a> {
     /// Groups the pieces by user and selection, with a counting sort.
     pub fn list_users(&'a self) -> Result<UnitUsers<'a>, StorageError> {
         let selection_count = self.plan.selections.len();
-        let mut keyed_pieces = Vec::new();
-        let mut columns = <[Vec<i64>; 4]>::default();
-        for source in &self.sources {
-            self.collect_pieces(source, &mut columns, &mut keyed_pieces)?;
+        let entries: Vec<Range<usize>> = self
+            .sources
+            .iter()
+            .map(|bound| bound.source.section.find_entries(self.blocks[bound.block_index].indexes.clone()))
+            .collect::<Result<_, _>>()?;
+        let mut table = EntryTable::with_capacity(entries.iter().map(|entries| entries.len() + 1).sum());
+        for (bound, entries) in self.sources.iter().zip(&entries) {
+            self.read_entries(bound, entries.clone(), &mut table)?;
         }
-        let mut piece_offsets = vec![0u32; self.user_count * selection_count + 2];
-        keyed_pieces.iter().for_each(|(key, _)| piece_offsets[key + 2] += 1);
-        (1..piece_offsets.len()).for_each(|index| piece_offsets[index] += piece_offsets[index - 1]);
-        let mut order = vec![0u32; keyed_pieces.len()];
-        for (index, (key, _)) in keyed_pieces.iter().enumerate() {
+        // The pieces that are not needed sort last, and are cut off.
+        let key_count = self.user_count * selection_count;
+        let mut piece_offsets = vec![0u32; key_count + 3];
+        let keys = || table.keys.iter().map(|key| (*key as usize).min(key_count));
+        keys().for_each(|key| piece_offsets[key + 2] += 1);
+        piece_offsets.iter_mut().fold(0, |sum, offset| {
+            *offset += sum;
+            *offset
+        });
+        let mut order = vec![0u32; table.keys.len()];
+        for (index, key) in keys().enumerate() {
             order[piece_offsets[key + 1] as usize] = index as u32;
             piece_offsets[key + 1] += 1;
         }
-        piece_offsets.pop();
-        let pieces = order.iter().map(|index| keyed_pieces[*index as usize].1.clone()).collect();
-        Ok(UnitUsers { pieces, piece_offsets, selection_count })
+        piece_offsets.truncate(key_count + 1);
+        let pieces = order[..piece_offsets[key_count] as usize].iter().map(|index| table.build_piece(*index as usize));
+        Ok(UnitUsers { pieces: pieces.collect(), piece_offsets, selection_count })
     }
 
-    fn collect_pieces(
+    fn read_entries(
         &self,
         bound: &'a BoundSource<'a>,
-        [user_indexes, row_offsets, first_times, last_times]: &mut [Vec<i64>; 4],
-        keyed_pieces: &mut Vec<(usize, Piece<'a>)>,
+        entries: Range<usize>,
+        table: &mut EntryTable<'a>,
     ) -> Result<(), StorageError> {
         let (section, users) = (&bound.source.section, &self.blocks[bound.block_index]);
-        let listed_users = section.user_indexes()?;
-        let [start, end] = [users.indexes.start, users.indexes.end]
-            .map(|limit| listed_users.partition_point(0..listed_users.len(), |index| (index as usize) < limit));
-        let user_indexes = unpack_rows(&listed_users, start..end, user_indexes);
-        let row_offsets = unpack_rows(&section.user_offsets()?, start..end + 1, row_offsets);
-        let first_times = unpack_rows(&section.first_timestamps()?, start..end, first_times);
-        let last_times = unpack_rows(&section.last_timestamps()?, start..end, last_times);
-        let times = &self.plan.selections[bound.selection_index].times;
-        keyed_pieces.reserve(end - start);
-        for (index, user_index) in user_indexes.iter().enumerate() {
-            if first_times[index] < times.end && last_times[index] >= times.start {
-                let user_number = users.user_numbers[*user_index as usize - users.indexes.start] as usize;
-                let rows = row_offsets[index] as usize..row_offsets[index + 1] as usize;
-                let piece = Piece::new(&bound.source, rows, first_times[index], last_times[index]);
-                keyed_pieces.push((user_number * self.plan.selections.len() + bound.selection_index, piece));
-            }
-        }
+        // One more entry holds the end of the last user's rows.
+        let (start, entry_count) = (table.sources.len(), entries.len());
+        table.sources.resize(start + entry_count + 1, &bound.source);
+        simd::unpack_codes(
+            &section.user_offsets()?,
+            entries.start..entries.end + 1,
+            None,
+            &mut table.row_offsets[start..],
+        );
+        simd::unpack_numbers(&section.first_timestamps()?, entries.clone(), None, &mut table.first_times[start..]);
+        simd::unpack_numbers(&section.last_timestamps()?, entries.clone(), None, &mut table.last_times[start..]);
+        simd::unpack_codes(&section.user_indexes()?, entries, None, &mut table.user_indexes);
+        let (times, selection_count) = (&self.plan.selections[bound.selection_index].times, self.plan.selections.len());
+        let spans = table.first_times[start..].iter().zip(&table.last_times[start..]);
+        table.keys.extend(table.user_indexes[..entry_count].iter().zip(spans).map(|(user_index, (first, last))| {
+            let user_number = users.user_numbers[*user_index as usize - users.indexes.start];
+            let key = user_number * selection_count as u32 + bound.selection_index as u32;
+            std::hint::select_unpredictable((*first < times.end) & (*last >= times.start), key, UNUSED_KEY)
+        }));
+        table.keys.push(UNUSED_KEY);
         Ok(())
     }
 }
 
-fn unpack_rows<'b>(column: &PackedColumn, rows: Range<usize>, buffer: &'b mut Vec<i64>) -> &'b [i64] {
-    buffer.resize(buffer.len().max(rows.len() + simd::OUTPUT_SLACK), 0);
-    let count = simd::unpack_numbers(column, rows, None, buffer);
-    &buffer[..count]
+/// The per-user entries of all sources of a unit, one source after another.
+struct EntryTable<'a> {
+    sources: Vec<&'a Source<'a>>,
+    /// The position in the order of users and selections, or [`UNUSED_KEY`].
+    keys: Vec<u32>,
+    row_offsets: Vec<u32>,
+    first_times: Vec<Timestamp>,
+    last_times: Vec<Timestamp>,
+    /// Of the current source alone.
+    user_indexes: Vec<u32>,
+}
+
+const UNUSED_KEY: u32 = u32::MAX;
+
+impl<'a> EntryTable<'a> {
+    fn with_capacity(entry_count: usize) -> Self {
+        let len = entry_count + simd::OUTPUT_SLACK;
+        Self {
+            sources: Vec::with_capacity(entry_count),
+            keys: Vec::with_capacity(entry_count),
+            row_offsets: vec![0; len],
+            first_times: vec![0; len],
+            last_times: vec![0; len],
+            user_indexes: vec![0; len],
+        }
+    }
+
+    #[inline]
+    fn build_piece(&self, index: usize) -> Piece<'a> {
+        let rows = self.row_offsets[index] as usize..self.row_offsets[index + 1] as usize;
+        Piece::new(self.sources[index], rows, self.first_times[index], self.last_times[index])
+    }
 }
 
 /// Gives a user the same number in every block. Users are equal only if their ids are: hashes can collide.

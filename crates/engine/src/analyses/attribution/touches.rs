@@ -77,9 +77,8 @@ impl ClassTouches {
         self.spans.clear();
         self.groups.clear();
         self.times.clear();
-        let row_count = series.pieces.iter().map(|piece| piece.rows().len()).sum();
-        self.groups.reserve(row_count);
-        self.times.reserve(row_count);
+        self.groups.reserve(series.count_rows());
+        self.times.reserve(series.count_rows());
         series.pieces.iter().for_each(|piece| self.read_piece(piece, grouper));
         self.drop_empty_segments();
         self.find_windows(conversions, lookback);
@@ -89,11 +88,9 @@ impl ClassTouches {
         let windows = conversions.iter().map(|conversion| conversion.get_window(lookback));
         let runs = &mut self.boundary_runs;
         runs.clear();
-        runs.extend(windows.clone().map(|window| window.start));
-        runs.end_run();
+        runs.add_run(windows.clone().map(|window| window.start));
         let tied_conversions = conversions.chunk_by(|left, right| left.time == right.time);
-        runs.extend(tied_conversions.flat_map(|tied| [tied[0].time, tied[0].time + 1]));
-        runs.end_run();
+        runs.add_run(tied_conversions.flat_map(|tied| [tied[0].time, tied[0].time + 1]));
         self.boundaries.clear();
         self.boundaries.extend_from_slice(runs.merge(|time| *time));
         self.boundaries.dedup();

@@ -7,6 +7,7 @@
 mod held_join;
 mod matching;
 mod search;
+mod slab;
 mod starts;
 mod sweep;
 mod sweep_state;
@@ -59,8 +60,8 @@ struct Steps {
     held: Range<usize>,
     /// The selections of the exclusions that follow each step.
     exclusions: Vec<Range<usize>>,
-    /// Whether an event of each step can also match an earlier step.
-    overlaps_earlier: Vec<bool>,
+    /// Whether an event of each step can also match another step.
+    overlaps_other: Vec<bool>,
 }
 
 impl Steps {
@@ -73,13 +74,26 @@ impl Steps {
             start_times: plan.range.clone(),
             held: get_shared_hold(funnel).map_or(0..0, |hold| hold.step_indexes.clone()),
             exclusions: (0..count).map(|step| find_selection(step)..find_selection(step + 1)).collect(),
-            overlaps_earlier: (0..count).map(|step| (0..step).any(|earlier| plan.may_overlap(earlier, step))).collect(),
+            overlaps_other: (0..count)
+                .map(|step| (0..count).any(|other| other != step && plan.may_overlap(other, step)))
+                .collect(),
         }
     }
 
     #[inline]
     fn get_exclusions<'a>(&self, user: User<'a>, step: usize) -> Series<'a> {
         user.get_union(self.exclusions[step].clone())
+    }
+
+    #[inline]
+    fn get_all_exclusions<'a>(&self, user: User<'a>) -> Series<'a> {
+        user.get_union(self.count..self.exclusions[self.count - 1].end)
+    }
+
+    /// Returns whether a chain loses nothing by taking the earliest event of `step` that it can.
+    #[inline]
+    fn takes_first_event(&self, step: usize) -> bool {
+        self.exclusions[step].is_empty() && !self.held.contains(&step)
     }
 
     /// Returns the earliest time that `step` can have if the next step happens at `next_time`, given exclusions

@@ -16,6 +16,8 @@ use crate::scan::User;
 pub(super) struct ChainSearch {
     /// No chain that is deeper than the best so far has a step before these times.
     min_times: [Timestamp; MAX_FUNNEL_STEPS],
+    /// The time of the latest event found for each step. While it meets the bounds, no search is needed.
+    found_times: [Timestamp; MAX_FUNNEL_STEPS],
     matching: Matching,
 }
 
@@ -32,14 +34,18 @@ pub(super) fn prefetch(steps: &Steps, user: User) {
 impl ChainSearch {
     pub fn find_depth(&mut self, steps: &Steps, user: User) -> usize {
         self.min_times[..steps.count].fill(steps.start_times.start);
+        self.found_times[..steps.count].fill(Timestamp::MIN);
         let (mut depth, mut step) = (0, 0);
         while step < steps.count {
             let times = match step {
                 0 => self.min_times[0]..steps.start_times.end,
                 _ => self.min_times[step].max(self.min_times[step - 1])..UNBOUNDED_RANGE.end,
             };
-            let Some(event) = user.get_series(step).find_first(times) else { break };
-            self.min_times[step] = event.time;
+            if self.found_times[step] < times.start {
+                let Some(event) = user.get_series(step).find_first(times) else { break };
+                self.found_times[step] = event.time;
+            }
+            self.min_times[step] = self.found_times[step];
             step = if step == 0 { 1 } else { self.check_step(steps, user, step) };
             depth = depth.max(step);
         }
@@ -55,7 +61,7 @@ impl ChainSearch {
             self.min_times[0] = time - steps.window;
             return 0;
         }
-        if time == previous_time && steps.overlaps_earlier[step] && !self.has_distinct_events(steps, user, step) {
+        if time == previous_time && steps.overlaps_other[step] && !self.has_distinct_events(steps, user, step) {
             self.min_times[step] += 1;
             return step;
         }
@@ -68,12 +74,7 @@ impl ChainSearch {
         let time = self.min_times[last_step];
         self.matching.clear();
         (0..=last_step).rev().take_while(|step| self.min_times[*step] == time).all(|step| {
-            let candidates = user.get_series(step).pieces.iter().flat_map(|piece| {
-                let events =
-                    std::iter::successors(piece.find_next(piece.seek(time)), |event| piece.find_next(event.row + 1));
-                events.take_while(|event| event.time == time).map(|event| event.id())
-            });
-            self.matching.add_step(candidates, steps.count)
+            self.matching.add_step(user.get_series(step).iter_events_at(time).map(|event| event.id()), steps.count)
         })
     }
 }

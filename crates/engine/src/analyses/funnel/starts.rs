@@ -46,7 +46,7 @@ impl DepthCounts {
         let last_user_numbers = &mut grow_to(&mut self.last_user_numbers, group_count)[..group_count];
         let user_counts = &mut grow_to(&mut self.user_counts[depth], group_count)[..group_count];
         let user_number = self.user_number;
-        groups.for_each(|group| {
+        groups.for_each_distinct(|group| {
             user_counts[group] += u32::from(last_user_numbers[group] != user_number);
             last_user_numbers[group] = user_number;
         });

@@ -5,42 +5,20 @@
 //! accepts could be needed twice, so it takes part in the pass instead. Events are merged in slabs of bounded size.
 
 use std::hint::select_unpredictable;
-use std::ops::Range;
 use std::sync::Arc;
-
-use userseq_model::Timestamp;
 
 use super::Steps;
 use super::matching::Matching;
+use super::slab::{Item, NO_VALUE, Slab};
 use super::starts::Starts;
 use super::sweep_state::{FinishTimes, StepTimes, UNREACHABLE, ValueNumbers};
 use crate::control::get_heap_bytes;
-use crate::scan::{EventId, Piece, Plan, SortedRuns, User};
-
-/// A slab takes about this many rows from each piece at most.
-const SLAB_ROWS: usize = 4096;
-/// The value of an item whose step is not held, and of a chain that has not reached a held step.
-const NO_VALUE: u32 = u32::MAX;
-
-/// An event in the role of one step, or of an exclusion after that step.
-#[derive(Clone, Copy)]
-struct Item {
-    time: Timestamp,
-    event: EventId,
-    /// The number of the held value, or [`NO_VALUE`].
-    value: u32,
-    /// The group of a start event.
-    group: u32,
-    step: u8,
-    is_exclusion: bool,
-}
+use crate::scan::{Plan, User};
 
 #[derive(Clone)]
 pub(super) struct Sweep<const N: usize> {
-    items: SortedRuns<Item>,
+    slab: Slab,
     chains: Chains<N>,
-    /// Whether start events of each type id take part in the pass.
-    is_swept_start: Vec<bool>,
 }
 
 #[derive(Clone)]
@@ -56,88 +34,39 @@ struct Chains<const N: usize> {
 
 impl<const N: usize> Sweep<N> {
     pub fn new(plan: &Plan, steps: &Arc<Steps>) -> Self {
-        let is_swept =
-            |type_id| plan.accepts_type(0, type_id) && (1..steps.count).any(|step| plan.accepts_type(step, type_id));
-        let is_swept_start: Vec<bool> = (0..=plan.event_types.len() as u32).map(is_swept).collect();
+        let slab = Slab::new(plan, steps);
         let chains = Chains {
             steps: steps.clone(),
-            has_swept_starts: is_swept_start.contains(&true),
+            has_swept_starts: slab.has_swept_starts,
             state: FinishTimes::new(steps.count),
             values: ValueNumbers::default(),
             matching: Matching::default(),
             pending_chains: Vec::new(),
         };
-        Self { items: SortedRuns::default(), chains, is_swept_start }
+        Self { slab, chains }
     }
 
     pub fn scan_user(&mut self, user: User, starts: &mut Starts<N>) {
-        let steps = &self.chains.steps;
-        let start_pieces = user.get_series(0).pieces;
+        let Self { slab, chains } = self;
+        let (steps, start_pieces) = (&chains.steps, user.get_series(0).pieces);
         let first_time =
             start_pieces.iter().map(|piece| piece.first_time).min().unwrap_or(0).max(steps.start_times.start);
         let last_time = start_pieces.iter().map(|piece| piece.last_time).max().unwrap_or(0).min(steps.start_times.end);
         let mut times = first_time..last_time + steps.window + 1;
-        // No chain passes a step that has no events.
-        let reachable_count = (0..steps.count).take_while(|step| !user.get_series(*step).has_no_rows()).count();
-        (0..steps.count).for_each(|step| self.chains.state.clear_step(step));
-        self.chains.values.clear();
+        (0..steps.count).for_each(|step| chains.state.clear_step(step));
+        chains.values.clear();
         while !times.is_empty() {
-            times.end = self.collect_slab(user, reachable_count, times.clone(), starts);
-            for tied_items in
-                self.items.merge(|item| item.time).chunk_by_mut(|left, right| left.time == right.time).rev()
-            {
-                self.chains.add_items(user, tied_items, starts);
+            let items = slab.collect(user, &mut times, &mut chains.values, starts);
+            for tied_items in items.chunk_by_mut(|left, right| left.time == right.time).rev() {
+                chains.add_items(user, tied_items, starts);
             }
         }
-        starts.add_user(user, &self.is_swept_start);
-    }
-
-    /// Collects the items of the last part of `times`, and returns the start of that part.
-    fn collect_slab(
-        &mut self,
-        user: User,
-        step_count: usize,
-        mut times: Range<Timestamp>,
-        starts: &mut Starts<N>,
-    ) -> Timestamp {
-        let Self { items, chains: Chains { steps, values, has_swept_starts, .. }, is_swept_start } = self;
-        let for_each_piece = |visit: &mut dyn FnMut(&Piece, usize, bool)| {
-            for step in usize::from(!*has_swept_starts)..step_count {
-                let pieces = user.get_series(step).pieces.iter();
-                pieces
-                    .filter(|piece| step > 0 || is_swept_start[piece.source.type_id as usize])
-                    .for_each(|piece| visit(piece, step, false));
-                steps.get_exclusions(user, step).pieces.iter().for_each(|piece| visit(piece, step, true));
-            }
-        };
-        for_each_piece(&mut |piece, _, _| {
-            if piece.rows().len() > SLAB_ROWS && piece.seek(times.end) - piece.rows().start > SLAB_ROWS {
-                times.start = times.start.max(piece.get_event(piece.seek(times.end) - SLAB_ROWS).time);
-            }
-        });
-        items.clear();
-        for_each_piece(&mut |piece, step, is_exclusion| {
-            let (is_start, is_held) = (step == 0 && !is_exclusion, steps.held.contains(&step) && !is_exclusion);
-            let end = if is_start { times.end.min(steps.start_times.end) } else { times.end };
-            piece.for_each_chunk(piece.find_rows(&(times.start..end)), |chunk| {
-                let [groups, held_groups] = starts.read_groups(chunk, is_start, is_held);
-                items.extend(chunk.iter_events().enumerate().map(|(index, event)| Item {
-                    time: event.time,
-                    event: event.id(),
-                    value: held_groups.map_or(NO_VALUE, |groups| values.get_number(groups.get(index) as usize)),
-                    group: groups.map_or(0, |groups| groups.get(index)),
-                    step: step as u8,
-                    is_exclusion,
-                }));
-            });
-            items.end_run();
-        });
-        times.start
+        starts.add_user(user, &slab.is_swept_start);
     }
 
     pub fn memory_bytes(&self) -> usize {
         let Chains { state, values, pending_chains, .. } = &self.chains;
-        self.items.memory_bytes() + state.memory_bytes() + values.memory_bytes() + get_heap_bytes(pending_chains)
+        self.slab.memory_bytes() + state.memory_bytes() + values.memory_bytes() + get_heap_bytes(pending_chains)
     }
 }
 

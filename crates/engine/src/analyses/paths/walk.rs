@@ -25,8 +25,29 @@ pub(crate) struct PathScanner {
     number_labels: Option<HashMap<i64, u32>>,
     counts: PathCounts,
     path: Vec<u32>,
-    /// Per piece: the time and row of its next event on the path.
-    heads: Vec<Option<(Timestamp, usize)>>,
+    /// Per piece.
+    heads: Vec<Head>,
+}
+
+/// The next event of a piece on the path.
+#[derive(Clone)]
+struct Head {
+    /// The label of all the piece's events if repeats are collapsed, else 0.
+    constant_label: u32,
+    /// The position of the event; a lower bound while `row` is unknown.
+    position: i64,
+    row: Option<usize>,
+}
+
+/// The position of a piece that has no more events.
+const EXHAUSTED: i64 = i64::MAX;
+
+impl Head {
+    #[inline]
+    fn set_event(&mut self, order: WalkOrder, event: Option<EventRef>) {
+        self.position = event.map_or(EXHAUSTED, |event| order.get_position(event.time));
+        self.row = event.map(|event| event.row);
+    }
 }
 
 /// The order of events in the direction of the path.
@@ -34,6 +55,19 @@ pub(crate) struct PathScanner {
 struct WalkOrder(Direction);
 
 impl WalkOrder {
+    /// Maps a time to a position that grows along the path, and back.
+    #[inline]
+    fn get_position(self, time: Timestamp) -> i64 {
+        if self.0 == Direction::Forward { time } else { -time }
+    }
+
+    /// Returns a position that no event of `piece` after `anchor` precedes.
+    #[inline]
+    fn bound_position(self, piece: &Piece, anchor: &EventRef) -> i64 {
+        let [first, last] = [piece.first_time, piece.last_time].map(|time| self.get_position(time));
+        if first.max(last) < self.get_position(anchor.time) { EXHAUSTED } else { first.min(last) }
+    }
+
     #[inline]
     fn is_before(self, left: &EventRef, right: &EventRef) -> bool {
         left.compare(right) == if self.0 == Direction::Forward { Ordering::Less } else { Ordering::Greater }
@@ -89,51 +123,61 @@ impl PathScanner {
 
     fn walk_path<'a>(&mut self, pieces: &[Piece<'a>], anchor: EventRef<'a>) {
         let order = self.order;
-        let mut last_label = self.get_label(&anchor);
-        let mut last_event = anchor;
-        self.path.splice(.., [last_label]);
-        self.heads.splice(.., pieces.iter().map(|_| None));
+        let (mut last_event, mut last_label) = (anchor, self.get_label(&anchor));
+        self.path.clear();
+        self.path.push(last_label);
+        self.heads.clear();
+        for piece in pieces {
+            let is_constant = self.collapse_repeats && piece.source.has_constant_operand();
+            let constant_label = if is_constant { self.get_label(&piece.get_event(piece.rows().start)) } else { 0 };
+            self.heads.push(Head { constant_label, position: order.bound_position(piece, &anchor), row: None });
+        }
         while self.path.len() < self.max_len {
-            let mut next: Option<(usize, EventRef)> = None;
-            for (index, piece) in pieces.iter().enumerate() {
-                // A piece that can only repeat the last label is skipped whole, and searched again when that changes.
-                if self.collapse_repeats
-                    && piece.source.has_constant_operand()
-                    && self.get_label(&piece.get_event(piece.rows().start)) == last_label
-                {
-                    self.heads[index] = None;
-                    continue;
-                }
-                let head = match self.heads[index] {
-                    Some((_, EXHAUSTED)) => continue,
-                    Some((time, row)) => Some(EventRef { source: piece.source, row, time }),
-                    None => order.find_following(piece, &last_event),
-                };
-                self.set_head(index, head);
-                if let Some(head) = head.filter(|head| next.is_none_or(|(_, next)| order.is_before(head, &next))) {
-                    next = Some((index, head));
-                }
-            }
-            let Some((index, event)) = next.filter(|(_, event)| (event.time - anchor.time).abs() <= self.window) else {
+            let Some((index, event)) = self.find_next_event(pieces, &last_event, last_label) else { break };
+            if (event.time - anchor.time).abs() > self.window {
                 break;
-            };
+            }
             let label = self.get_label(&event);
             if !self.collapse_repeats || label != last_label {
                 self.path.push(label);
             }
-            (last_label, last_event) = (label, event);
-            self.set_head(index, order.advance(&pieces[index], event.row));
+            (last_event, last_label) = (event, label);
+            if self.heads[index].constant_label == 0 {
+                self.heads[index].set_event(order, order.advance(&pieces[index], event.row));
+            }
         }
     }
 
+    /// Returns the first event after `last_event` that may have another label, and the index of its piece.
     #[inline]
-    fn set_head(&mut self, index: usize, head: Option<EventRef>) {
-        self.heads[index] = Some(head.map_or((0, EXHAUSTED), |event| (event.time, event.row)));
+    fn find_next_event<'a>(
+        &mut self,
+        pieces: &[Piece<'a>],
+        last_event: &EventRef,
+        last_label: u32,
+    ) -> Option<(usize, EventRef<'a>)> {
+        let (order, mut next, mut next_position) = (self.order, None::<(usize, EventRef)>, EXHAUSTED - 1);
+        for (index, (piece, head)) in pieces.iter().zip(&mut self.heads).enumerate() {
+            if head.constant_label == last_label {
+                // The piece can only repeat the label, so it is skipped whole and searched again later.
+                head.row = None;
+                continue;
+            }
+            if head.position > next_position {
+                continue;
+            }
+            if head.row.is_none() {
+                head.set_event(order, order.find_following(piece, last_event));
+            }
+            let Some(row) = head.row.filter(|_| head.position <= next_position) else { continue };
+            let event = EventRef { source: piece.source, row, time: order.get_position(head.position) };
+            if head.position < next_position || next.is_none_or(|(_, next)| order.is_before(&event, &next)) {
+                (next, next_position) = (Some((index, event)), head.position);
+            }
+        }
+        next
     }
 }
-
-/// The row in the head of a piece that has no more events.
-const EXHAUSTED: usize = usize::MAX;
 
 impl Scanner for PathScanner {
     type Output = PathCounts;
