@@ -9,7 +9,7 @@ use super::filter::MASK_ROWS;
 use super::source::{FieldColumn, Source};
 use super::{EventRef, Piece, simd};
 
-const CHUNK_ROWS: usize = 1024;
+pub(super) const CHUNK_ROWS: usize = 1024;
 
 /// Holds one column of a chunk.
 #[derive(Clone)]
@@ -46,12 +46,10 @@ impl<'a> Piece<'a> {
         for rows in split_rows(rows, CHUNK_ROWS) {
             let mut chunk = Chunk { source: self.source, len: rows.len(), rows, mask: None };
             if !self.is_unfiltered() {
-                chunk.len = 0;
-                for (word, rows) in words.iter_mut().zip(split_rows(chunk.rows.clone(), MASK_ROWS)) {
-                    *word = self.source.test.match_rows(rows);
-                    chunk.len += word.count_ones() as usize;
-                }
-                chunk.mask = Some(&words);
+                let masks = &mut words[..chunk.len.div_ceil(MASK_ROWS)];
+                self.source.test.match_rows(chunk.rows.clone(), masks);
+                chunk.len = masks.iter().map(|mask| mask.count_ones() as usize).sum();
+                chunk.mask = Some(masks);
             }
             if chunk.len > 0 {
                 visit(&chunk);
@@ -61,7 +59,7 @@ impl<'a> Piece<'a> {
 }
 
 #[inline]
-fn split_rows(rows: Range<usize>, row_count: usize) -> impl Iterator<Item = Range<usize>> {
+pub(super) fn split_rows(rows: Range<usize>, row_count: usize) -> impl Iterator<Item = Range<usize>> {
     rows.clone().step_by(row_count).map(move |start| start..(start + row_count).min(rows.end))
 }
 

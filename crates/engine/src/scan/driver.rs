@@ -1,6 +1,7 @@
 //! Runs an analysis over every user of a plan, on the scan threads.
 
 use std::cell::OnceCell;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -98,7 +99,10 @@ impl<S: Scanner> Scan<S> {
         let user_count = users.user_count();
         for number in 0..user_count {
             if number + PREFETCH_DISTANCE < user_count {
-                worker.scanner.prefetch(users.get_user(number + PREFETCH_DISTANCE));
+                let next_user = users.get_user(number + PREFETCH_DISTANCE);
+                self.list_user_filters()
+                    .for_each(|(_, index)| next_user.get_series(index).prefetch_search(self.plan.range.start));
+                worker.scanner.prefetch(next_user);
             }
             let user = users.get_user(number);
             if self.passes_user_filters(user) {
@@ -115,10 +119,17 @@ impl<S: Scanner> Scan<S> {
         self.control.charge_memory(added_bytes)
     }
 
+    /// Iterates over the accepted counts and the selection index of each user filter.
+    #[inline]
+    fn list_user_filters(&self) -> impl Iterator<Item = (&RangeInclusive<u64>, usize)> {
+        let Plan { selections, user_filter_counts, .. } = &*self.plan;
+        user_filter_counts.iter().zip(selections.len() - user_filter_counts.len()..)
+    }
+
     #[inline]
     fn passes_user_filters(&self, user: User) -> bool {
-        let Plan { range, selections, user_filter_counts, .. } = &*self.plan;
-        user_filter_counts.iter().zip(selections.len() - user_filter_counts.len()..).all(|(counts, selection_index)| {
+        let range = &self.plan.range;
+        self.list_user_filters().all(|(counts, selection_index)| {
             let series = user.get_series(selection_index);
             // The number of rows bounds the count, and often decides without reading a column.
             let row_count = series.count_rows();

@@ -9,10 +9,11 @@ use userseq_model::query::{Condition, Predicate};
 use userseq_model::{Amount, PropertyType, Value};
 use userseq_storage::{PackedColumn, Section, StorageError};
 
+use super::chunk::{CHUNK_ROWS, split_rows};
 use super::plan::FieldPlan;
 use super::simd;
 
-/// The most rows that [`RowTest::match_rows`] takes.
+/// The number of rows in one word of a mask.
 pub(super) const MASK_ROWS: usize = 64;
 const SMALL_CODE_COUNT: usize = 32;
 
@@ -178,30 +179,52 @@ impl<'a> RowTest<'a> {
         matches!(self, Self::Constant(false))
     }
 
-    /// Returns one bit for each of 1 to [`MASK_ROWS`] `rows`, set if the row passes. Higher bits are clear.
-    pub fn match_rows(&self, rows: Range<usize>) -> u64 {
-        let all_rows = u64::MAX >> (MASK_ROWS - rows.len());
-        let matches = match self {
-            Self::Constant(result) => u64::from(*result) * u64::MAX,
-            Self::SmallCodes { codes, accepted } => simd::match_small_codes(codes, rows, *accepted),
+    /// Returns one bit for each of 1 to [`MASK_ROWS`] `rows`, set if the row passes.
+    #[inline]
+    pub fn match_word(&self, rows: Range<usize>) -> u64 {
+        let mut masks = [0];
+        self.match_rows(rows, &mut masks);
+        masks[0]
+    }
+
+    /// Sets one bit of `masks` for each of 1 to [`CHUNK_ROWS`] `rows` that passes, and clears all others.
+    pub fn match_rows(&self, rows: Range<usize>, masks: &mut [u64]) {
+        let unused_bit_count = masks.len() * MASK_ROWS - rows.len();
+        match self {
+            Self::Constant(result) => masks.fill(u64::from(*result) * u64::MAX),
+            Self::SmallCodes { codes, accepted } => simd::match_small_codes(codes, rows, *accepted, masks),
             Self::Codes { codes, accepted } => {
                 let mut buffer = [0; MASK_ROWS + simd::OUTPUT_SLACK];
-                let count = simd::unpack_codes(codes, rows, None, &mut buffer);
-                buffer[..count].iter().rfold(0, |bits, code| bits << 1 | u64::from(accepted[*code as usize]))
+                for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
+                    let count = simd::unpack_codes(codes, rows, None, &mut buffer);
+                    *mask =
+                        buffer[..count].iter().rfold(0, |bits, code| bits << 1 | u64::from(accepted[*code as usize]));
+                }
             }
-            Self::Numbers { values, ranges: [range] } => {
-                simd::match_number_range(values, rows, *range.start(), *range.end())
+            Self::Numbers { values, ranges: [range] } => simd::match_number_range(values, rows, range, masks),
+            Self::Numbers { values, ranges } => {
+                let is_accepted = |value| {
+                    ranges
+                        .get(ranges.partition_point(|range| *range.end() < value))
+                        .is_some_and(|range| range.contains(&value))
+                };
+                for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
+                    *mask = rows.rfold(0, |bits, row| bits << 1 | u64::from(is_accepted(values.get(row))));
+                }
             }
-            Self::Numbers { values, ranges } => rows.rfold(0, |bits, row| {
-                let value = values.get(row);
-                let index = ranges.partition_point(|range| *range.end() < value);
-                bits << 1 | u64::from(ranges.get(index).is_some_and(|range| range.contains(&value)))
-            }),
-            Self::All(tests) => tests
-                .iter()
-                .fold(u64::MAX, |bits, test| if bits == 0 { 0 } else { bits & test.match_rows(rows.clone()) }),
-            Self::Not(test) => !test.match_rows(rows),
-        };
-        matches & all_rows
+            Self::All(tests) => {
+                let test_masks = &mut [0; CHUNK_ROWS / MASK_ROWS][..masks.len()];
+                masks.fill(u64::MAX);
+                for test in tests {
+                    test.match_rows(rows.clone(), test_masks);
+                    masks.iter_mut().zip(&*test_masks).for_each(|(mask, test_mask)| *mask &= test_mask);
+                }
+            }
+            Self::Not(test) => {
+                test.match_rows(rows, masks);
+                masks.iter_mut().for_each(|mask| *mask = !*mask);
+            }
+        }
+        masks[masks.len() - 1] &= u64::MAX >> unused_bit_count;
     }
 }

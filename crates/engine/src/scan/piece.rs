@@ -157,7 +157,7 @@ impl<'a> Piece<'a> {
                 continue;
             }
             let rows = gap.end..(gap.end + probe_rows).min(self.end as usize);
-            let matches = self.source.test.match_rows(rows.clone());
+            let matches = self.source.test.match_word(rows.clone());
             gap.end += rows.len().min(matches.trailing_zeros() as usize);
             if matches != 0 {
                 break;
@@ -178,7 +178,7 @@ impl<'a> Piece<'a> {
                 continue;
             }
             let rows = gap.start.saturating_sub(probe_rows).max(self.start as usize)..gap.start;
-            let matches = self.source.test.match_rows(rows.clone());
+            let matches = self.source.test.match_word(rows.clone());
             gap.start = rows.start + MASK_ROWS - matches.leading_zeros() as usize;
             if matches != 0 {
                 break;
@@ -199,7 +199,7 @@ impl<'a> Piece<'a> {
     /// Returns whether `event`, which may come from another selection, is a match of this piece.
     #[inline]
     pub fn contains(&self, event: &EventRef) -> bool {
-        self.source.section_id == event.source.section_id && self.source.test.match_rows(event.row..event.row + 1) != 0
+        self.source.section_id == event.source.section_id && self.source.test.match_word(event.row..event.row + 1) != 0
     }
 }
 

@@ -1,6 +1,6 @@
 //! Vector kernels over packed columns. The instruction set is chosen at run time.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x8, mask32x16, mask64x8, u8x64, u32x16, u64x8};
@@ -100,30 +100,50 @@ macro_rules! define_unpack {
 define_unpack!(unpack_codes, NarrowUnpacker, u32, u32x16, mask32x16, 16);
 define_unpack!(unpack_numbers, WideUnpacker, i64, i64x8, mask64x8, 8);
 
-/// Returns a bit for each of up to 64 `rows`: whether the bit of `accepted` that its code, below 32, selects is set.
-pub(crate) fn match_small_codes(column: &PackedColumn, rows: Range<usize>, accepted: u32) -> u64 {
-    dispatch!(Level::new(), simd => {
-        let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
-        let mut matches = 0;
-        for offset in (0..rows.len()).step_by(16) {
-            let flags = (u32x16::splat(simd, accepted) >> (unpacker.read_next() & 31)) & 1;
-            matches |= flags.simd_eq(1).to_bitmask() << offset;
+/// Sets `masks`, one bit per row, from `match_vector`, which returns the bits of the next `LANE_COUNT` rows.
+#[inline(always)]
+fn fill_masks<const LANE_COUNT: usize>(row_count: usize, masks: &mut [u64], mut match_vector: impl FnMut() -> u64) {
+    let (whole_masks, last_mask) = masks.split_at_mut(row_count / 64);
+    for mask in whole_masks {
+        *mask = 0;
+        for index in 0..64 / LANE_COUNT {
+            *mask |= match_vector() << (index * LANE_COUNT);
         }
-        matches
-    })
+    }
+    if let [mask] = last_mask {
+        *mask = 0;
+        for index in 0..(row_count % 64).div_ceil(LANE_COUNT) {
+            *mask |= match_vector() << (index * LANE_COUNT);
+        }
+    }
 }
 
-/// Returns a bit for each of up to 64 `rows`: whether its value is from `min` to `max`.
-pub(crate) fn match_number_range(column: &PackedColumn, rows: Range<usize>, min: i64, max: i64) -> u64 {
+/// Sets a bit of `masks` for each of `rows` whose code, below 32, selects a set bit of `accepted`.
+pub(crate) fn match_small_codes(column: &PackedColumn, rows: Range<usize>, accepted: u32, masks: &mut [u64]) {
+    let column = *column;
     dispatch!(Level::new(), simd => {
-        let mut unpacker = WideUnpacker::new(simd, column, rows.start);
-        let mut matches = 0;
-        for offset in (0..rows.len()).step_by(8) {
+        let mut unpacker = NarrowUnpacker::new(simd, &column, rows.start);
+        fill_masks::<16>(rows.len(), masks, #[inline(always)] || {
+            ((u32x16::splat(simd, accepted) >> (unpacker.read_next() & 31)) & 1).simd_eq(1).to_bitmask()
+        });
+    });
+}
+
+/// Sets a bit of `masks` for each of `rows` whose value is in `range`.
+pub(crate) fn match_number_range(
+    column: &PackedColumn,
+    rows: Range<usize>,
+    range: &RangeInclusive<i64>,
+    masks: &mut [u64],
+) {
+    let (column, min, max) = (*column, *range.start(), *range.end());
+    dispatch!(Level::new(), simd => {
+        let mut unpacker = WideUnpacker::new(simd, &column, rows.start);
+        fill_masks::<8>(rows.len(), masks, #[inline(always)] || {
             let values: i64x8<_> = unpacker.read_next().bitcast();
-            matches |= (values.simd_ge(min) & values.simd_le(max)).to_bitmask() << offset;
-        }
-        matches
-    })
+            (values.simd_ge(min) & values.simd_le(max)).to_bitmask()
+        });
+    });
 }
 
 /// Estimates the row of `target` among `rows`, whose values span `values`, as if they were evenly spaced.

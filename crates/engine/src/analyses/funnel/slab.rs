@@ -16,6 +16,8 @@ use crate::scan::{EventId, Piece, Plan, Series, SortedRuns, User};
 
 /// A slab takes about this many rows from each piece at most.
 const SLAB_ROWS: usize = 4096;
+/// Looking up one successor costs about as much as sweeping this many rows.
+const LOOK_UP_COST_ROWS: usize = 3;
 /// The value of an item whose step is not held, and of a chain that has not reached a held step.
 pub(super) const NO_VALUE: u32 = u32::MAX;
 
@@ -88,10 +90,12 @@ impl Slab {
             }
             let items = &self.items.as_slice()[first_item..];
             let was_looked_up = is_looked_up;
+            // Each look-up thins the events, which pays off over several further steps.
+            let is_far_from_end = step + LOOK_UP_COST_ROWS < step_count;
             is_looked_up = step > 0
                 && step + 1 < step_count
                 && self.steps.takes_first_event(step + 1)
-                && (was_looked_up || user.get_series(step + 1).count_rows() > items.len());
+                && (is_far_from_end || user.get_series(step + 1).count_rows() > LOOK_UP_COST_ROWS * items.len());
             if is_looked_up {
                 self.predecessors.clear();
                 if was_looked_up {
