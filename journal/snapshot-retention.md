@@ -32,5 +32,12 @@ that commits during a merge is replayed against the merge's output before that i
 - A split by hard links alone never frees space, and a move would copy the other half too. Found by review. Layers with
   a third of their rows out of range are rewritten in the background.
 
-The model test (random commits, loads, merges, flushes, crashes, splits, joins and installs, with every retained
-snapshot checked after each of 40 steps) found no wrong snapshot in 1,500 seeds.
+- Chunk planning bisects the hash space for large users with row estimates that rounded up, so every hash appeared to
+  have one row per run. With more runs than a block has rows (tests use blocks of 12) every hash was a large user, and
+  the recursion overflowed the stack. The 25 default seeds missed it; long sweeps found it. Estimates now round down,
+  and the planner is a loop.
+
+The model test runs random commits, loads, merges, flushes, crashes, splits, joins and installs, and checks every
+retained snapshot after each of 40 steps. It found no wrong snapshot in 1,500 seeds. The suite caught each of five planted
+bugs: a run not synced, a directory not synced, inputs retired early, a load missed by a running merge, and backing files
+kept after a load replaced their rows.

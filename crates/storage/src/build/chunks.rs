@@ -26,10 +26,7 @@ impl BuildPlan<'_> {
     ) -> Result<()> {
         // The margin lets a chunk of above-average size still fit one block.
         let (row_count, chunk_rows) = (self.estimate_rows(range)?, (block_rows * 3 / 4).max(1));
-        let mut chunks = Vec::new();
-        range
-            .split(row_count.div_ceil(chunk_rows))
-            .try_for_each(|part| self.divide_range(part, block_rows, &mut chunks))?;
+        let chunks = self.plan_chunks(range.split(row_count.div_ceil(chunk_rows)), block_rows)?;
         table.reserve_rows(row_count.min(block_rows));
         let mut readers = self.open_readers(table, range)?;
         for chunk in chunks {
@@ -45,26 +42,27 @@ impl BuildPlan<'_> {
         Ok(())
     }
 
-    /// Appends the chunks of `range`: usually one, but a large user gets its own.
-    fn divide_range(&self, range: HashRange, block_rows: usize, chunks: &mut Vec<Chunk>) -> Result<()> {
-        let row_count = self.estimate_rows(range)?;
-        let large_hash = if row_count > block_rows { self.find_large_user(range, block_rows)? } else { None };
-        match large_hash {
-            Some(hash) => {
-                if hash > range.first {
-                    self.divide_range(HashRange::new(range.first, hash - 1), block_rows, chunks)?;
+    /// Returns the chunks of `ranges`: usually one for each, but a large user gets its own.
+    fn plan_chunks(&self, ranges: impl Iterator<Item = HashRange>, block_rows: usize) -> Result<Vec<Chunk>> {
+        let (mut pending_ranges, mut chunks) = (Vec::from_iter(ranges), Vec::new());
+        while let Some(range) = pending_ranges.pop() {
+            let row_count = self.estimate_rows(range)?;
+            let large_hash = if row_count > block_rows { self.find_large_user(range, block_rows)? } else { None };
+            match large_hash {
+                Some(hash) => {
+                    chunks.push(Chunk::LargeUser(hash));
+                    pending_ranges.extend((hash > range.first).then(|| HashRange::new(range.first, hash - 1)));
+                    pending_ranges.extend((hash < range.last).then(|| HashRange::new(hash + 1, range.last)));
                 }
-                chunks.push(Chunk::LargeUser(hash));
-                if hash < range.last {
-                    self.divide_range(HashRange::new(hash + 1, range.last), block_rows, chunks)?;
-                }
+                None if row_count > 2 * block_rows => pending_ranges.extend(range.split(2)),
+                None => chunks.push(Chunk::Users(range)),
             }
-            None if row_count > 2 * block_rows => {
-                range.split(2).try_for_each(|half| self.divide_range(half, block_rows, chunks))?;
-            }
-            None => chunks.push(Chunk::Users(range)),
         }
-        Ok(())
+        chunks.sort_unstable_by_key(|chunk| match *chunk {
+            Chunk::Users(range) => range.first,
+            Chunk::LargeUser(hash) => hash,
+        });
+        Ok(chunks)
     }
 
     /// Bisects `range`, which has more than `block_rows` rows, for a single hash that has as many.

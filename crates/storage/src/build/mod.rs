@@ -93,9 +93,6 @@ impl<'a> BuildPlan<'a> {
         options: &StoreOptions,
         directory: Option<&Directory>,
     ) -> Result<Option<(RunView, Option<Arc<RunFile>>)>> {
-        if self.estimate_rows(hash_range)? == 0 {
-            return Ok(None);
-        }
         let mut table = Table::new(self.properties.clone());
         let block_rows =
             options.block_rows.clamp(1, MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1));

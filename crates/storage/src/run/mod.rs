@@ -137,11 +137,12 @@ impl Run {
         (start..end).map(|index| Block::new(self, index))
     }
 
-    /// Estimates the number of rows in `range`. It is exact if no block straddles an end of the range.
+    /// Estimates the number of rows in `range`. It is exact if no block straddles an end of the range. Otherwise it
+    /// rounds down, so that a hash without rows never appears to have some, and 0 does not mean that there are none.
     pub(crate) fn estimate_rows(&self, range: HashRange) -> usize {
         let estimate_block = |info: &BlockInfo| {
             let overlap = info.hash_range().intersect(range).map_or(0, HashRange::width);
-            (info.event_count as u128 * overlap).div_ceil(info.hash_range().width()) as usize
+            (info.event_count as u128 * overlap / info.hash_range().width()) as usize
         };
         self.find_blocks(range).map(|block| estimate_block(block.info())).sum()
     }

@@ -151,6 +151,17 @@ fn run_that_is_written_in_several_appends_is_intact() -> Result<()> {
 }
 
 #[test]
+fn merge_of_more_runs_than_a_block_has_rows_terminates() -> Result<()> {
+    let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
+    for sequence in 1..=40 {
+        store.apply_live(sequence, &Schema::default(), &create_slices(sequence * 5..sequence * 5 + 5, 5)?)?;
+    }
+    store.compact()?;
+    assert_eq!(store.snapshot(40)?.count_events()?, 200);
+    Ok(())
+}
+
+#[test]
 fn abandoned_load_leaves_no_file() -> Result<()> {
     let (disk, store) = create_store_with_base(10, 2)?;
     let files = disk.list_all_files();
