@@ -90,6 +90,8 @@ pub struct Settings {
     pub export_page_event_count: u64,
     /// New segments, staged slices and replica copies are refused if they would leave less free disk space.
     pub reserved_disk_bytes: u64,
+    /// While this many scans run on a node, it forwards cacheable queries to where their duplicates can be shared.
+    pub forwarding_scan_count: usize,
     /// The options of every store.
     pub store: StoreOptions,
 }
@@ -116,6 +118,7 @@ impl Default for Settings {
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
             reserved_disk_bytes: 256 << 20,
+            forwarding_scan_count: 4,
             store: StoreOptions::default(),
         }
     }

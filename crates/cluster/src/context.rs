@@ -20,8 +20,8 @@ use crate::{NodeConfig, Settings};
 
 /// How long a peer is avoided after a failed call, in units of [`Settings::rpc_timeout`].
 const SUSPICION_TIMEOUT_FACTOR: u32 = 2;
-/// How long a read waits for the catalog before it settles for the local state.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout of [`Context::refresh_state`]. It outlasts a leader election.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Context {
     pub config: NodeConfig,
@@ -65,10 +65,12 @@ impl Context {
         self.rpc.register(move |request| handler(component.clone(), request));
     }
 
-    /// Returns a state with everything that any node has acknowledged or, without a quorum, the local state.
-    pub async fn refresh_state(&self) -> Arc<CatalogState> {
+    /// Returns a state with everything that any node has acknowledged, or fails quickly with `no_quorum`.
+    pub async fn refresh_state(&self) -> Result<Arc<CatalogState>> {
         let refreshed = tokio::time::timeout(REFRESH_TIMEOUT, self.catalog.read_linearizable()).await;
-        refreshed.ok().and_then(Result::ok).unwrap_or_else(|| self.catalog.get_state())
+        refreshed.ok().and_then(Result::ok).ok_or_else(|| {
+            Error::new(ErrorCode::NoQuorum, "this node's datasets may be out of date, and the catalog does not answer")
+        })
     }
 
     /// Subscribes to the catalog changes other than live commits.

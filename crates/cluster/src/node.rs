@@ -137,13 +137,14 @@ impl Node {
     /// what this node knows.
     pub async fn list_datasets(&self) -> Result<Vec<Arc<Dataset>>> {
         self.catalog().check_ready()?;
-        Ok(self.context.refresh_state().await.datasets.values().cloned().collect())
+        let state = self.context.refresh_state().await.unwrap_or_else(|_| self.catalog().get_state());
+        Ok(state.datasets.values().cloned().collect())
     }
 
-    /// Like [`Self::get_dataset`], but as current as [`Self::list_datasets`].
+    /// Returns a dataset with every property that any node has acknowledged. It requires a quorum.
     pub async fn refresh_dataset(&self, name: &str) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
-        self.context.refresh_state().await.get_dataset(name).cloned()
+        self.context.refresh_state().await?.get_dataset(name).cloned()
     }
 
     /// Answers `query_json` over a dataset. Dropping the future cancels the query on every node.

@@ -112,7 +112,7 @@ pub struct QueryStats {
     pub round_count: u64,
     /// The bytes of partial aggregates sent between nodes.
     pub bytes_sent: u64,
-    /// The size of the largest partial aggregate that one node sent.
+    /// The size of the largest partial aggregate that one node sent, summed over the rounds.
     pub largest_reply_bytes: u64,
 }
 

@@ -29,8 +29,8 @@ pub struct Epoch {
     pub watermark: Timestamp,
 }
 
-/// A snapshot that a majority of every partition's replicas has applied.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A snapshot that a majority of every partition's replicas has applied. Newer ones are greater.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PublishedSnapshot {
     /// The sequence of its epoch.
     pub sequence: Sequence,

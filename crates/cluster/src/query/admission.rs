@@ -3,7 +3,7 @@
 //! The limit is on the scanning node, not the coordinating one: any node coordinates, so only the scanning node sees
 //! all the demand for its cores. The engine shares those cores fairly among the admitted scans.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,14 +17,18 @@ use userseq_model::{Error, ErrorCode, Result};
 pub(super) const MAX_RUNNING_SCANS: usize = 8;
 /// Holds a burst of one query from every analyst.
 const MAX_QUEUED_SCANS: usize = 1024;
-/// New scans are refused while the oldest queued one has waited this long. A limit on delay, unlike one on length,
-/// suits cheap and expensive queries alike.
+/// New scans are refused while the oldest queued one has waited this long, which drains a standing queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+/// A scan is also refused if, at the recent rate, it would wait this long. That bounds what a burst adds to the queue
+/// before `MAX_QUEUE_DELAY` takes effect.
+const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(6);
+/// The number of recent admissions from the queue that give that rate.
+const RATE_SAMPLE_COUNT: usize = 64;
 
 /// How a scan is treated when all slots are taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Priority {
-    /// A duplicate of a scan that is running elsewhere. It is refused.
+    /// The share of another replica that is slow or busy. It is refused.
     Hedge,
     /// The first round of a query. It is queued, or refused if the queue is too slow.
     FirstRound,
@@ -41,6 +45,26 @@ pub(super) struct Admission {
 struct Queue {
     next_ticket: u64,
     arrival_times: BTreeMap<u64, Instant>,
+    /// For each recent admission from the queue, how long the scan was at its head.
+    head_waits: VecDeque<Duration>,
+    last_admission: Option<Instant>,
+}
+
+impl Queue {
+    fn record_admission(&mut self, ticket: u64) {
+        let head_since = self.arrival_times.get(&ticket).copied().max(self.last_admission);
+        if self.head_waits.len() == RATE_SAMPLE_COUNT {
+            self.head_waits.pop_front();
+        }
+        // The cap keeps one long stall from refusing scans after it has ended.
+        self.head_waits.extend(head_since.map(|since| since.elapsed().min(MAX_QUEUE_DELAY)));
+        self.last_admission = Some(Instant::now());
+    }
+
+    fn estimate_delay(&self) -> Duration {
+        let mean_wait = self.head_waits.iter().sum::<Duration>() / self.head_waits.len().max(1) as u32;
+        mean_wait * self.arrival_times.len() as u32
+    }
 }
 
 /// Removes a scan from the queue when it gets a slot or is cancelled.
@@ -60,6 +84,10 @@ impl Admission {
         Self { slots: Semaphore::new(MAX_RUNNING_SCANS).into(), queue: Mutex::default() }
     }
 
+    pub fn count_running_scans(&self) -> usize {
+        MAX_RUNNING_SCANS - self.slots.available_permits()
+    }
+
     /// Waits until a scan may run. The slot, if the scan got one, is free again when the result is dropped.
     pub async fn admit(&self, priority: Priority) -> Result<Option<OwnedSemaphorePermit>> {
         match (self.slots.clone().try_acquire_owned(), priority) {
@@ -67,8 +95,10 @@ impl Admission {
             (Err(_), Priority::Hedge) => Err(Error::new(ErrorCode::Overloaded, "no scan slot is free")),
             (Err(_), Priority::LaterRound) => Ok(None),
             (Err(_), Priority::FirstRound) => {
-                let _entry = self.enqueue()?;
-                Ok(self.slots.clone().acquire_owned().await.ok())
+                let entry = self.enqueue()?;
+                let slot = self.slots.clone().acquire_owned().await;
+                self.queue.lock().record_admission(entry.ticket);
+                Ok(slot.ok())
             }
         }
     }
@@ -77,7 +107,7 @@ impl Admission {
         let mut queue = self.queue.lock();
         let scan_count = queue.arrival_times.len();
         let delay = queue.arrival_times.values().next().map_or(Duration::ZERO, Instant::elapsed);
-        if scan_count >= MAX_QUEUED_SCANS || delay >= MAX_QUEUE_DELAY {
+        if scan_count >= MAX_QUEUED_SCANS || delay >= MAX_QUEUE_DELAY || queue.estimate_delay() >= MAX_EXPECTED_DELAY {
             let message = format!("{scan_count} scans are queued, the oldest for {:.1} s", delay.as_secs_f64());
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
@@ -125,6 +155,19 @@ mod tests {
         slots.pop();
         slots.push(queued.await.unwrap());
         assert_eq!(try_admit(&admission, Priority::FirstRound), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_is_cut_at_the_expected_delay() {
+        let admission = Admission::new();
+        let mut slots = fill_slots(&admission).await;
+        let release_slot = async {
+            tokio::time::sleep(MAX_EXPECTED_DELAY / 10).await;
+            slots.pop();
+        };
+        let (_slot, _) = tokio::join!(admission.admit(Priority::FirstRound), release_slot);
+        let mut burst: Vec<_> = (0..15).map(|_| Box::pin(admission.admit(Priority::FirstRound))).collect();
+        assert_eq!(burst.iter_mut().filter_map(|scan| scan.now_or_never()).count(), 5);
     }
 
     #[tokio::test(start_paused = true)]

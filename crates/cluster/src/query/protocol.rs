@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,9 @@ use userseq_runtime::{NodeId, Request, frame};
 
 use super::admission::Priority;
 use super::plan::coalesce_ranges;
+
+/// Calls end with their query or when the peer stops answering probes, so they need no timeout of their own.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// One round of one query over one snapshot.
 #[derive(Clone, Serialize, Deserialize)]

@@ -54,6 +54,10 @@ impl Scanner {
         }
     }
 
+    pub fn count_running_scans(&self) -> usize {
+        self.admission.count_running_scans()
+    }
+
     /// Scans `ranges`, or refuses unless this node holds exactly the round's snapshot of all of them.
     pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
         let sources = self.pin_sources(round, ranges).await?;

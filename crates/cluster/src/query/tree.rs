@@ -22,11 +22,9 @@ use userseq_runtime::{NodeId, Peer, Rpc};
 use super::admission::Priority;
 use super::health::{ABANDON_SILENCE, FAILOVER_SILENCE, HealthMonitor};
 use super::plan::{Call, Rank, ReplicaGroup, coalesce_ranges, plan_calls};
-use super::protocol::{Aggregate, Failure, Gather, Round};
+use super::protocol::{Aggregate, CALL_TIMEOUT, Failure, Gather, Round};
 use super::scanner::Scanner;
 
-/// Calls end with their query or when the peer stops answering probes, so they need no timeout of their own.
-const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A call is hedged when it has taken this many times as long as the median of its siblings.
 const HEDGE_DELAY_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -37,8 +35,8 @@ type Exclusions = BTreeMap<NodeId, Error>;
 pub(super) struct Tree {
     rpc: Rpc,
     catalog: Catalog,
-    scanner: Scanner,
-    health: HealthMonitor,
+    pub scanner: Scanner,
+    pub health: HealthMonitor,
 }
 
 impl Tree {
@@ -145,7 +143,10 @@ impl Tree {
         };
         let failover = async {
             let reason = self.wait_until_failed(&call.peer, &node_error, FAILOVER_SILENCE).await;
-            let outcome = self.gather(round, &call.ranges, exclude_peer(exclusions, &call.peer, reason)).await;
+            // Queueing the ranges of a busy replica on other busy ones would only move them out of the page cache.
+            let priority = if reason.code == ErrorCode::Overloaded { Priority::Hedge } else { round.priority };
+            let round = Round { priority, ..round.clone() };
+            let outcome = self.gather(&round, &call.ranges, exclude_peer(exclusions, &call.peer, reason)).await;
             if outcome.is_err() {
                 self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE).await;
             }

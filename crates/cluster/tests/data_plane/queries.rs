@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
+use userseq_cluster::NodeConfig;
 use userseq_model::{ErrorCode, Query, QueryResponse, Result, compare_results};
 use userseq_reference::Dataset;
 
@@ -13,9 +14,13 @@ use crate::harness::{Cluster, DATASET, create_config, create_schema, wait_until}
 const COUNT: &str = r#""type": "count", "breakdown": ["event_type"]"#;
 const PATHS: &str = r#""type": "paths", "anchor": {}, "label": "version", "limit": 2"#;
 
-/// Starts a cluster whose events are visible on every node.
 async fn start_cluster(node_count: usize) -> Cluster {
-    let mut cluster = Cluster::start(node_count, create_config()).await;
+    start_cluster_with(node_count, create_config()).await
+}
+
+/// Starts a cluster whose events are visible on every node.
+async fn start_cluster_with(node_count: usize, config: NodeConfig) -> Cluster {
+    let mut cluster = Cluster::start(node_count, config).await;
     for first_id in [0, 200, 400] {
         cluster.ingest(0, first_id..first_id + 200).await;
     }
@@ -68,6 +73,8 @@ async fn the_last_replica_answers_without_a_quorum_and_reports_the_lag() {
     sleep(Duration::from_secs(20)).await;
     let response = run_query(&cluster, 2, COUNT).await.unwrap();
     assert!(response.lag_seconds >= 20.0 && response.stats.event_count == 600);
+    // The dataset might exist by now, so this must not be a permanent error.
+    assert_eq!(cluster.node(2).query("new", "{}").await.unwrap_err().code, ErrorCode::NoQuorum);
     cluster.shut_down().await;
 }
 
@@ -151,6 +158,22 @@ async fn identical_concurrent_queries_share_one_execution_unless_cache_is_false(
 }
 
 #[tokio::test(start_paused = true)]
+async fn busy_nodes_share_identical_queries_and_survive_the_node_that_runs_them() {
+    let mut config = create_config();
+    config.settings.forwarding_scan_count = 0;
+    let cluster = start_cluster_with(3, config).await;
+    let responses = try_join_all((0..3).map(|index| run_query(&cluster, index, COUNT))).await.unwrap();
+    // Measured CPU time identifies an execution.
+    assert!(responses.iter().all(|response| response.stats.cpu_seconds == responses[0].stats.cpu_seconds));
+
+    block_link(&cluster, 0, 1);
+    block_link(&cluster, 0, 2);
+    let queries: Vec<String> = (1..=20).map(|limit| format!(r#"{COUNT}, "limit": {limit}, "timeout": "3s""#)).collect();
+    try_join_all(queries.iter().map(|fields| run_query(&cluster, 0, fields))).await.unwrap();
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_query_does_not_join_an_execution_older_than_a_returned_snapshot() {
     let mut cluster = start_cluster(3).await;
     let node = cluster.node(0).clone();
@@ -168,7 +191,7 @@ async fn a_query_does_not_join_an_execution_older_than_a_returned_snapshot() {
 
 #[tokio::test(start_paused = true)]
 async fn a_query_over_its_memory_budget_is_refused() {
-    let config = userseq_cluster::NodeConfig { memory_limit: Some(64), ..create_config() };
+    let config = NodeConfig { memory_limit: Some(64), ..create_config() };
     let mut cluster = Cluster::start(1, config).await;
     let sequence = cluster.ingest(0, 0..200).await;
     let error = run_query(&cluster, 0, &format!(r#"{COUNT}, "min_snapshot": {sequence}"#)).await.unwrap_err();

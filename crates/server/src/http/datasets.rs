@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_model::Property;
+use userseq_model::{ErrorCode, Property};
 
 use super::ApiState;
 use super::access::{Caller, DatasetAccess};
@@ -20,7 +20,10 @@ pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Calle
 
 pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Dataset>> {
     let name = access.authorize(Role::Read)?;
-    let dataset = api.node.refresh_dataset(name).await?;
+    let dataset = match api.node.refresh_dataset(name).await {
+        Err(error) if error.code == ErrorCode::NoQuorum => api.node.get_dataset(name).await?,
+        outcome => outcome?,
+    };
     Ok(Json(Dataset::from_schema(name, &dataset.schema)))
 }
 

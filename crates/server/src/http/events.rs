@@ -63,7 +63,7 @@ pub(super) async fn parse_events(
         Err(error) => error,
         batches => return batches,
     };
-    let current = api.node.refresh_dataset(&dataset.name).await?;
+    let current = api.node.refresh_dataset(&dataset.name).await.map_err(|failure| failure.with_context(&error))?;
     if current == *dataset { Err(error) } else { parse_with_schema(api, current, format, bytes).await }
 }
 
