@@ -88,7 +88,7 @@ pub struct Settings {
     pub download_chunk_bytes: usize,
     /// The approximate number of events that an export reads per request.
     pub export_page_event_count: u64,
-    /// New segments, staged slices and replica copies are refused if they would leave less free disk space.
+    /// The disk space that must stay free besides the room for flushes, for new data to be accepted.
     pub reserved_disk_bytes: u64,
     /// While this many scans run on a node, it forwards cacheable queries to where their duplicates can be shared.
     pub forwarding_scan_count: usize,
@@ -114,11 +114,11 @@ impl Default for Settings {
             straggler_timeout: Duration::from_secs(30),
             flush_interval: Duration::from_secs(45),
             scrub_interval: Duration::from_secs(12 * 3600),
-            repair_bytes_per_second: 250_000_000,
+            repair_bytes_per_second: 1_000_000_000,
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
-            reserved_disk_bytes: 256 << 20,
             forwarding_scan_count: 4,
+            reserved_disk_bytes: 64 << 20,
             store: StoreOptions::default(),
         }
     }

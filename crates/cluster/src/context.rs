@@ -16,6 +16,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, NodeId, Request, Rpc};
 use userseq_storage::{Disk, StorageError};
 
+use crate::space::PendingBytes;
 use crate::{NodeConfig, Settings};
 
 /// How long a peer is avoided after a failed call, in units of [`Settings::rpc_timeout`].
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub rpc: Rpc,
     pub catalog: Catalog,
     pub disk: Arc<dyn Disk>,
+    pub pending_bytes: PendingBytes,
     /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
     changes: watch::Sender<()>,
     /// The time of the last failed call to each peer that has not answered since.
@@ -37,7 +39,15 @@ pub(crate) struct Context {
 impl Context {
     pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
         let (changes, failed_calls) = (watch::Sender::new(()), Mutex::default());
-        let context = Arc::new(Self { config, rpc, catalog, disk, changes, failed_calls });
+        let context = Arc::new(Self {
+            config,
+            rpc,
+            catalog,
+            disk,
+            pending_bytes: PendingBytes::default(),
+            changes,
+            failed_calls,
+        });
         context.environment().spawn(context.clone().forward_changes());
         context
     }
@@ -93,7 +103,10 @@ impl Context {
             self.changes.send_replace(());
             let has_changed =
                 |state: &CatalogState| get_key(state) != get_key(&previous) || !state.loads.ptr_eq(&previous.loads);
-            previous = self.catalog.wait_until(has_changed).await;
+            let state = self.catalog.wait_until(has_changed).await;
+            // A node that has come back deserves a new attempt.
+            self.failed_calls.lock().retain(|node_id, _| state.members.get(node_id) == previous.members.get(node_id));
+            previous = state;
         }
     }
 
@@ -177,23 +190,6 @@ impl Context {
             })
         };
         self.environment().run_blocking(guarded_job).await
-    }
-
-    /// Returns the free space of the disk.
-    pub async fn read_available_bytes(self: &Arc<Self>) -> Result<u64> {
-        Ok(self.run_storage_job(|context| context.disk.available_bytes().map_err(with_path(""))).await?)
-    }
-
-    /// Fails with `overloaded` unless `byte_count` more bytes leave [`Settings::reserved_disk_bytes`] free.
-    pub async fn check_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<()> {
-        let available_bytes = self.read_available_bytes().await?;
-        let required_bytes = byte_count + self.settings().reserved_disk_bytes;
-        if available_bytes < required_bytes {
-            let address = self.rpc.address();
-            let message = format!("the disk of {address} has {available_bytes} free bytes and needs {required_bytes}");
-            return Err(Error::new(ErrorCode::Overloaded, message));
-        }
-        Ok(())
     }
 }
 

@@ -23,6 +23,7 @@ mod node;
 mod query;
 mod replica;
 mod slices;
+mod space;
 mod status;
 
 pub use config::{NodeConfig, Settings};

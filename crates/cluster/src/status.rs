@@ -67,17 +67,21 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
         Some((member.peer.id, progress.ok()?.ok()?))
     });
     let reports: Reports = join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let state = context.catalog.get_state();
     let is_listed = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
     let mut members: Vec<&Member> = state.members.values().filter(is_listed).collect();
     members.sort_by_key(|member| member.join_order);
     let active_count = members.iter().filter(|member| member.lifecycle == Lifecycle::Active).count();
-    let replica_counts = count_current_replicas(&state, &reports);
-    let count_partitions_below = |limit: usize| replica_counts.iter().filter(|count| **count < limit).count() as u64;
+    // A node that did not answer may be rebuilding, but its partitions are not known to be unavailable.
+    let (confirmed_counts, possible_counts) =
+        (count_current_replicas(&state, &reports, false), count_current_replicas(&state, &reports, true));
+    let count_partitions_below =
+        |counts: &[usize], limit: usize| counts.iter().filter(|count| **count < limit).count() as u64;
     ClusterStatus {
         nodes: members.iter().map(|member| describe_node(&state, member, &reports)).collect(),
-        partition_count: replica_counts.len() as u64,
-        under_replicated_partitions: count_partitions_below(active_count.min(REPLICA_COUNT)),
-        unavailable_partitions: count_partitions_below(1),
+        partition_count: state.placement.partitions.len() as u64,
+        under_replicated_partitions: count_partitions_below(&confirmed_counts, active_count.min(REPLICA_COUNT)),
+        unavailable_partitions: count_partitions_below(&possible_counts, 1),
         snapshot: state.published.sequence,
         watermark: state.published.watermark,
     }
@@ -86,14 +90,14 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
 type Reports = BTreeMap<NodeId, Progress>;
 
 /// Returns, per partition, the replicas that are up and do not report that they are starting or being rebuilt.
-fn count_current_replicas(state: &CatalogState, reports: &Reports) -> Vec<usize> {
+fn count_current_replicas(state: &CatalogState, reports: &Reports, counts_silent_nodes: bool) -> Vec<usize> {
     let counts = state.placement.partitions.iter().map(|partition| {
         let is_current = |node_id: &&NodeId| {
             let is_intact = |report: &Progress| {
                 let range = report.find_range(partition.range);
                 range.is_some_and(|range| !range.is_recovering && range.applied_sequence >= state.log_floor)
             };
-            state.is_up(**node_id) && reports.get(node_id).is_none_or(is_intact)
+            state.is_up(**node_id) && reports.get(node_id).map_or(counts_silent_nodes, is_intact)
         };
         partition.replicas.iter().filter(is_current).count()
     });

@@ -19,6 +19,8 @@ pub struct NodeConfig {
     pub thread_count: Option<usize>,
     /// The memory that the node may use, in bytes.
     pub memory_limit: Option<u64>,
+    /// The bytes per second at which the node copies data from its peers. `None` selects the default.
+    pub repair_rate: Option<u64>,
     /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
     pub secret_file: Option<PathBuf>,
 }
@@ -34,6 +36,7 @@ impl NodeConfig {
             zone: "default".to_owned(),
             thread_count: None,
             memory_limit: None,
+            repair_rate: None,
             secret_file: None,
         }
     }

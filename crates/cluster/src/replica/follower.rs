@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use userseq_catalog::{CatalogState, Commit, Dataset, LoadId, Segment, Sequence};
-use userseq_model::HashRange;
+use userseq_model::{Error, HashRange, Result};
 use userseq_storage::{Slice, StorageError};
 
 use super::Replicas;
@@ -57,7 +57,7 @@ impl Replicas {
         }
     }
 
-    /// Applies `segments`, or pauses and applies nothing if one of them cannot be read now.
+    /// Applies `segments`, or pauses and applies nothing if they cannot be read or stored now.
     async fn apply_segments(
         &self,
         state: Arc<CatalogState>,
@@ -66,13 +66,12 @@ impl Replicas {
         sequence: Sequence,
         segments: Vec<Arc<Segment>>,
     ) -> Result<(), StorageError> {
-        let pieces = match self.files.fetch_segments(&state, &segments, store.hash_range()).await {
-            Ok(pieces) => pieces,
-            Err(error) => {
-                tracing::debug!("{} is waiting for the log: {error}", store.key());
-                self.context.sleep_before_retry().await;
-                return Ok(());
-            }
+        let has_segments = !segments.is_empty();
+        let pieces = if has_segments { self.fetch_pieces(&state, store, &segments).await } else { Ok(Vec::new()) };
+        let Ok(pieces) = pieces.inspect_err(|error| tracing::debug!("{} cannot follow the log: {error}", store.key()))
+        else {
+            self.context.sleep_before_retry().await;
+            return Ok(());
         };
         let epoch = state.epochs.get(&sequence).copied();
         let apply = move |store: &OpenStore| {
@@ -83,8 +82,29 @@ impl Replicas {
         store.run_job(&self.context, apply).await?;
         drop(permit);
         self.notify_change();
-        store.memory_merge_request.notify_one();
-        self.limit_memory(store).await
+        if has_segments {
+            store.memory_merge_request.notify_one();
+            self.limit_memory(store).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_pieces(
+        &self,
+        state: &CatalogState,
+        store: &OpenStore,
+        segments: &[Arc<Segment>],
+    ) -> Result<Vec<Piece>> {
+        self.context.check_flush_space().await.inspect_err(|error| self.handle_full_disk(store, error))?;
+        self.files.fetch_segments(state, segments, store.hash_range()).await
+    }
+
+    /// Takes the node out of service if `store` has no room for its next commit and the other replicas have gone on,
+    /// because it would hold the log floor until their disks are full too. While they wait as well, it still answers.
+    pub(super) fn handle_full_disk(&self, store: &OpenStore, error: &Error) {
+        if store.applied_sequence() < self.context.catalog.get_state().published.sequence {
+            self.context.catalog.take_out_of_service(&error.message);
+        }
     }
 
     /// Applies a committed load, or waits briefly and applies nothing if it is not prepared yet.
@@ -96,7 +116,7 @@ impl Replicas {
         load_id: LoadId,
     ) -> Result<(), StorageError> {
         let epoch = state.epochs.get(&sequence).copied();
-        let Some(load) = self.take_prepared_load(store, load_id).await else { return Ok(()) };
+        let Some(load) = self.wait_for_prepared_load(store, load_id).await else { return Ok(()) };
         let apply = move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_load(sequence, load));
         store.run_job(&self.context, apply).await?;
         self.notify_change();

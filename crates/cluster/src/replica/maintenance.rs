@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::Request;
-use userseq_storage::{StorageError, Store};
+use userseq_storage::StorageError;
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Replica};
@@ -36,13 +35,11 @@ impl Replicas {
         replica: &Replica,
         store: &Arc<OpenStore>,
     ) -> Result<Infallible, Interruption> {
-        let (limits, memory_request, disk_request) =
-            (&self.limits, &store.memory_merge_request, &store.disk_merge_request);
         let Err(error) = tokio::select! {
             biased;
             result = self.flush_periodically(store) => result,
-            result = self.merge_on_request(store, memory_request, &limits.memory_merges, Store::merge_memory_layers) => result,
-            result = self.merge_on_request(store, disk_request, &limits.disk_merges, Store::merge_disk_layers) => result,
+            result = self.merge_in_memory(store) => result,
+            result = self.merge_on_disk(store) => result,
             never = self.release_snapshots(replica, store) => Ok(never),
             result = self.scrub_periodically(store) => result,
         };
@@ -78,19 +75,29 @@ impl Replicas {
         Ok(())
     }
 
-    async fn merge_on_request(
-        &self,
-        store: &Arc<OpenStore>,
-        request: &Notify,
-        limit: &Semaphore,
-        merge: fn(&Store) -> Result<bool, StorageError>,
-    ) -> Result<Infallible, StorageError> {
+    /// Runs the short merges, which must not queue behind the long ones.
+    async fn merge_in_memory(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            let permit = limit.acquire().await;
-            let has_merged = store.run_job(&self.context, move |store| merge(store)).await?;
+            let permit = self.limits.memory_merges.acquire().await;
+            let has_merged = store.run_job(&self.context, |store| store.merge_memory_layers()).await?;
             drop(permit);
             if !has_merged {
-                request.notified().await;
+                store.memory_merge_request.notified().await;
+            }
+        }
+    }
+
+    /// Merges flushed layers and swaps the base. Without room to rewrite the store, it waits for the next flush.
+    async fn merge_on_disk(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        loop {
+            let permit = self.limits.disk_merges.acquire().await;
+            let has_merged = match self.context.reserve_disk_space(store.statistics().disk_bytes).await {
+                Ok(_reservation) => store.run_job(&self.context, |store| store.merge_disk_layers()).await?,
+                Err(_) => false,
+            };
+            drop(permit);
+            if !has_merged {
+                store.disk_merge_request.notified().await;
             }
         }
     }
@@ -132,8 +139,12 @@ impl Replicas {
 
     async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
         let _permit = self.limits.disk_merges.acquire().await;
+        let _reservation = self.context.reserve_disk_space(store.statistics().disk_bytes).await?;
         let result = store.run_job(&self.context, |store| store.compact()).await;
-        result.inspect_err(|error| replica.report_damage(store, error.to_string()))?;
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
+            replica.report_damage(store, error.to_string());
+        }
+        result?;
         self.notify_change();
         Ok(store.hash_range())
     }

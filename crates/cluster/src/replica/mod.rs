@@ -223,8 +223,15 @@ impl Replicas {
                     None => return,
                 },
             };
-            let interruption = self.run_store(&replica, &store).await;
-            replica.report_damage(&store, interruption.to_string());
+            match self.run_store(&replica, &store).await {
+                Interruption::Storage(StorageError::Io { .. }) => return,
+                // Every replica would fail alike, so discarding the store could leave no copy to answer from.
+                Interruption::Storage(error) if !error.is_corruption() => {
+                    tracing::error!("the replica of {} is stalled: {error}", replica.key);
+                    tokio::time::sleep(self.context.settings().rpc_timeout).await;
+                }
+                interruption => replica.report_damage(&store, interruption.to_string()),
+            }
             self.notify_change();
         }
     }

@@ -8,14 +8,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus};
-use userseq_model::{HashRange, Result};
+use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::Request;
-use userseq_storage::{PreparedLoad, StorageError};
+use userseq_storage::{PreparedLoad, Slice, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, Replica};
 use crate::context::wait_for;
 use crate::slices::FetchError;
+use crate::space::Reservation;
 
 /// Asks how far the recipient's replicas have come with a sealed load. It waits briefly for all of them to finish.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +36,8 @@ impl Replicas {
         replica: &Replica,
         store: &Arc<OpenStore>,
     ) -> Result<Infallible, Interruption> {
+        // After an interruption, a load that was taken is gone.
+        store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken));
         let mut changes = self.context.watch_changes();
         loop {
             changes.mark_unchanged();
@@ -53,6 +56,8 @@ impl Replicas {
                     has_failed |= matches!(preparation, Preparation::Failed(_));
                     store.preparations.lock().insert(load.id, preparation);
                     self.notify_change();
+                } else if load.status == LoadStatus::Sealed {
+                    self.update_load(store, load.id).await?;
                 }
             }
             if has_failed {
@@ -63,34 +68,62 @@ impl Replicas {
         }
     }
 
+    /// Fails only if the store or the disk is unusable. A load that cannot be prepared must not stop the follower.
     async fn prepare_load(&self, store: &Arc<OpenStore>, load: &Load) -> Result<Preparation, StorageError> {
         let _permit = self.limits.preparations.acquire().await;
-        let slices = match self.files.fetch_load(load, store.hash_range()).await {
-            Ok(slices) => slices,
+        let (slices, _reservation) = match self.gather_slices(store, load).await {
+            Ok(input) => input,
             Err(error) => return Ok(Preparation::Failed(error)),
         };
-        let byte_count = slices.iter().map(|slice| slice.as_bytes().len() as u64).sum();
-        if let Err(error) = self.context.check_disk_space(byte_count).await {
-            return Ok(Preparation::Failed(error.into()));
-        }
         let state = self.context.catalog.get_state();
         let dataset = state.get_dataset_by_id(load.dataset_id).expect("datasets are never removed").clone();
         drop(state);
-        let prepare = move |store: &OpenStore| store.prepare_load(&dataset.schema, &slices);
-        store.run_job(&self.context, prepare).await.map(Preparation::Prepared)
+        match store.run_job(&self.context, move |store| store.prepare_load(&dataset.schema, &slices)).await {
+            Ok(load) => Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes }),
+            Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
+            Err(error) => Ok(Preparation::Failed(Error::from(error).into())),
+        }
+    }
+
+    /// Returns the slices of `load` for `store`, and the disk space for their runs.
+    async fn gather_slices(&self, store: &OpenStore, load: &Load) -> Result<(Vec<Slice>, Reservation), FetchError> {
+        let range = store.hash_range();
+        let slices_with_room = async {
+            let slices = self.files.fetch_load(load, range).await?;
+            let estimate_bytes = |slice: &Slice| {
+                let share = range.width() as f64 / slice.hash_range().width() as f64;
+                (slice.as_bytes().len() as f64 * share.min(1.0)) as u64
+            };
+            let byte_count = slices.iter().map(estimate_bytes).sum();
+            self.context.check_disk_space(byte_count).await?;
+            Ok((slices, byte_count))
+        };
+        let (slices, byte_count) = slices_with_room.await.inspect_err(|error| match (error, load.status) {
+            (FetchError::Failed(error), LoadStatus::Committed(sequence))
+                if error.code == ErrorCode::Overloaded && sequence == store.applied_sequence() + 1 =>
+            {
+                self.handle_full_disk(store, error);
+            }
+            _ => {}
+        })?;
+        Ok((slices, self.context.reserve_disk_space(byte_count).await?))
+    }
+
+    /// Probes the layers that flushes and merges have written while a prepared load waits for the other partitions.
+    /// The commit, during which live events wait, then probes only the newest epochs.
+    async fn update_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<(), StorageError> {
+        let written_bytes = store.statistics().written_bytes;
+        if let Some(mut load) = store.take_prepared_load(load_id, |probed_bytes| probed_bytes != written_bytes) {
+            let load = store.run_job(&self.context, move |store| store.update_load(&mut load).map(|()| load)).await?;
+            store.preparations.lock().insert(load_id, Preparation::Prepared { load, written_bytes });
+            self.notify_change();
+        }
+        Ok(())
     }
 
     /// Hands a prepared load to the follower. Returns `None` after a short wait, so that it can re-read the log floor.
-    pub(super) async fn take_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
-        let take_load = || {
-            let mut preparations = store.preparations.lock();
-            let preparation = preparations.get_mut(&load_id)?;
-            match std::mem::replace(preparation, Preparation::Taken) {
-                Preparation::Prepared(load) => return Some(load),
-                other => *preparation = other,
-            }
-            None
-        };
+    pub(super) async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
+        let take_load = || store.take_prepared_load(load_id, |_| true);
         tokio::time::timeout(self.context.settings().retry_interval, wait_for(&self.changes, take_load)).await.ok()
     }
 
@@ -108,7 +141,7 @@ impl Replicas {
         let Some(load) = self.context.catalog.get_state().loads.get(&load_id).cloned() else { return Vec::new() };
         let get_outcome = |replica: &Replica| match replica.get_store()?.preparations.lock().get(&load_id)? {
             Preparation::Failed(error) => Some(Err(error.clone())),
-            Preparation::Prepared(_) | Preparation::Taken => Some(Ok(())),
+            Preparation::Prepared { .. } | Preparation::Taken => Some(Ok(())),
         };
         let table = self.get_table();
         let replicas = table.iterate_replicas(load.dataset_id, HashRange::FULL);

@@ -98,6 +98,7 @@ impl Replicas {
         // A recovering replica holds the log floor. One that can never finish would fill the disks of the others.
         let room = context.check_disk_space(download.count_bytes()).await;
         room.inspect_err(|error| context.catalog.take_out_of_service(&format!("{key} cannot be copied: {error}")))?;
+        let _reservation = context.reserve_disk_space(download.count_bytes()).await?;
 
         // Every job carries the directory with the installer, because it may outlive this task.
         let directory = self.directories.allocate(context, key);

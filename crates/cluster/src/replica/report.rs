@@ -4,6 +4,7 @@
 //! capped at the newest epoch of the state from which the datasets were listed, and later datasets are empty there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Progress, RangeProgress};
@@ -12,6 +13,9 @@ use userseq_model::{HashRange, Result};
 use super::state::ReplicaKey;
 use super::{Replicas, Table};
 use crate::status::ReadProgress;
+
+/// Replicas finish an epoch at nearly the same time. One report covers all that finish within this interval.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Replicas {
     pub(super) async fn report_progress(self: Arc<Self>) {
@@ -34,6 +38,11 @@ impl Replicas {
             if self.is_started() {
                 self.context.catalog.report_progress(self.describe_progress(available_bytes));
             }
+            let table = self.get_table();
+            let stores = table.replicas.values().filter_map(|replica| replica.get_store());
+            self.context.set_unflushed_bytes(stores.map(|store| store.statistics().memory_bytes).sum());
+            drop(table);
+            tokio::time::sleep(MIN_REPORT_INTERVAL).await;
         }
     }
 

@@ -81,8 +81,9 @@ impl Replica {
 pub(super) enum Preparation {
     /// The last attempt could not read the staged slices or had no room for the runs.
     Failed(FetchError),
-    Prepared(PreparedLoad),
-    /// The follower has taken the prepared load.
+    /// The load has probed the layers that existed when the store had written `written_bytes`.
+    Prepared { load: PreparedLoad, written_bytes: u64 },
+    /// The prepared load is being updated or applied.
     Taken,
 }
 
@@ -114,6 +115,17 @@ impl OpenStore {
             store,
             directory,
         })
+    }
+
+    /// Removes a prepared load, if `condition` holds for its `written_bytes`.
+    pub fn take_prepared_load(&self, load_id: LoadId, condition: impl Fn(u64) -> bool) -> Option<PreparedLoad> {
+        let mut preparations = self.preparations.lock();
+        let preparation = preparations.get_mut(&load_id)?;
+        match std::mem::replace(preparation, Preparation::Taken) {
+            Preparation::Prepared { load, written_bytes } if condition(written_bytes) => return Some(load),
+            other => *preparation = other,
+        }
+        None
     }
 
     pub fn key(&self) -> ReplicaKey {

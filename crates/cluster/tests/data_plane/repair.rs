@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
+use userseq_model::ErrorCode;
+use userseq_reference::{Commit, CommitKind};
 use userseq_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
@@ -148,5 +150,29 @@ async fn a_cluster_grows_from_one_node_and_shrinks_again_under_writes() {
         cluster.cut_power(index).await;
     }
     cluster.load(8, 0..100).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_fills_every_disk_is_refused_and_queries_continue() {
+    let mut config = create_config();
+    config.settings.reserved_disk_bytes = 200_000;
+    let mut cluster = Cluster::start(3, config).await;
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(Some(400_000)));
+    let (mut first_id, mut refusal_count) = (0, 0);
+    while refusal_count < 50 {
+        let batches = vec![create_batch(first_id..first_id + 500, 0)];
+        match cluster.node(0).ingest(DATASET, batches.clone(), None).await {
+            Ok(receipt) => cluster.commits.push(Commit { sequence: receipt.sequence, kind: CommitKind::Live, batches }),
+            Err(error) if error.code == ErrorCode::Overloaded => refusal_count += 1,
+            Err(error) => panic!("expected `overloaded`: {error}"),
+        }
+        first_id += 500;
+        sleep(Duration::from_millis(500)).await;
+    }
+    cluster.check_events().await;
+    assert!((0..3).all(|index| cluster.node(index).check_ready().is_ok()));
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(None));
+    cluster.ingest(1, 0..first_id).await;
     cluster.check_events().await;
 }

@@ -82,9 +82,15 @@ impl Store {
             runs: runs.into_iter().map(LayerRun::new).collect(),
             replaced_rows: BTreeMap::new(),
         };
-        let layers = load.list_unprobed_layers(&self.state.lock());
-        load.probe_layers(layers, self.options.parallelism)?;
+        self.update_load(&mut load)?;
         Ok(load)
+    }
+
+    /// Finds the rows that `load`, prepared by this store, replaces in the layers that have appeared since.
+    /// Calling it after flushes and merges keeps [`Self::apply_load`] short however long the commit takes to come.
+    pub fn update_load(&self, load: &mut PreparedLoad) -> Result<()> {
+        let layers = load.list_unprobed_layers(&self.state.lock());
+        load.probe_layers(layers, self.options.parallelism)
     }
 
     /// Commits `load` at `sequence`, after all earlier commits were applied. From that snapshot on its events replace

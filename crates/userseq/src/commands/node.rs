@@ -39,6 +39,9 @@ pub struct NodeArguments {
     /// The memory that the node may use, such as 512MiB or 64GB
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
+    /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
+    #[arg(long, value_name = "SIZE")]
+    repair_rate: Option<ByteSize>,
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -61,6 +64,7 @@ impl NodeArguments {
             zone: self.zone,
             thread_count: self.threads.map(usize::from),
             memory_limit: self.memory_limit.map(|size| size.as_u64()),
+            repair_rate: self.repair_rate.map(|size| size.as_u64()),
             secret_file: self.secret_file,
         };
         let mut signals = TerminationSignals::install()?;
