@@ -33,6 +33,15 @@ impl Session {
         Ok(())
     }
 
+    /// Waits until the watermark of `node` has passed the present in every dataset.
+    pub async fn wait_until_current(&self, node: &Node) -> Result<()> {
+        let now = get_wall_time();
+        for dataset_index in 0..self.datasets.len() {
+            self.wait_for_response(dataset_index, node, |response| response.watermark > now).await?;
+        }
+        Ok(())
+    }
+
     /// Commits a live batch and a bulk load, and waits until each of `nodes` shows both.
     pub async fn wait_for_progress(&self, nodes: &[Node]) -> Result<()> {
         let dataset_index = self.pick_dataset();

@@ -98,6 +98,8 @@ struct Injection<'a> {
 /// Injects `fault` for at least `duration`. An error means that the cluster did not behave or recover as promised.
 pub fn inject_fault(fault: Fault, duration: Duration, cluster: &mut LocalCluster, workload: &Workload) -> Result<()> {
     let session = &*workload.session;
+    // What was written before the fault is visible before it, so that the fault is not charged with that delay.
+    workload.wait_for("earlier writes are visible", session.wait_until_current(&session.pick_node()))?;
     let status = workload.wait_for("the cluster is whole", wait_until_whole(session))?;
     let list_partitions = |client: Client| async move { client.list_partitions().await };
     let partitions = workload

@@ -66,7 +66,7 @@ impl Workload {
             session.write_live_batch(session.pick_dataset()).await.map(drop)
         });
         workload.repeat_task(options.load_rate, 3, run_random_load);
-        workload.repeat_task(options.query_rate, 256, |session| async move { session.run_random_query().await });
+        workload.repeat_task(options.query_rate, 600, |session| async move { session.run_random_query().await });
         Ok(workload)
     }
 

@@ -9,10 +9,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use anyhow::{Context, Result, anyhow};
 use rand::Rng;
 use rayon::prelude::*;
+use serde_json::json;
 use userseq_model::{Event, Query, Schema, Timestamp, format_timestamp};
 use userseq_reference::CommitKind;
 
-use crate::random::{Domain, DomainSize, create_random, pick};
+use crate::random::{Domain, DomainSize, EXTREME_PROPERTY, Random, create_random, pick};
 use crate::shrink::shrink_scenario;
 use crate::{ReferenceDataset, TestDataset, check_result};
 
@@ -40,6 +41,12 @@ impl ScenarioSize {
     pub const TIED: Self = Self::new(DomainSize { user_count: 3, max_tick_count: 16, max_step_count: 32 }, 4, 1_500);
     /// Many users with a few events each.
     pub const WIDE: Self = Self::new(DomainSize { user_count: 900, max_tick_count: 200, max_step_count: 6 }, 12, 8_000);
+    /// Two users with tens of thousands of events.
+    pub const BOTS: Self =
+        Self::new(DomainSize { user_count: 2, max_tick_count: 20_000, max_step_count: 12 }, 3, 70_000);
+    /// Enough users for many thousands of distinct paths and groups.
+    pub const CROWD: Self =
+        Self::new(DomainSize { user_count: 12_000, max_tick_count: 200, max_step_count: 4 }, 2, 120_000);
 
     const fn new(domain: DomainSize, max_commit_count: usize, max_row_count: usize) -> Self {
         Self { domain, max_commit_count, max_row_count, query_count: 12 }
@@ -71,8 +78,16 @@ impl Scenario {
     pub fn generate(seed: u64, size: ScenarioSize) -> Self {
         let random = &mut create_random(seed);
         let domain = Domain::generate(random, size.domain);
-        let generate_query =
-            |random: &mut _| Operation::Query(domain.generate_query(random), domain.generate_timestamp(random));
+        let generate_query = |random: &mut Random| {
+            let mut query = domain.generate_query(random);
+            if query["type"] == "attribution" && random.random_bool(0.1) {
+                // Values of both signs would cancel, which the reference's floats cannot follow.
+                query["value"] = EXTREME_PROPERTY.into();
+                query["conversion"]["where"] =
+                    json!([{"property": EXTREME_PROPERTY, "op": pick(random, &["lt", "ge"]), "value": 0}]);
+            }
+            Operation::Query(query, domain.generate_timestamp(random))
+        };
         let commit_count = random.random_range(1..=size.max_commit_count);
         let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
         let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());

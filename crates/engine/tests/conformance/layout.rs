@@ -33,10 +33,10 @@ impl Layout {
         Self::new(create_random(0), false, StoreOptions::default(), 1)
     }
 
-    /// A few stores with blocks so small that users span several.
-    pub fn create_random(seed: u64) -> Result<Self> {
+    /// A few stores with blocks of at least `min_block_rows`, so small that users span several.
+    pub fn create_random(seed: u64, min_block_rows: usize) -> Result<Self> {
         let mut random = create_random(seed);
-        let block_rows = pick(&mut random, &[4, 16, 100, 1_000]);
+        let block_rows = min_block_rows * pick(&mut random, &[1, 4, 25, 250]);
         let run_rows = block_rows * pick(&mut random, &[4, 1_000]);
         let max_memory_layer_rows = pick(&mut random, &[0, 1 << 20]);
         let store_count = random.random_range(1..=3);

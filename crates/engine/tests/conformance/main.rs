@@ -25,7 +25,12 @@ struct StoredDataset {
 
 impl StoredDataset {
     fn new(seed: u64) -> Result<Self> {
-        let layouts = vec![Layout::create_plain()?, Layout::create_random(seed)?, Layout::create_random(!seed)?];
+        Self::with_min_block_rows(seed, 4)
+    }
+
+    fn with_min_block_rows(seed: u64, min_block_rows: usize) -> Result<Self> {
+        let [second, third] = [seed, !seed].map(|seed| Layout::create_random(seed, min_block_rows));
+        let layouts = vec![Layout::create_plain()?, second?, third?];
         Ok(Self { random: create_random(seed), layouts, sequence: 0, earlier_answers: Vec::new() })
     }
 
@@ -98,4 +103,14 @@ fn large_ties_match_the_reference() {
 #[test]
 fn many_users_match_the_reference() {
     check_random_scenarios(ScenarioSize::WIDE, 20, StoredDataset::new);
+}
+
+#[test]
+fn bots_match_the_reference() {
+    check_random_scenarios(ScenarioSize::BOTS, 10, |seed| StoredDataset::with_min_block_rows(seed, 1_500));
+}
+
+#[test]
+fn crowds_match_the_reference() {
+    check_random_scenarios(ScenarioSize::CROWD, 6, |seed| StoredDataset::with_min_block_rows(seed, 1_500));
 }

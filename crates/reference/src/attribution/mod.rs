@@ -1,4 +1,4 @@
-//! The `attribution` analysis. The counters of a row are conversions and value, in units of 10^-15.
+//! The `attribution` analysis. The counters of a row are conversions and value, in units of 10^-14.
 
 mod credit_tree;
 mod touches;
@@ -12,8 +12,9 @@ use crate::event::EventRef;
 use crate::matcher::is_match;
 use crate::table::{RowKey, Table};
 
-/// Counters are finer than an [`Amount`], so that the rounding errors of billions of touches stay negligible.
-const UNITS_PER_AMOUNT_UNIT: i128 = 1_000_000;
+/// Counters are finer than an [`Amount`], so that the rounding errors of a bot's touches stay negligible. They
+/// hold totals up to 10^24.
+const UNITS_PER_AMOUNT_UNIT: i128 = 100_000;
 const UNITS_PER_ONE: i128 = Amount::SCALE * UNITS_PER_AMOUNT_UNIT;
 
 /// The row of the totals table that sums the conversions with touches, or those without.

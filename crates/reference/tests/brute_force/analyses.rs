@@ -198,15 +198,19 @@ fn run_attribution(query: &Query, attribution: &Attribution, users: &[Vec<Event>
     for &model in &attribution.models {
         let touches = journeys.iter().flat_map(|(_, touches)| touches.iter().copied());
         let model_rows = list_cells(query, None, touches).into_iter().map(|cell| {
-            let (mut conversions, mut value) = (0.0, 0.0);
+            let (mut conversions, mut whole_value, mut fractional_value) = (0.0, 0, 0.0);
             for (conversion, touches) in &journeys {
                 for index in (0..touches.len()).filter(|index| get_group(query, touches[*index]) == cell.0) {
                     let share = compute_share(attribution, model, touches, index);
                     conversions += share;
-                    value += share * sum_field(attribution.value.as_ref(), [*conversion]).to_f64();
+                    match sum_field(attribution.value.as_ref(), [*conversion]) {
+                        value if share == 1.0 => whole_value += value.0,
+                        value => fractional_value += share * value.to_f64(),
+                    }
                 }
             }
-            let [conversions, value] = [conversions, value].map(Amount::from_f64);
+            let (conversions, value) =
+                (Amount::from_f64(conversions), Amount(whole_value + Amount::from_f64(fractional_value).0));
             (cell.clone(), conversions.0, AttributionRow { model, group: cell.0, conversions, value })
         });
         let model_rows = model_rows.filter(|(_, size, row)| *size != 0 || row.value.0 != 0 || row.group.is_empty());

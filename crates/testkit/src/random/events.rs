@@ -30,10 +30,11 @@ impl Domain {
         // The first user is a bot.
         let user_id =
             if random.random_bool(0.1) { self.user_ids[0].clone() } else { pick_skewed(random, &self.user_ids) };
+        let type_count = if self.has_dominant_type && random.random_bool(0.97) { 1 } else { self.event_types.len() };
         Event {
             user_id,
             timestamp: self.generate_timestamp(random),
-            event_type: pick_skewed(random, &self.event_types),
+            event_type: pick_skewed(random, &self.event_types[..type_count]),
             event_id: self.generate_event_id(random),
             properties: self.generate_property_values(random),
         }

@@ -57,8 +57,8 @@ const EVENT_TYPES: [&str; 8] = ["impression", "click", "page_view", "purchase", 
 const AWKWARD_IDS: [&str; 12] =
     ["7", "07", "0", "-1", "9", "10", "a", "aa", "ü", "4294967296", "9223372036854775807", "9223372036854775808"];
 const TEXTS: [&str; 10] = ["a", "ab", "abc", "B", "b", "click", "", "é", "10", "9"];
-/// The property whose values reach the limits of 64 bits. Fractional credit never uses it.
-const EXTREME_PROPERTY: &str = "extreme";
+/// The property whose values reach the limits of 64 bits.
+pub(crate) const EXTREME_PROPERTY: &str = "extreme";
 
 /// How large a [`Domain`] is.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +88,8 @@ pub struct Domain {
     tick_count: i64,
     /// The share of timestamps and durations that are off the grid by a microsecond.
     jitter_share: f64,
+    /// Whether all types but the first are rare.
+    has_dominant_type: bool,
     derived_id_share: f64,
     text_id_share: f64,
 }
@@ -122,6 +124,7 @@ impl Domain {
             tick: pick(random, &TICKS),
             tick_count: (size.max_tick_count >> random.random_range(0..4)).max(1),
             jitter_share: pick(random, &[0.0, 0.0, 0.2]),
+            has_dominant_type: size.max_tick_count > 100 && random.random_bool(0.4),
             derived_id_share: pick(random, &[0.0, 0.0, 0.3, 1.0]),
             text_id_share: pick(random, &[0.0, 0.0, 0.3, 1.0]),
         }
@@ -153,7 +156,8 @@ fn generate_properties(random: &mut Random) -> Vec<(&'static str, PropertyType, 
     let pages: Vec<Value> = (0..page_count).map(|index| Value::String(format!("/p/{index}"))).collect();
     let quantities = [0, 1, 2, 3, 10, -1, 1_000].map(Value::Integer);
     let revenues = [0, 1, 500_000, 1_000_000, 2_000_000, 19_990_000, -2_500_000, 123_456_789_012].map(Value::Decimal);
-    let extremes = [i64::MIN, i64::MIN + 1, -1, 0, 1 << 32, (1 << 53) + 1, i64::MAX].map(Value::Integer);
+    let extremes = [i64::MIN, i64::MIN + 1, -1, 0, 1 << 32, (1 << 53) + 1, (1 << 58) + 2, (1 << 61) + 4, i64::MAX]
+        .map(Value::Integer);
     let mut select_values = |candidates: &[Value], max_count: usize| {
         let value_count = random.random_range(1..=max_count);
         let mut values: Vec<Value> = candidates.choose_multiple(random, value_count).cloned().collect();
@@ -166,7 +170,7 @@ fn generate_properties(random: &mut Random) -> Vec<(&'static str, PropertyType, 
         ("quantity", PropertyType::Integer, select_values(&quantities, 4)),
         ("revenue", PropertyType::Decimal, select_values(&revenues, 5)),
         ("is_mobile", PropertyType::Boolean, select_values(&[false, true].map(Value::Boolean), 2)),
-        (EXTREME_PROPERTY, PropertyType::Integer, select_values(&extremes, 3)),
+        (EXTREME_PROPERTY, PropertyType::Integer, select_values(&extremes, 5)),
     ]
 }
 

@@ -117,7 +117,11 @@ impl Domain {
         let model_count = pick(random, &[1, 1, 2, 5]);
         let models: Json = MODELS.choose_multiple(random, model_count).copied().collect();
         // A tiny half-life makes the weights of all but the newest touches underflow.
-        let half_life = if random.random_bool(0.15) { json!("1us") } else { self.generate_duration(random, 1) };
+        let half_life = if random.random_bool(0.2) {
+            pick(random, &["1us", "1s"]).into()
+        } else {
+            self.generate_duration(random, 1)
+        };
         json!({
             "type": "attribution",
             "conversion": self.generate_matcher(random),
