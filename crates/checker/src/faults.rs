@@ -278,7 +278,7 @@ impl Injection<'_> {
         for node in session.list_nodes() {
             let index =
                 self.cluster.nodes.iter().position(|local_node| local_node.url == node.url).context("unknown node")?;
-            ensure!(self.cluster.is_running(index)?, "{} has exited", node.url);
+            self.cluster.check_running(index)?;
         }
         outcome.map(drop)
     }

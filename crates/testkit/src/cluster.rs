@@ -124,6 +124,20 @@ impl LocalCluster {
         Ok(is_running)
     }
 
+    /// Fails if the node `index` has ended, with its exit status where that is known.
+    pub fn check_running(&mut self, index: usize) -> Result<()> {
+        let is_running = self.is_running(index)?;
+        let node = &mut self.nodes[index];
+        let status = node.child.as_mut().map(Child::try_wait).transpose()?.flatten();
+        ensure!(
+            is_running,
+            "{} has ended ({})",
+            node.url,
+            status.map_or("see launcher.log".into(), |status| status.to_string())
+        );
+        Ok(())
+    }
+
     /// Kills the node `index`, if it is running, and waits until it has ended.
     pub fn kill_node(&mut self, index: usize) -> Result<()> {
         if self.is_running(index)? {
