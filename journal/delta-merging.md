@@ -21,6 +21,18 @@ A layer is merged with all smaller ones when they hold *ratio* times its rows. M
 | ratio 0.5 | 6.2 | 8.7 | 3.04 | 3.1 | 7.1 | 5.14 |
 | **ratio 0.5, and 0.125 for cached layers** | 5.8 | 7.8 | 2.81 | 3.1 | 7.1 | 5.14 |
 
+Lower ratios for the large layers were tried afterwards, with two more feeds: a day replayed in 42 flushes
+(`live 4000 2500 '{"event_count":93000000}'`) and 100 flushes into a nearly empty store
+(`live 4000 6000 '{"event_count":1000000,"events_per_user":28}'`). Each cell is amplification / runs per user.
+
+| Ratio | Sparse | Dense | Replayed day | Empty store |
+|---|---|---|---|---|
+| **0.5** | 5.8 / 2.81 | 3.1 / 5.14 | 3.5 / 3.08 | 6.1 / 3.83 |
+| 0.25 | 7.4 / 2.68 | 3.9 / 4.94 | 4.7 / 2.97 | 7.5 / 3.43 |
+| 0.15 | 9.1 / 2.59 | 4.5 / 4.83 | 6.6 / 2.89 | 9.7 / 3.19 |
+
+A ratio of 0.25 saves about a tenth of a run per user and leaves no room under 8x for the log, whose slices add about 2x.
+
 **The wrong guess** was that amplification equals the number of tiers, about five. The dense test, run first, seemed to
 confirm that there was no problem. But a minute of production traffic has about one event per user, so each row carries a
 user hash, a user id, a first and a last timestamp and its share of a dictionary: about 40 bytes instead of 10. The small
