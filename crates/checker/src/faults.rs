@@ -1,27 +1,16 @@
-//! Injects one fault into a local cluster, checks what must hold while it lasts, undoes it and waits for recovery.
+//! The kinds of fault.
 
-use std::fs;
-use std::path::PathBuf;
-use std::process::Command;
-use std::thread::sleep;
-use std::time::Duration;
+use anyhow::{Context, Result};
+use userseq_testkit::random::{create_random, pick};
 
-use anyhow::{Context, Result, ensure};
-use userseq_client::Client;
-use userseq_client::wire::{ClusterStatus, NodeStatus};
-use userseq_model::{ErrorCode, MICROS_PER_SECOND};
-use userseq_testkit::cluster::{LocalCluster, POLL_INTERVAL};
-use userseq_testkit::random::pick;
-
-use crate::Workload;
-use crate::reader::create_audit_query;
-use crate::record::{FaultWindow, Operation, get_wall_time};
-use crate::session::{Node, Session};
 use crate::victims::Victims;
+
+/// The most nodes by which random faults grow a cluster.
+const MAX_ADDED_NODE_COUNT: i32 = 6;
 
 /// What happens to the victims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Action {
+pub enum Action {
     /// SIGKILL, and later a restart.
     Kill,
     /// SIGKILL and a restart at once, before any failure detector notices.
@@ -32,6 +21,10 @@ enum Action {
     EmptyDisk,
     /// SIGKILL and a restart at once with an earlier copy of the data directory.
     RestoreOldDisk,
+    /// SIGKILL and a restart at once with a byte inverted in many data files.
+    DamageFiles,
+    /// The victim is drained and removed.
+    Remove,
     /// A new node joins in every zone.
     AddNodes,
     /// A new node joins, and the victim is drained and removed.
@@ -45,8 +38,8 @@ enum Action {
 pub struct Fault {
     /// The name on the command line and in the report.
     pub name: &'static str,
-    action: Action,
-    victims: Victims,
+    pub(crate) action: Action,
+    pub(crate) victims: Victims,
 }
 
 const fn define_fault(name: &'static str, action: Action, victims: Victims) -> Fault {
@@ -54,7 +47,7 @@ const fn define_fault(name: &'static str, action: Action, victims: Victims) -> F
 }
 
 /// Every kind of fault. Those that lose a whole partition need at least six nodes.
-pub const FAULTS: [Fault; 21] = [
+pub const FAULTS: [Fault; 23] = [
     define_fault("kill-leader", Action::Kill, Victims::Leader),
     define_fault("kill-node", Action::Kill, Victims::AnyNode),
     define_fault("kill-zone", Action::Kill, Victims::Zone),
@@ -73,9 +66,11 @@ pub const FAULTS: [Fault; 21] = [
     define_fault("empty-zone-disks", Action::EmptyDisk, Victims::Zone),
     define_fault("old-leader-disk", Action::RestoreOldDisk, Victims::Leader),
     define_fault("old-zone-disks", Action::RestoreOldDisk, Victims::Zone),
+    define_fault("damage-files", Action::DamageFiles, Victims::FirstZone),
     define_fault("replace-node", Action::Replace, Victims::AnyNode),
     define_fault("destroy-node", Action::Destroy, Victims::AnyNode),
     define_fault("add-nodes", Action::AddNodes, Victims::None),
+    define_fault("remove-node", Action::Remove, Victims::NodeOfLargestZone),
 ];
 
 /// Returns the fault called `name`.
@@ -84,202 +79,18 @@ pub fn find_fault(name: &str) -> Result<Fault> {
     fault.with_context(|| format!("unknown fault {name:?}; expected one of {:?}", FAULTS.map(|fault| fault.name)))
 }
 
-/// The lag by which a stalled watermark is told from a normal one.
-const STALLED_LAG_SECONDS: f64 = 4.0;
-
-struct Injection<'a> {
-    fault: Fault,
-    cluster: &'a mut LocalCluster,
-    workload: &'a Workload,
-    victim_indexes: Vec<usize>,
-    survivors: Vec<Node>,
-}
-
-/// Injects `fault` for at least `duration`. An error means that the cluster did not behave or recover as promised.
-pub fn inject_fault(fault: Fault, duration: Duration, cluster: &mut LocalCluster, workload: &Workload) -> Result<()> {
-    let session = &*workload.session;
-    // What was written before the fault is visible before it, so that the fault is not charged with that delay.
-    workload.wait_for("earlier writes are visible", session.wait_until_current(&session.pick_node()))?;
-    let status = workload.wait_for("the cluster is whole", wait_until_whole(session))?;
-    let list_partitions = |client: Client| async move { client.list_partitions().await };
-    let partitions = workload
-        .wait_for("partitions are listed", session.retry_request(Operation::Administration, list_partitions))?;
-    let partitions = partitions.into_iter().map(|partition| partition.replicas).collect();
-    let victims = fault.victims.choose_urls(list_members(status), partitions, &mut session.fork_random())?;
-    let victim_indexes =
-        (0..cluster.nodes.len()).filter(|index| victims.contains(&cluster.nodes[*index].url)).collect();
-    let survivors = session.list_nodes().into_iter().filter(|node| !victims.contains(&node.url)).collect();
-    let mut injection = Injection { fault, cluster, workload, victim_indexes, survivors };
-
-    if fault.action == Action::RestoreOldDisk {
-        injection.copy_data_directories()?;
-        injection.check_service_continues(duration)?;
-    }
-    let started_at = get_wall_time();
-    let outcome = injection.begin_fault().and_then(|()| injection.observe_fault(duration));
-    let ended_at = if matches!(fault.action, Action::Kill | Action::Pause) { get_wall_time() } else { started_at };
-    let outcome = outcome.and(injection.undo_fault()).and_then(|()| injection.wait_for_recovery());
-    let (name, is_survivable, recovered_at) = (fault.name, fault.victims.is_survivable(), get_wall_time());
-    let window = FaultWindow { name, victims: victims.clone(), is_survivable, started_at, ended_at, recovered_at };
-    session.record.lock().windows.push(window);
-    outcome.with_context(|| format!("fault {name} of {victims:?}"))
-}
-
-fn list_members(status: ClusterStatus) -> Vec<NodeStatus> {
-    status.nodes.into_iter().filter(|node| !["removed", "replaced"].contains(&node.state.as_str())).collect()
-}
-
-/// Waits until every node reports that all are up, that there is a leader and that every partition is replicated.
-async fn wait_until_whole(session: &Session) -> Result<ClusterStatus> {
-    let nodes = session.list_nodes();
-    let is_whole = |status: &ClusterStatus| {
-        let members = list_members(status.clone());
-        members.len() == nodes.len()
-            && members.iter().all(|member| member.state == "up")
-            && members.iter().any(|member| member.leader)
-            && status.under_replicated_partitions == 0
-    };
-    let mut confirmations = Vec::new();
-    while let Some(node) = nodes.get(confirmations.len()) {
-        match node.client.check_readiness().await.and(node.client.get_cluster().await) {
-            Ok(status) if is_whole(&status) => confirmations.push(status),
-            _ => {
-                confirmations.clear();
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        }
-    }
-    confirmations.pop().context("the cluster has no nodes")
-}
-
-impl Injection<'_> {
-    fn get_copy_path(&self, index: usize) -> PathBuf {
-        self.cluster.nodes[index].data_dir.with_extension("old")
-    }
-
-    fn copy_data_directories(&self) -> Result<()> {
-        for &index in &self.victim_indexes {
-            // The pause makes the copy a consistent image, like a snapshot of a volume.
-            self.cluster.pause_node(index)?;
-            let status = Command::new("cp")
-                .arg("-a")
-                .arg(&self.cluster.nodes[index].data_dir)
-                .arg(self.get_copy_path(index))
-                .status();
-            self.cluster.resume_node(index)?;
-            ensure!(status?.success(), "cannot copy the data directory of node {index}");
-        }
-        Ok(())
-    }
-
-    fn begin_fault(&mut self) -> Result<()> {
-        let action = self.fault.action;
-        for &index in &self.victim_indexes {
-            match action {
-                Action::Pause => self.cluster.pause_node(index)?,
-                Action::Replace => {}
-                _ => self.cluster.kill_node(index)?,
-            }
-        }
-        for index in self.victim_indexes.clone() {
-            let data_directory = self.cluster.nodes[index].data_dir.clone();
-            match action {
-                Action::Kill | Action::Pause | Action::AddNodes => continue,
-                Action::Replace | Action::Destroy => return self.replace_node(index),
-                Action::Restart => {}
-                Action::EmptyDisk => {
-                    fs::remove_dir_all(&data_directory).and_then(|()| fs::create_dir(&data_directory))?
-                }
-                Action::RestoreOldDisk => fs::remove_dir_all(&data_directory)
-                    .and_then(|()| fs::rename(self.get_copy_path(index), &data_directory))?,
-            }
-            self.cluster.restart_node(index)?;
-        }
-        if action == Action::AddNodes {
-            (0..3).try_for_each(|index| self.add_node(&self.cluster.nodes[index].zone.clone()))?;
-        }
-        Ok(())
-    }
-
-    fn add_node(&mut self, zone: &str) -> Result<()> {
-        let index = self.cluster.add_node(zone)?;
-        let node = self.workload.session.connect_node(&self.cluster.nodes[index].url)?;
-        self.workload.wait_for("the new node is ready", async {
-            while node.client.check_readiness().await.is_err() {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-            Ok(())
-        })?;
-        self.workload.session.nodes.lock().push(node);
-        Ok(())
-    }
-
-    fn replace_node(&mut self, index: usize) -> Result<()> {
-        let (session, url) = (&*self.workload.session, &self.cluster.nodes[index].url.clone());
-        self.add_node(&self.cluster.nodes[index].zone.clone())?;
-        session.nodes.lock().retain(|node| node.url != *url);
-        let remove = |client: Client| async move { client.remove_node(url).await };
-        self.workload.wait_for("the node is removed", session.retry_request(Operation::Administration, remove))?;
-        self.cluster.kill_node(index)
-    }
-
-    fn observe_fault(&self, duration: Duration) -> Result<()> {
-        let session = &*self.workload.session;
-        let survivor = self.survivors.first().map(|_| pick(&mut session.fork_random(), &self.survivors));
-        match (self.fault.victims, survivor) {
-            (_, None) => return Ok(()),
-            (Victims::AllReplicasOfOnePartition, Some(node)) => {
-                let outcome =
-                    self.workload.wait_for("a query fails", session.run_query(0, &node, create_audit_query()))?;
-                let code = outcome.as_ref().err().and_then(|failure| failure.code);
-                ensure!(
-                    code == Some(ErrorCode::PartitionUnavailable),
-                    "a query without a partition returned {outcome:?}"
-                );
-            }
-            (Victims::MajorityOfOnePartition | Victims::MajorityOfVoters, Some(node)) => {
-                // Queries go on, and the watermark either shows the stall or has moved on after a repair.
-                let recovered_watermark = get_wall_time() + MICROS_PER_SECOND;
-                let wait = session.wait_for_response(0, &node, |response| {
-                    response.lag_seconds > STALLED_LAG_SECONDS || response.watermark > recovered_watermark
-                });
-                self.workload.wait_for("a query shows the lag", wait)?;
-            }
-            _ if matches!(self.fault.action, Action::Kill | Action::Pause) => {
-                return self.check_service_continues(duration);
-            }
-            _ => return Ok(()),
-        }
-        sleep(duration);
-        Ok(())
-    }
-
-    fn check_service_continues(&self, duration: Duration) -> Result<()> {
-        let progress = async {
-            tokio::join!(self.workload.session.wait_for_progress(&self.survivors), tokio::time::sleep(duration)).0
+/// Draws `fault_count` faults that never shrink the cluster below its first size.
+pub fn generate_faults(seed: u64, fault_count: usize) -> Vec<Fault> {
+    let (mut random, mut added_node_count) = (create_random(seed), 0);
+    let faults = std::iter::repeat_with(|| pick(&mut random, &FAULTS)).filter(|fault| {
+        let growth = match fault.action {
+            Action::AddNodes => 3,
+            Action::Remove => -1,
+            _ => 0,
         };
-        self.workload.wait_for("loads and queries continue", progress)
-    }
-
-    fn undo_fault(&mut self) -> Result<()> {
-        self.victim_indexes.iter().try_for_each(|&index| match self.fault.action {
-            Action::Kill => self.cluster.restart_node(index),
-            Action::Pause => self.cluster.resume_node(index),
-            _ => Ok(()),
-        })
-    }
-
-    fn wait_for_recovery(&mut self) -> Result<()> {
-        let session = &*self.workload.session;
-        let outcome = self.workload.wait_for("the cluster is whole again", async {
-            session.wait_for_progress(&session.list_nodes()).await?;
-            wait_until_whole(session).await
-        });
-        for node in session.list_nodes() {
-            let index =
-                self.cluster.nodes.iter().position(|local_node| local_node.url == node.url).context("unknown node")?;
-            self.cluster.check_running(index)?;
-        }
-        outcome.map(drop)
-    }
+        let is_allowed = (0..=MAX_ADDED_NODE_COUNT).contains(&(added_node_count + growth));
+        added_node_count += if is_allowed { growth } else { 0 };
+        is_allowed
+    });
+    faults.take(fault_count).collect()
 }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod faults;
+mod injection;
 mod local;
 mod measurements;
 mod reader;
@@ -16,7 +17,7 @@ mod victims;
 mod workload;
 mod writer;
 
-pub use faults::{FAULTS, Fault, find_fault};
+pub use faults::{FAULTS, Fault, find_fault, generate_faults};
 pub use local::check_local_cluster;
 pub use report::Report;
 pub use workload::{Workload, WorkloadOptions};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use userseq_testkit::cluster::LocalCluster;
 
-use crate::faults::inject_fault;
+use crate::injection::inject_fault;
 use crate::{Fault, Report, Workload, WorkloadOptions};
 
 /// Starts `node_count` nodes with the executable `binary`, and injects `faults` under load, each for at least

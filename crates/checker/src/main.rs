@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use userseq_checker::{FAULTS, Fault, Report, Workload, WorkloadOptions, check_local_cluster, find_fault};
+use userseq_checker::{
+    FAULTS, Fault, Report, Workload, WorkloadOptions, check_local_cluster, find_fault, generate_faults,
+};
 
 /// Checks the guarantees of userseq on real processes, under load and faults.
 #[derive(Parser)]
@@ -32,6 +34,9 @@ enum Target {
         /// The faults in order; by default, every kind once.
         #[arg(long, value_delimiter = ',', value_parser = find_fault)]
         faults: Vec<Fault>,
+        /// Draws this many faults at random instead.
+        #[arg(long = "random-faults", conflicts_with = "faults")]
+        random_fault_count: Option<usize>,
         /// The least time that each fault lasts.
         #[arg(long, default_value_t = 8)]
         fault_seconds: u64,
@@ -50,7 +55,8 @@ enum Target {
 fn main() -> Result<ExitCode> {
     let Arguments { target, options, record } = Arguments::parse();
     let report = match target {
-        Target::Local { binary, node_count, faults, fault_seconds } => {
+        Target::Local { binary, node_count, faults, random_fault_count, fault_seconds } => {
+            let faults = random_fault_count.map_or(faults, |count| generate_faults(options.seed, count));
             let faults = if faults.is_empty() { &FAULTS[..] } else { &faults };
             check_local_cluster(&binary, node_count, faults, Duration::from_secs(fault_seconds), options)?
         }

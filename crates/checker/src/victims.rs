@@ -13,6 +13,9 @@ pub enum Victims {
     Voter,
     AnyNode,
     Zone,
+    /// Always the same zone, so that damage that nothing has read yet never reaches two replicas.
+    FirstZone,
+    NodeOfLargestZone,
     /// As many nodes as possible without two replicas of any partition.
     OneReplicaOfEachPartition,
     /// Two replicas of one partition, so that no new snapshot can be published.
@@ -29,6 +32,11 @@ impl Victims {
             self,
             Self::MajorityOfOnePartition | Self::AllReplicasOfOnePartition | Self::MajorityOfVoters | Self::AllNodes
         )
+    }
+
+    /// Returns whether the choice is made by partition.
+    pub fn depends_on_placement(self) -> bool {
+        matches!(self, Self::OneReplicaOfEachPartition | Self::MajorityOfOnePartition | Self::AllReplicasOfOnePartition)
     }
 
     /// Draws the URLs of the victims among `nodes`. `partitions` lists the URLs of the replicas of each partition.
@@ -54,6 +62,11 @@ impl Victims {
             Self::Voter => voters[..1].to_vec(),
             Self::AnyNode => all_urls[..1].to_vec(),
             Self::Zone => select_urls(&|node| node.zone == nodes[0].zone),
+            Self::FirstZone => select_urls(&|node| nodes.iter().all(|other| node.zone <= other.zone)),
+            Self::NodeOfLargestZone => {
+                let zones = nodes.iter().map(|member| select_urls(&|node| node.zone == member.zone));
+                zones.max_by_key(Vec::len).context("the cluster has no nodes")?[..1].to_vec()
+            }
             Self::OneReplicaOfEachPartition => all_urls.into_iter().fold(Vec::new(), |mut victims, url| {
                 let mut own_partitions = partitions.iter().filter(|replicas| replicas.contains(&url));
                 if own_partitions.all(|replicas| !replicas.iter().any(|replica| victims.contains(replica))) {
