@@ -29,9 +29,7 @@ impl Catalog {
             feed: Arc::default(),
             tree: tree::Tree::default(),
             voter: raft::VoterSlot::default(),
-            readiness: watch::Sender::new(
-                Err("this node has not joined a cluster; run `cluster init` once".to_owned()),
-            ),
+            readiness: watch::Sender::new(Err(join::describe_missing_cluster(&[]))),
             out_of_service_reason: OnceLock::new(),
         });
         context.addresses.insert(context.get_peer());

@@ -52,7 +52,7 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     if context.identity.get().cluster_id.is_some() {
         return Ok(false);
     }
-    if let Some(discovery) = discover(&context, context.iterate_seeds().cloned().collect()).await {
+    if let Ok(discovery) = discover(&context, context.iterate_seeds().cloned().collect()).await {
         adopt_cluster(&context, discovery).await?;
         return Ok(false);
     }
@@ -61,16 +61,20 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     Ok(is_founded)
 }
 
-async fn discover(context: &Context, seeds: Vec<String>) -> Option<Discovery> {
+/// The error lists the failures of the seeds that did not answer.
+async fn discover(context: &Context, seeds: Vec<String>) -> Result<Discovery, Vec<String>> {
     let ask =
         |seed: String| async move { context.rpc.call_address(&seed, &Discover, context.config.failure_timeout).await };
     let mut responses = futures::stream::iter(seeds).map(ask).buffer_unordered(MAX_CONCURRENT_DISCOVERIES);
+    let mut failures = Vec::new();
     while let Some(response) = responses.next().await {
-        if let Ok(Some(discovery)) = response {
-            return Some(discovery);
+        match response {
+            Ok(Some(discovery)) => return Ok(discovery),
+            Ok(None) => {}
+            Err(error) => failures.push(error.to_string()),
         }
     }
-    None
+    Err(failures)
 }
 
 async fn adopt_cluster(context: &Context, (cluster_id, voters): Discovery) -> std::io::Result<()> {
@@ -87,15 +91,27 @@ async fn search_cluster(context: &Context) -> std::io::Error {
     let seeds: Vec<String> = context.iterate_seeds().cloned().collect();
     let mut delay = MIN_RETRY_DELAY;
     for round in seeds.chunks(SEEDS_PER_ROUND).cycle() {
-        if let Some(discovery) = discover(context, round.to_vec()).await
-            && let Err(error) = adopt_cluster(context, discovery).await
-        {
-            return error;
+        match discover(context, round.to_vec()).await {
+            Ok(discovery) => {
+                if let Err(error) = adopt_cluster(context, discovery).await {
+                    return error;
+                }
+            }
+            Err(failures) => drop(context.readiness.send_replace(Err(describe_missing_cluster(&failures)))),
         }
         sleep(context.environment().add_jitter(delay)).await;
         delay = delay.mul_f64(1.1).min(MAX_RETRY_DELAY);
     }
     std::future::pending().await
+}
+
+/// Suggests founding a cluster only if no unreachable seed might already belong to one.
+pub(crate) fn describe_missing_cluster(seed_failures: &[String]) -> String {
+    let advice = match seed_failures {
+        [] => "run `cluster init` once".to_owned(),
+        failures => format!("check --join and --secret-file ({})", failures.join("; ")),
+    };
+    format!("this node has not joined a cluster; {advice}")
 }
 
 /// Commits this boot's id. That is also the linearizable read without which the node answers nothing.

@@ -1,5 +1,7 @@
 //! The reasons that a request fails.
 
+use std::error::Error;
+use std::io;
 use std::time::Duration;
 
 use userseq_model::ErrorCode;
@@ -19,7 +21,7 @@ pub enum ClientError {
         retry_after: Option<Duration>,
     },
     /// The connection failed or the node stopped responding. A write may or may not have been committed.
-    #[error("no response from the cluster")]
+    #[error("{}", describe_connection_error(.0))]
     Unreachable(#[from] reqwest::Error),
     /// The response is not one that a userseq node sends.
     #[error("invalid response from {url}: {reason}")]
@@ -56,5 +58,16 @@ impl ClientError {
             Self::Api { retry_after, .. } => *retry_after,
             _ => None,
         }
+    }
+}
+
+/// A failed TLS handshake is an `InvalidData` error, which the HTTP library wraps in another I/O error.
+fn describe_connection_error(error: &reqwest::Error) -> &'static str {
+    let causes = std::iter::successors(error.source(), |cause| (*cause).source());
+    let mut wrapped_errors = causes.filter_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref());
+    if wrapped_errors.any(|error: &io::Error| error.kind() == io::ErrorKind::InvalidData) {
+        "TLS failed: the node does not have the secret that issued the token (USERSEQ_TOKEN)"
+    } else {
+        "no response from the cluster"
     }
 }

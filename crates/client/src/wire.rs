@@ -5,6 +5,8 @@
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType, Schema};
+use utoipa::ToSchema;
+use utoipa::openapi::{Object, ObjectBuilder, Type};
 
 /// The request header that makes a commit safe to repeat.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
@@ -16,22 +18,29 @@ pub const SLICE_CONTENT_TYPE: &str = "application/vnd.userseq.slice";
 pub const MAX_EVENT_BODY_BYTES: usize = 128 << 20;
 
 /// The body of every response whose status is not 2xx.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     /// The code and message.
+    #[schema(schema_with = describe_error)]
     pub error: userseq_model::Error,
 }
 
+fn describe_error() -> Object {
+    let add_text = |object: ObjectBuilder, name| object.property(name, Object::with_type(Type::String)).required(name);
+    ["code", "message"].into_iter().fold(ObjectBuilder::new(), add_text).build()
+}
+
 /// The body of a response that has nothing to report.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Empty {}
 
 /// Creates a dataset or adds properties to it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DatasetDefinition {
-    /// The type of each property. Properties that the dataset already has may be left out.
+    /// The type of each property: `string`, `integer`, `decimal` or `boolean`. Existing ones may be left out.
     #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub properties: IndexMap<String, PropertyType>,
     /// The order of event types that share a timestamp. It cannot change once the dataset exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -47,11 +56,12 @@ impl DatasetDefinition {
 }
 
 /// A dataset.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Dataset {
     /// The name in URLs.
     pub name: String,
     /// The type of each property, in the order of declaration.
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub properties: IndexMap<String, PropertyType>,
     /// The event types that come first among events with one timestamp.
     pub event_order: Vec<String>,
@@ -76,14 +86,14 @@ fn index_properties(schema: &Schema) -> IndexMap<String, PropertyType> {
 }
 
 /// The datasets that the caller may read.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DatasetList {
     /// The datasets, by name.
     pub datasets: Vec<Dataset>,
 }
 
 /// The acknowledgement of a live batch or a bulk load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Commit {
     /// The position of the commit. Pass it as `min_snapshot` to read the commit.
     pub sequence: u64,
@@ -92,7 +102,7 @@ pub struct Commit {
 }
 
 /// A bulk load. Beginning it again with the same idempotency key reports its progress.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Load {
     /// The id in URLs.
     pub load_id: u64,
@@ -103,7 +113,7 @@ pub struct Load {
 }
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SliceAddress {
     /// The number of the part.
     pub part: u32,
@@ -114,14 +124,14 @@ pub struct SliceAddress {
 }
 
 /// The acknowledgement of a slice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StagedSlice {
     /// The number of rows in the slice.
     pub event_count: u64,
 }
 
 /// Declares that an attempt has staged all the slices of its part. The first finished attempt of a part counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FinishedPart {
     /// The attempt that staged the slices.
@@ -133,7 +143,7 @@ pub struct FinishedPart {
 }
 
 /// The state of the cluster as one node sees it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     /// The members.
     pub nodes: Vec<NodeStatus>,
@@ -152,7 +162,7 @@ pub struct ClusterStatus {
 }
 
 /// One member of the cluster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     /// The id of its data directory, in hexadecimal.
     pub id: String,
@@ -175,14 +185,14 @@ pub struct NodeStatus {
 }
 
 /// The placement of the hash space.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PartitionList {
     /// The partitions, in hash order.
     pub partitions: Vec<Partition>,
 }
 
 /// A contiguous range of user hashes and the nodes that store it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Partition {
     /// The first and last hash in hexadecimal, joined by `-`.
     pub range: String,
@@ -193,7 +203,7 @@ pub struct Partition {
 }
 
 /// Founds a cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct InitRequest {
     /// The number of nodes to wait for before the partitions are placed. The default is 1.
@@ -207,14 +217,14 @@ impl Default for InitRequest {
 }
 
 /// The outcome of an [`InitRequest`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InitResponse {
     /// Whether this request founded the cluster. If not, it already existed.
     pub created: bool,
 }
 
 /// Drains a node and removes it from the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NodeRemoval {
     /// The node's id, URL or advertised `HOST:PORT`.
@@ -222,14 +232,14 @@ pub struct NodeRemoval {
 }
 
 /// The queries that one node is coordinating and that the caller may cancel.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryList {
     /// The queries, longest running first.
     pub queries: Vec<RunningQuery>,
 }
 
 /// A query in progress.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RunningQuery {
     /// The id that cancels it.
     pub id: String,

@@ -7,7 +7,9 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
@@ -22,6 +24,8 @@ use crate::security::{ClusterSecret, NodeTls, SecurityError};
 
 /// Holds the connections of a burst of dashboard queries.
 const LISTEN_BACKLOG: u32 = 4096;
+/// A compaction cannot be interrupted and may take minutes, so a process does not wait for it.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The reason that a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -63,12 +67,22 @@ pub enum ServerError {
     Node(#[from] userseq_model::Error),
 }
 
-/// Runs a node until `shutdown` completes. Stopping needs no preparation: whatever was acknowledged is durable.
+/// Runs the node of this process until `shutdown` completes. The process should then exit: whatever was acknowledged
+/// is durable, and background jobs may still be running.
 pub async fn run_node(config: NodeConfig, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+    raise_open_file_limit();
     let server = Server::start(config).await?;
     shutdown.await;
-    server.stop().await;
+    let _ = tokio::time::timeout(STOP_TIMEOUT, server.stop()).await;
     Ok(())
+}
+
+/// The usual soft limit of 1,024 descriptors is less than the connections of one busy node.
+fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, ?limit, "cannot raise the limit on open files");
+    }
 }
 
 /// A running node. Dropping it stops the node.
@@ -86,7 +100,8 @@ impl Server {
         }
         let listen_address = resolve_address("--listen", &config.listen).await?;
         let (listener, bound_port) = bind_listener(listen_address).map_err(with_address("--listen", &config.listen))?;
-        let (host, port) = split_address(&config.advertise).map_err(with_address("--advertise", &config.advertise))?;
+        let (host, port) =
+            split_advertised_address(&config.advertise).map_err(with_address("--advertise", &config.advertise))?;
         let address = format!("{host}:{}", if port == 0 { bound_port } else { port });
         let host = host.trim_matches(['[', ']']);
         let tls = secret.as_ref().map(|secret| NodeTls::new(secret, host)).transpose()?;
@@ -139,7 +154,10 @@ fn with_address(option: &'static str, address: &str) -> impl FnOnce(io::Error) -
     move |source| ServerError::Address { option, address: address.to_owned(), source }
 }
 
-fn split_address(address: &str) -> io::Result<(&str, u16)> {
+fn split_advertised_address(address: &str) -> io::Result<(&str, u16)> {
+    if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()) {
+        return Err(io::Error::other("other nodes cannot connect to it; give this machine's name or address"));
+    }
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     parts.filter(|(host, _)| !host.is_empty()).ok_or_else(|| io::Error::other("expected HOST:PORT"))
 }
@@ -175,6 +193,14 @@ fn bind_listener(address: SocketAddr) -> io::Result<(TcpListener, u16)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_advertised_address_needs_a_specific_host_and_a_port() {
+        assert_eq!(split_advertised_address("[::1]:7700").unwrap(), ("[::1]", 7700));
+        for address in ["0.0.0.0:7700", "[::]:7700", ":7700", "localhost"] {
+            assert!(split_advertised_address(address).is_err(), "{address}");
+        }
+    }
 
     /// Calls only the check, which opens no socket.
     #[tokio::test]

@@ -13,15 +13,21 @@ use super::extract::JsonBody;
 use super::{Api, ApiState};
 use crate::security::Role;
 
+/// Succeeds while the process runs.
+#[utoipa::path(get, path = "/v1/health", security(()), responses((status = OK, body = Empty)))]
 pub(super) async fn check_health() -> Json<Empty> {
     Json(Empty {})
 }
 
+/// Succeeds if this node can answer queries.
+#[utoipa::path(get, path = "/v1/ready", security(()), responses((status = OK, body = Empty)))]
 pub(super) async fn check_readiness(State(api): ApiState) -> ApiResult<Json<Empty>> {
     api.node.check_ready()?;
     Ok(Json(Empty {}))
 }
 
+/// Returns the nodes, replication and lag of the cluster.
+#[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = ClusterStatus)))]
 pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<ClusterStatus>> {
     claims.authorize_cluster(Role::Read)?;
     let status = api.node.get_status().await?;
@@ -47,6 +53,8 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
     }))
 }
 
+/// Returns the partitions and their replicas.
+#[utoipa::path(get, path = "/v1/cluster/partitions", responses((status = OK, body = PartitionList)))]
 pub(super) async fn list_partitions(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<PartitionList>> {
     claims.authorize_cluster(Role::Read)?;
     api.node.catalog().check_ready().map_err(Error::from)?;
@@ -60,6 +68,13 @@ pub(super) async fn list_partitions(State(api): ApiState, Extension(claims): Cal
     Ok(Json(PartitionList { partitions: partitions.collect() }))
 }
 
+/// Founds the cluster, unless it exists.
+#[utoipa::path(
+    post,
+    path = "/v1/cluster/init",
+    request_body = InitRequest,
+    responses((status = OK, body = InitResponse))
+)]
 pub(super) async fn init_cluster(
     State(api): ApiState,
     Extension(claims): Caller,
@@ -74,6 +89,13 @@ pub(super) async fn init_cluster(
     Ok(Json(InitResponse { created }))
 }
 
+/// Drains a node and returns once it is removed.
+#[utoipa::path(
+    post,
+    path = "/v1/cluster/remove-node",
+    request_body = NodeRemoval,
+    responses((status = OK, body = Empty))
+)]
 pub(super) async fn remove_node(
     State(api): ApiState,
     Extension(claims): Caller,
@@ -85,6 +107,8 @@ pub(super) async fn remove_node(
     Ok(Json(Empty {}))
 }
 
+/// Restores a lost quorum. Commits that only the unreachable voters know of are lost.
+#[utoipa::path(post, path = "/v1/cluster/override-quorum", responses((status = OK, body = Empty)))]
 pub(super) async fn override_quorum(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<Empty>> {
     claims.authorize_cluster(Role::Admin)?;
     let catalog = api.node.catalog().clone();

@@ -11,6 +11,8 @@ use super::error::ApiResult;
 use super::extract::JsonBody;
 use crate::security::Role;
 
+/// Returns the datasets that the caller may read.
+#[utoipa::path(get, path = "/v1/datasets", responses((status = OK, body = DatasetList)))]
 pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<DatasetList>> {
     let datasets = api.node.list_datasets().await?;
     let readable = datasets.iter().filter(|dataset| claims.authorize_dataset(Role::Read, &dataset.name).is_ok());
@@ -18,6 +20,8 @@ pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Calle
     Ok(Json(DatasetList { datasets }))
 }
 
+/// Returns a dataset.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}", responses((status = OK, body = Dataset)))]
 pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Dataset>> {
     let name = access.authorize(Role::Read)?;
     let dataset = match api.node.refresh_dataset(name).await {
@@ -27,6 +31,13 @@ pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> 
     Ok(Json(Dataset::from_schema(name, &dataset.schema)))
 }
 
+/// Creates a dataset or adds properties to it.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{dataset}",
+    request_body = DatasetDefinition,
+    responses((status = OK, body = Dataset))
+)]
 pub(super) async fn put_dataset(
     State(api): ApiState,
     access: DatasetAccess,
@@ -38,6 +49,8 @@ pub(super) async fn put_dataset(
     Ok(Json(Dataset::from_schema(name, &dataset.schema)))
 }
 
+/// Folds the delta into the base on every live replica.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/compact", responses((status = OK, body = Empty)))]
 pub(super) async fn compact_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
     api.node.compact(access.authorize(Role::Admin)?).await?;
     Ok(Json(Empty {}))

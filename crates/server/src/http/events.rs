@@ -20,6 +20,14 @@ use super::extract::IdempotencyKey;
 use super::{Api, ApiState};
 use crate::security::Role;
 
+/// Commits one live batch of CSV, NDJSON, Arrow or Parquet atomically.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/events",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    request_body(content_type = "*/*"),
+    responses((status = OK, body = Commit))
+)]
 pub(super) async fn commit_events(
     State(api): ApiState,
     access: DatasetAccess,

@@ -18,16 +18,20 @@ use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, WriteOptions};
 use userseq_model::{Error, Result};
 use userseq_runtime::Environment;
+use utoipa::IntoParams;
 
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
 use crate::security::Role;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub(super) struct ExportParameters {
+    /// The default is the newest.
     snapshot: Option<u64>,
+    /// `parquet` (default), `arrow`, `csv` or `ndjson`.
     format: Option<String>,
 }
 
@@ -67,6 +71,8 @@ impl Download {
     }
 }
 
+/// Downloads a snapshot. The header `Userseq-Snapshot` names it.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/export", params(ExportParameters), responses((status = OK)))]
 pub(super) async fn export_dataset(
     State(api): ApiState,
     access: DatasetAccess,

@@ -39,6 +39,13 @@ pub(super) struct SlicePath {
     index: u32,
 }
 
+/// Begins a bulk load, or returns the one that has the idempotency key.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/loads",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = OK, body = Load))
+)]
 pub(super) async fn begin_load(
     State(api): ApiState,
     access: DatasetAccess,
@@ -49,6 +56,13 @@ pub(super) async fn begin_load(
     Ok(Json(Load { load_id: load.load_id, finished_parts: load.finished_parts, committed }))
 }
 
+/// Stages one slice of a part.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",
+    request_body(content_type = "*/*"),
+    responses((status = OK, body = StagedSlice))
+)]
 pub(super) async fn add_slice(
     State(api): ApiState,
     access: DatasetAccess,
@@ -69,6 +83,13 @@ pub(super) async fn add_slice(
     Ok(Json(StagedSlice { event_count: api.node.add_load_slice(load_id, address, bytes).await? }))
 }
 
+/// Adds a part to the load, once all its slices are staged.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}",
+    request_body = FinishedPart,
+    responses((status = OK, body = Empty))
+)]
 pub(super) async fn finish_part(
     State(api): ApiState,
     access: DatasetAccess,
@@ -80,6 +101,8 @@ pub(super) async fn finish_part(
     Ok(Json(Empty {}))
 }
 
+/// Commits the finished parts atomically.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/loads/{load_id}/commit", responses((status = OK, body = Commit)))]
 pub(super) async fn commit_load(
     State(api): ApiState,
     access: DatasetAccess,
@@ -89,7 +112,8 @@ pub(super) async fn commit_load(
     Ok(Json(convert_receipt(api.node.commit_load(load_id).await?)))
 }
 
-/// Aborting a load that no longer exists succeeds, so the request can be repeated.
+/// Discards an uncommitted load. It succeeds if the load no longer exists, so it can be repeated.
+#[utoipa::path(delete, path = "/v1/datasets/{dataset}/loads/{load_id}", responses((status = OK, body = Empty)))]
 pub(super) async fn abort_load(
     State(api): ApiState,
     access: DatasetAccess,

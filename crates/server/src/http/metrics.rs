@@ -78,6 +78,8 @@ impl Metrics {
     }
 }
 
+/// Returns this node's metrics as OpenMetrics text.
+#[utoipa::path(get, path = "/metrics", responses((status = OK)))]
 pub(super) async fn get_metrics(State(api): ApiState, Extension(claims): Caller) -> ApiResult<impl IntoResponse> {
     claims.authorize_cluster(Role::Read)?;
     let gauges = collect_gauges(&api).await;

@@ -13,17 +13,20 @@ mod export;
 mod extract;
 mod loads;
 mod metrics;
+mod openapi;
 mod queries;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::middleware::from_fn_with_state;
-use axum::routing::{delete, get, post, put};
+use axum::routing::get;
+use axum::{Json, Router};
 use tokio::sync::Semaphore;
 use userseq_cluster::{Node, NodeConfig};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, Rpc, grpc};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use self::body::UploadBudget;
 use self::metrics::Metrics;
@@ -82,40 +85,43 @@ impl Api {
 
 /// Returns every route of a node's port.
 pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
-    let unauthenticated_routes = Router::new()
-        .route("/v1/health", get(cluster::check_health))
-        .route("/v1/ready", get(cluster::check_readiness))
-        .method_not_allowed_fallback(error::reject_method);
+    let health_routes =
+        OpenApiRouter::new().routes(routes!(cluster::check_health)).routes(routes!(cluster::check_readiness));
+    let (health_routes, health_document) = health_routes.split_for_parts();
+    let (client_routes, client_document) = create_client_routes().split_for_parts();
+    let document = Json(Arc::new(openapi::complete_document(client_document.merge_from(health_document))));
     let node_routes = grpc::create_router(rpc).route_layer(from_fn_with_state(api.clone(), access::authenticate_node));
-    create_client_routes()
+    client_routes
+        .route("/v1/openapi.json", get(|| async { document }))
+        .method_not_allowed_fallback(error::reject_method)
+        .fallback(error::reject_route)
         .layer(from_fn_with_state(api.clone(), audit::audit_request))
-        .merge(unauthenticated_routes)
+        .merge(health_routes.method_not_allowed_fallback(error::reject_method))
         .with_state(api)
         .merge(node_routes)
 }
 
-fn create_client_routes() -> Router<Arc<Api>> {
-    const SLICE_PATH: &str = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}";
-    Router::new()
-        .route("/metrics", get(metrics::get_metrics))
-        .route("/v1/cluster", get(cluster::get_cluster))
-        .route("/v1/cluster/partitions", get(cluster::list_partitions))
-        .route("/v1/cluster/init", post(cluster::init_cluster))
-        .route("/v1/cluster/remove-node", post(cluster::remove_node))
-        .route("/v1/cluster/override-quorum", post(cluster::override_quorum))
-        .route("/v1/queries", get(queries::list_queries))
-        .route("/v1/queries/{query_id}", delete(queries::cancel_query))
-        .route("/v1/datasets", get(datasets::list_datasets))
-        .route("/v1/datasets/{dataset}", get(datasets::get_dataset).put(datasets::put_dataset))
-        .route("/v1/datasets/{dataset}/compact", post(datasets::compact_dataset))
-        .route("/v1/datasets/{dataset}/events", post(events::commit_events))
-        .route("/v1/datasets/{dataset}/query", post(queries::run_query))
-        .route("/v1/datasets/{dataset}/export", get(export::export_dataset))
-        .route("/v1/datasets/{dataset}/loads", post(loads::begin_load))
-        .route("/v1/datasets/{dataset}/loads/{load_id}", delete(loads::abort_load))
-        .route("/v1/datasets/{dataset}/loads/{load_id}/commit", post(loads::commit_load))
-        .route("/v1/datasets/{dataset}/loads/{load_id}/parts/{part}", put(loads::finish_part))
-        .route(SLICE_PATH, put(loads::add_slice))
-        .method_not_allowed_fallback(error::reject_method)
-        .fallback(error::reject_route)
+/// Each handler declares its own method and path, for both the router and the OpenAPI document.
+fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::list_partitions))
+        .routes(routes!(cluster::init_cluster))
+        .routes(routes!(cluster::remove_node))
+        .routes(routes!(cluster::override_quorum))
+        .routes(routes!(datasets::list_datasets))
+        .routes(routes!(datasets::get_dataset))
+        .routes(routes!(datasets::put_dataset))
+        .routes(routes!(datasets::compact_dataset))
+        .routes(routes!(events::commit_events))
+        .routes(routes!(loads::begin_load))
+        .routes(routes!(loads::add_slice))
+        .routes(routes!(loads::finish_part))
+        .routes(routes!(loads::commit_load))
+        .routes(routes!(loads::abort_load))
+        .routes(routes!(queries::run_query))
+        .routes(routes!(queries::list_queries))
+        .routes(routes!(queries::cancel_query))
+        .routes(routes!(export::export_dataset))
+        .routes(routes!(metrics::get_metrics))
 }

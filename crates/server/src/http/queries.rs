@@ -68,6 +68,13 @@ impl RunningQueries {
     }
 }
 
+/// Answers a query. `docs/queries.md` describes the body and the response.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/query",
+    request_body = Object,
+    responses((status = OK, body = Object))
+)]
 pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body: Body) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?.to_owned();
     let query_json = read_text(body).await?;
@@ -89,6 +96,8 @@ pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body:
     Ok(api.environment.run_blocking(|| Json(response).into_response()).await)
 }
 
+/// Returns the queries that this node is coordinating.
+#[utoipa::path(get, path = "/v1/queries", responses((status = OK, body = QueryList)))]
 pub(super) async fn list_queries(State(api): ApiState, Extension(claims): Caller) -> Json<QueryList> {
     let mut entries: Vec<Arc<QueryEntry>> = api.running_queries.0.lock().values().cloned().collect();
     entries.sort_by_key(|entry| entry.start);
@@ -102,6 +111,8 @@ pub(super) async fn list_queries(State(api): ApiState, Extension(claims): Caller
     Json(QueryList { queries: queries.collect() })
 }
 
+/// Cancels a query that this node is coordinating.
+#[utoipa::path(delete, path = "/v1/queries/{query_id}", responses((status = OK, body = Empty)))]
 pub(super) async fn cancel_query(
     State(api): ApiState,
     Extension(claims): Caller,

@@ -6,11 +6,14 @@ use std::time::Duration;
 use reqwest::Method;
 use userseq_client::token::Token;
 use userseq_client::wire::DatasetDefinition;
-use userseq_client::{Client, ClientError, ClientOptions};
+use userseq_client::{Client, ClientOptions};
 use userseq_model::ErrorCode;
 use userseq_server::security::{Claims, ClusterSecret, Role};
+use userseq_server::{NodeConfig, Server};
 
-use crate::harness::{DATASET, QUERY_PATH, Reply, TestCluster, create_client, create_csv, issue_token};
+use crate::harness::{
+    DATASET, QUERY_PATH, Reply, TestCluster, create_client, create_config, create_csv, issue_token, wait_until,
+};
 use crate::queries::{BLOCKED_QUERY, wait_until_running};
 
 const RPC_PATH: &str = "/userseq.Node/query.probe";
@@ -74,11 +77,32 @@ async fn a_node_with_a_secret_requires_tls_and_a_valid_token() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_client_refuses_a_node_of_another_cluster() {
-    let (cluster, other_cluster) = (TestCluster::start_nodes(1, true).await, TestCluster::start_nodes(1, true).await);
-    let options = ClientOptions { token: other_cluster.issue_admin_token(), retry_timeout: Duration::ZERO };
-    let error = Client::new(&[cluster.get_url(0)], &options).unwrap().check_health().await.unwrap_err();
-    assert!(matches!(error, ClientError::Unreachable(_)) && format!("{error:?}").contains("InvalidCertificate"));
+async fn a_client_refuses_a_node_without_its_secret() {
+    let token = TestCluster::start_nodes(1, true).await.issue_admin_token();
+    let options = ClientOptions { token, retry_timeout: Duration::ZERO };
+    for has_secret in [true, false] {
+        let cluster = TestCluster::start_nodes(1, has_secret).await;
+        let error = Client::new(&[cluster.get_url(0)], &options).unwrap().check_health().await.unwrap_err();
+        assert!(error.to_string().contains("TLS failed"), "{error:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_the_secret_cannot_join_and_says_why() {
+    let cluster = TestCluster::start(1, true).await;
+    let directory = tempfile::tempdir().unwrap();
+    let other_secret_file = directory.path().join("secret");
+    ClusterSecret::create_file(&other_secret_file).unwrap();
+    for (name, secret_file) in [("none", None), ("other", Some(other_secret_file.as_path()))] {
+        let join = vec![cluster.servers[0].address().to_owned()];
+        let config = NodeConfig { join, ..create_config(&directory.path().join(name), secret_file) };
+        let server = Server::start(config).await.unwrap();
+        let options = ClientOptions { token: None, retry_timeout: Duration::ZERO };
+        let client = Client::new(&[server.address()], &options).unwrap();
+        let names_cause = async || client.check_readiness().await.unwrap_err().to_string().contains("--secret-file");
+        wait_until("the node reports that it cannot join", names_cause).await;
+    }
+    assert_eq!(cluster.client.get_cluster().await.unwrap().nodes.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

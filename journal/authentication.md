@@ -1,0 +1,20 @@
+# One secret for tokens and TLS
+
+**Problem.** A node gets one file (`--secret-file`) and a client one variable (`USERSEQ_TOKEN`). From those, nodes must
+authenticate each other, clients must authenticate the cluster, and tokens must carry roles. Thousands of nodes start
+at once, so nothing may need a certificate service or a catalog round trip.
+
+| Option | Outcome |
+|---|---|
+| Operator-supplied certificates | Rejected: three more files per node, and a trust store on every client. |
+| The secret file holds a generated authority key | Rejected: a file of random bytes from another tool would not work. |
+| Derive an Ed25519 authority from the secret | Rejected: the simplest derivation, but browsers do not accept such certificates. |
+| Tokens stored in the catalog | Rejected: they could be revoked, but `cluster init` and `override-quorum` must work without a catalog. |
+| **Derive a P-256 authority and an HMAC key; put the authority's certificate in the token** | Chosen. Tokens are about 650 characters. |
+
+These were judged on paper; the cost of TLS was not measured here. The price of the choice is that one token cannot be
+revoked, and that changing the secret needs a restart of the whole cluster.
+
+**Found by running real processes.** A node with the wrong secret, or none, reported "run `cluster init` once", which
+invites an operator to found a second cluster. It now lists the failure of each seed instead. A client with a token for
+another cluster reported only a TLS library error, and now names the token.
