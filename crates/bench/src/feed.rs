@@ -21,6 +21,13 @@ pub struct Acknowledgement {
     pub acknowledged_at: Instant,
 }
 
+/// The batches that were sent in one format.
+pub struct Feed {
+    pub format: Format,
+    pub batches: Vec<Acknowledgement>,
+    pub elapsed: Duration,
+}
+
 /// Sends one batch, starting with `first_index`, for each item of `schedule`, with at most `concurrency` in flight.
 /// An item is the time from which the batch's latency counts; `None` means from when it is sent.
 pub async fn run_feed(
@@ -29,7 +36,8 @@ pub async fn run_feed(
     format: Format,
     schedule: impl Stream<Item = Option<Instant>>,
     concurrency: usize,
-) -> Result<Vec<Acknowledgement>> {
+) -> Result<Feed> {
+    let start_time = Instant::now();
     let reserved_count = std::cell::Cell::new(first_index);
     let reserve_batch = async |(scheduled_at, index): (Option<Instant>, u64)| {
         if index == reserved_count.get() {
@@ -38,7 +46,9 @@ pub async fn run_feed(
         }
         Ok(send_batch(dataset, index, format, scheduled_at))
     };
-    schedule.zip(stream::iter(first_index..)).then(reserve_batch).try_buffer_unordered(concurrency).try_collect().await
+    let requests = schedule.zip(stream::iter(first_index..)).then(reserve_batch);
+    let batches = requests.try_buffer_unordered(concurrency).try_collect().await?;
+    Ok(Feed { format, batches, elapsed: start_time.elapsed() })
 }
 
 /// Yields the send times of `batch_rate` evenly spaced batches a second, each when it is due.

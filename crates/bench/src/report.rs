@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use userseq_formats::Format;
 
 use crate::analyst_mix::SHAPES;
-use crate::feed::Acknowledgement;
+use crate::feed::Feed;
 use crate::queries::Measurement;
 use crate::visibility::SnapshotHistory;
 
@@ -104,7 +103,7 @@ pub struct FeedReport {
     pub batch_count: u64,
     /// The number of rows in them, duplicates included.
     pub event_count: u64,
-    /// Rows divided by the time from the first send to the last acknowledgement.
+    /// Rows divided by the time for which the feed ran.
     pub events_per_second: f64,
     /// From the scheduled send to the acknowledgement, retries included.
     pub acknowledgement_seconds: Percentiles,
@@ -113,20 +112,17 @@ pub struct FeedReport {
 }
 
 impl FeedReport {
-    /// Returns `None` if no batch was sent.
-    pub(crate) fn summarize(format: Format, batches: &[Acknowledgement], history: &SnapshotHistory) -> Option<Self> {
-        let start_time = batches.iter().map(|batch| batch.scheduled_at).min()?;
-        let end_time = batches.iter().map(|batch| batch.acknowledged_at).max()?;
+    pub(crate) fn summarize(Feed { format, batches, elapsed }: &Feed, history: &SnapshotHistory) -> Self {
         let event_count = batches.iter().map(|batch| batch.event_count).sum();
         let latencies = batches.iter().map(|batch| Some((batch.acknowledged_at - batch.scheduled_at).as_secs_f64()));
-        Some(Self {
+        Self {
             format: format.extension(),
             batch_count: batches.len() as u64,
             event_count,
-            events_per_second: event_count as f64 / (end_time - start_time).as_secs_f64(),
+            events_per_second: event_count as f64 / elapsed.as_secs_f64(),
             acknowledgement_seconds: latencies.collect(),
             visibility_seconds: batches.iter().map(|batch| history.measure_lag(batch)).collect(),
-        })
+        }
     }
 }
 

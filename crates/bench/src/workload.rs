@@ -9,14 +9,17 @@ use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use userseq_formats::Format;
+use userseq_model::QueryResponse;
+use userseq_model::query::QueryType;
 
 use crate::analyst_mix::{AnalystMix, MixQuery};
 use crate::bulk::load_nightly_file;
-use crate::feed::{Acknowledgement, run_feed, schedule_evenly};
+use crate::dataset::Extent;
+use crate::feed::{Feed, run_feed, schedule_evenly};
 use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
 use crate::verify::{Evidence, list_sources, verify_run};
 use crate::visibility::SnapshotHistory;
-use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
+use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, Verification, start_phase};
 
 /// Bounds the driver's memory while the cluster takes no writes. Delayed batches still count from their due times.
 const MAX_FEED_CONCURRENCY: usize = 1_024;
@@ -72,15 +75,17 @@ pub struct RunOptions {
 /// What was sent and received.
 struct Traffic {
     queries: QueryLog,
-    feeds: Vec<(Format, Vec<Acknowledgement>)>,
+    feeds: Vec<Feed>,
     nightly_load: Option<LoadReport>,
+    elapsed_seconds: f64,
+    cpu_seconds: f64,
 }
 
 struct Run<'a> {
     dataset: &'a BenchDataset,
     options: &'a RunOptions,
-    first_batch_index: u64,
-    batch_size: u64,
+    /// What earlier runs added to the dataset.
+    earlier_extent: Extent,
     /// Becomes true when the workload's own traffic has ended.
     is_finished: watch::Sender<bool>,
 }
@@ -88,61 +93,27 @@ struct Run<'a> {
 impl BenchDataset {
     /// Runs `workload` on the dataset, which must have been prepared and must have no other writer.
     pub async fn run(&self, workload: &Workload, options: &RunOptions, progress: &ProgressBar) -> Result<Report> {
-        let earlier_extent = self.get_committed_extent().await;
         let run = Run {
             dataset: self,
             options,
-            first_batch_index: earlier_extent.live_batch_count,
-            batch_size: self.get_config().live_batch_size as u64,
+            earlier_extent: self.get_committed_extent().await,
             is_finished: watch::Sender::new(false),
         };
-        let (start_time, start_cpu_seconds) = (Instant::now(), read_cpu_seconds());
-        let send_until_visible = async {
-            let traffic = run.send_traffic(workload, progress).await?;
-            let durations = (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu_seconds);
-            let batch_count: usize = traffic.feeds.iter().map(|(_, batches)| batches.len()).sum();
-            self.record_commits(run.first_batch_index + batch_count as u64).await?;
-            Result::Ok((traffic, durations))
-        };
-        let (outcome, snapshots) = SnapshotHistory::record(&self.readers[0], send_until_visible).await;
-        let (Traffic { mut queries, feeds, nightly_load }, (elapsed_seconds, driver_cpu_seconds)) = outcome?;
-
+        let (traffic, snapshots) =
+            SnapshotHistory::record(&self.readers[0], run.send_traffic(workload, progress)).await;
+        let mut traffic = traffic?;
         let final_count = self.count_events().await?;
-        let event_count = userseq_model::QueryResponse::from_json(
-            userseq_model::query::QueryType::Count,
-            &final_count.response_json,
-        )?
-        .stats
-        .event_count;
-        let mut report = Report {
-            elapsed_seconds,
-            driver_cpu_seconds,
-            event_count,
-            queries: QueryReport::summarize_shapes(&queries.measurements),
-            query_errors: std::mem::take(&mut queries.error_counts),
-            feeds: feeds
-                .iter()
-                .flat_map(|(format, batches)| FeedReport::summarize(*format, batches, &snapshots))
-                .collect(),
-            nightly_load,
-            verification: None,
-        };
-        if options.is_verified {
-            let nightly_commit = match (workload, &report.nightly_load) {
-                (&Workload::Nightly { event_count }, Some(load)) => Some((load.sequence, event_count)),
-                _ => None,
-            };
-            let live_commits = feeds.iter().flat_map(|(_, batches)| batches);
-            let evidence = Evidence {
-                sources: list_sources(&self.generator, &earlier_extent, live_commits, nightly_commit),
-                answers: queries.take_samples().into_iter().chain([final_count]).collect(),
-                event_counts: queries.event_counts,
-            };
-            let (generator, progress) = (Arc::clone(&self.generator), progress.clone());
-            let task = tokio::task::spawn_blocking(move || verify_run(&generator, &evidence, &progress));
-            report.verification = Some(task.await??);
-        }
-        Ok(report)
+        let feeds = traffic.feeds.iter().filter(|feed| !feed.batches.is_empty());
+        Ok(Report {
+            elapsed_seconds: traffic.elapsed_seconds,
+            driver_cpu_seconds: traffic.cpu_seconds,
+            event_count: QueryResponse::from_json(QueryType::Count, &final_count.response_json)?.stats.event_count,
+            queries: QueryReport::summarize_shapes(&traffic.queries.measurements),
+            query_errors: std::mem::take(&mut traffic.queries.error_counts),
+            feeds: feeds.map(|feed| FeedReport::summarize(feed, &snapshots)).collect(),
+            verification: run.verify_traffic(workload, &mut traffic, final_count, progress).await?,
+            nightly_load: traffic.nightly_load,
+        })
     }
 
     /// Counts every event with a query of its own, which the reference checks like the sampled ones.
@@ -158,7 +129,9 @@ fn read_cpu_seconds() -> f64 {
 }
 
 impl Run<'_> {
+    /// Returns once everything that it committed is visible.
     async fn send_traffic(&self, workload: &Workload, progress: &ProgressBar) -> Result<Traffic> {
+        let (start_time, start_cpu_seconds) = (Instant::now(), read_cpu_seconds());
         let (queries, feeds, nightly_load) = match *workload {
             Workload::Mix { query_count } => {
                 start_phase(progress, "Querying", query_count as u64);
@@ -182,7 +155,35 @@ impl Run<'_> {
                 try_join!(self.run_background_queries(), self.run_background_feed(), load)?
             }
         };
-        Ok(Traffic { queries, feeds, nightly_load })
+        let (elapsed_seconds, cpu_seconds) =
+            (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu_seconds);
+        let batch_count: u64 = feeds.iter().map(|feed| feed.batches.len() as u64).sum();
+        self.dataset.record_commits(self.earlier_extent.live_batch_count + batch_count).await?;
+        Ok(Traffic { queries, feeds, nightly_load, elapsed_seconds, cpu_seconds })
+    }
+
+    async fn verify_traffic(
+        &self,
+        workload: &Workload,
+        traffic: &mut Traffic,
+        final_count: Answer,
+        progress: &ProgressBar,
+    ) -> Result<Option<Verification>> {
+        if !self.options.is_verified {
+            return Ok(None);
+        }
+        let nightly_commit = match (workload, &traffic.nightly_load) {
+            (&Workload::Nightly { event_count }, Some(load)) => Some((load.sequence, event_count)),
+            _ => None,
+        };
+        let live_commits = traffic.feeds.iter().flat_map(|feed| &feed.batches);
+        let (generator, progress) = (Arc::clone(&self.dataset.generator), progress.clone());
+        let evidence = Evidence {
+            sources: list_sources(&generator, &self.earlier_extent, live_commits, nightly_commit),
+            answers: traffic.queries.take_samples().into_iter().chain([final_count]).collect(),
+            event_counts: std::mem::take(&mut traffic.queries.event_counts),
+        };
+        tokio::task::spawn_blocking(move || verify_run(&generator, &evidence, &progress)).await?.map(Some)
     }
 
     async fn finish_after<T>(&self, work: impl Future<Output = T>) -> T {
@@ -208,13 +209,12 @@ impl Run<'_> {
         run_queries(self.dataset, arrivals, &ProgressBar::hidden()).await
     }
 
-    async fn run_background_feed(&self) -> Result<Vec<(Format, Vec<Acknowledgement>)>> {
-        let (format, batch_rate) = (self.options.live_format, self.options.live_rate / self.batch_size as f64);
+    async fn run_background_feed(&self) -> Result<Vec<Feed>> {
+        let (format, batch_rate) =
+            (self.options.live_format, self.options.live_rate / self.dataset.get_config().live_batch_size as f64);
         let schedule = schedule_evenly(batch_rate).take_until(self.wait_until_finished());
-        Ok(vec![(
-            format,
-            run_feed(self.dataset, self.first_batch_index, format, schedule, MAX_FEED_CONCURRENCY).await?,
-        )])
+        let first_index = self.earlier_extent.live_batch_count;
+        Ok(vec![run_feed(self.dataset, first_index, format, schedule, MAX_FEED_CONCURRENCY).await?])
     }
 
     async fn ingest_formats(
@@ -223,14 +223,14 @@ impl Run<'_> {
         event_count: u64,
         concurrency: usize,
         progress: &ProgressBar,
-    ) -> Result<Vec<(Format, Vec<Acknowledgement>)>> {
-        let batch_count = event_count.div_ceil(self.batch_size);
+    ) -> Result<Vec<Feed>> {
+        let batch_count = event_count.div_ceil(self.dataset.get_config().live_batch_size as u64);
         start_phase(progress, "Ingesting", batch_count * formats.len() as u64);
         let mut feeds = Vec::new();
         for &format in formats {
-            let first_index = self.first_batch_index + batch_count * feeds.len() as u64;
+            let first_index = self.earlier_extent.live_batch_count + batch_count * feeds.len() as u64;
             let schedule = stream::repeat(None).take(batch_count as usize).inspect(|_| progress.inc(1));
-            feeds.push((format, run_feed(self.dataset, first_index, format, schedule, concurrency).await?));
+            feeds.push(run_feed(self.dataset, first_index, format, schedule, concurrency).await?);
         }
         Ok(feeds)
     }

@@ -16,7 +16,8 @@ use crate::inputs::{count_cores, parse_inputs, start_input_bar};
 use crate::progress::start_spinner;
 use crate::render::format_count;
 
-const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+/// More threads only take more memory, unless the cluster is far larger than the loader (`journal/load-pipeline.md`).
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
 /// The files of a load or of one part.
 #[derive(Args)]
@@ -25,7 +26,7 @@ pub struct FileArguments {
     /// standard input. Of two copies of an event, the earlier one wins
     #[arg(value_name = "FILE", required = true)]
     pub files: Vec<PathBuf>,
-    /// The number of slices parsed and sent at a time; each takes about 200 MB [default: the cores, up to 16]
+    /// The number of slices parsed and sent at a time; each takes about 300 MB [default: the cores, up to 8]
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
 }

@@ -15,6 +15,9 @@ use crate::{Result, Verification, start_phase};
 
 pub use shards::{Source, list_sources};
 
+/// The live and nightly rows that are held at a time; about 5 GB.
+const PASS_ROW_COUNT: u64 = 100_000_000;
+
 /// What the cluster was sent, beyond the history, and what it answered.
 pub struct Evidence {
     /// The live batches and nightly parts in commit order.
@@ -69,7 +72,7 @@ pub fn verify_run(generator: &Generator, evidence: &Evidence, progress: &Progres
     let snapshots: BTreeSet<u64> = event_counts.iter().map(|&(snapshot, _)| snapshot).collect();
 
     start_phase(progress, "Checking answers", generator.user_shard_count() as u64);
-    let expectations = shards::iter_shard_commits(generator, &evidence.sources, &snapshots)
+    let expectations = shards::iter_shard_commits(generator, &evidence.sources, &snapshots, PASS_ROW_COUNT)
         .map(|pass| {
             pass.map(|commits| Expectations::compute(&answers, generator, &commits))
                 .inspect(|_| progress.inc(1))

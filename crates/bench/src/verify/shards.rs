@@ -14,8 +14,6 @@ use userseq_reference::{Commit, CommitKind};
 use crate::dataset::Extent;
 use crate::feed::Acknowledgement;
 
-/// About 5 GB of rows.
-const PASS_ROW_COUNT: u64 = 100_000_000;
 /// The live batches that one task generates and splits.
 const CHUNK_BATCH_COUNT: usize = 1_000;
 const HISTORY_SEQUENCE: u64 = 1;
@@ -70,6 +68,7 @@ pub fn iter_shard_commits<'a>(
     generator: &'a Generator,
     sources: &'a [Source],
     snapshots: &BTreeSet<u64>,
+    pass_row_count: u64,
 ) -> impl Iterator<Item = impl ParallelIterator<Item = Vec<Commit>>> {
     let can_join = |earlier: &Source, later: &Source| {
         matches!((earlier.rows, later.rows), (Rows::LiveBatch { .. }, Rows::LiveBatch { .. }))
@@ -77,7 +76,7 @@ pub fn iter_shard_commits<'a>(
     };
     let chunks: Vec<&[Source]> = sources.chunk_by(can_join).flat_map(|run| run.chunks(CHUNK_BATCH_COUNT)).collect();
     let shard_count = generator.user_shard_count();
-    let pass_count = sources.iter().map(|source| source.row_count).sum::<u64>() / PASS_ROW_COUNT + 1;
+    let pass_count = sources.iter().map(|source| source.row_count).sum::<u64>() / pass_row_count + 1;
     let shards_per_pass = shard_count.div_ceil(pass_count as usize).max(1);
     (0..shard_count).step_by(shards_per_pass).map(move |first_shard| {
         let shards = first_shard..shard_count.min(first_shard + shards_per_pass);
@@ -147,5 +146,57 @@ fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBat
         event_types: rows.iter().map(|&(batch, row)| batch.event_types.get(row)).collect(),
         event_ids: gather_ids(|batch| &batch.event_ids),
         properties: properties.collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use tokio::time::Instant;
+    use userseq_generator::Config;
+    use userseq_reference::Dataset;
+
+    use super::*;
+
+    #[test]
+    fn shards_of_several_passes_add_up_to_the_unsharded_snapshots() {
+        let generator =
+            Generator::new(Config { event_count: 3_000, live_batch_size: 50, ..Config::default() }).unwrap();
+        let (nightly_sequence, nightly_event_count) = (25, 400);
+        let live_commits = [(1, 10), (0, 20), (2, 30), (3, 31)].map(|(batch_index, sequence)| {
+            let now = Instant::now();
+            Acknowledgement { batch_index, sequence, event_count: 50, scheduled_at: now, acknowledged_at: now }
+        });
+        let nightly_commit = Some((nightly_sequence, nightly_event_count));
+        let sources = list_sources(&generator, &Extent::default(), live_commits.iter(), nightly_commit);
+        let snapshots = BTreeSet::from([5, 20, 25, 30, 31]);
+        let passes: Vec<Vec<_>> =
+            iter_shard_commits(&generator, &sources, &snapshots, 200).map(|pass| pass.collect()).collect();
+        assert!(passes.len() > 1);
+
+        let history = (0..generator.history_part_count()).map(|index| generator.generate_history_part(index)).collect();
+        let nightly_file = vec![generator.generate_nightly_part(nightly_event_count, 0)];
+        let mut commits = Vec::from(
+            [(HISTORY_SEQUENCE, history), (nightly_sequence, nightly_file)].map(|(sequence, batches)| Commit {
+                sequence,
+                kind: CommitKind::Bulk,
+                batches,
+            }),
+        );
+        commits.extend(live_commits.map(|Acknowledgement { batch_index, sequence, .. }| Commit {
+            sequence,
+            kind: CommitKind::Live,
+            batches: vec![generator.generate_live_batch(batch_index)],
+        }));
+        for snapshot in snapshots {
+            let list_events = |commits: &Vec<Commit>| -> Vec<_> {
+                Dataset::replay(&generator.schema(), commits).iter_events(snapshot).collect()
+            };
+            let (expected, actual) =
+                (list_events(&commits), Vec::from_iter(passes.iter().flatten().flat_map(list_events)));
+            assert_eq!(actual.len(), expected.len());
+            assert!(HashSet::<_>::from_iter(actual) == HashSet::from_iter(expected), "snapshot {snapshot}");
+        }
     }
 }
