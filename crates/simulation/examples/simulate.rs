@@ -4,10 +4,6 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tokio::time::Instant;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::format::Writer;
-use tracing_subscriber::fmt::time::FormatTime;
 use userseq_simulation::{Report, run_random_faults, run_scenario, run_seeds};
 
 /// Runs the random fault scenario on `RAYON_NUM_THREADS` threads, by default one per core.
@@ -20,16 +16,6 @@ struct Arguments {
     seed_count: u64,
 }
 
-/// Prints the simulated seconds since the first log line of the thread, and so of the run.
-struct SimulatedTime;
-
-impl FormatTime for SimulatedTime {
-    fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
-        thread_local!(static START_TIME: Instant = Instant::now());
-        write!(writer, "{:8.3}", START_TIME.with(Instant::elapsed).as_secs_f64())
-    }
-}
-
 fn run_seed(seed: u64) -> Report {
     let report = run_scenario(seed, run_random_faults);
     if let Some(failure) = &report.failure {
@@ -40,8 +26,6 @@ fn run_seed(seed: u64) -> Report {
 
 fn main() -> ExitCode {
     let Arguments { first_seed, seed_count } = Arguments::parse();
-    let filter = EnvFilter::builder().parse_lossy(std::env::var("RUST_LOG").unwrap_or_default());
-    tracing_subscriber::fmt().with_env_filter(filter).with_timer(SimulatedTime).with_target(false).init();
     let reports = run_seeds(first_seed..first_seed + seed_count, run_seed);
     let mut totals = BTreeMap::<&str, u64>::new();
     for (name, count) in reports.iter().flat_map(|report| &report.counters) {

@@ -71,7 +71,7 @@ impl Campaign {
             let zone = self.random.choose(&candidates)? % ZONE_COUNT;
             candidates.retain(|index| index % ZONE_COUNT == zone);
         }
-        let get_machine = |node_id| state.get_peer(node_id).map(|peer| Cluster::parse_address(&peer.address));
+        let get_machine = |node_id| self.cluster.find_machine(node_id);
         let groups: Vec<Vec<usize>> = state
             .placement
             .groups
@@ -165,11 +165,11 @@ impl Campaign {
     fn choose_targets(&self) -> Vec<usize> {
         let (mut machines, state) = (self.cluster.list_machines(), self.cluster.get_state());
         let index = self.random.choose(&machines).expect("the cluster has a machine");
-        let leader = state.leader.and_then(|node_id| state.get_peer(node_id));
+        let leader = state.leader.and_then(|node_id| self.cluster.find_machine(node_id));
         match (self.random.draw(0..10), leader) {
             (0, _) => {}
             (1, _) => machines.retain(|other| other % ZONE_COUNT == index % ZONE_COUNT),
-            (2..5, Some(leader)) => machines = vec![Cluster::parse_address(&leader.address)],
+            (2..5, Some(leader)) => machines = vec![leader],
             _ => machines = vec![index],
         }
         machines

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use userseq_catalog::CatalogState;
 use userseq_cluster::{Node, NodeConfig};
 use userseq_model::{Error, ErrorCode, Result};
+use userseq_runtime::NodeId;
 use userseq_storage::MemoryDisk;
 
 use crate::host::{Clock, HostFaults, SimulatedHost};
@@ -46,13 +47,14 @@ impl Cluster {
     }
 
     /// Returns the address of machine `index`.
-    pub fn format_address(index: usize) -> String {
+    pub(crate) fn format_address(index: usize) -> String {
         format!("n{index}:1")
     }
 
-    /// Returns the index of the machine at `address`.
-    pub fn parse_address(address: &str) -> usize {
-        address.trim_start_matches('n').trim_end_matches(":1").parse().expect("the address is a machine's")
+    /// Returns the machine at the address of the member `node_id`.
+    pub fn find_machine(&self, node_id: NodeId) -> Option<usize> {
+        let address = self.get_state().get_peer(node_id)?.address.clone();
+        self.list_machines().into_iter().find(|index| Self::format_address(*index) == address)
     }
 
     /// Changes the settings of all later boots.

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::host::{Clock, SimulatedHost};
 use crate::scheduler::Scheduler;
-use crate::{Crash, Random};
+use crate::{Cluster, Crash, Random};
 
 /// Random faults that apply to every link.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,8 +51,8 @@ struct State {
     endpoints: BTreeMap<String, Arc<Endpoint>>,
     blocked_links: BTreeSet<(String, String)>,
     conditions: Conditions,
-    /// By the prefix of the service name.
-    interferences: BTreeMap<&'static str, Interference>,
+    /// By the prefix of the service name and, if it applies to one only, the caller.
+    interferences: BTreeMap<(&'static str, Option<String>), Interference>,
     call_counts: BTreeMap<&'static str, u64>,
     digest: Xxh3,
 }
@@ -91,7 +91,7 @@ impl Network {
     }
 
     /// Blocks or unblocks the messages from `source` to `destination`, requests and responses alike.
-    pub fn set_link_blocked(&self, source: &str, destination: &str, is_blocked: bool) {
+    pub(crate) fn set_link_blocked(&self, source: &str, destination: &str, is_blocked: bool) {
         let link = (source.to_owned(), destination.to_owned());
         self.update(
             |state| if is_blocked { state.blocked_links.insert(link) } else { state.blocked_links.remove(&link) },
@@ -105,7 +105,18 @@ impl Network {
 
     /// Interferes with every service whose name starts with `service_prefix`, until [`Self::heal`].
     pub fn interfere(&self, service_prefix: &'static str, interference: Interference) {
-        self.update(|state| state.interferences.insert(service_prefix, interference));
+        self.update(|state| state.interferences.insert((service_prefix, None), interference));
+    }
+
+    /// Like [`Self::interfere`], for the calls that machine `index` sends.
+    pub fn interfere_with_machine(&self, index: usize, service_prefix: &'static str, interference: Interference) {
+        let source = Some(Cluster::format_address(index));
+        self.update(|state| state.interferences.insert((service_prefix, source), interference));
+    }
+
+    /// Reverses [`Self::interfere`].
+    pub fn end_interference(&self, service_prefix: &'static str) {
+        self.update(|state| state.interferences.remove(&(service_prefix, None)));
     }
 
     /// Ends every network fault.
@@ -168,7 +179,11 @@ impl Network {
     /// Carries a call to its handler and the response back. Dropping `reply` without a value resets the connection.
     async fn carry_call(self, call: Call, request: Bytes, mut reply: oneshot::Sender<Bytes>) {
         let has_interference = |state: &State, expected| {
-            state.interferences.iter().any(|(prefix, actual)| call.service.starts_with(prefix) && *actual == expected)
+            state.interferences.iter().any(|((prefix, source), actual)| {
+                *actual == expected
+                    && call.service.starts_with(prefix)
+                    && source.iter().all(|source| *source == call.source)
+            })
         };
         self.wait_while(|state| has_interference(state, Interference::HoldRequests)).await;
         if !self.transmit(&call.source, &call.destination).await {

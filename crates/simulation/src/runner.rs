@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use tokio::time::{Instant, timeout};
 
 use crate::config::generate_config;
+use crate::logging::install_logger;
 use crate::scheduler::Scheduler;
 use crate::{Cluster, Random, Simulation};
 
@@ -64,6 +65,7 @@ pub fn run_scenario(seed: u64, scenario: impl AsyncFnOnce(Simulation) -> Result<
 /// Each run gets a thread outside the pool: the history check uses rayon, and a pool thread that waits for it would
 /// start another run inside the current one.
 pub fn run_seeds(seeds: Range<u64>, run: impl Fn(u64) -> Report + Sync) -> Vec<Report> {
+    install_logger();
     let pool = rayon::ThreadPoolBuilder::new().build().expect("the threads start");
     let run_on_thread = |seed| {
         let run = &run;

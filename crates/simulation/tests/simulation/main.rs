@@ -1,0 +1,8 @@
+//! Seeded runs of the random scenario, and one scripted scenario per known race.
+
+mod catalog_races;
+mod membership;
+mod query_races;
+mod seeds;
+mod support;
+mod write_races;

@@ -1,0 +1,91 @@
+//! Growth, shrinking and moves under load.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::{Either, select, try_join_all};
+use userseq_simulation::{Client, Crash, Fault, Interference, Simulation, inject_fault};
+
+use crate::support::*;
+
+/// Runs `change` while machine 0 must answer every query with a watermark of at most ten seconds ago.
+async fn check_no_downtime(client: &Client, change: impl Future<Output = Result<()>>) -> Result<()> {
+    let query_forever = async {
+        loop {
+            let lag_seconds = client.count_events(0, 0).await?.lag_seconds;
+            ensure!(lag_seconds <= 10.0, "lag_seconds is {lag_seconds}");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    match select(Box::pin(change), Box::pin(query_forever)).await {
+        Either::Left((outcome, _)) | Either::Right((outcome, _)) => outcome,
+    }
+}
+
+async fn resize_cluster(simulation: &Simulation, machine_count: usize) -> Result<()> {
+    let machines = simulation.cluster.list_machines();
+    for _ in machines.len()..machine_count {
+        simulation.cluster.add_machine();
+    }
+    try_join_all(machines.iter().skip(machine_count).map(|index| simulation.remove_machine(*index))).await?;
+    simulation.wait_until_converged().await
+}
+
+#[test]
+fn a_cluster_grows_from_1_to_3_to_30_nodes_and_shrinks_again_without_downtime() {
+    check_seeds(0..3, async |simulation| {
+        let client = simulation.start(1).await?;
+        client.count_events(0, client.load(300).await).await?;
+        sleep_seconds(2).await;
+        simulation.start_workload(Duration::from_millis(300));
+        for machine_count in [3, 30, 3, 1] {
+            check_no_downtime(&client, resize_cluster(&simulation, machine_count)).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_source_is_released_only_after_its_target_has_a_durable_copy() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(1).await?, &simulation.cluster);
+        client.load(100).await;
+        simulation.wait_until_converged().await?;
+        simulation.start_workload(Duration::from_millis(300));
+        cluster.network.interfere("download.read_chunk", Interference::HoldRequests);
+        let (target, source_id) = (cluster.add_machine(), get_node_id(cluster, 0)?);
+        let interrupt_copy = async {
+            sleep_seconds(20).await;
+            let state = cluster.get_state();
+            let is_kept = state.placement.partitions.iter().all(|partition| partition.replicas.contains(&source_id));
+            ensure!(is_kept, "the only copy was released: {:?}", state.placement);
+            inject_fault(cluster, &[target], &Fault::Crash(Crash::PowerLoss), async {}).await;
+            cluster.network.heal();
+            Ok(())
+        };
+        futures::try_join!(simulation.remove_machine(0), interrupt_copy)?;
+        inject_fault(cluster, &[target], &Fault::Crash(Crash::PowerLoss), async {}).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_move_holds_the_log_floor_and_a_dead_target_releases_it() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.repair_delay = Duration::from_secs(10));
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        client.load(300).await;
+        simulation.wait_until_converged().await?;
+        cluster.network.interfere("download.read_chunk", Interference::HoldRequests);
+        let target = cluster.add_machine();
+        wait_for_state(cluster, "a move", |state| {
+            state.placement.partitions.iter().any(|partition| !partition.incoming.is_empty())
+        })
+        .await?;
+        let sequence = client.ingest(10).await;
+        sleep_seconds(30).await;
+        ensure!(cluster.get_state().log_floor < sequence, "the log floor passed a move in progress");
+        let release = wait_for_state(cluster, "the log floor", |state| state.log_floor >= sequence);
+        inject_fault(cluster, &[target], &Fault::Crash(Crash::PowerLoss), release).await
+    });
+}

@@ -1,0 +1,139 @@
+//! Races of queries with failures, moves, splits and snapshot expiry.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join;
+use userseq_model::ErrorCode;
+use userseq_simulation::{Conditions, Crash, Fault, Interference, inject_fault, wait_until};
+
+use crate::support::*;
+
+#[test]
+fn a_partition_without_a_live_replica_fails_the_query() {
+    for fault in [Fault::Crash(Crash::Kill), Fault::Crash(Crash::PowerLoss), Fault::Pause] {
+        check_script(async |simulation| {
+            let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+            client.ingest(100).await;
+            simulation.wait_until_converged().await?;
+            let partitions = cluster.get_state().placement.partitions.clone();
+            let replicas = cluster.random.choose(&partitions).expect("there is a partition").replicas;
+            let replicas =
+                replicas.into_iter().map(|node_id| find_machine(cluster, node_id)).collect::<Result<Vec<_>>>()?;
+            inject_fault(cluster, &replicas, &fault, async {
+                for index in (0..6).filter(|index| !replicas.contains(index)) {
+                    let outcome = client.query(index, r#"{"type": "count", "cache": false}"#.to_owned()).await;
+                    let is_unavailable =
+                        outcome.as_ref().is_err_and(|error| error.code == ErrorCode::PartitionUnavailable);
+                    ensure!(is_unavailable, "the query gave {outcome:?}");
+                }
+                Ok(())
+            })
+            .await
+        });
+    }
+}
+
+#[test]
+fn without_a_quorum_queries_continue_and_the_watermark_shows_the_lag() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let sequence = client.ingest(20).await;
+        simulation.wait_until_converged().await?;
+        inject_fault(cluster, &[0, 1], &Fault::Crash(Crash::Kill), async {
+            sleep_seconds(60).await;
+            let lag_seconds = client.count_events(2, sequence).await?.lag_seconds;
+            ensure!(lag_seconds >= 60.0, "lag_seconds is {lag_seconds}");
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn the_watermark_stops_while_replicas_cannot_apply_the_log() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+        cluster.network.interfere("slices.read", Interference::HoldRequests);
+        let sequence = client.ingest(100).await;
+        sleep_seconds(60).await;
+        let response = client.count_events(0, 0).await?;
+        ensure!(response.snapshot < sequence && response.lag_seconds >= 60.0, "the response is {response:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_range_that_two_replicas_answer_is_merged_once() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+        let sequence = client.ingest(200).await;
+        simulation.wait_until_converged().await?;
+        let count_calls = || cluster.network.get_call_counts().get("query.gather").copied().unwrap_or(0);
+        let count_max_calls_per_query = async || -> Result<u64> {
+            let mut max_count = 0;
+            for _ in 0..30 {
+                let start_count = count_calls();
+                client.count_events(0, sequence).await?;
+                max_count = max_count.max(count_calls() - start_count);
+            }
+            Ok(max_count)
+        };
+        let normal_count = count_max_calls_per_query().await?;
+        let conditions =
+            Conditions { delay_probability: 0.1, max_delay: Duration::from_millis(400), ..Conditions::default() };
+        let hedged_count =
+            inject_fault(cluster, &[0], &Fault::UnreliableNetwork(conditions), count_max_calls_per_query()).await?;
+        ensure!(hedged_count > normal_count, "no query was hedged");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_query_that_outlives_its_snapshot_restarts_at_a_newer_one() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.snapshot_retention = Duration::from_secs(1));
+        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+        let first_snapshot = client.count_events(0, client.ingest(50).await).await?.snapshot;
+        cluster.network.interfere("query.gather", Interference::HoldRequests);
+        let expire_snapshot = async {
+            client.ingest(50).await;
+            wait_for_state(cluster, "the expiry", |state| state.get_snapshot_floor() > first_snapshot).await?;
+            sleep_seconds(3).await;
+            cluster.network.heal();
+            anyhow::Ok(())
+        };
+        let query = client.query(0, r#"{"type": "count", "cache": false}"#.to_owned());
+        let (response, expiry) = join(query, expire_snapshot).await;
+        expiry?;
+        ensure!(response?.snapshot > first_snapshot, "the query read the expired snapshot");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_coordinator_with_a_stale_placement_is_right_or_fails() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.max_partition_event_count = 40);
+        let (client, cluster) = (simulation.start(4).await?, &simulation.cluster);
+        let stale = find_non_voter(cluster)?;
+        client.count_events(stale, client.ingest(30).await).await?;
+        let partition_count = cluster.get_state().placement.partitions.len();
+        cluster.network.interfere_with_machine(stale, "catalog.follow", Interference::HoldRequests);
+        for _ in 0..3 {
+            cluster.add_machine();
+        }
+        for _ in 0..20 {
+            client.ingest(30).await;
+            // The history check judges the answer, if there is one.
+            let _ = client.count_events(stale, 0).await;
+            sleep_seconds(1).await;
+        }
+        ensure!(cluster.get_state().placement.partitions.len() > partition_count, "nothing was split");
+        let stale_version = cluster.get_node(stale)?.catalog().get_state().placement.version;
+        ensure!(stale_version < cluster.get_state().placement.version, "the coordinator saw the new placement");
+        cluster.network.heal();
+        wait_until("an answer", async || Ok(client.count_events(stale, client.get_last_sequence()).await?)).await?;
+        Ok(())
+    });
+}
