@@ -7,6 +7,7 @@ mod epochs;
 mod failure_detector;
 mod placement;
 mod progress;
+mod retirement;
 mod voters;
 
 use std::io;
@@ -17,9 +18,10 @@ use tokio::time::sleep;
 
 pub(crate) use failure_detector::register_services;
 
+use self::retirement::Retirements;
 use crate::context::Context;
 use crate::raft::RunningVoter;
-use crate::{CatalogState, Command, ExpireLoads, Lifecycle, RetireMember};
+use crate::{CatalogState, Command, ExpireLoads, RetireMember};
 
 struct Leader<'a> {
     context: &'a Arc<Context>,
@@ -88,6 +90,7 @@ impl Leader<'_> {
     async fn maintain_placement(&self) {
         let config = &self.context.config;
         let mut planner = placement::Planner::default();
+        let mut retirements = Retirements::default();
         loop {
             let reports = self.context.tree.reports.table.borrow().clone();
             if let Some(command) = planner.plan(&self.get_state(), &reports, config)
@@ -98,20 +101,14 @@ impl Leader<'_> {
             if let Some(command) = progress::plan_log_floor(&self.get_state(), &reports, config) {
                 self.propose(command).await;
             }
-            self.collect_garbage().await;
+            self.collect_garbage(&mut retirements).await;
             sleep(config.epoch_interval.min(config.failure_timeout) / 4).await;
         }
     }
 
-    async fn collect_garbage(&self) {
+    async fn collect_garbage(&self, retirements: &mut Retirements) {
         let (state, timeout) = (self.get_state(), self.context.config.load_timeout);
-        let leaving_members = state
-            .members
-            .values()
-            .filter(|member| matches!(member.lifecycle, Lifecycle::Draining | Lifecycle::Replaced));
-        let unused_ids: Vec<_> =
-            leaving_members.map(|member| member.peer.id).filter(|node_id| !state.refers_to(*node_id)).collect();
-        for node_id in unused_ids {
+        for node_id in retirements.list_due_members(&state) {
             self.propose(RetireMember { node_id }).await;
         }
         if state.loads.values().any(|load| state.is_load_expired(load, timeout)) {

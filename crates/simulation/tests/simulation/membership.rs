@@ -70,6 +70,23 @@ fn a_source_is_released_only_after_its_target_has_a_durable_copy() {
 }
 
 #[test]
+fn a_drained_node_stays_until_the_loads_staged_on_it_are_done() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.load_timeout = Duration::from_secs(120));
+        let (client, cluster) = (simulation.start(1).await?, &simulation.cluster);
+        let plan = client.plan_load(100);
+        client.stage_load(&plan).await?;
+        cluster.add_machine();
+        let commit_later = async {
+            sleep_seconds(30).await;
+            ensure!(cluster.list_machines().contains(&0), "the machine with the staged slices was removed");
+            Ok(client.commit_load(&plan).await)
+        };
+        futures::try_join!(simulation.remove_machine(0), commit_later).map(drop)
+    });
+}
+
+#[test]
 fn a_slow_move_holds_the_log_floor_and_a_dead_target_releases_it() {
     check_script(async |simulation| {
         simulation.cluster.configure(|config| config.catalog.repair_delay = Duration::from_secs(10));
