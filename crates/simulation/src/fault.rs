@@ -109,7 +109,11 @@ impl Fault {
             Self::FailingDisk => Self::Crash(Crash::PowerLoss).end(cluster, index),
             Self::Corruption => {}
             Self::EmptyDisk => cluster.restart_with_disk(index, MemoryDisk::new()),
-            Self::OldDisk(disk) => cluster.restart_with_disk(index, disk.fork()),
+            Self::OldDisk(disk) => {
+                cluster.restart_with_disk(index, disk.fork());
+                // The copy may date from a time when the disk was full.
+                cluster.get_disk(index).set_capacity(None);
+            }
         }
     }
 
