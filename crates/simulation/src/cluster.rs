@@ -24,6 +24,7 @@ struct Machine {
     node: Arc<Mutex<Option<Result<Node>>>>,
     faults: Arc<Mutex<HostFaults>>,
     is_decommissioned: bool,
+    boot_count: usize,
 }
 
 /// The machines and their network. Cheap to clone.
@@ -123,7 +124,8 @@ impl Cluster {
         if !self.machines.lock()[index].is_decommissioned {
             tracing::info!("restart of machine {index}");
             let machine = self.boot(index, disk, faults, machine_count);
-            self.machines.lock()[index] = machine;
+            let slot = &mut self.machines.lock()[index];
+            *slot = Machine { boot_count: slot.boot_count + 1, ..machine };
         }
     }
 
@@ -179,6 +181,10 @@ impl Cluster {
         }
     }
 
+    pub(crate) fn count_boots(&self) -> usize {
+        self.machines.lock().iter().map(|machine| machine.boot_count).sum()
+    }
+
     pub(crate) fn get_clock_offset(&self, index: usize) -> i64 {
         self.machines.lock()[index].faults.lock().clock_offset
     }
@@ -207,7 +213,7 @@ impl Cluster {
             let outcome = Node::start(config, rpc, Arc::new(disk)).await;
             *node_slot.lock() = Some(outcome.inspect_err(|error| tracing::warn!("the node did not start: {error}")));
         });
-        Machine { host, node, faults, is_decommissioned: false }
+        Machine { host, node, faults, is_decommissioned: false, boot_count: 1 }
     }
 }
 

@@ -91,7 +91,9 @@ impl Simulation {
 
     /// Acts as the operator: restarts the machines that are down or out of service, and empties the disk of one whose
     /// identity file is corrupt.
-    pub fn restart_failed_machines(&self) {
+    pub async fn restart_failed_machines(&self) {
+        // A machine whose boot overlaps the end of a disk fault fails a moment later.
+        sleep(BOOT_DURATION).await;
         for index in self.cluster.list_machines() {
             if self.cluster.get_node(index).is_err_and(|error| error.message.contains("catalog/identity: ")) {
                 self.cluster.restart_with_disk(index, MemoryDisk::new());
@@ -103,9 +105,7 @@ impl Simulation {
 
     /// Restarts the failed machines and waits until every copy of everything committed so far exists.
     pub async fn wait_until_converged(&self) -> Result<()> {
-        // A machine whose boot overlaps the end of a disk fault fails a moment later.
-        sleep(BOOT_DURATION).await;
-        self.restart_failed_machines();
+        self.restart_failed_machines().await;
         let sequence = self.get_last_sequence();
         wait_until("convergence", async || {
             check_converged(&self.cluster, sequence).await?;

@@ -1,0 +1,53 @@
+#!/usr/bin/env bash
+# Plants one bug at a time in a temporary copy of the sources and requires the simulation to fail on it.
+# Usage: plant_bugs.sh [PATTERN], where PATTERN selects bugs by name. Each bug costs one incremental build.
+set -euo pipefail
+
+root=$(cd "$(dirname "$0")/../.." && pwd)
+pattern=${1:-}
+copy=$root/target/planted-bugs
+seed_count=200
+missed_count=0
+
+rm -rf "$copy/crates"
+mkdir -p "$copy"
+cp -r "$root"/{Cargo.toml,Cargo.lock,crates} "$copy"
+cd "$copy"
+
+# plant_bug NAME FILE CORRECT_CODE WRONG_CODE
+plant_bug() {
+  local name=$1 file=crates/$2 source report
+  [[ $name == *$pattern* ]] || return 0
+  source=$(<"$file")
+  [[ $source == *"$3"* ]] || { echo "$name: $file no longer contains: $3" >&2; exit 2; }
+  printf '%s\n' "${source/"$3"/"$4"}" >"$file"
+  RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation --package userseq-simulation --example simulate
+  cp "$root/$file" "$file"
+  if report=$(target/simulation/examples/simulate 0 "$seed_count" 2>/dev/null); then
+    echo "MISSED $name"
+    missed_count=$((missed_count + 1))
+  else
+    echo "caught $name: ${report##*$'\n'}"
+    echo "  ${report%%$'\n'*}" | cut -c1-200
+  fi
+}
+
+plant_bug "skipped fsync of segments and staged slices" cluster/src/slices/mod.rs \
+  'context.disk.write_atomic(&path, &content)' \
+  'context.disk.create_file(&path).and_then(|mut file| file.append(&content))'
+plant_bug "delta retired early" storage/src/store/merge.rs \
+  'Some(if keeps_history { 0 } else { output.sequences[0] })' 'Some(0)'
+plant_bug "range answered twice" cluster/src/query/scanner.rs \
+  'engine.scan(&request, &sources, &control)' \
+  'engine.scan(&request, &[&sources[..], &sources[2.min(sources.len())..]].concat(), &control)'
+plant_bug "log truncated before the flush" cluster/src/replica/report.rs \
+  '(store.applied_sequence(), store.durable_sequence())' '(store.applied_sequence(), store.applied_sequence())'
+plant_bug "idempotency key ignored" catalog/src/state/log.rs \
+  'first_sequence.or_else(|| new_keys.get(&key?).copied())' 'new_keys.get(&key.unwrap()).copied()'
+plant_bug "watermark from the fastest clock" catalog/src/leader/epochs.rs \
+  'clocks.len().checked_sub(1)? / 2' 'clocks.len().checked_sub(1)?'
+plant_bug "restarted voter trusts its disk" catalog/src/raft/lifecycle.rs \
+  'launch(context, role.id, Origin::EarlierBoot)' 'launch(context, role.id, Origin::ThisBoot)'
+plant_bug "one copy acknowledged" catalog/src/state/members.rs '.take(2).count().max(1)' '.take(1).count().max(1)'
+
+exit $((missed_count > 0))
