@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 use userseq_catalog::{Catalog, CatalogState, DatasetId, IdempotencyKey};
 use userseq_model::{Error, ErrorCode, Result};
@@ -31,14 +32,14 @@ pub(crate) struct Context {
     pub disk: Arc<dyn Disk>,
     pub pending_bytes: PendingBytes,
     /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
-    changes: watch::Sender<()>,
+    changes: Notify,
     /// The time of the last failed call to each peer that has not answered since.
     failed_calls: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Context {
     pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
-        let (changes, failed_calls) = (watch::Sender::new(()), Mutex::default());
+        let (changes, failed_calls) = (Notify::new(), Mutex::default());
         let context = Arc::new(Self {
             config,
             rpc,
@@ -83,9 +84,9 @@ impl Context {
         })
     }
 
-    /// Subscribes to the catalog changes other than live commits.
-    pub fn watch_changes(&self) -> watch::Receiver<()> {
-        self.changes.subscribe()
+    /// Completes at the first catalog change after this call, other than a live commit, even if it is polled later.
+    pub fn watch_next_change(&self) -> Notified<'_> {
+        self.changes.notified()
     }
 
     /// Waits until `find` returns a value for the catalog state. Live commits alone do not re-evaluate it.
@@ -100,7 +101,7 @@ impl Context {
         };
         let mut previous = self.catalog.get_state();
         loop {
-            self.changes.send_replace(());
+            self.changes.notify_waiters();
             let has_changed =
                 |state: &CatalogState| get_key(state) != get_key(&previous) || !state.loads.ptr_eq(&previous.loads);
             let state = self.catalog.wait_until(has_changed).await;
@@ -194,13 +195,15 @@ impl Context {
 }
 
 /// Evaluates `find` now and after each notification of `changes`, until it returns a value.
-pub(crate) async fn wait_for<T>(changes: &watch::Sender<()>, mut find: impl FnMut() -> Option<T>) -> T {
-    let mut receiver = changes.subscribe();
+///
+/// A `watch` channel would wake its receivers in random order, which makes a `FuturesUnordered` nondeterministic.
+pub(crate) async fn wait_for<T>(changes: &Notify, mut find: impl FnMut() -> Option<T>) -> T {
     loop {
+        let change = changes.notified();
         if let Some(value) = find() {
             return value;
         }
-        receiver.changed().await.expect("the sender is borrowed");
+        change.await;
     }
 }
 

@@ -41,10 +41,11 @@ impl Admission {
     }
 
     async fn monitor_lag(self: Arc<Self>, context: Arc<Context>) {
-        let mut changes = context.watch_changes();
-        while changes.changed().await.is_ok() {
+        loop {
+            let change = context.watch_next_change();
             let result = check_lag(&context.catalog.get_state(), context.settings());
             *self.lag_error.lock() = result;
+            change.await;
         }
     }
 }

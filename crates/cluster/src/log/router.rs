@@ -81,10 +81,11 @@ impl Log {
     }
 
     async fn track_writer(self: Arc<Self>) {
-        let mut changes = self.context.watch_changes();
-        while changes.changed().await.is_ok() {
+        loop {
+            let change = self.context.watch_next_change();
             let remote_writer = self.choose_remote_writer(&self.context.catalog.get_state());
             *self.remote_writer.lock() = remote_writer;
+            change.await;
         }
     }
 

@@ -37,9 +37,8 @@ impl Replicas {
         replica: &Replica,
         store: &Arc<OpenStore>,
     ) -> Result<Infallible, Interruption> {
-        let mut changes = self.context.watch_changes();
         loop {
-            changes.mark_unchanged();
+            let change = self.context.watch_next_change();
             let state = self.context.catalog.get_state();
             let dataset = state.get_dataset_by_id(replica.key.dataset_id).expect("datasets are never removed").clone();
             store.check_history(&state)?;
@@ -51,7 +50,7 @@ impl Replicas {
                 Some(Step::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
                 None => {
                     drop(state);
-                    changes.changed().await.expect("the context outlives its tasks");
+                    change.await;
                 }
             }
         }

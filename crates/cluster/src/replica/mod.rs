@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, DatasetId, Placement, Sequence};
 use userseq_model::HashRange;
@@ -88,7 +88,7 @@ pub(crate) struct Replicas {
     limits: Limits,
     table: Mutex<Arc<Table>>,
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
-    changes: watch::Sender<()>,
+    changes: Notify,
     /// The snapshots that exports are reading, and when each pin expires.
     pins: Mutex<BTreeMap<(DatasetId, Sequence), Instant>>,
 }
@@ -118,7 +118,7 @@ impl Replicas {
             directories: Directories::default(),
             limits,
             table: Mutex::default(),
-            changes: watch::Sender::new(()),
+            changes: Notify::new(),
             pins: Mutex::default(),
         });
         context.register(&replicas, Self::serve_copy);
@@ -210,7 +210,7 @@ impl Replicas {
     }
 
     fn notify_change(&self) {
-        self.changes.send_replace(());
+        self.changes.notify_waiters();
     }
 
     /// Keeps `replica` current until its task is aborted or the node goes out of service.

@@ -38,9 +38,8 @@ impl Replicas {
     ) -> Result<Infallible, Interruption> {
         // After an interruption, a load that was taken is gone.
         store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken));
-        let mut changes = self.context.watch_changes();
         loop {
-            changes.mark_unchanged();
+            let change = self.context.watch_next_change();
             let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
             let is_pending = |load_id: &LoadId| loads.iter().any(|load| load.id == *load_id);
             let obsolete: Vec<_> =
@@ -63,7 +62,7 @@ impl Replicas {
             if has_failed {
                 self.context.sleep_before_retry().await;
             } else {
-                changes.changed().await.expect("the context outlives its tasks");
+                change.await;
             }
         }
     }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::{NodeId, Request};
@@ -150,7 +150,7 @@ impl Replicas {
 #[derive(Default)]
 pub(super) struct CopyQueue {
     state: Mutex<QueueState>,
-    changes: watch::Sender<()>,
+    changes: Notify,
 }
 
 type QueueEntry = (usize, ReplicaKey);
@@ -177,7 +177,7 @@ impl CopyQueue {
             is_next.then(|| state.waiting.remove(&turn.entry) && state.running.insert(turn.entry))
         };
         wait_for(&self.changes, try_start).await;
-        self.changes.send_replace(());
+        self.changes.notify_waiters();
         turn
     }
 }
@@ -188,6 +188,6 @@ impl Drop for Turn<'_> {
         state.waiting.remove(&self.entry);
         state.running.remove(&self.entry);
         drop(state);
-        self.queue.changes.send_replace(());
+        self.queue.changes.notify_waiters();
     }
 }

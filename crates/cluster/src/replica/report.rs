@@ -19,14 +19,9 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Replicas {
     pub(super) async fn report_progress(self: Arc<Self>) {
-        let (mut replica_changes, mut catalog_changes) = (self.changes.subscribe(), self.context.watch_changes());
         let mut disk_reading: Option<(Instant, u64)> = None;
         loop {
-            tokio::select! {
-                biased;
-                _ = replica_changes.changed() => {}
-                _ = catalog_changes.changed() => {}
-            }
+            let (replica_change, catalog_change) = (self.changes.notified(), self.context.watch_next_change());
             let max_age = self.context.config.catalog.epoch_interval;
             let (_, available_bytes) = match disk_reading.filter(|(read_time, _)| read_time.elapsed() < max_age) {
                 Some(reading) => reading,
@@ -43,6 +38,11 @@ impl Replicas {
             self.context.set_unflushed_bytes(stores.map(|store| store.statistics().memory_bytes).sum());
             drop(table);
             tokio::time::sleep(MIN_REPORT_INTERVAL).await;
+            tokio::select! {
+                biased;
+                () = replica_change => {}
+                () = catalog_change => {}
+            }
         }
     }
 
