@@ -53,8 +53,10 @@ fn generate_settings(random: &Random) -> Settings {
             block_rows: random.pick([32, 1 << 20]),
             run_rows: random.pick([128, 1 << 20]),
             max_memory_layer_rows: random.pick([50, 1 << 20]),
+            min_cached_rows: random.pick([0, 100, 1 << 20]),
             ..StoreOptions::default()
         },
+        forwarding_scan_count: random.pick([0, 4]),
         ..Settings::default()
     }
 }
