@@ -9,10 +9,12 @@ use userseq_storage::Snapshot;
 use crate::analyses::attribution::AttributionScanner;
 use crate::analyses::count::CountScanner;
 use crate::analyses::funnel::FunnelScanner;
-use crate::analyses::paths::{PathCache, PathScanner};
+use crate::analyses::paths::{PathCache, PathPartial, PathScanner};
 use crate::analyses::retention::RetentionScanner;
 use crate::analyses::{attribution, count, funnel, paths, retention};
 use crate::dictionary::DictionaryCache;
+use crate::lookups::sample::sample_users;
+use crate::lookups::{self, heaviest, timeline};
 use crate::pool::Pool;
 use crate::request::list_event_types;
 use crate::scan::{GroupSums, Plan, Scanner, scan_users};
@@ -51,20 +53,26 @@ impl Engine {
                 Analysis::Retention(analysis) => retention::describe_reads(query, analysis),
                 Analysis::Paths(analysis) => paths::describe_reads(query, analysis),
                 Analysis::Attribution(analysis) => attribution::describe_reads(query, analysis),
+                Analysis::Users(analysis) => lookups::describe_reads(query, &analysis.events),
+                Analysis::Timeline(analysis) => lookups::describe_reads(query, &analysis.events),
             };
             let plan = Arc::new(Plan::new(query, &request.schema, reads, inputs, &self.dictionaries)?);
+            let scan = Scan { request, plan: &plan, pool: &self.pool, control };
             let mut partial = match &query.analysis {
-                Analysis::Count(_) => self.scan_groups(&plan, control, CountScanner::new(&plan))?,
+                Analysis::Users(_) => heaviest::find_heaviest_users(&scan, query.limit)?,
+                Analysis::Timeline(analysis) => timeline::read_page(&scan, analysis, query.limit)?,
+                Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
                 Analysis::Funnel(analysis) => match analysis.steps.len() {
-                    ..=4 => self.scan_groups(&plan, control, FunnelScanner::<4>::new(&plan, analysis))?,
-                    5..=8 => self.scan_groups(&plan, control, FunnelScanner::<8>::new(&plan, analysis))?,
-                    _ => self.scan_groups(&plan, control, FunnelScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
+                    ..=4 => scan.scan_groups(FunnelScanner::<4>::new(&plan, analysis))?,
+                    5..=8 => scan.scan_groups(FunnelScanner::<8>::new(&plan, analysis))?,
+                    _ => scan.scan_groups(FunnelScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
                 },
-                Analysis::Retention(analysis) => {
-                    self.scan_groups(&plan, control, RetentionScanner::new(&plan, analysis))?
-                }
-                Analysis::Attribution(analysis) => {
-                    self.scan_groups(&plan, control, AttributionScanner::new(&plan, analysis))?
+                Analysis::Retention(analysis) => scan.scan_groups(RetentionScanner::new(&plan, analysis))?,
+                Analysis::Attribution(analysis) => scan.scan_groups(AttributionScanner::new(&plan, analysis))?,
+                Analysis::Paths(analysis) if let Some(sample) = &query.sample => {
+                    let into_partial =
+                        |counts, _: &Plan| Partial { paths: PathPartial::from_counts(counts), ..Partial::default() };
+                    sample_users(&scan, sample, PathScanner::new(&plan, analysis), into_partial)?
                 }
                 Analysis::Paths(analysis) => {
                     let scan_paths = || scan_users(&self.pool, &plan, control, PathScanner::new(&plan, analysis));
@@ -77,13 +85,21 @@ impl Engine {
             Ok(partial)
         })
     }
+}
 
-    fn scan_groups(
-        &self,
-        plan: &Arc<Plan>,
-        control: &ScanControl,
-        scanner: impl Scanner<Output = GroupSums>,
-    ) -> Result<Partial, ScanError> {
-        Ok(scan_users(&self.pool, plan, control, scanner)?.into_partial(plan))
+/// A request that is planned for this node's data.
+pub(crate) struct Scan<'a> {
+    pub request: &'a ScanRequest,
+    pub plan: &'a Arc<Plan>,
+    pub pool: &'a Pool,
+    pub control: &'a ScanControl,
+}
+
+impl Scan<'_> {
+    fn scan_groups(&self, scanner: impl Scanner<Output = GroupSums>) -> Result<Partial, ScanError> {
+        match &self.request.query().sample {
+            Some(sample) => sample_users(self, sample, scanner, GroupSums::into_partial),
+            None => Ok(scan_users(self.pool, self.plan, self.control, scanner)?.into_partial(self.plan)),
+        }
     }
 }

@@ -10,6 +10,7 @@ mod control;
 mod dictionary;
 mod engine;
 mod group_table;
+mod lookups;
 mod pool;
 mod request;
 mod scan;

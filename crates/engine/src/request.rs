@@ -10,6 +10,7 @@ use userseq_model::{Query, QueryResult, Result, Schema, Timestamp};
 use crate::analyses::paths::{self, PathPartial, PathRound};
 use crate::analyses::{attribution, count, funnel, retention};
 use crate::group_table::{GroupTable, add_counters};
+use crate::lookups::{LookupPartial, heaviest, sample, timeline};
 
 /// One round of a query, as sent to every node that scans.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +30,7 @@ pub struct Partial {
     /// Counters that belong to no group.
     pub(crate) totals: Vec<i128>,
     pub(crate) paths: PathPartial,
+    pub(crate) lookup: LookupPartial,
     /// The number of events in the hash ranges, whether or not the query read them.
     pub(crate) event_count: u64,
     /// The event types that the query names and the scanned runs hold.
@@ -57,6 +59,7 @@ impl Partial {
         self.groups.merge(other.groups);
         add_counters(&mut self.totals, &other.totals);
         self.paths.merge(other.paths);
+        self.lookup.merge(other.lookup);
         self.event_count += other.event_count;
         self.known_event_types.extend(other.known_event_types);
     }
@@ -88,8 +91,20 @@ impl ScanRequest {
 
     /// Concludes a round from the aggregate of all users.
     pub fn finish(&self, partial: Partial, watermark: Timestamp) -> Result<Outcome> {
+        self.conclude_round(partial, watermark, self.parse_query()?.sample.is_some())
+    }
+
+    /// Like [`Self::finish`], but ignores the query's `sample`.
+    pub(crate) fn finish_analysis(&self, partial: Partial, watermark: Timestamp) -> Result<Outcome> {
+        self.conclude_round(partial, watermark, false)
+    }
+
+    fn conclude_round(&self, partial: Partial, watermark: Timestamp, is_sample: bool) -> Result<Outcome> {
         let query = self.parse_query()?;
         let result = match &query.analysis {
+            _ if is_sample => sample::build_result(partial.lookup),
+            Analysis::Users(_) => heaviest::build_result(partial.lookup),
+            Analysis::Timeline(analysis) => timeline::build_result(analysis, &self.schema, partial.lookup),
             Analysis::Count(analysis) => count::build_result(query, analysis, partial.groups),
             Analysis::Funnel(analysis) => funnel::build_result(query, analysis, partial.groups),
             Analysis::Retention(analysis) => retention::build_result(query, analysis, &partial.groups, watermark),

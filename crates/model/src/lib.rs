@@ -27,6 +27,7 @@ pub use occurrence::OccurrenceCounter;
 pub use query::Query;
 pub use result::{
     AttributionRow, CountRow, Credit, FunnelRow, PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow,
+    TimelineRow, UserRow,
 };
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use time::{MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp};

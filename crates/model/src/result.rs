@@ -1,5 +1,7 @@
 //! The answers to queries and their JSON form.
 
+use std::collections::BTreeMap;
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -82,6 +84,29 @@ pub struct Credit {
     pub value: Amount,
 }
 
+/// One of the heaviest users, or of a sample.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UserRow {
+    /// The id as text, whether or not it is a number.
+    pub user_id: String,
+    /// The number of the user's matching events; absent in a sample.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub events: Option<u64>,
+}
+
+/// One event of a timeline.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimelineRow {
+    /// The time in RFC 3339.
+    pub timestamp: String,
+    /// The name of the type.
+    pub event_type: String,
+    /// The id that the producer gave, if any.
+    pub event_id: Option<String>,
+    /// The non-null properties.
+    pub properties: BTreeMap<String, Value>,
+}
+
 /// The part of a response that depends only on the query, the snapshot and the watermark.
 ///
 /// Rows are ordered by model, then by the size of their group (largest first, ties by value), then by period.
@@ -94,6 +119,8 @@ pub enum QueryResult {
     Retention { rows: Vec<RetentionRow>, truncated: bool },
     Paths { rows: Vec<PathRow>, truncated: bool, total_users: u64 },
     Attribution { rows: Vec<AttributionRow>, truncated: bool, total: Credit, unattributed: Credit },
+    Users { rows: Vec<UserRow>, truncated: bool },
+    Timeline { rows: Vec<TimelineRow>, truncated: bool, total_events: u64 },
 }
 
 /// What a query cost.
@@ -147,6 +174,8 @@ struct ResultFields<'a> {
     #[serde(default)]
     total_users: u64,
     #[serde(default)]
+    total_events: u64,
+    #[serde(default)]
     total: Credit,
     #[serde(default)]
     unattributed: Credit,
@@ -168,7 +197,7 @@ fn decode_json<'a, T: Deserialize<'a>>(json: &'a str) -> Result<T> {
 impl QueryResult {
     /// Parses the JSON of a result or a response. JSON rows do not name their type, so the caller does.
     pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
-        let ResultFields { rows, truncated, total_users, total, unattributed } = decode_json(json)?;
+        let ResultFields { rows, truncated, total_users, total_events, total, unattributed } = decode_json(json)?;
         let rows = rows.get();
         Ok(match query_type {
             QueryType::Count => Self::Count { rows: decode_json(rows)?, truncated },
@@ -176,6 +205,8 @@ impl QueryResult {
             QueryType::Retention => Self::Retention { rows: decode_json(rows)?, truncated },
             QueryType::Paths => Self::Paths { rows: decode_json(rows)?, truncated, total_users },
             QueryType::Attribution => Self::Attribution { rows: decode_json(rows)?, truncated, total, unattributed },
+            QueryType::Users => Self::Users { rows: decode_json(rows)?, truncated },
+            QueryType::Timeline => Self::Timeline { rows: decode_json(rows)?, truncated, total_events },
         })
     }
 }

@@ -1,8 +1,10 @@
 //! Runs one query over any number of disjoint sets of users.
 
-use userseq_model::query::Analysis;
+use userseq_model::query::{Analysis, Sample};
 use userseq_model::{Query, QueryResult, Timestamp};
 
+use crate::event::EventRef;
+use crate::lookups::Listing;
 use crate::matcher::passes_user_filters;
 use crate::table::Table;
 use crate::{Dataset, attribution, count, funnel, paths, retention};
@@ -14,6 +16,7 @@ pub struct Accumulator<'a> {
     table: Table,
     /// For attribution, the rows of each model.
     model_tables: Vec<Table>,
+    listing: Listing,
 }
 
 impl<'a> Accumulator<'a> {
@@ -23,27 +26,46 @@ impl<'a> Accumulator<'a> {
             Analysis::Attribution(analysis) => analysis.models.iter().map(|_| Table::default()).collect(),
             _ => Vec::new(),
         };
-        Self { query, table: Table::default(), model_tables }
+        Self { query, table: Table::default(), model_tables, listing: Listing::default() }
     }
 
     /// Adds the users of `dataset` at `snapshot`. The dataset must hold every commit's rows for each of its users,
     /// and no user may be added twice.
     pub fn add_users(&mut self, dataset: &Dataset, snapshot: u64) {
-        let Self { query, table, model_tables } = self;
-        for events in dataset.iter_users(snapshot).filter(|events| passes_user_filters(query, events)) {
-            match &query.analysis {
-                Analysis::Count(analysis) => count::add_user(query, analysis, &events, table),
-                Analysis::Funnel(analysis) => funnel::add_user(query, analysis, &events, table),
-                Analysis::Retention(analysis) => retention::add_user(query, analysis, &events, table),
-                Analysis::Paths(analysis) => paths::add_user(query, analysis, &events, table),
-                Analysis::Attribution(analysis) => attribution::add_user(query, analysis, &events, table, model_tables),
+        for events in dataset.iter_users(snapshot).filter(|events| passes_user_filters(self.query, events)) {
+            match &self.query.sample {
+                Some(sample) => self.sample_user(sample, &events),
+                None => self.add_user(&events),
             }
+        }
+    }
+
+    fn add_user(&mut self, events: &[EventRef]) {
+        let Self { query, table, model_tables, listing } = self;
+        match &query.analysis {
+            Analysis::Count(analysis) => count::add_user(query, analysis, events, table),
+            Analysis::Funnel(analysis) => funnel::add_user(query, analysis, events, table),
+            Analysis::Retention(analysis) => retention::add_user(query, analysis, events, table),
+            Analysis::Paths(analysis) => paths::add_user(query, analysis, events, table),
+            Analysis::Attribution(analysis) => attribution::add_user(query, analysis, events, table, model_tables),
+            Analysis::Users(analysis) => listing.add_counted_user(query, &analysis.events, events),
+            Analysis::Timeline(analysis) => listing.add_timeline(query, analysis, events),
+        }
+    }
+
+    /// Lists the user if the analysis of their events alone has the sample's number.
+    fn sample_user(&mut self, sample: &Sample, events: &[EventRef]) {
+        let mut accumulator = Self::new(self.query);
+        accumulator.add_user(events);
+        if sample.is_positive_in(&accumulator.finish_analysis(0)) == Ok(true) {
+            self.listing.add_sampled_user(events);
         }
     }
 
     /// Adds the users of `other`, an accumulator of the same query.
     pub fn merge(&mut self, other: Self) {
         self.table.merge(other.table);
+        self.listing.merge(other.listing);
         for (table, other_table) in self.model_tables.iter_mut().zip(other.model_tables) {
             table.merge(other_table);
         }
@@ -51,8 +73,17 @@ impl<'a> Accumulator<'a> {
 
     /// Returns the result. `watermark` only decides which retention periods are complete.
     pub fn finish(self, watermark: Timestamp) -> QueryResult {
-        let Self { query, table, model_tables } = self;
+        match &self.query.sample {
+            Some(sample) => self.listing.finish_users(sample.limit),
+            None => self.finish_analysis(watermark),
+        }
+    }
+
+    fn finish_analysis(self, watermark: Timestamp) -> QueryResult {
+        let Self { query, table, model_tables, listing } = self;
         match &query.analysis {
+            Analysis::Users(_) => listing.finish_users(query.limit),
+            Analysis::Timeline(analysis) => listing.finish_timeline(analysis, query.limit),
             Analysis::Count(analysis) => count::finish(query, analysis, table),
             Analysis::Funnel(analysis) => funnel::finish(query, analysis, table),
             Analysis::Retention(analysis) => retention::finish(query, analysis, table, watermark),

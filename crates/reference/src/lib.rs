@@ -14,6 +14,7 @@ mod count;
 mod dataset;
 mod event;
 mod funnel;
+mod lookups;
 mod matcher;
 mod paths;
 mod retention;

@@ -3,11 +3,13 @@
 use std::cell::OnceCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use userseq_model::{HashRange, Id};
 
 use super::unit::{Unit, plan_units};
-use super::users::UnitSources;
+use super::users::{UnitSources, UnitUsers};
 use super::{Plan, User};
 use crate::pool::Pool;
 use crate::{ScanControl, ScanError};
@@ -33,23 +35,6 @@ pub(crate) trait Scanner: Clone + Send + Sync + 'static {
     fn finish(self, output: &mut Self::Output);
 }
 
-struct Scan<S> {
-    plan: Arc<Plan>,
-    units: Vec<Unit>,
-    control: ScanControl,
-    empty_scanner: S,
-    /// One per thread, created by its first unit.
-    workers: Vec<Mutex<Option<Worker<S>>>>,
-    error: Mutex<Option<ScanError>>,
-    /// Whether units run on other threads than the caller's, whose CPU time is measured already.
-    is_parallel: bool,
-}
-
-struct Worker<S> {
-    scanner: S,
-    charged_bytes: usize,
-}
-
 /// Passes every user who passes the user filters to a clone of `empty_scanner`, and returns their sum.
 pub(crate) fn scan_users<S: Scanner>(
     pool: &Pool,
@@ -57,72 +42,131 @@ pub(crate) fn scan_users<S: Scanner>(
     control: &ScanControl,
     empty_scanner: S,
 ) -> Result<S::Output, ScanError> {
+    // One per thread, created by its first unit.
+    let scanners: Arc<[Mutex<Option<S>>]> = (0..pool.worker_count()).map(|_| Mutex::new(None)).collect();
+    let shared_scanners = scanners.clone();
+    let scan_unit = move |unit: &OpenUnit| {
+        let mut scanner = shared_scanners[unit.thread_index].lock();
+        let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
+        unit.feed_scanner(scanner);
+        Ok(scanner.memory_bytes())
+    };
+    visit_units(pool, plan, control, |_| true, scan_unit)?;
+    let mut output = S::Output::default();
+    scanners.iter().filter_map(|scanner| scanner.lock().take()).for_each(|scanner| scanner.finish(&mut output));
+    Ok(output)
+}
+
+/// Opens each unit whose hash range passes `is_needed` when its turn comes, and passes it to `visit`, which returns
+/// the bytes that its thread then uses.
+pub(crate) fn visit_units(
+    pool: &Pool,
+    plan: &Arc<Plan>,
+    control: &ScanControl,
+    is_needed: impl Fn(HashRange) -> bool + Send + Sync + 'static,
+    visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
+) -> Result<(), ScanError> {
     let scan = Arc::new(Scan {
         plan: plan.clone(),
         units: plan_units(plan),
         control: control.clone(),
-        empty_scanner,
-        workers: (0..pool.worker_count()).map(|_| Mutex::new(None)).collect(),
+        charged_bytes: (0..pool.worker_count()).map(|_| AtomicUsize::new(0)).collect(),
         error: Mutex::new(None),
         is_parallel: pool.has_threads(),
     });
     let shared_scan = scan.clone();
-    pool.run(scan.units.len(), move |unit_index, thread_index| shared_scan.run_task(unit_index, thread_index));
-    if let Some(error) = scan.error.lock().take() {
-        return Err(error);
-    }
-    let mut output = S::Output::default();
-    scan.workers.iter().filter_map(|worker| worker.lock().take()).for_each(|worker| worker.scanner.finish(&mut output));
-    Ok(output)
+    pool.run(scan.units.len(), move |unit_index, thread_index| {
+        let unit = &shared_scan.units[unit_index];
+        if is_needed(unit.hash_range) {
+            shared_scan.run_task(unit, thread_index, &visit);
+        }
+    });
+    scan.error.lock().take().map_or(Ok(()), Err)
 }
 
-impl<S: Scanner> Scan<S> {
-    fn run_task(&self, unit_index: usize, thread_index: usize) {
+type Visitor<'a> = &'a dyn Fn(&OpenUnit) -> Result<usize, ScanError>;
+
+struct Scan {
+    plan: Arc<Plan>,
+    units: Vec<Unit>,
+    control: ScanControl,
+    /// The peak memory of each thread so far.
+    charged_bytes: Vec<AtomicUsize>,
+    error: Mutex<Option<ScanError>>,
+    /// Whether units run on other threads than the caller's, whose CPU time is measured already.
+    is_parallel: bool,
+}
+
+impl Scan {
+    fn run_task(&self, unit: &Unit, thread_index: usize, visit: Visitor) {
         if self.error.lock().is_some() {
             return;
         }
-        let scan_unit = || {
-            let mut worker = self.workers[thread_index].lock();
-            let worker = worker.get_or_insert_with(|| Worker { scanner: self.empty_scanner.clone(), charged_bytes: 0 });
-            self.scan_unit(&self.units[unit_index], worker)
-        };
-        if let Err(error) = if self.is_parallel { self.control.measure_cpu(scan_unit) } else { scan_unit() } {
+        let visit_unit = || self.visit_unit(unit, thread_index, visit);
+        if let Err(error) = if self.is_parallel { self.control.measure_cpu(visit_unit) } else { visit_unit() } {
             self.error.lock().get_or_insert(error);
         }
     }
 
-    fn scan_unit(&self, unit: &Unit, worker: &mut Worker<S>) -> Result<(), ScanError> {
+    fn visit_unit(&self, unit: &Unit, thread_index: usize, visit: Visitor) -> Result<(), ScanError> {
         self.control.check_cancelled()?;
         let error = OnceCell::new();
         let sources = UnitSources::new(&self.plan, unit, &error)?;
         let users = sources.list_users()?;
-        let user_count = users.user_count();
-        for number in 0..user_count {
-            if number + PREFETCH_DISTANCE < user_count {
-                let next_user = users.get_user(number + PREFETCH_DISTANCE);
-                self.list_user_filters()
-                    .for_each(|(_, index)| next_user.get_series(index).prefetch_search(self.plan.range.start));
-                worker.scanner.prefetch(next_user);
-            }
-            let user = users.get_user(number);
-            if self.passes_user_filters(user) {
-                worker.scanner.scan_user(user);
-            }
-        }
-        drop(users);
+        let memory_bytes = visit(&OpenUnit { plan: &self.plan, sources: &sources, users, thread_index })?;
         drop(sources);
         if let Some(error) = error.into_inner() {
             return Err(error.into());
         }
-        let added_bytes = worker.scanner.memory_bytes().saturating_sub(worker.charged_bytes);
-        worker.charged_bytes += added_bytes;
-        self.control.charge_memory(added_bytes)
+        let charged_bytes = self.charged_bytes[thread_index].fetch_max(memory_bytes, Ordering::Relaxed);
+        self.control.charge_memory(memory_bytes.saturating_sub(charged_bytes))
+    }
+}
+
+/// The users of one unit.
+pub(crate) struct OpenUnit<'a> {
+    plan: &'a Plan,
+    sources: &'a UnitSources<'a>,
+    users: UnitUsers<'a>,
+    thread_index: usize,
+}
+
+/// A user with their id.
+pub(crate) struct IdentifiedUser<'a> {
+    pub hash: u64,
+    pub id: Id<'a>,
+    pub events: User<'a>,
+}
+
+impl OpenUnit<'_> {
+    /// Passes the users who pass the user filters to `scanner`.
+    fn feed_scanner(&self, scanner: &mut impl Scanner) {
+        let user_count = self.users.user_count();
+        for number in 0..user_count {
+            if number + PREFETCH_DISTANCE < user_count {
+                let next_user = self.users.get_user(number + PREFETCH_DISTANCE);
+                self.list_user_filters()
+                    .for_each(|(_, index)| next_user.get_series(index).prefetch_search(self.plan.range.start));
+                scanner.prefetch(next_user);
+            }
+            let user = self.users.get_user(number);
+            if self.passes_user_filters(user) {
+                scanner.scan_user(user);
+            }
+        }
+    }
+
+    /// Returns the users who pass the user filters, in no particular order.
+    pub fn identify_users(&self) -> Result<Vec<IdentifiedUser<'_>>, ScanError> {
+        let ids = self.sources.list_user_ids()?.into_iter().enumerate();
+        let users = ids.map(|(number, (hash, id))| IdentifiedUser { hash, id, events: self.users.get_user(number) });
+        Ok(users.filter(|user| self.passes_user_filters(user.events)).collect())
     }
 
     /// Iterates over the accepted counts and the selection index of each user filter.
     #[inline]
     fn list_user_filters(&self) -> impl Iterator<Item = (&RangeInclusive<u64>, usize)> {
-        let Plan { selections, user_filter_counts, .. } = &*self.plan;
+        let Plan { selections, user_filter_counts, .. } = self.plan;
         user_filter_counts.iter().zip(selections.len() - user_filter_counts.len()..)
     }
 

@@ -21,7 +21,7 @@ mod unit;
 mod users;
 
 pub(crate) use chunk::{Chunk, ChunkBuffer};
-pub(crate) use driver::{Scanner, scan_users};
+pub(crate) use driver::{IdentifiedUser, OpenUnit, Scanner, scan_users, visit_units};
 pub(crate) use grouper::{GroupSums, Grouper};
 pub(crate) use groups::Groups;
 pub(crate) use merge::SortedRuns;

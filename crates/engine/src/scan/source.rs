@@ -16,7 +16,7 @@ pub(crate) struct Source<'a> {
     pub(super) fields: Vec<FieldColumn<'a>>,
     /// Passes the visible rows that the selection matches.
     pub(super) test: RowTest<'a>,
-    pub(super) section: Section<'a>,
+    pub section: Section<'a>,
     /// Identifies the section within the unit.
     pub(super) section_id: u32,
     /// Receives an error from a column that is read only on demand. The unit's result is then discarded.

@@ -40,12 +40,13 @@ impl<'a> User<'a> {
 /// The sources of a unit, and the users that they hold.
 pub(super) struct UnitSources<'a> {
     plan: &'a Plan,
-    blocks: Vec<BlockUsers>,
+    blocks: Vec<BlockUsers<'a>>,
     sources: Vec<BoundSource<'a>>,
     user_count: usize,
 }
 
-struct BlockUsers {
+struct BlockUsers<'a> {
+    block: Block<'a>,
     /// The indexes in the block of the unit's users.
     indexes: Range<usize>,
     /// Their numbers in the unit.
@@ -85,9 +86,21 @@ impl<'a> UnitSources<'a> {
             }
             let indexes = if sources.len() > source_count { users } else { 0..0 };
             let user_numbers = numbering.assign_numbers(&block, indexes.clone(), unit.blocks.len() == 1)?;
-            blocks.push(BlockUsers { indexes, user_numbers });
+            blocks.push(BlockUsers { block, indexes, user_numbers });
         }
         Ok(Self { plan, blocks, sources, user_count: numbering.user_count as usize })
+    }
+
+    /// Returns the hash and id of each user, by number.
+    pub fn list_user_ids(&self) -> Result<Vec<(u64, Id<'a>)>, StorageError> {
+        let mut users = vec![(0, Id::Integer(0)); self.user_count];
+        for BlockUsers { block, indexes, user_numbers } in &self.blocks {
+            let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
+            for (index, number) in indexes.clone().zip(user_numbers) {
+                users[*number as usize] = (hashes.get(index) as u64, ids.get(index));
+            }
+        }
+        Ok(users)
     }
 
     /// Groups the pieces by user and selection, with a counting sort.

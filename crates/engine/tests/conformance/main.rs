@@ -4,6 +4,7 @@
 //! keep its answers through later commits and merges.
 
 mod layout;
+mod lookups;
 mod scatter;
 
 use anyhow::{Context, Result, ensure};

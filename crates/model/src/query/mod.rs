@@ -1,6 +1,7 @@
 //! Queries, parsed from JSON and validated against a schema. `docs/queries.md` defines their meaning.
 
 mod fields;
+mod lookup;
 mod matcher;
 mod parse;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use lookup::{Sample, Timeline, Users};
 pub use matcher::{Condition, Matcher, Predicate};
 
 use crate::{PropertyType, Timestamp};
@@ -45,6 +47,8 @@ pub struct Query {
     pub timeout: Duration,
     /// Whether cached results and partial results may be used.
     pub cache: bool,
+    /// Replaces the result by the users behind one of its numbers.
+    pub sample: Option<Sample>,
 }
 
 /// The type of a query.
@@ -61,6 +65,10 @@ pub enum QueryType {
     Paths,
     /// See [`Attribution`].
     Attribution,
+    /// See [`Users`].
+    Users,
+    /// See [`Timeline`].
+    Timeline,
 }
 
 /// The fields that are specific to the type of a query.
@@ -76,6 +84,10 @@ pub enum Analysis {
     Paths(Paths),
     /// See [`Attribution`].
     Attribution(Attribution),
+    /// See [`Users`].
+    Users(Users),
+    /// See [`Timeline`].
+    Timeline(Timeline),
 }
 
 /// A property or `event_type`, resolved against the schema.
@@ -251,9 +263,12 @@ pub enum AttributionModel {
 }
 
 impl Query {
-    /// Returns the type of the query.
+    /// Returns the type of the query's result, which is [`QueryType::Users`] for a sample.
     pub fn query_type(&self) -> QueryType {
         match self.analysis {
+            _ if self.sample.is_some() => QueryType::Users,
+            Analysis::Users(_) => QueryType::Users,
+            Analysis::Timeline(_) => QueryType::Timeline,
             Analysis::Count(_) => QueryType::Count,
             Analysis::Funnel(_) => QueryType::Funnel,
             Analysis::Retention(_) => QueryType::Retention,
@@ -266,6 +281,7 @@ impl Query {
     pub fn list_matchers(&self) -> Vec<&Matcher> {
         let mut matchers: Vec<&Matcher> = match &self.analysis {
             Analysis::Count(count) => vec![&count.events],
+            Analysis::Users(Users { events }) | Analysis::Timeline(Timeline { events, .. }) => vec![events],
             Analysis::Funnel(funnel) => {
                 funnel.steps.iter().chain(funnel.exclusions.iter().map(|exclusion| &exclusion.matcher)).collect()
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use jiff::tz::TimeZone;
 
 use super::fields::Fields;
+use super::lookup::{DEFAULT_LOOKUP_LIMIT, MAX_LOOKUP_LIMIT, read_timeline, read_users, take_sample};
 use super::matcher::read_matcher;
 use super::*;
 use crate::{Result, Schema};
@@ -38,28 +39,37 @@ fn read_query(fields: &mut Fields) -> Result<Query> {
         let (from, to) = (crate::format_timestamp(from), crate::format_timestamp(to));
         return Err(fields.reject("from", format!("{from} is after to, {to}")));
     }
-    let (breakdown, default_limit) = match query_type {
-        QueryType::Paths => (Vec::new(), DEFAULT_PATH_LIMIT),
-        _ => (take_breakdown(fields)?, DEFAULT_GROUP_LIMIT),
+    let (breakdown, default_limit, max_limit) = match query_type {
+        QueryType::Paths => (Vec::new(), DEFAULT_PATH_LIMIT, MAX_LIMIT),
+        QueryType::Users | QueryType::Timeline => (Vec::new(), DEFAULT_LOOKUP_LIMIT, MAX_LOOKUP_LIMIT),
+        _ => (take_breakdown(fields)?, DEFAULT_GROUP_LIMIT, MAX_LIMIT),
     };
-    Ok(Query {
+    let mut query = Query {
         range: from..to,
         timezone,
         breakdown,
-        limit: fields.take_integer("limit", 1..=MAX_LIMIT)?.unwrap_or(default_limit),
+        limit: fields.take_integer("limit", 1..=max_limit)?.unwrap_or(default_limit),
         user_filters: fields.take_objects("user_filters", 0..=MAX_MATCHER_LIST_LENGTH, read_user_filter)?,
         min_snapshot: fields.take("min_snapshot")?,
         snapshot: fields.take("snapshot")?,
         timeout: Duration::from_micros(fields.take_duration("timeout", "60s")?.unsigned_abs()),
         cache: fields.take("cache")?.unwrap_or(true),
+        sample: None,
         analysis: match query_type {
             QueryType::Count => Analysis::Count(read_count(fields)?),
             QueryType::Funnel => Analysis::Funnel(read_funnel(fields)?),
             QueryType::Retention => Analysis::Retention(read_retention(fields)?),
             QueryType::Paths => Analysis::Paths(read_paths(fields)?),
             QueryType::Attribution => Analysis::Attribution(read_attribution(fields)?),
+            QueryType::Users => Analysis::Users(read_users(fields)?),
+            QueryType::Timeline => Analysis::Timeline(read_timeline(fields)?),
         },
-    })
+    };
+    if let Some(sample) = take_sample(fields, &query.analysis)? {
+        // The rank of a row depends on the users who are scanned, so no row may be cut.
+        (query.sample, query.limit) = (Some(sample), MAX_LIMIT);
+    }
+    Ok(query)
 }
 
 /// Takes an RFC 3339 timestamp, or a date or local time in `timezone`.

@@ -67,6 +67,8 @@ impl Metrics {
             QueryResult::Retention { .. } => "retention",
             QueryResult::Paths { .. } => "paths",
             QueryResult::Attribution { .. } => "attribution",
+            QueryResult::Users { .. } => "users",
+            QueryResult::Timeline { .. } => "timeline",
         };
         let labels = [("type", query_type.to_owned())];
         self.query_seconds.get_or_create(&labels).observe(seconds);

@@ -76,6 +76,12 @@ pub struct Section<'a> {
 }
 
 impl<'a> Section<'a> {
+    /// Returns the run that holds the section.
+    #[inline]
+    pub fn run(&self) -> &'a Run {
+        self.run
+    }
+
     /// Returns the index of the section's type in [`Run::event_types`].
     #[inline]
     pub fn type_code(&self) -> u32 {

@@ -2,6 +2,7 @@
 
 mod analyses;
 mod bench;
+mod lookups;
 mod matcher;
 mod retention;
 mod table;
@@ -41,13 +42,19 @@ pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> Stri
             let tables = analyses::build_attribution_tables(query, attribution, rows, total);
             (tables, vec![analyses::describe_conversions(attribution, total, unattributed)], truncated)
         }
+        (_, QueryResult::Users { rows, truncated }) => (vec![lookups::build_users_table(rows)], Vec::new(), truncated),
+        (_, QueryResult::Timeline { rows, truncated, total_events }) => {
+            let note = format!("The user has {} matching events.", format_count(*total_events));
+            (vec![lookups::build_timeline_table(rows)], vec![note], truncated)
+        }
         _ => unreachable!("a result has the type of its query"),
     };
     let row_limit = if is_full { usize::MAX } else { SUMMARY_ROW_COUNT };
     let mut text = tables.into_iter().map(|table| render_table(table, row_limit)).collect::<Vec<_>>().join("\n");
     text.extend(notes.into_iter().map(|note| note + "\n"));
     if *is_truncated {
-        text += &format!("Only the top {} are included; raise \"limit\" for more.\n", query.limit);
+        let limit = query.sample.as_ref().map_or(query.limit, |sample| sample.limit);
+        text += &format!("Only the top {limit} are included; raise \"limit\" for more.\n");
     }
     text
 }

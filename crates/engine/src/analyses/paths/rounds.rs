@@ -61,6 +61,11 @@ fn find_bucket(label_hashes: impl Iterator<Item = u64>) -> usize {
 }
 
 impl PathPartial {
+    /// Lists every path of `counts`, however many there are.
+    pub fn from_counts(counts: PathCounts) -> Self {
+        BucketedPaths::new(counts).list_paths(|_| true)
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.total_users += other.total_users;
         self.is_first_round |= other.is_first_round;

@@ -1,0 +1,99 @@
+//! Finds the users behind one number of any analysis, without the analysis knowing.
+//!
+//! A number is a sum of non-negative contributions of users, so it is zero for a set of users only if it is zero for
+//! each. The search runs the analysis on the users of a unit with a fresh scanner, and bisects the sets whose number is
+//! positive. A user's rank is their hash, which makes the sample uniform and independent of the partitioning, and lets
+//! the search skip every set of users that lies above the hashes found so far.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use userseq_model::QueryResult;
+use userseq_model::query::Sample;
+
+use super::LookupPartial;
+use super::ranking::UserRanking;
+use crate::engine::Scan;
+use crate::scan::{IdentifiedUser, OpenUnit, Plan, Scanner, visit_units};
+use crate::{Outcome, Partial, ScanControl, ScanError, ScanRequest};
+
+/// Turns the output of a scanner into a partial aggregate that needs no further round.
+pub(crate) type IntoPartial<S> = fn(<S as Scanner>::Output, &Plan) -> Partial;
+
+struct Sampler<S: Scanner> {
+    request: ScanRequest,
+    sample: Sample,
+    plan: Arc<Plan>,
+    control: ScanControl,
+    empty_scanner: S,
+    into_partial: IntoPartial<S>,
+    ranking: Mutex<UserRanking>,
+}
+
+pub(crate) fn sample_users<S: Scanner>(
+    scan: &Scan,
+    sample: &Sample,
+    empty_scanner: S,
+    into_partial: IntoPartial<S>,
+) -> Result<Partial, ScanError> {
+    let sampler = Arc::new(Sampler {
+        request: scan.request.clone(),
+        sample: sample.clone(),
+        plan: scan.plan.clone(),
+        control: scan.control.clone(),
+        empty_scanner,
+        into_partial,
+        ranking: Mutex::new(UserRanking::new(sample.limit)),
+    });
+    let (range_sampler, unit_sampler) = (sampler.clone(), sampler.clone());
+    let search_unit = move |unit: &OpenUnit| {
+        let mut users = unit.identify_users()?;
+        users.sort_unstable_by_key(|user| user.hash);
+        unit_sampler.search_users(&users)
+    };
+    visit_units(scan.pool, scan.plan, scan.control, move |range| range_sampler.accepts_hash(range.first), search_unit)?;
+    let users = std::mem::take(&mut *sampler.ranking.lock());
+    Ok(Partial { lookup: LookupPartial { users, ..LookupPartial::default() }, ..Partial::default() })
+}
+
+impl<S: Scanner> Sampler<S> {
+    fn accepts_hash(&self, hash: u64) -> bool {
+        hash <= self.ranking.lock().get_max_rank()
+    }
+
+    /// Ranks those of `users`, which are sorted by hash, who contribute. Returns the size of the largest scanner.
+    fn search_users(&self, users: &[IdentifiedUser]) -> Result<usize, ScanError> {
+        if !users.first().is_some_and(|user| self.accepts_hash(user.hash)) {
+            return Ok(0);
+        }
+        self.control.check_cancelled()?;
+        let (result, memory_bytes) = self.run_analysis(users)?;
+        if self.sample.is_positive_in(&result)? {
+            if let [user] = users {
+                self.ranking.lock().add_user(user.hash, user.id);
+            } else {
+                let (lower_half, upper_half) = users.split_at(users.len() / 2);
+                self.search_users(lower_half)?;
+                self.search_users(upper_half)?;
+            }
+        }
+        Ok(memory_bytes)
+    }
+
+    /// Returns the result for `users` alone, and the size of their scanner.
+    fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<(QueryResult, usize), ScanError> {
+        let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
+        users.iter().for_each(|user| scanner.scan_user(user.events));
+        let memory_bytes = scanner.memory_bytes();
+        scanner.finish(&mut output);
+        // No count of users, events or conversions depends on the watermark.
+        match self.request.finish_analysis((self.into_partial)(output, &self.plan), 0)? {
+            Outcome::Done { result, .. } => Ok((result, memory_bytes)),
+            Outcome::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
+        }
+    }
+}
+
+pub(crate) fn build_result(partial: LookupPartial) -> QueryResult {
+    partial.users.build_result(|_| None)
+}
