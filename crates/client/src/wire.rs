@@ -112,6 +112,28 @@ pub struct Load {
     pub committed: Option<Commit>,
 }
 
+/// The bulk loads of a dataset that are running, or were committed in the last day.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoadList {
+    /// The loads, oldest first.
+    pub loads: Vec<LoadSummary>,
+}
+
+/// The progress of a bulk load.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoadSummary {
+    /// The id in URLs.
+    pub load_id: u64,
+    /// `open`, `committing` or `committed`.
+    pub state: String,
+    /// The number of finished parts.
+    pub part_count: u64,
+    /// The number of rows in those parts.
+    pub event_count: u64,
+    /// The position of the commit, once there is one.
+    pub sequence: Option<u64>,
+}
+
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SliceAddress {

@@ -7,8 +7,8 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
-use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart};
-use userseq_client::wire::{Commit, Empty, FinishedPart, Load, SLICE_CONTENT_TYPE, StagedSlice};
+use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
+use userseq_client::wire::{Commit, Empty, FinishedPart, Load, LoadList, LoadSummary, SLICE_CONTENT_TYPE, StagedSlice};
 use userseq_cluster::SliceAddress;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_storage::Slice;
@@ -37,6 +37,23 @@ pub(super) struct SlicePath {
     part: u32,
     attempt: u64,
     index: u32,
+}
+
+/// Lists the bulk loads that are running, or were committed in the last day.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/loads", responses((status = OK, body = LoadList)))]
+pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<LoadList>> {
+    let dataset = api.node.refresh_dataset(access.authorize(Role::Read)?).await?;
+    let state = api.node.catalog().get_state();
+    let loads = state.loads.values().filter(|load| load.dataset_id == dataset.id).map(|load| {
+        let (state, sequence) = match load.status {
+            LoadStatus::Open => ("open", None),
+            LoadStatus::Sealed => ("committing", None),
+            LoadStatus::Committed(sequence) => ("committed", Some(sequence)),
+        };
+        let (part_count, event_count) = (load.parts.len() as u64, load.count_events());
+        LoadSummary { load_id: load.id.0, state: state.to_owned(), part_count, event_count, sequence }
+    });
+    Ok(Json(LoadList { loads: loads.collect() }))
 }
 
 /// Begins a bulk load, or returns the one that has the idempotency key.

@@ -96,7 +96,9 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
         .method_not_allowed_fallback(error::reject_method)
         .fallback(error::reject_route)
         .layer(from_fn_with_state(api.clone(), audit::audit_request))
-        .merge(health_routes.method_not_allowed_fallback(error::reject_method))
+        .merge(
+            health_routes.merge(userseq_workbench::create_router()).method_not_allowed_fallback(error::reject_method),
+        )
         .with_state(api)
         .merge(node_routes)
 }
@@ -114,6 +116,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(datasets::put_dataset))
         .routes(routes!(datasets::compact_dataset))
         .routes(routes!(events::commit_events))
+        .routes(routes!(loads::list_loads))
         .routes(routes!(loads::begin_load))
         .routes(routes!(loads::add_slice))
         .routes(routes!(loads::finish_part))

@@ -1,5 +1,6 @@
 //! `userseq demo`.
 
+use std::io::{IsTerminal, stdout};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -33,7 +34,7 @@ pub struct DemoArguments {
     /// The number of events to load, such as 300e6
     #[arg(long = "events", value_name = "COUNT", default_value = "5e6", value_parser = parse_count)]
     event_count: u64,
-    /// Keep the cluster and the live feed running after the analyses, until Ctrl-C
+    /// Keep the cluster and the live feed running after the analyses, until Ctrl-C. The default in a terminal
     #[arg(long)]
     keep_running: bool,
 }
@@ -89,16 +90,18 @@ impl DemoArguments {
             query["min_snapshot"] = json!(min_snapshot);
             print_text(heading + &render_query(client, DATASET, &query.to_string(), false).await?)?;
         }
-        if self.keep_running {
+        if self.keep_running || stdout().is_terminal() {
             print_text(format!(
-                "\nThe cluster runs until Ctrl-C. In another terminal:\n\n  export USERSEQ_URL={}\n  \
+                "\nOpen the workbench at {}\n\n\
+                 The cluster runs until Ctrl-C. In another terminal:\n\n  export USERSEQ_URL={}\n  \
                  userseq query {DATASET} '{{\"type\": \"count\", \"breakdown\": [\"event_type\"]}}'\n",
+                style(&urls[0]).bold(),
                 urls.join(",")
             ))?;
             std::future::pending::<()>().await;
         }
         print_text(
-            "\nNext: `userseq demo --keep-running` to try queries, or `userseq cluster start` for your own data.\n",
+            "\nNext: `userseq demo --keep-running` for the workbench, or `userseq cluster start` for your own data.\n",
         )
     }
 }
