@@ -1,0 +1,65 @@
+# How an analysis sees a user
+
+## Problem
+
+The budget is under a nanosecond per event, and streaming only the timestamps of the most common type costs a third of
+that. A user's events are spread over types, delta runs and, for a bot, time slices. Five analyses must handle all of
+that without five copies of the logic.
+
+## Options
+
+1. **Merge each user into one decoded list.** The simplest kernels, but every query then pays for every event of the
+   types that it names. Not built: the layout experiment (`storage-layout.md`) had already put a decode of the
+   impressions above the whole budget of a funnel.
+2. **Concatenate runs and merge only where they overlap in time.** With 5% of events up to two days late, nearly every
+   user with a delta overlaps, so the slow path would be the usual one. Not built.
+3. **Never merge.** A user is a list of sorted pieces, and "first event at or after t" is a minimum over the pieces.
+   Filters are evaluated lazily, and each piece remembers one run of non-matching rows so that searches in one direction
+   stay linear. Sums stream each piece on its own, which works because they are integers. Chosen.
+
+## Measurements
+
+300 million events of the peer dataset, engine only, CPU milliseconds, the least of three warm runs. The machine ran
+compilers on all cores throughout (load average 30 to 110), so each figure is inflated and only large changes count.
+
+| step | what changed | before | after |
+|---|---|---|---|
+| Drop a filter that a whole section passes; translate dictionary codes inside the consuming loop; one-pass held join | `funnel_by_campaign` | 2,863 | 1,314 |
+| The same translation change | `reach_by_campaign` | 393 | 345 |
+| Periods by vector arithmetic into a 64-bit set, instead of a table look-up per event | `retention_daily` | 137 | 74 |
+| Fixed-size arrays of finish times | `funnel_by_campaign` | 1,314 | 1,135 |
+| Keep a 64-bit multiplication that the compiler turned into `shld` | `attribution_time_decay` | 1,122 | 944 |
+| Skip pieces by their time span; cache constant labels | `paths_after_click` | 171 | 147 |
+| One vector pass per group when there are at most ten | count by device | 283 | 135 |
+| Filter masks per 1,024 rows instead of per 64, and prefetching for user filters | count with user filters | 212 | 164 |
+
+The first row holds three changes that were not timed apart. The profile before them put a third of the time in the
+non-null filter and the row list that it forced.
+
+## The roofline of grouped queries
+
+Three of the ten peer queries update a counter for each of 240 million impressions, and take three quarters of the
+total. A stand-alone loop over Zipf codes in the cache, in nanoseconds per event:
+
+| update | time |
+|---|---|
+| one store | 0.34 |
+| histogram | 0.40 |
+| distinct users, two arrays | 0.57 |
+| events and distinct users, a 16-byte struct | 0.80 |
+| the same packed into one word | 0.84 |
+| two 64-bit sums | 0.55 |
+| two 128-bit sums | 1.14 |
+
+Wrong guess: packing the state into one word, so that it fits the first-level cache, gains nothing; the extra
+arithmetic costs what the saved stores gain. With unpacking, these loops bound reach at about 220 ms, the held funnel at
+about 400 and time decay at about 450. The three together exceed the 830 ms that 60 times less CPU than ClickHouse
+allows for all ten, so that goal needs stored per-user summaries or shared scans, not faster loops. Summaries were not
+built, because the analyst mix draws a new time range for every query.
+
+## What a delta costs
+
+With 11% more events in four delta layers, the ten queries took 1.62 times the CPU of the compacted store, and 1.42
+times after the piece lists were built without an intermediate copy and paths skipped pieces. The cost is per user and
+layer, about 45 ns, not per event. Cheap queries suffer most: `funnel_basic` went from 39 to 103 ms. The other lever was
+the number of layers; see `delta-merging.md`.
