@@ -129,21 +129,21 @@ pub fn parse_inputs(
             Ok(units) => Either::Left(units),
             Err(error) => Either::Right(std::iter::once(Err(error))),
         });
-        units.try_for_each(|unit| sender.send(start_parser(unit, progress.clone())).ok())
+        units.try_for_each(|unit| sender.send(start_parser(unit)).ok())
     });
-    receiver.into_iter().flatten()
+    receiver.into_iter().flat_map(move |(byte_count, batches)| {
+        progress.inc(byte_count);
+        batches
+    })
 }
 
-fn start_parser(unit: userseq_formats::Result<Unit>, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
+/// Returns the size of `unit`, and its batches as a thread parses them.
+fn start_parser(unit: userseq_formats::Result<Unit>) -> (u64, Receiver<Result<EventBatch>>) {
+    let byte_count = unit.as_ref().map_or(0, Unit::byte_count);
     let (sender, receiver) = mpsc::sync_channel(BUFFERED_BATCHES_PER_UNIT);
     thread::spawn(move || match unit {
-        Ok(unit) => {
-            let byte_count = unit.byte_count();
-            let outcome = unit.read_batches().try_for_each(|batch| sender.send(batch.map_err(Into::into)).ok());
-            progress.inc(byte_count);
-            outcome
-        }
+        Ok(unit) => unit.read_batches().try_for_each(|batch| sender.send(batch.map_err(Into::into)).ok()),
         Err(error) => sender.send(Err(error.into())).ok(),
     });
-    receiver
+    (byte_count, receiver)
 }

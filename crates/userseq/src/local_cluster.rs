@@ -20,11 +20,14 @@ use userseq_client::{Client, ClientOptions};
 use crate::connection::wait_until;
 use crate::inputs::count_cores;
 use crate::progress::start_spinner;
+use crate::render::escape_text;
 
 const ZONES: [&str; 3] = ["zone-a", "zone-b", "zone-c"];
 const FOUNDING_MARKER: &str = "founded";
 const MAX_JOIN_ADDRESSES: usize = 9;
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(300);
+const MIN_VOTER_COUNT: usize = 3;
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
+const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node as `cluster.json` lists it.
@@ -55,6 +58,9 @@ impl LocalCluster {
             TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         }
         let mut cluster = Self { directory: directory.canonicalize()?, nodes: Vec::new(), processes: Vec::new() };
+        if cluster.get_log_path(ports.len()).exists() {
+            eprintln!("warning: {} has had more than {} nodes; check --nodes", directory.display(), ports.len());
+        }
         for index in 0..ports.len() {
             cluster.spawn_node(index, &addresses, thread_count)?;
         }
@@ -99,7 +105,6 @@ impl LocalCluster {
 
     /// Founds the cluster if the directory is new, and waits until every node is a member that answers queries.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
-        let _spinner = start_spinner("Starting the nodes");
         let formation = form_cluster(self.list_urls(), self.directory.join(FOUNDING_MARKER));
         tokio::select! {
             outcome = formation => outcome.with_context(|| format!("see the logs in {}", self.directory.display())),
@@ -160,26 +165,36 @@ async fn stop_process(process: &mut Child) {
     }
 }
 
+/// There is no timeout, because a node may have any amount of data to catch up on. A long wait is explained instead.
 async fn form_cluster(urls: Vec<String>, marker_path: PathBuf) -> Result<()> {
+    let spinner = start_spinner("Starting the nodes");
     if !marker_path.exists() {
-        let founder = Client::new(&urls[..1], &ClientOptions { token: None, retry_timeout: STARTUP_TIMEOUT })?;
+        let founder = Client::new(&urls[..1], &ClientOptions { token: None, retry_timeout: FOUNDING_TIMEOUT })?;
         founder.init_cluster(urls.len()).await.context("cannot found the cluster")?;
         File::create(&marker_path)?.sync_all()?;
     }
     for url in &urls {
         let client = Client::new(&[url], &ClientOptions { token: None, retry_timeout: Duration::ZERO })?;
-        let is_ready = wait_until(STARTUP_TIMEOUT, async || is_node_ready(&client, urls.len()).await).await;
-        ensure!(is_ready, "the node at {url} was not ready within {STARTUP_TIMEOUT:?}");
+        while !wait_until(NOTICE_INTERVAL, async || check_node(&client, &urls).await.is_ok()).await {
+            if let Err(reason) = check_node(&client, &urls).await {
+                spinner.suspend(|| eprintln!("Still waiting for {url}: {}", escape_text(&format!("{reason:#}"))));
+            }
+        }
     }
     Ok(())
 }
 
-async fn is_node_ready(client: &Client, node_count: usize) -> bool {
-    client.check_readiness().await.is_ok()
-        && client.get_cluster().await.is_ok_and(|cluster| {
-            let live_nodes = || cluster.nodes.iter().filter(|node| node.state == "up");
-            live_nodes().count() >= node_count
-                && live_nodes().filter(|node| node.voter).count() >= if node_count < 3 { 1 } else { 3 }
-                && cluster.under_replicated_partitions + cluster.unavailable_partitions == 0
-        })
+/// Succeeds if the node answers queries and sees a cluster with all of `urls` that survives the loss of any one.
+async fn check_node(client: &Client, urls: &[String]) -> Result<()> {
+    client.check_readiness().await?;
+    let cluster = client.get_cluster().await?;
+    let list_live_nodes = || cluster.nodes.iter().filter(|node| node.state == "up");
+    if let Some(url) = urls.iter().find(|url| list_live_nodes().all(|node| node.url != **url)) {
+        bail!("{url} is not up; a node that was removed joins again only with an empty directory");
+    }
+    let voter_count = list_live_nodes().filter(|node| node.voter).count();
+    ensure!(urls.len() < MIN_VOTER_COUNT || voter_count >= MIN_VOTER_COUNT, "only {voter_count} nodes are voters");
+    let incomplete_count = cluster.under_replicated_partitions + cluster.unavailable_partitions;
+    ensure!(incomplete_count == 0, "{incomplete_count} partitions lack a replica");
+    Ok(())
 }

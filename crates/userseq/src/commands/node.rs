@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use tracing_subscriber::EnvFilter;
@@ -37,14 +37,21 @@ pub struct NodeArguments {
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
     /// The memory that the node may use, such as 512MiB or 64GB
-    #[arg(long, value_name = "SIZE")]
-    memory_limit: Option<ByteSize>,
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
+    memory_limit: Option<u64>,
     /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
+}
+
+/// A smaller size is most likely a number whose unit was left out.
+fn parse_memory_limit(text: &str) -> Result<u64> {
+    let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(size >= ByteSize::mib(1), "{size} is too small; give a unit, as in 512MiB");
+    Ok(size.as_u64())
 }
 
 impl NodeArguments {
@@ -63,7 +70,7 @@ impl NodeArguments {
             join: self.join,
             zone: self.zone,
             thread_count: self.threads.map(usize::from),
-            memory_limit: self.memory_limit.map(|size| size.as_u64()),
+            memory_limit: self.memory_limit,
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
             secret_file: self.secret_file,
         };
