@@ -9,6 +9,8 @@ use userseq_storage::StoreOptions;
 const DEFAULT_UNFLUSHED_BYTES: u64 = 2 << 30;
 /// The typical memory of an event between its parsing and its commit.
 const PENDING_EVENT_BYTES: u64 = 128;
+/// The typical size of an event in a small layer.
+const MERGED_ROW_BYTES: u64 = 24;
 /// The memory for scans on a node without a memory limit.
 const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
 
@@ -40,6 +42,17 @@ impl NodeConfig {
     pub(crate) fn get_pending_event_limit(&self) -> usize {
         let affordable_count = self.memory_limit.map_or(u64::MAX, |limit| limit / 8 / PENDING_EVENT_BYTES);
         affordable_count.min(self.settings.max_pending_event_count as u64).clamp(1, u32::MAX.into()) as usize
+    }
+
+    /// Returns the options of a store. Its layers that are merged in memory may take an eighth of the node's memory,
+    /// divided by the number of partitions that a node starts with.
+    pub(crate) fn get_store_options(&self) -> StoreOptions {
+        let mut options = self.settings.store.clone();
+        if let Some(limit) = self.memory_limit {
+            let row_count = limit / 8 / self.catalog.initial_partition_count.max(1) as u64 / MERGED_ROW_BYTES;
+            options.max_memory_layer_rows = options.max_memory_layer_rows.min(row_count as usize);
+        }
+        options
     }
 
     /// Returns the number of background jobs of one kind that may run at a time.

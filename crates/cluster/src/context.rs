@@ -17,7 +17,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, NodeId, Request, Rpc};
 use userseq_storage::{Disk, StorageError};
 
-use crate::space::PendingBytes;
+use crate::space::DiskSpace;
 use crate::{NodeConfig, Settings};
 
 /// How long a peer is avoided after a failed call, in units of [`Settings::rpc_timeout`].
@@ -30,7 +30,7 @@ pub(crate) struct Context {
     pub rpc: Rpc,
     pub catalog: Catalog,
     pub disk: Arc<dyn Disk>,
-    pub pending_bytes: PendingBytes,
+    pub space: DiskSpace,
     /// Notifies of every catalog change except live commits, which concern nobody until their epoch closes.
     changes: Notify,
     /// The time of the last failed call to each peer that has not answered since.
@@ -40,15 +40,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
         let (changes, failed_calls) = (Notify::new(), Mutex::default());
-        let context = Arc::new(Self {
-            config,
-            rpc,
-            catalog,
-            disk,
-            pending_bytes: PendingBytes::default(),
-            changes,
-            failed_calls,
-        });
+        let context = Arc::new(Self { config, rpc, catalog, disk, space: DiskSpace::default(), changes, failed_calls });
         context.environment().spawn(context.clone().forward_changes());
         context
     }

@@ -51,6 +51,7 @@ impl Node {
     pub async fn start(config: NodeConfig, rpc: Rpc, disk: Arc<dyn Disk>) -> Result<Self> {
         let catalog = Catalog::start(rpc.clone(), disk.clone(), config.catalog.clone()).await?;
         let context = Context::start(config, rpc, catalog, disk);
+        context.read_available_bytes().await?;
         let files = SliceFiles::start(context.clone()).await?;
         let offers = Offers::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));

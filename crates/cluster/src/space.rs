@@ -10,9 +10,11 @@ use userseq_model::{Error, ErrorCode, Result};
 
 use crate::context::{Context, with_path};
 
-/// The bytes that the node has committed itself to write.
+/// The free bytes of the disk, and those that the node is about to write.
 #[derive(Default)]
-pub(crate) struct PendingBytes {
+pub(crate) struct DiskSpace {
+    /// The last reading. The progress report takes one in every epoch.
+    available: AtomicU64,
     /// Applied events that the next flushes write.
     unflushed: AtomicU64,
     /// The largest possible output of the long jobs in progress.
@@ -27,43 +29,44 @@ pub(crate) struct Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.context.pending_bytes.reserved.fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.context.space.reserved.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }
 
 impl Context {
     /// Returns the free space of the disk.
     pub async fn read_available_bytes(self: &Arc<Self>) -> Result<u64> {
-        Ok(self.run_storage_job(|context| context.disk.available_bytes().map_err(with_path(""))).await?)
+        let byte_count = self.run_storage_job(|context| context.disk.available_bytes().map_err(with_path(""))).await?;
+        self.space.available.store(byte_count, Ordering::Relaxed);
+        Ok(byte_count)
     }
 
     pub fn set_unflushed_bytes(&self, byte_count: u64) {
-        self.pending_bytes.unflushed.store(byte_count, Ordering::Relaxed);
+        self.space.unflushed.store(byte_count, Ordering::Relaxed);
     }
 
     /// Fails with `overloaded` unless the disk has room for `byte_count` more bytes of segments or staged slices.
     pub async fn check_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<()> {
-        self.require_free_bytes(byte_count + 2 * self.get_flush_bytes()).await
+        self.require_free_bytes(self.read_available_bytes().await?, byte_count + 2 * self.get_flush_bytes())
     }
 
-    /// Fails with `overloaded` unless the disk has room to flush more applied events.
-    pub async fn check_flush_space(self: &Arc<Self>) -> Result<()> {
-        self.require_free_bytes(self.get_flush_bytes()).await
+    /// Fails with `overloaded` unless the disk had room, at the last reading, to flush more applied events.
+    pub fn check_flush_space(&self) -> Result<()> {
+        self.require_free_bytes(self.space.available.load(Ordering::Relaxed), self.get_flush_bytes())
     }
 
     /// Reserves room for a long job that writes at most `byte_count` bytes, or fails with `overloaded`.
     pub async fn reserve_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<Reservation> {
-        let reserved_bytes = self.pending_bytes.reserved.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        let reserved_bytes = self.space.reserved.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
         let reservation = Reservation { context: self.clone(), byte_count };
         self.check_disk_space(reserved_bytes).await.map(|()| reservation)
     }
 
     fn get_flush_bytes(&self) -> u64 {
-        self.pending_bytes.unflushed.load(Ordering::Relaxed) + self.settings().reserved_disk_bytes / 2
+        self.space.unflushed.load(Ordering::Relaxed) + self.settings().reserved_disk_bytes / 2
     }
 
-    async fn require_free_bytes(self: &Arc<Self>, required_bytes: u64) -> Result<()> {
-        let available_bytes = self.read_available_bytes().await?;
+    fn require_free_bytes(&self, available_bytes: u64, required_bytes: u64) -> Result<()> {
         if available_bytes < required_bytes {
             let address = self.rpc.address();
             let message = format!("the disk of {address} has {available_bytes} free bytes and needs {required_bytes}");

@@ -71,7 +71,7 @@ impl Log {
             return self.writer.append(batch, permit).await;
         };
         batch.key.get_or_insert_with(|| self.context.generate_idempotency_key(batch.dataset_id));
-        let remote_error = match self.context.call(node_id, &batch, settings.rpc_timeout).await {
+        let remote_error = match self.context.call(node_id, &batch, 2 * settings.stand_in_delay).await {
             Ok(sequence) => return Ok(sequence),
             Err(error) => error,
         };

@@ -89,7 +89,7 @@ impl Replicas {
 
 /// Opens the store in `directory`, or creates an empty one. Blocks.
 pub(super) fn open_store(context: &Context, directory: Arc<Directory>) -> Result<Arc<OpenStore>, StorageError> {
-    let options = context.settings().store.clone();
+    let options = context.config.get_store_options();
     let store = Store::open(context.disk.clone(), &directory.path, directory.key.range, options)?;
     if store.hash_range() != directory.key.range {
         let reason = format!("its manifest has hash range {}", store.hash_range());

@@ -94,7 +94,7 @@ impl Replicas {
         store: &OpenStore,
         segments: &[Arc<Segment>],
     ) -> Result<Vec<Piece>> {
-        self.context.check_flush_space().await.inspect_err(|error| self.handle_full_disk(store, error))?;
+        self.context.check_flush_space().inspect_err(|error| self.handle_full_disk(store, error))?;
         self.files.fetch_segments(state, segments, store.hash_range()).await
     }
 

@@ -30,17 +30,12 @@ impl Request for CompactDataset {
 }
 
 impl Replicas {
-    pub(super) async fn maintain_store(
-        &self,
-        replica: &Replica,
-        store: &Arc<OpenStore>,
-    ) -> Result<Infallible, Interruption> {
+    pub(super) async fn maintain_store(&self, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
         let Err(error) = tokio::select! {
             biased;
             result = self.flush_periodically(store) => result,
             result = self.merge_in_memory(store) => result,
             result = self.merge_on_disk(store) => result,
-            never = self.release_snapshots(replica, store) => Ok(never),
             result = self.scrub_periodically(store) => result,
         };
         Err(error.into())
@@ -102,13 +97,18 @@ impl Replicas {
         }
     }
 
-    async fn release_snapshots(&self, replica: &Replica, store: &Arc<OpenStore>) -> Infallible {
+    /// Releases, in all stores, the snapshots that no query may read any more.
+    pub(super) async fn release_snapshots(self: Arc<Self>) {
         loop {
             tokio::time::sleep(self.context.config.catalog.epoch_interval).await;
-            let floor = self.get_snapshot_floor(&self.context.catalog.get_state(), replica.key.dataset_id);
-            if floor.min(store.applied_sequence()) > store.floor() {
-                let store = store.clone();
-                self.context.environment().run_blocking(move || store.set_floor(floor)).await;
+            let (table, state) = (self.get_table(), self.context.catalog.get_state());
+            let stores = table.replicas.values().filter_map(|replica| replica.get_store());
+            let floors = stores.map(|store| (self.get_snapshot_floor(&state, store.key().dataset_id), store));
+            let floors: Vec<_> =
+                floors.filter(|(floor, store)| store.applied_sequence().min(*floor) > store.floor()).collect();
+            if !floors.is_empty() {
+                let set_floors = || floors.into_iter().for_each(|(floor, store)| store.set_floor(floor));
+                self.context.environment().run_blocking(set_floors).await;
             }
         }
     }

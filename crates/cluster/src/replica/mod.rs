@@ -127,6 +127,7 @@ impl Replicas {
         context.register(&replicas, Self::serve_progress);
         context.environment().spawn(replicas.clone().follow_placement());
         context.environment().spawn(replicas.clone().report_progress());
+        context.environment().spawn(replicas.clone().release_snapshots());
         replicas
     }
 
@@ -242,7 +243,7 @@ impl Replicas {
             () = store.damage_report.notified() => Err(Interruption::Damaged),
             result = self.follow_log(replica, store) => result,
             result = self.prepare_loads(replica, store) => result,
-            result = self.maintain_store(replica, store) => result,
+            result = self.maintain_store(store) => result,
         };
         interruption
     }

@@ -115,7 +115,7 @@ impl Replicas {
         }
         let finish = move |context: &Context| {
             let (installer, directory) = installation;
-            Ok(OpenStore::new(installer.finish(&manifest, key.range, context.settings().store.clone())?, directory))
+            Ok(OpenStore::new(installer.finish(&manifest, key.range, context.config.get_store_options())?, directory))
         };
         let store = context.run_storage_job(finish).await?;
         let epoch_sequence = store.history_tag().map_or(0, |(sequence, _)| sequence);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Lifecycle, Load, LoadId, Member, Segment};
@@ -55,38 +56,57 @@ impl SliceFiles {
         Ok(self.context.environment().run_blocking(narrow_pieces).await)
     }
 
-    /// Returns a piece that covers `range` for each of `segments`, with one request per holder and attempt.
+    /// Returns a piece that covers `range` for each of `segments`, normally with one request per set of holders.
     pub async fn fetch_segments(
-        &self,
+        self: &Arc<Self>,
         state: &CatalogState,
         segments: &[Arc<Segment>],
         range: HashRange,
     ) -> Result<Vec<Piece>> {
         let keys: Vec<FileKey> = segments.iter().map(|segment| FileKey::Segment(segment.id)).collect();
-        let mut pieces = self.read_pieces(&keys, range).await;
-        let mut holder_orders: BTreeMap<BTreeSet<NodeId>, Vec<NodeId>> = BTreeMap::new();
-        for attempt in 0.. {
-            let mut indexes_by_holder: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
-            for index in (0..segments.len()).filter(|&index| pieces[index].is_none()) {
-                let holders = &segments[index].holders;
-                let order_holders = || self.context.order_peers(state, holders.iter().copied());
-                let holder =
-                    holder_orders.entry(holders.iter().copied().collect()).or_insert_with(order_holders).get(attempt);
-                let create_error = || create_unavailable_error(format!("no holder returned {}", keys[index]));
-                indexes_by_holder.entry(*holder.ok_or_else(create_error)?).or_default().push(index);
+        let local_pieces = self.read_pieces(&keys, range).await;
+        let mut keys_by_holders: BTreeMap<BTreeSet<NodeId>, BTreeSet<FileKey>> = BTreeMap::new();
+        for index in (0..segments.len()).filter(|&index| local_pieces[index].is_none()) {
+            keys_by_holders.entry(segments[index].holders.iter().copied().collect()).or_default().insert(keys[index]);
+        }
+        let fetches = keys_by_holders
+            .into_iter()
+            .map(|(holders, keys)| self.fetch_from_holders(self.context.order_peers(state, holders), keys, range));
+        let mut remote_pieces: BTreeMap<FileKey, Piece> = join_all(fetches).await.into_iter().flatten().collect();
+        let pieces = keys.into_iter().zip(local_pieces).map(|(key, local_piece)| {
+            let piece = local_piece.or_else(|| remote_pieces.remove(&key));
+            piece.ok_or_else(|| create_unavailable_error(format!("no holder returned {key}")))
+        });
+        pieces.collect()
+    }
+
+    /// Asks `holders` in turn for the pieces that are still missing. A slow holder races with the next one.
+    async fn fetch_from_holders(
+        self: &Arc<Self>,
+        holders: Vec<NodeId>,
+        mut missing_keys: BTreeSet<FileKey>,
+        range: HashRange,
+    ) -> Vec<(FileKey, Piece)> {
+        let (mut holders, mut requests, mut pieces) = (holders.into_iter(), FuturesUnordered::new(), Vec::new());
+        while !missing_keys.is_empty() {
+            let holder = holders.next();
+            if let Some(holder) = holder {
+                let (files, keys) = (self.clone(), Vec::from_iter(missing_keys.iter().copied()));
+                // A request outlives this call, so that a holder that was only slow clears its suspicion.
+                requests.push(self.context.environment().spawn(async move {
+                    let response = files.request_pieces(holder, keys.clone(), range).await;
+                    keys.into_iter().zip(response.unwrap_or_default()).filter_map(|(key, piece)| Some((key, piece?)))
+                }));
             }
-            if indexes_by_holder.is_empty() {
-                break;
-            }
-            let calls = indexes_by_holder.iter().map(|(&holder, indexes)| {
-                self.request_pieces(holder, indexes.iter().map(|&index| keys[index]).collect(), range)
-            });
-            let responses = join_all(calls).await;
-            for (indexes, response) in indexes_by_holder.values().zip(responses) {
-                indexes.iter().zip(response.into_iter().flatten()).for_each(|(&index, piece)| pieces[index] = piece);
+            match tokio::time::timeout(self.context.settings().stand_in_delay / 2, requests.next()).await {
+                Ok(Some(response)) => {
+                    pieces.extend(response.into_iter().flatten().filter(|(key, _)| missing_keys.remove(key)))
+                }
+                Ok(None) => break,
+                Err(_) => holder.into_iter().for_each(|holder| self.context.record_answer(holder, false)),
             }
         }
-        Ok(pieces.into_iter().flatten().collect())
+        pieces
     }
 
     /// Returns the slices of the finished parts of `load` for `range`, in input order and backed by local files.

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_catalog::LoadId;
 use userseq_model::{HashRange, Result};
@@ -98,13 +99,16 @@ struct Index {
 pub(crate) struct SliceFiles {
     context: Arc<Context>,
     index: Mutex<Index>,
+    /// All partitions read at the start of an epoch. Each would otherwise take a thread to wait for the same files.
+    read_slots: Semaphore,
 }
 
 impl SliceFiles {
     /// Indexes the files on disk, serves them and starts their garbage collection.
     pub async fn start(context: Arc<Context>) -> Result<Arc<Self>> {
         let index = Mutex::new(context.run_storage_job(read_index).await?);
-        let files = Arc::new(Self { context: context.clone(), index });
+        let read_slots = Semaphore::new(2 * context.config.get_job_limit());
+        let files = Arc::new(Self { context: context.clone(), index, read_slots });
         context.register(&files, |files, WriteFile { key, content }| async move { files.write(key, content).await });
         context.register(&files, |files, ReadFile { key }| async move { files.read_file(key).await });
         context.register(&files, Self::serve_pieces);
@@ -169,6 +173,7 @@ impl SliceFiles {
             file.read_pieces(&*disk)?.iter().find(|piece| piece.range.covers(range)).cloned()
         };
         let read_pieces = move || files_by_key.iter().map(|files| files.iter().find_map(&find_piece)).collect();
+        let _permit = self.read_slots.acquire().await;
         self.context.environment().run_blocking(read_pieces).await
     }
 

@@ -237,3 +237,21 @@ async fn a_silent_holder_delays_one_batch_and_receives_its_copies_later() {
     wait_until("the segments have three copies", async || list_copy_counts() == [3; 10]).await;
     cluster.check_events().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_holder_does_not_delay_visibility() {
+    let mut cluster = Cluster::start(6, create_config()).await;
+    let state = cluster.get_state();
+    let (writer_ids, silent_id) = (state.placement.groups.last().unwrap(), state.placement.groups.last().unwrap()[0]);
+    let get_address = |node_id| &state.members[node_id].peer.address;
+    for reader_id in state.members.keys().filter(|id| !writer_ids.contains(id) && state.leader != Some(**id)) {
+        cluster.network.block_link(get_address(reader_id), get_address(&silent_id));
+    }
+    let writer_index = (0..6).find(|&index| cluster.node(index).catalog().node_id() == writer_ids[1]).unwrap();
+    for round in 0..30 {
+        let sequence = cluster.ingest(writer_index, round * 50..round * 50 + 50).await;
+        // The clock is simulated.
+        sleep(Duration::from_secs(2)).await;
+        assert!(cluster.get_state().published.sequence >= sequence, "round {round}");
+    }
+}
