@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use userseq_runtime::{ClusterId, Request};
 
 use crate::context::Context;
-use crate::{CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Voters, client, raft};
+use crate::{CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Voters, client, invitation, raft};
 
 /// The number of seeds that a joining node asks per round.
 const SEEDS_PER_ROUND: usize = 4;
@@ -22,7 +22,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 struct Discover;
 
-type Discovery = (ClusterId, Arc<Voters>);
+pub(crate) type Discovery = (ClusterId, Arc<Voters>);
 
 impl Request for Discover {
     const SERVICE: &'static str = "catalog.discover";
@@ -31,9 +31,8 @@ impl Request for Discover {
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
-    context.serve(|context, _: Discover| async move {
-        Some((context.identity.get().cluster_id?, context.get_known_voters()))
-    });
+    context.serve(|context, _: Discover| async move { describe_cluster(&context) });
+    invitation::register_services(context);
     let context = context.clone();
     context.environment().clone().spawn(async move {
         let cluster_id = tokio::select! {
@@ -77,7 +76,11 @@ async fn discover(context: &Context, seeds: Vec<String>) -> Result<Discovery, Ve
     Err(failures)
 }
 
-async fn adopt_cluster(context: &Context, (cluster_id, voters): Discovery) -> std::io::Result<()> {
+pub(crate) fn describe_cluster(context: &Context) -> Option<Discovery> {
+    Some((context.identity.get().cluster_id?, context.get_known_voters()))
+}
+
+pub(crate) async fn adopt_cluster(context: &Context, (cluster_id, voters): Discovery) -> std::io::Result<()> {
     let update = context.identity.update(|identity| {
         if identity.cluster_id.is_none() {
             (identity.cluster_id, identity.voters) = (Some(cluster_id), voters);

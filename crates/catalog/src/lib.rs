@@ -6,7 +6,7 @@
 //! | module | runs on | job |
 //! |---|---|---|
 //! | `state` | every node | the state and the commands that change it |
-//! | `join`, `client` | every node | find the cluster, register, route commands to the leader |
+//! | `join`, `invitation`, `client` | every node | find the cluster, register, route commands to the leader |
 //! | `tree` | every node | carry changes down, and health and progress up |
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
@@ -18,6 +18,7 @@ mod error;
 mod feed;
 mod handle;
 mod identity;
+mod invitation;
 mod join;
 mod leader;
 mod progress;

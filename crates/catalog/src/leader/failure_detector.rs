@@ -6,17 +6,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use userseq_runtime::Request;
 
 use super::Leader;
 use crate::context::Context;
-use crate::{MarkDown, Member};
+use crate::{Lifecycle, MarkDown, Member, invitation};
 
 /// The attempts are sequential, so a pause of the leader itself can fail only one.
 const PROBE_COUNT: u32 = 2;
 const MAX_CONCURRENT_PROBES: usize = 256;
+const INVITATIONS_PER_ROUND: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Probe;
@@ -55,6 +57,20 @@ impl Leader<'_> {
             if !boots.is_empty() {
                 self.propose(MarkDown { boots }).await;
             }
+        }
+    }
+
+    /// Calls a few addresses of members that are down, in turn, in case a node with an empty disk waits there.
+    pub(super) async fn invite_emptied_nodes(&self) {
+        for round in 0.. {
+            sleep(self.context.config.failure_timeout).await;
+            let state = self.get_state();
+            let is_down = |member: &&Member| member.lifecycle == Lifecycle::Active && !member.is_up();
+            let members: Vec<&Member> = state.members.values().filter(is_down).collect();
+            let round_count = members.len().div_ceil(INVITATIONS_PER_ROUND).max(1);
+            let members = members.iter().skip(round % round_count).step_by(round_count);
+            join_all(members.map(|member| invitation::invite_empty_node(self.context, &state, &member.peer.address)))
+                .await;
         }
     }
 

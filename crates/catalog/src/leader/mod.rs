@@ -69,6 +69,7 @@ impl Leader<'_> {
             self.close_epochs(),
             self.publish_snapshots(),
             self.probe_suspects(),
+            self.invite_emptied_nodes(),
             self.maintain_voters(),
             self.maintain_placement(),
         );

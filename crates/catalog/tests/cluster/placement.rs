@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tokio::time::sleep;
 use userseq_catalog::*;
 use userseq_runtime::NodeId;
+use userseq_storage::MemoryDisk;
 
 use crate::harness::{Cluster, count_events, from_seconds};
 
@@ -127,4 +128,22 @@ async fn partition_without_a_live_replica_keeps_its_replicas_and_the_log() {
             state.log_floor == 1 && state.count_under_replicated_partitions() == 0
         })
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_node_without_a_live_seed_is_invited_unless_it_names_another_cluster() {
+    let mut cluster = Cluster::start(6, 26).await;
+    remove_nodes(&cluster, 0..3).await;
+    let seeds = std::mem::replace(&mut cluster.config.join, vec!["elsewhere:1".to_owned()]);
+    cluster.restart_with_disk(3, MemoryDisk::new()).await;
+    sleep(from_seconds(30)).await;
+    let error = cluster.nodes[3].catalog.check_ready().unwrap_err().to_string();
+    assert!(error.contains("elsewhere:1"), "{error}");
+    for join in [seeds, Vec::new()] {
+        cluster.config.join = join;
+        cluster.restart_with_disk(3, MemoryDisk::new()).await;
+        cluster.wait_until_settled().await;
+        assert_replicated(&cluster.get_state(), 3);
+        assert_eq!(cluster.list_voters(), [3, 4, 5]);
+    }
 }

@@ -1,0 +1,55 @@
+//! Brings back a node whose disk was emptied and whose join list no longer leads to the cluster.
+//!
+//! Invariant: a node is invited only at the address of a member that is down, and not if its join list shows that it
+//! looks for another cluster.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use userseq_runtime::{Request, RpcError};
+
+use crate::CatalogState;
+use crate::context::Context;
+use crate::join::{Discovery, adopt_cluster, describe_cluster};
+
+#[derive(Serialize, Deserialize)]
+struct ListSeeds;
+
+impl Request for ListSeeds {
+    const SERVICE: &'static str = "catalog.list_seeds";
+    const IS_PUBLIC: bool = true;
+    /// The join list; `None` if the node has a cluster.
+    type Response = Option<Vec<String>>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Invite(Discovery);
+
+impl Request for Invite {
+    const SERVICE: &'static str = "catalog.invite";
+    const IS_PUBLIC: bool = true;
+    type Response = ();
+}
+
+pub(crate) fn register_services(context: &Arc<Context>) {
+    context.serve(|context, _: ListSeeds| async move {
+        context.identity.get().cluster_id.is_none().then(|| context.iterate_seeds().cloned().collect())
+    });
+    context.serve(|context, Invite(discovery)| async move {
+        if let Err(error) = adopt_cluster(&context, discovery).await {
+            context.take_out_of_service(&error.to_string());
+        }
+    });
+}
+
+/// Invites the node at `address` if it has no cluster, and its join list is empty or names a present or removed member.
+pub(crate) async fn invite_empty_node(context: &Context, state: &CatalogState, address: &str) -> Result<(), RpcError> {
+    let timeout = context.config.failure_timeout;
+    if let Some(seeds) = context.rpc.call_address(address, &ListSeeds, timeout).await?
+        && (seeds.is_empty() || state.members.values().any(|member| seeds.contains(&member.peer.address)))
+        && let Some(discovery) = describe_cluster(context)
+    {
+        context.rpc.call_address(address, &Invite(discovery), timeout).await?;
+    }
+    Ok(())
+}
