@@ -58,3 +58,11 @@ fn one_foreign_event_voids_a_run() {
     shell.run("load ads extra.csv");
     assert_contains(&shell.run_failing("bench --dataset ads"), &["not created by a benchmark"]);
 }
+
+#[test]
+fn a_dataset_loaded_from_generated_files_can_be_adopted() {
+    let shell = Shell::start_cluster(1);
+    shell.run("generate history --events 50000 --file-format csv");
+    shell.run("load bench history");
+    assert_eq!(run_bench(&shell, "dashboard --queries 10 --already-loaded")["verification"]["answer_count"], 11);
+}
