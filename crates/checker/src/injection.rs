@@ -47,6 +47,7 @@ pub fn inject_fault(fault: Fault, duration: Duration, cluster: &mut LocalCluster
     let status = workload.wait_for("the cluster is whole", wait_until_whole(session))?;
     let partitions = partitions.into_iter().map(|partition| partition.replicas).collect();
     let victims = fault.victims.choose_urls(list_members(status), partitions, &mut session.fork_random())?;
+    eprintln!("injecting {} into {victims:?}", fault.name);
     let victim_indexes =
         (0..cluster.nodes.len()).filter(|index| victims.contains(&cluster.nodes[*index].url)).collect();
     let survivors = session.list_nodes().into_iter().filter(|node| !victims.contains(&node.url)).collect();

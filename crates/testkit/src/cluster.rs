@@ -1,7 +1,7 @@
 //! A cluster of real node processes on loopback, which tests can kill, pause, restart and extend.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
@@ -31,9 +31,23 @@ pub fn wait_until(description: &str, mut test: impl FnMut() -> Result<bool>) -> 
 
 /// Returns the first of `port_count` consecutive ports that are free now.
 pub fn find_free_ports(port_count: u16) -> u16 {
-    let is_free = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(PORTS));
-    candidates.find(|first| (*first..first + port_count).all(is_free)).expect("the candidates never end")
+    reserve_ports(port_count, &mut Vec::new())
+}
+
+/// Like [`find_free_ports`], but keeps other tests off the ports, even while their node is down, for as long as
+/// `reservations` lives. A reservation is a UDP socket with the number of the TCP port.
+fn reserve_ports(port_count: u16, reservations: &mut Vec<UdpSocket>) -> u16 {
+    let reserve_port = |port: u16| {
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| socket)
+    };
+    loop {
+        let first_port = rand::random_range(PORTS);
+        if let Ok(sockets) = (first_port..first_port + port_count).map(reserve_port).collect::<Result<Vec<_>, _>>() {
+            reservations.extend(sockets);
+            return first_port;
+        }
+    }
 }
 
 /// One entry of `cluster.json`.
@@ -65,17 +79,20 @@ pub struct LocalCluster {
     pub nodes: Vec<LocalNode>,
     launcher: Child,
     directory: TempDir,
+    port_reservations: Vec<UdpSocket>,
 }
 
 impl LocalCluster {
     /// Starts `node_count` nodes with the `userseq` executable `binary`, and waits until they are ready.
     pub fn start(binary: &Path, node_count: u16) -> Result<Self> {
         let directory = TempDir::with_prefix("userseq-")?;
+        let mut port_reservations = Vec::new();
+        let first_port = reserve_ports(node_count, &mut port_reservations);
         let mut command = Command::new(binary);
         command.args(["cluster", "start", "--threads", "2", "--nodes", &node_count.to_string()]);
-        command.args(["--port", &find_free_ports(node_count).to_string(), "--data-dir"]).arg(directory.path());
+        command.args(["--port", &first_port.to_string(), "--data-dir"]).arg(directory.path());
         let launcher = spawn_logged(&mut command, &directory.path().join("launcher.log"))?;
-        let mut cluster = Self { nodes: Vec::new(), launcher, directory };
+        let mut cluster = Self { nodes: Vec::new(), launcher, directory, port_reservations };
         let cluster_file = cluster.directory().join("cluster.json");
         wait_until("cluster start writes cluster.json", || match cluster.launcher.try_wait()? {
             Some(status) => bail!("cluster start ended with {status}: {}", cluster.read_log()?),
@@ -169,7 +186,7 @@ impl LocalCluster {
     /// Starts a new node in `zone` that joins the others, and returns its index.
     pub fn add_node(&mut self, zone: &str) -> Result<usize> {
         let index = self.nodes.len();
-        let address = format!("127.0.0.1:{}", find_free_ports(1));
+        let address = format!("127.0.0.1:{}", reserve_ports(1, &mut self.port_reservations));
         let data_dir = self.directory().join(format!("added-{index}"));
         let seeds = self.list_urls().join(",").replace("http://", "");
         let argv = [
