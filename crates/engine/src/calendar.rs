@@ -26,7 +26,7 @@ pub(crate) fn get_first_date(interval: Interval, ordinal: i32) -> Date {
         }
 }
 
-fn get_period_start(interval: Interval, timezone: &TimeZone, ordinal: i32) -> Timestamp {
+pub(crate) fn get_period_start(interval: Interval, timezone: &TimeZone, ordinal: i32) -> Timestamp {
     let midnight = get_first_date(interval, ordinal).into();
     timezone.to_timestamp(midnight).expect("periods of events lie within the calendar").as_microsecond()
 }

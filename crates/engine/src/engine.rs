@@ -8,10 +8,11 @@ use userseq_storage::Snapshot;
 
 use crate::analyses::attribution::AttributionScanner;
 use crate::analyses::count::CountScanner;
-use crate::analyses::funnel::FunnelScanner;
+use crate::analyses::frequency::FrequencyScanner;
+use crate::analyses::funnel::{ChainScanner, SweepScanner};
 use crate::analyses::paths::{PathCache, PathPartial, PathScanner};
 use crate::analyses::retention::RetentionScanner;
-use crate::analyses::{attribution, count, funnel, paths, retention};
+use crate::analyses::{attribution, count, frequency, funnel, paths, retention};
 use crate::dictionary::DictionaryCache;
 use crate::lookups::sample::sample_users;
 use crate::lookups::{self, heaviest, timeline};
@@ -53,6 +54,7 @@ impl Engine {
                 Analysis::Retention(analysis) => retention::describe_reads(query, analysis),
                 Analysis::Paths(analysis) => paths::describe_reads(query, analysis),
                 Analysis::Attribution(analysis) => attribution::describe_reads(query, analysis),
+                Analysis::Frequency(analysis) => frequency::describe_reads(query, analysis),
                 Analysis::Users(analysis) => lookups::describe_reads(query, &analysis.events),
                 Analysis::Timeline(analysis) => lookups::describe_reads(query, &analysis.events),
             };
@@ -62,10 +64,14 @@ impl Engine {
                 Analysis::Users(_) => heaviest::find_heaviest_users(&scan, query.limit)?,
                 Analysis::Timeline(analysis) => timeline::read_page(&scan, analysis, query.limit)?,
                 Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
+                Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis))?,
+                Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {
+                    scan.scan_groups(ChainScanner::new(&plan, analysis))?
+                }
                 Analysis::Funnel(analysis) => match analysis.steps.len() {
-                    ..=4 => scan.scan_groups(FunnelScanner::<4>::new(&plan, analysis))?,
-                    5..=8 => scan.scan_groups(FunnelScanner::<8>::new(&plan, analysis))?,
-                    _ => scan.scan_groups(FunnelScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
+                    ..=4 => scan.scan_groups(SweepScanner::<4>::new(&plan, analysis))?,
+                    5..=8 => scan.scan_groups(SweepScanner::<8>::new(&plan, analysis))?,
+                    _ => scan.scan_groups(SweepScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
                 },
                 Analysis::Retention(analysis) => scan.scan_groups(RetentionScanner::new(&plan, analysis))?,
                 Analysis::Attribution(analysis) => scan.scan_groups(AttributionScanner::new(&plan, analysis))?,

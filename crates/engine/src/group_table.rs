@@ -55,6 +55,10 @@ impl GroupTable {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&GroupKey, &Vec<i128>)> {
+        self.rows.iter()
+    }
+
     /// Adds the row of `counter_count` zeros that a query without groups or periods returns when nothing matches.
     pub fn ensure_total_row(&mut self, counter_count: usize) {
         self.rows.entry(GroupKey::default()).or_insert_with(|| vec![0; counter_count]);

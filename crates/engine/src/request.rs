@@ -8,7 +8,7 @@ use userseq_model::query::Analysis;
 use userseq_model::{Query, QueryResult, Result, Schema, Timestamp};
 
 use crate::analyses::paths::{self, PathPartial, PathRound};
-use crate::analyses::{attribution, count, funnel, retention};
+use crate::analyses::{attribution, count, frequency, funnel, retention};
 use crate::group_table::{GroupTable, add_counters};
 use crate::lookups::{LookupPartial, heaviest, sample, timeline};
 
@@ -27,6 +27,8 @@ pub struct ScanRequest {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partial {
     pub(crate) groups: GroupTable,
+    /// Counters whose keys hold the values of two groups.
+    pub(crate) group_pairs: GroupTable,
     /// Counters that belong to no group.
     pub(crate) totals: Vec<i128>,
     pub(crate) paths: PathPartial,
@@ -57,6 +59,7 @@ impl Partial {
     /// Adds the aggregate of other users for the same request.
     pub fn merge(&mut self, other: Self) {
         self.groups.merge(other.groups);
+        self.group_pairs.merge(other.group_pairs);
         add_counters(&mut self.totals, &other.totals);
         self.paths.merge(other.paths);
         self.lookup.merge(other.lookup);
@@ -101,6 +104,10 @@ impl ScanRequest {
 
     fn conclude_round(&self, partial: Partial, watermark: Timestamp, is_sample: bool) -> Result<Outcome> {
         let query = self.parse_query()?;
+        let unknown_types =
+            list_event_types(query).into_iter().filter(|name| !partial.known_event_types.contains(*name));
+        let warnings = unknown_types.map(|name| format!("the dataset has no events of type {name:?}")).collect();
+        let event_count = partial.event_count;
         let result = match &query.analysis {
             _ if is_sample => sample::build_result(partial.lookup),
             Analysis::Users(_) => heaviest::build_result(partial.lookup),
@@ -108,9 +115,8 @@ impl ScanRequest {
             Analysis::Count(analysis) => count::build_result(query, analysis, partial.groups),
             Analysis::Funnel(analysis) => funnel::build_result(query, analysis, partial.groups),
             Analysis::Retention(analysis) => retention::build_result(query, analysis, &partial.groups, watermark),
-            Analysis::Attribution(analysis) => {
-                attribution::build_result(query, analysis, partial.groups, partial.totals)?
-            }
+            Analysis::Attribution(analysis) => attribution::build_result(query, analysis, partial)?,
+            Analysis::Frequency(analysis) => frequency::build_result(query, analysis, partial.groups),
             Analysis::Paths(_) => match self.path_round.conclude(partial.paths, query.limit) {
                 paths::Conclusion::Done(result) => result,
                 paths::Conclusion::NextRound(path_round) => {
@@ -118,10 +124,7 @@ impl ScanRequest {
                 }
             },
         };
-        let unknown_types =
-            list_event_types(query).into_iter().filter(|name| !partial.known_event_types.contains(*name));
-        let warnings = unknown_types.map(|name| format!("the dataset has no events of type {name:?}")).collect();
-        Ok(Outcome::Done { result, warnings, event_count: partial.event_count })
+        Ok(Outcome::Done { result, warnings, event_count })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Decides whether two engines gave the same answer.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use crate::query::AttributionModel;
@@ -16,7 +18,9 @@ pub fn compare_results(expected: &QueryResult, actual: &QueryResult) -> Result<(
         QueryResult::Attribution { rows: actual_rows, truncated: actual_truncated, .. },
     ) = (&mut expected, &mut actual)
     {
-        for model in [AttributionModel::Linear, AttributionModel::TimeDecay, AttributionModel::PositionBased] {
+        let models: BTreeSet<AttributionModel> =
+            expected_rows.iter().chain(&*actual_rows).map(|row| row.model).collect();
+        for model in models.into_iter().filter(|model| model.is_fractional()) {
             let [expected_rows, actual_rows]: [Vec<_>; 2] =
                 [&mut *expected_rows, actual_rows].map(|rows| rows.extract_if(.., |row| row.model == model).collect());
             check_credit_is_present(&expected_rows, &actual_rows, *actual_truncated, "actual")?;
@@ -30,6 +34,11 @@ fn is_close(left: Amount, right: Amount) -> bool {
     (left.0 - right.0).abs() <= left.0.abs().max(right.0.abs()) / 1_000_000_000 + Amount::SCALE / 1_000_000
 }
 
+/// Returns the size by which the group of `row` is ranked.
+fn sum_periods(rows: &[AttributionRow], row: &AttributionRow) -> Amount {
+    Amount(rows.iter().filter(|other| other.group == row.group).map(|other| other.conversions.0).sum())
+}
+
 /// Checks that each of `rows` has a close counterpart in `other_rows`, or could have been omitted there.
 fn check_credit_is_present(
     rows: &[AttributionRow],
@@ -38,15 +47,19 @@ fn check_credit_is_present(
     other_name: &str,
 ) -> Result<(), String> {
     let others: foldhash::HashMap<String, &AttributionRow> =
-        other_rows.iter().map(|row| (to_json(&row.group), row)).collect();
+        other_rows.iter().map(|row| (to_json(&(&row.group, row.period)), row)).collect();
     if others.len() != other_rows.len() {
         return Err(format!("the {other_name} result repeats a group"));
     }
     for row in rows {
-        let other = others.get(&to_json(&row.group));
+        let other = others.get(&to_json(&(&row.group, row.period)));
         let is_present = match (other, other_rows.last()) {
             (Some(other), _) => is_close(row.conversions, other.conversions) && is_close(row.value, other.value),
-            (None, Some(last)) if is_other_truncated && is_close(row.conversions, last.conversions) => true,
+            (None, Some(last))
+                if is_other_truncated && is_close(sum_periods(rows, row), sum_periods(other_rows, last)) =>
+            {
+                true
+            }
             (None, _) => is_close(row.conversions, Amount(0)) && is_close(row.value, Amount(0)),
         };
         if !is_present {

@@ -26,8 +26,8 @@ pub use id::{Id, IdColumn, OwnedId};
 pub use occurrence::OccurrenceCounter;
 pub use query::Query;
 pub use result::{
-    AttributionRow, CountRow, Credit, FunnelRow, PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow,
-    TimelineRow, UserRow,
+    AttributionRow, CountRow, Credit, DurationBucket, FrequencyRow, FunnelRow, PathRow, QueryResponse, QueryResult,
+    QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,
 };
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use time::{MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp};

@@ -36,6 +36,43 @@ pub struct FunnelRow {
     pub period: Option<Date>,
     /// The number of users who reach each step.
     pub users: Vec<u64>,
+    /// How long the users who reach the last step took, if the query asks for it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_to_convert: Option<TimeToConvert>,
+}
+
+/// The durations from the first to the last step of a funnel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimeToConvert {
+    /// Their mean; `None` if nobody reaches the last step.
+    pub mean_seconds: Option<Amount>,
+    /// Their histogram.
+    pub buckets: Vec<DurationBucket>,
+}
+
+/// The users whose duration is below a bound, and not below that of the previous bucket.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DurationBucket {
+    /// The bound; `None` in the last bucket.
+    pub below_seconds: Option<Amount>,
+    /// The number of users.
+    pub users: u64,
+}
+
+/// One group of a frequency analysis.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FrequencyRow {
+    /// The values of the breakdown.
+    pub group: Vec<Value>,
+    /// The number of users with at least one event.
+    pub reach: u64,
+    /// The sum of their frequencies.
+    pub events: u64,
+    /// The number of users with each frequency from 1; the last entry includes all higher ones.
+    pub users: Vec<u64>,
+    /// The converters among them, if the query has a conversion.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub converters: Option<Vec<u64>>,
 }
 
 /// One group and cohort of a retention analysis.
@@ -69,6 +106,9 @@ pub struct AttributionRow {
     pub model: AttributionModel,
     /// The values of the breakdown.
     pub group: Vec<Value>,
+    /// The first date of the conversions' period, if the query has an interval.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub period: Option<Date>,
     /// The share of conversions.
     pub conversions: Amount,
     /// The share of their value.
@@ -119,6 +159,7 @@ pub enum QueryResult {
     Retention { rows: Vec<RetentionRow>, truncated: bool },
     Paths { rows: Vec<PathRow>, truncated: bool, total_users: u64 },
     Attribution { rows: Vec<AttributionRow>, truncated: bool, total: Credit, unattributed: Credit },
+    Frequency { rows: Vec<FrequencyRow>, truncated: bool },
     Users { rows: Vec<UserRow>, truncated: bool },
     Timeline { rows: Vec<TimelineRow>, truncated: bool, total_events: u64 },
 }
@@ -203,6 +244,7 @@ impl QueryResult {
             QueryType::Count => Self::Count { rows: decode_json(rows)?, truncated },
             QueryType::Funnel => Self::Funnel { rows: decode_json(rows)?, truncated },
             QueryType::Retention => Self::Retention { rows: decode_json(rows)?, truncated },
+            QueryType::Frequency => Self::Frequency { rows: decode_json(rows)?, truncated },
             QueryType::Paths => Self::Paths { rows: decode_json(rows)?, truncated, total_users },
             QueryType::Attribution => Self::Attribution { rows: decode_json(rows)?, truncated, total, unattributed },
             QueryType::Users => Self::Users { rows: decode_json(rows)?, truncated },

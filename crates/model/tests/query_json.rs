@@ -24,6 +24,15 @@ fn errors_name_the_field_and_the_value() {
             r#"{"type": "funnel", "steps": [{}, {"where": [{"property": "revenue", "op": "gt", "value": "x"}]}]}"#,
             "steps[1].where[0].value: \"revenue\" has type decimal, found \"x\"",
         ),
+        (
+            r#"{"type": "funnel", "steps": [{}, {}], "order": "any", "interval": "day"}"#,
+            "order any: cannot be combined with interval",
+        ),
+        (r#"{"type": "funnel", "steps": [{}, {}], "time_to_convert": ["2h", "1h"]}"#, "increasing durations"),
+        (
+            r#"{"type": "attribution", "conversion": {}, "touches": [{}], "position_weights": {"first": 0.7}}"#,
+            "found 0.7 and 0.4",
+        ),
         ("[", "the query is not a valid JSON object"),
     ];
     for (json, expected) in cases {
@@ -41,7 +50,8 @@ fn a_date_means_its_first_instant_in_the_timezone() {
 }
 
 fn build_attribution(model: AttributionModel, conversions: Amount) -> QueryResult {
-    let row = AttributionRow { model, group: vec![Value::Decimal(1_500_000)], conversions, value: Amount(1) };
+    let row =
+        AttributionRow { model, group: vec![Value::Decimal(1_500_000)], period: None, conversions, value: Amount(1) };
     let total = Credit { conversions: Amount::from_integer(1), value: Amount(1) };
     QueryResult::Attribution { rows: vec![row], truncated: false, total, unattributed: Credit::default() }
 }

@@ -16,7 +16,7 @@ const SUM: usize = 2;
 
 pub(crate) fn describe_reads(query: &Query, count: &Count) -> Reads {
     let selections = vec![Selection::new(&count.events, query.range.clone())];
-    Reads { selections, operand: count.sum.clone(), interval: count.interval }
+    Reads { selections, key: None, operand: count.sum.clone(), interval: count.interval }
 }
 
 #[derive(Clone)]

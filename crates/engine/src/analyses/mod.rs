@@ -1,8 +1,9 @@
-//! The five analyses. Each has the same three parts: `describe_reads` names the events that it needs, a
+//! The analyses. Each has the same three parts: `describe_reads` names the events that it needs, a
 //! [`Scanner`](crate::scan::Scanner) folds users into counters, and a last function turns merged counters into rows.
 
 pub(crate) mod attribution;
 pub(crate) mod count;
+pub(crate) mod frequency;
 pub(crate) mod funnel;
 pub(crate) mod paths;
 pub(crate) mod retention;
@@ -32,8 +33,9 @@ fn name_period(interval: Option<Interval>, ordinal: Option<i32>) -> Option<Date>
 }
 
 /// Turns counts of users who stop at each index into counts of users who reach it.
-fn accumulate_from_end(counts: &[i128]) -> Vec<u64> {
+fn accumulate_from_end(counts: &[i128], len: usize) -> Vec<u64> {
     let mut sums: Vec<u64> = counts.iter().map(|count| *count as u64).collect();
-    (1..sums.len()).rev().for_each(|index| sums[index - 1] += sums[index]);
+    sums.resize(len, 0);
+    (1..len).rev().for_each(|index| sums[index - 1] += sums[index]);
     sums
 }

@@ -7,7 +7,7 @@ use userseq_model::query::{Retention, RetentionMode, UNBOUNDED_RANGE};
 use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Query, QueryResult, RetentionRow, Timestamp};
 
 use super::{accumulate_from_end, grow_to};
-use crate::calendar::{Calendar, find_ordinal, get_first_date};
+use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
 use crate::scan::{
@@ -22,13 +22,14 @@ const SEARCH_ROWS_PER_PERIOD: usize = 128;
 pub(crate) fn describe_reads(query: &Query, retention: &Retention) -> Reads {
     let start = Selection::new(&retention.start, query.range.clone());
     let returning = Selection::new(&retention.returning, query.range.start..UNBOUNDED_RANGE.end);
-    Reads { selections: vec![start, returning], operand: None, interval: Some(retention.interval) }
+    Reads { selections: vec![start, returning], interval: Some(retention.interval), ..Reads::default() }
 }
 
 #[derive(Clone)]
 pub(crate) struct RetentionScanner {
     plan: Arc<Plan>,
     mode: RetentionMode,
+    rolling_period: Option<i64>,
     /// The number of reported periods that the data can reach, the cohort's own included.
     period_count: usize,
     grouper: Grouper,
@@ -43,10 +44,11 @@ fn get_calendar(plan: &Plan) -> &Calendar {
 
 impl RetentionScanner {
     pub fn new(plan: &Arc<Plan>, retention: &Retention) -> Self {
-        let period_count = get_calendar(plan).period_count().min(retention.periods + 1);
+        let period_count = (get_calendar(plan).period_count() + 1).min(retention.periods + 1);
         Self {
             plan: plan.clone(),
             mode: retention.mode,
+            rolling_period: retention.rolling_period,
             period_count,
             grouper: Grouper::for_breakdown(plan, (period_count + 1) * size_of::<u32>()),
             counters: Vec::new(),
@@ -58,14 +60,20 @@ impl RetentionScanner {
     fn count_every_return(&mut self, returns: Series, start: &EventRef, counts_offset: usize) {
         let calendar = get_calendar(&self.plan);
         let cohort = calendar.find_period(start.time);
-        let (mut period, end_period) = (cohort, calendar.period_count().min(cohort + self.period_count));
-        while period < end_period {
-            let period_count = calendar.count_equal_periods(period).min(end_period - period).min(u64::BITS as usize);
-            let first_period = calendar.get_times(period);
+        let mut period = 0;
+        while period < self.period_count {
+            let (first_period, equal_count) = match self.rolling_period {
+                Some(length) => {
+                    (start.time + period as i64 * length..start.time + (period as i64 + 1) * length, usize::MAX)
+                }
+                None if cohort + period == calendar.period_count() => break,
+                None => (calendar.get_times(cohort + period), calendar.count_equal_periods(cohort + period)),
+            };
+            let period_count = equal_count.min(self.period_count - period).min(u64::BITS as usize);
             let occupied = returns.pieces.iter().fold(0, |occupied, piece| {
                 occupied | find_returns(piece, start, &first_period, period_count, &mut self.timestamps)
             });
-            let counts = &mut self.counters[counts_offset + period - cohort..][..period_count];
+            let counts = &mut self.counters[counts_offset + period..][..period_count];
             simd::vectorize(
                 #[inline(always)]
                 || counts.iter_mut().enumerate().for_each(|(index, count)| *count += (occupied >> index) as u32 & 1),
@@ -78,7 +86,10 @@ impl RetentionScanner {
     fn count_last_return(&mut self, returns: Series, start: &EventRef, counts_offset: usize) {
         let calendar = get_calendar(&self.plan);
         if let Some(last) = returns.find_last_except(start.time..UNBOUNDED_RANGE.end, Some(start)) {
-            let period = calendar.find_period(last.time) - calendar.find_period(start.time);
+            let period = match self.rolling_period {
+                Some(length) => ((last.time - start.time) / length) as usize,
+                None => calendar.find_period(last.time) - calendar.find_period(start.time),
+            };
             self.counters[counts_offset + period.min(self.period_count - 1)] += 1;
         }
     }
@@ -141,14 +152,7 @@ impl Scanner for RetentionScanner {
     }
 
     fn finish(self, output: &mut GroupSums) {
-        let mut row = Vec::new();
-        for (group, counters) in self.counters.chunks(self.period_count + 1).enumerate() {
-            if counters[0] > 0 {
-                let used_count = counters.iter().rposition(|count| *count > 0).unwrap_or(0) + 1;
-                row.splice(.., counters[..used_count].iter().map(|count| i128::from(*count)));
-                self.grouper.add_to_sums(group, &row, output);
-            }
-        }
+        self.grouper.add_rows_to_sums(&self.counters, self.period_count + 1, output);
     }
 }
 
@@ -159,21 +163,29 @@ pub(crate) fn build_result(
     watermark: Timestamp,
 ) -> QueryResult {
     let period_count = retention.periods + 1;
-    let open_period = find_ordinal(retention.interval, &query.timezone, watermark.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP));
+    let watermark = watermark.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP);
+    let open_period = find_ordinal(retention.interval, &query.timezone, watermark);
     let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[0]));
     let rows = rows.into_iter().map(|row| {
         let cohort = row.period.expect("retention rows have a period");
         let mut users = match retention.mode {
             RetentionMode::On => row.counters[1..].iter().map(|count| *count as u64).collect(),
-            RetentionMode::OnOrAfter => accumulate_from_end(&row.counters[1..]),
+            RetentionMode::OnOrAfter => accumulate_from_end(&row.counters[1..], period_count),
         };
         users.resize(period_count, 0);
+        let complete_count = match retention.rolling_period {
+            // The cohort's last user may start just before its period ends.
+            Some(length) => {
+                (watermark - get_period_start(retention.interval, &query.timezone, cohort + 1)).div_euclid(length)
+            }
+            None => i64::from(open_period - cohort),
+        };
         RetentionRow {
             group: row.group,
             cohort: get_first_date(retention.interval, cohort),
             cohort_size: row.counters[0] as u64,
             users,
-            complete_periods: ((open_period - cohort).max(0) as usize).min(period_count),
+            complete_periods: (complete_count.max(0) as usize).min(period_count),
         }
     });
     QueryResult::Retention { rows: rows.collect(), truncated }

@@ -41,10 +41,12 @@ pub(crate) struct Chunk<'a, 'mask> {
 impl<'a> Piece<'a> {
     /// Passes the matches among `rows` to `visit`, in order.
     #[inline]
-    pub fn for_each_chunk(&self, rows: Range<usize>, mut visit: impl FnMut(&Chunk<'a, '_>)) {
+    pub fn for_each_chunk(&self, mut rows: Range<usize>, mut visit: impl FnMut(&Chunk<'a, '_>)) {
         let mut words = [0; CHUNK_ROWS / MASK_ROWS];
-        for rows in split_rows(rows, CHUNK_ROWS) {
-            let mut chunk = Chunk { source: self.source, len: rows.len(), rows, mask: None };
+        while !rows.is_empty() {
+            let end = rows.end.min(rows.start + CHUNK_ROWS);
+            let mut chunk = Chunk { source: self.source, len: end - rows.start, rows: rows.start..end, mask: None };
+            rows = self.source.test.trim_rows(end..rows.end);
             if !self.is_unfiltered() {
                 let masks = &mut words[..chunk.len.div_ceil(MASK_ROWS)];
                 self.source.test.match_rows(chunk.rows.clone(), masks);

@@ -38,9 +38,20 @@ enum AcceptedValues {
 /// A test of the rows of one section.
 pub(super) enum RowTest<'a> {
     Constant(bool),
-    SmallCodes { codes: PackedColumn<'a>, accepted: u32 },
-    Codes { codes: PackedColumn<'a>, accepted: &'a [bool] },
-    Numbers { values: PackedColumn<'a>, ranges: &'a [RangeInclusive<i64>] },
+    SmallCodes {
+        codes: PackedColumn<'a>,
+        accepted: u32,
+    },
+    Codes {
+        codes: PackedColumn<'a>,
+        accepted: &'a [bool],
+    },
+    Numbers {
+        values: PackedColumn<'a>,
+        ranges: &'a [RangeInclusive<i64>],
+    },
+    /// Passes these sorted rows.
+    Listed(&'a [u32]),
     All(Vec<RowTest<'a>>),
     Not(Box<RowTest<'a>>),
 }
@@ -179,6 +190,14 @@ impl<'a> RowTest<'a> {
         matches!(self, Self::Constant(false))
     }
 
+    /// Narrows `rows` to exclude leading and trailing rows that are known to fail without being read.
+    #[inline]
+    pub fn trim_rows(&self, rows: Range<usize>) -> Range<usize> {
+        let Self::Listed(listed) = self else { return rows };
+        let [start, end] = [rows.start, rows.end].map(|limit| listed.partition_point(|row| (*row as usize) < limit));
+        if start < end { listed[start] as usize..listed[end - 1] as usize + 1 } else { 0..0 }
+    }
+
     /// Returns one bit for each of 1 to [`MASK_ROWS`] `rows`, set if the row passes.
     #[inline]
     pub fn match_word(&self, rows: Range<usize>) -> u64 {
@@ -210,6 +229,15 @@ impl<'a> RowTest<'a> {
                 };
                 for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
                     *mask = rows.rfold(0, |bits, row| bits << 1 | u64::from(is_accepted(values.get(row))));
+                }
+            }
+            Self::Listed(listed) => {
+                masks.fill(0);
+                let listed = &listed[listed.partition_point(|row| (*row as usize) < rows.start)..];
+                for offset in
+                    listed.iter().map(|row| *row as usize - rows.start).take_while(|offset| *offset < rows.len())
+                {
+                    masks[offset / MASK_ROWS] |= 1 << (offset % MASK_ROWS);
                 }
             }
             Self::All(tests) => {

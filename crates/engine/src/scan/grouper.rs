@@ -35,6 +35,8 @@ pub(crate) struct Grouper {
     /// Indexes into the fields of a source.
     fields: Range<usize>,
     has_period: bool,
+    /// Replaces the period of every event.
+    fixed_period: Option<u32>,
     numbering: Numbering,
     groups: ChunkBuffer<u32>,
     ids: ChunkBuffer<u32>,
@@ -55,14 +57,14 @@ impl Grouper {
         Self::new(plan, 0..plan.breakdown.len(), plan.calendar.is_some(), bytes_per_group)
     }
 
-    /// Groups by the plan's operand, if it has one.
-    pub fn for_operand(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
+    /// Groups by the plan's key, if it has one.
+    pub fn for_key(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
         let index = plan.breakdown.len();
-        Self::new(plan, index..index + usize::from(plan.operand.is_some()), false, bytes_per_group)
+        Self::new(plan, index..index + usize::from(plan.key.is_some()), false, bytes_per_group)
     }
 
     fn new(plan: &Arc<Plan>, fields: Range<usize>, has_period: bool, bytes_per_group: usize) -> Self {
-        let field_plans = plan.breakdown.iter().chain(&plan.operand).skip(fields.start).take(fields.len());
+        let field_plans = plan.iter_fields().skip(fields.start).take(fields.len());
         let period_count = plan.calendar.iter().filter(|_| has_period).map(|calendar| Some(calendar.period_count()));
         let radixes: Option<Vec<usize>> = field_plans.map(|field| field.id_count()).chain(period_count).collect();
         let max_group_count = (MAX_DIRECT_BYTES / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
@@ -73,7 +75,13 @@ impl Grouper {
             _ => Numbering::Hashed { keys: Vec::new(), groups: HashTable::new(), hasher: Default::default() },
         };
         let (groups, ids, timestamps) = Default::default();
-        Self { plan: plan.clone(), fields, has_period, numbering, groups, ids, timestamps }
+        Self { plan: plan.clone(), fields, has_period, fixed_period: None, numbering, groups, ids, timestamps }
+    }
+
+    /// Puts events in `period` from now on, whatever their time.
+    #[inline]
+    pub fn fix_period(&mut self, period: usize) {
+        self.fixed_period = Some(period as u32);
     }
 
     /// Returns whether all events fall in group 0.
@@ -93,7 +101,8 @@ impl Grouper {
 
     #[inline]
     fn find_period(&self, time: Timestamp) -> u32 {
-        self.plan.calendar.as_ref().filter(|_| self.has_period).map_or(0, |calendar| calendar.find_period(time) as u32)
+        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period);
+        calendar.map_or(0, |calendar| self.fixed_period.unwrap_or_else(|| calendar.find_period(time) as u32))
     }
 
     #[inline]
@@ -117,9 +126,11 @@ impl Grouper {
     }
 
     fn combine_fields(&mut self, chunk: &Chunk) {
-        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period);
-        let timestamps = if self.has_period { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
-        let get_period = |index: usize| calendar.map_or(0, |calendar| calendar.find_period(timestamps[index]) as u32);
+        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period && self.fixed_period.is_none());
+        let timestamps = if calendar.is_some() { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
+        let fixed_period = self.fixed_period.unwrap_or(0);
+        let get_period =
+            |index: usize| calendar.map_or(fixed_period, |calendar| calendar.find_period(timestamps[index]) as u32);
         let fields = &chunk.source.fields[self.fields.clone()];
         if let Numbering::Direct { radixes } = &self.numbering {
             match fields.first() {
@@ -135,6 +146,8 @@ impl Grouper {
             }
             if let Some(calendar) = calendar {
                 calendar.append_periods(timestamps, groups);
+            } else if let Some(radix) = radixes.get(fields.len()) {
+                groups.iter_mut().for_each(|group| *group = *group * radix + fixed_period);
             }
         } else {
             for (index, (group, row)) in self.groups.get_slice(chunk).iter_mut().zip(chunk.iter_rows()).enumerate() {
@@ -145,7 +158,27 @@ impl Grouper {
 
     /// Adds `counters` to the node's sums for `group`.
     pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
-        let key = match &self.numbering {
+        add_counters(sums.groups.entry(self.get_key(group)).or_default(), counters);
+    }
+
+    /// Adds each group's `width` `counters` to the node's sums, without their trailing zeros.
+    pub fn add_rows_to_sums<T: Copy + Into<i128>>(&self, counters: &[T], width: usize, sums: &mut GroupSums) {
+        let mut row = Vec::new();
+        for (group, counters) in counters.chunks(width).enumerate() {
+            if let Some(last_index) = counters.iter().rposition(|counter| (*counter).into() != 0) {
+                row.splice(.., counters[..=last_index].iter().map(|counter| (*counter).into()));
+                self.add_to_sums(group, &row, sums);
+            }
+        }
+    }
+
+    /// Adds `count` to the node's sum for an ordered pair of groups.
+    pub fn add_pair_to_sums(&self, groups: [usize; 2], count: u64, sums: &mut GroupSums) {
+        *sums.group_pairs.entry(groups.map(|group| self.get_key(group))).or_default() += i128::from(count);
+    }
+
+    fn get_key(&self, group: usize) -> LocalKey {
+        match &self.numbering {
             Numbering::Hashed { keys, .. } => keys[group],
             Numbering::Direct { radixes } => {
                 let (mut key, mut remainder) = (LocalKey::default(), group as u32);
@@ -158,8 +191,7 @@ impl Grouper {
                 }
                 key
             }
-        };
-        add_counters(sums.groups.entry(key).or_default(), counters);
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -206,6 +238,7 @@ impl LocalKey {
 #[derive(Default)]
 pub(crate) struct GroupSums {
     groups: HashMap<LocalKey, Vec<i128>>,
+    group_pairs: HashMap<[LocalKey; 2], i128>,
     pub totals: Vec<i128>,
 }
 
@@ -219,11 +252,20 @@ impl GroupSums {
             }
             None => GroupValue::Number(key.values[index]),
         };
+        let get_values = |key: LocalKey| (0..plan.breakdown.len()).map(move |index| get_value(&key, index));
+        let group_pairs = self.group_pairs.into_iter().map(|(keys, count)| {
+            (GroupKey { values: keys.into_iter().flat_map(get_values).collect(), period: None }, vec![count])
+        });
         let groups = self.groups.into_iter().map(|(key, counters)| {
-            let values = (0..plan.breakdown.len()).map(|index| get_value(&key, index)).collect();
+            let values = get_values(key).collect();
             let period = plan.calendar.as_ref().map(|calendar| calendar.get_ordinal(key.period as usize));
             (GroupKey { values, period }, counters)
         });
-        Partial { groups: groups.collect(), totals: self.totals, ..Partial::default() }
+        Partial {
+            groups: groups.collect(),
+            group_pairs: group_pairs.collect(),
+            totals: self.totals,
+            ..Partial::default()
+        }
     }
 }

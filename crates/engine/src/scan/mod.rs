@@ -7,9 +7,11 @@
 
 mod chunk;
 mod driver;
+mod event_list;
 mod filter;
 mod grouper;
 mod groups;
+mod key_split;
 mod merge;
 mod piece;
 mod plan;
@@ -22,8 +24,10 @@ mod users;
 
 pub(crate) use chunk::{Chunk, ChunkBuffer};
 pub(crate) use driver::{IdentifiedUser, OpenUnit, Scanner, scan_users, visit_units};
+pub(crate) use event_list::ListedEvent;
 pub(crate) use grouper::{GroupSums, Grouper};
 pub(crate) use groups::Groups;
+pub(crate) use key_split::KeySplit;
 pub(crate) use merge::SortedRuns;
 pub(crate) use piece::{EventId, EventRef, Piece};
 pub(crate) use plan::{Plan, Reads, Selection};

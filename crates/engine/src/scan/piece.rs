@@ -147,10 +147,24 @@ impl<'a> Piece<'a> {
         (row > self.start as usize).then(|| self.get_event(row - 1))
     }
 
+    /// Returns the first match that follows `event` in event order.
+    #[inline]
+    pub fn find_following(&self, event: &EventRef) -> Option<EventRef<'a>> {
+        self.find_next(self.seek_event(event, Ordering::is_le))
+    }
+
+    /// Returns the last match that precedes `event` in event order.
+    #[inline]
+    pub fn find_preceding(&self, event: &EventRef) -> Option<EventRef<'a>> {
+        self.find_previous(self.seek_event(event, Ordering::is_lt))
+    }
+
     /// Returns the end of the non-matching rows that start at `start`.
     fn skip_gap_forward(&self, start: usize) -> usize {
         let known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
-        let (mut gap, mut probe_rows) = (start..start, FIRST_PROBE_ROWS);
+        let candidates = self.source.test.trim_rows(start..self.end as usize);
+        let (mut gap, mut probe_rows) =
+            (start..if candidates.is_empty() { self.end as usize } else { candidates.start }, FIRST_PROBE_ROWS);
         while gap.end < self.end as usize {
             if known_gap.contains(&gap.end) {
                 gap = gap.start.min(known_gap.start)..known_gap.end;
@@ -171,7 +185,8 @@ impl<'a> Piece<'a> {
     /// Returns the start of the non-matching rows that end at `end`.
     fn skip_gap_backward(&self, end: usize) -> usize {
         let known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
-        let (mut gap, mut probe_rows) = (end..end, FIRST_PROBE_ROWS);
+        let candidates = self.source.test.trim_rows(self.start as usize..end);
+        let (mut gap, mut probe_rows) = (candidates.end.max(self.start as usize)..end, FIRST_PROBE_ROWS);
         while gap.start > self.start as usize {
             if known_gap.contains(&(gap.start - 1)) {
                 gap = known_gap.start..gap.end.max(known_gap.end);
@@ -213,6 +228,12 @@ impl EventRef<'_> {
     #[inline]
     pub fn get_operand(&self) -> Option<i64> {
         self.source.get_operand().get(self.row)
+    }
+
+    /// Returns the number or text id of the plan's key.
+    #[inline]
+    pub fn get_key(&self) -> Option<i64> {
+        self.source.get_key().get(self.row)
     }
 
     /// Orders two events of one user by time, type and event id.

@@ -16,7 +16,9 @@ use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
 pub(crate) struct Reads {
     /// The kinds of events; [`User::get_series`](super::User::get_series) takes an index into them.
     pub selections: Vec<Selection>,
-    /// The one field besides the breakdown whose values the analysis uses.
+    /// A field on whose value the analysis joins events.
+    pub key: Option<Field>,
+    /// A field whose values the analysis sums or reports.
     pub operand: Option<Field>,
     /// The calendar periods that the analysis uses.
     pub interval: Option<Interval>,
@@ -43,6 +45,7 @@ pub(crate) struct Plan {
     /// The event types of all runs, in event order. The id of a type is its index plus one.
     pub event_types: Vec<String>,
     pub breakdown: Vec<FieldPlan>,
+    pub key: Option<FieldPlan>,
     pub operand: Option<FieldPlan>,
     pub calendar: Option<Calendar>,
     pub(super) inputs: Vec<(Snapshot, HashRange)>,
@@ -120,6 +123,7 @@ impl Plan {
         Ok(Self {
             range: query.range.clone(),
             breakdown: query.breakdown.iter().map(|field| planner.plan_field(field)).collect::<Result<_, _>>()?,
+            key: reads.key.map(|field| planner.plan_field(&field)).transpose()?,
             operand: reads.operand.map(|field| planner.plan_field(&field)).transpose()?,
             calendar: reads.interval.map(|interval| Calendar::new(interval, &query.timezone, span)),
             selections: reads
@@ -132,6 +136,11 @@ impl Plan {
             event_types,
             runs,
         })
+    }
+
+    /// Iterates over the fields in the order in which a source holds them.
+    pub(super) fn iter_fields(&self) -> impl Iterator<Item = &FieldPlan> {
+        self.breakdown.iter().chain(&self.key).chain(&self.operand)
     }
 
     /// Returns whether the selections `left` and `right` both accept some event type, so may share an event.

@@ -76,7 +76,7 @@ impl Piece<'_> {
     /// Loads the fields of `rows`, and the columns that decide whether they match.
     #[inline]
     fn prefetch_values(&self, rows: Range<usize>) {
-        for field in &self.source.fields {
+        for field in &*self.source.fields {
             if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
                 prefetch_rows(column, rows.clone());
             }
@@ -90,7 +90,7 @@ impl Piece<'_> {
 impl RowTest<'_> {
     fn prefetch(&self, rows: Range<usize>) {
         match self {
-            Self::Constant(_) => {}
+            Self::Constant(_) | Self::Listed(_) => {}
             Self::SmallCodes { codes: column, .. }
             | Self::Codes { codes: column, .. }
             | Self::Numbers { values: column, .. } => {

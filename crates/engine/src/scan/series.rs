@@ -91,6 +91,18 @@ impl<'a> Series<'a> {
         last
     }
 
+    /// Returns the first event that follows `event` in event order.
+    #[inline]
+    pub fn find_following(self, event: &EventRef) -> Option<EventRef<'a>> {
+        self.pieces.iter().filter_map(|piece| piece.find_following(event)).min_by(EventRef::compare)
+    }
+
+    /// Returns the last event that precedes `event` in event order.
+    #[inline]
+    pub fn find_preceding(self, event: &EventRef) -> Option<EventRef<'a>> {
+        self.pieces.iter().filter_map(|piece| piece.find_preceding(event)).max_by(EventRef::compare)
+    }
+
     /// Returns whether `event`, which may come from another selection, is in the series.
     #[inline]
     pub fn contains(self, event: &EventRef) -> bool {

@@ -1,6 +1,7 @@
 //! The columns of one section, as one selection sees them.
 
 use std::cell::OnceCell;
+use std::rc::Rc;
 
 use userseq_storage::{PackedColumn, Section, StorageError};
 
@@ -12,8 +13,9 @@ pub(crate) struct Source<'a> {
     pub timestamps: PackedColumn<'a>,
     /// The id of the event type. Ids follow the order of events that share a timestamp.
     pub type_id: u32,
-    /// The columns of [`Plan::breakdown`], then that of [`Plan::operand`].
-    pub(super) fields: Vec<FieldColumn<'a>>,
+    /// The columns of [`Plan::iter_fields`].
+    pub(super) fields: Rc<[FieldColumn<'a>]>,
+    key_index: usize,
     /// Passes the visible rows that the selection matches.
     pub(super) test: RowTest<'a>,
     pub section: Section<'a>,
@@ -70,12 +72,13 @@ impl<'a> SectionContext<'a> {
         if test.rejects_all() {
             return Ok(None);
         }
-        let fields = plan.breakdown.iter().chain(&plan.operand).map(|field| self.bind_field(field));
+        let fields = plan.iter_fields().map(|field| self.bind_field(field));
         let (timestamps, type_id) = (section.timestamps()?, self.get_type_id());
         Ok(Some(Source {
             timestamps,
             type_id,
             fields: fields.collect::<Result<_, _>>()?,
+            key_index: plan.breakdown.len(),
             test,
             section,
             section_id,
@@ -113,6 +116,17 @@ impl<'a> SectionContext<'a> {
 }
 
 impl<'a> Source<'a> {
+    /// Returns the source with another test.
+    pub(super) fn with_test(&self, test: RowTest<'a>) -> Self {
+        Self { test, fields: self.fields.clone(), ..*self }
+    }
+
+    /// Returns the column of [`Plan::key`], which the plan must have.
+    #[inline]
+    pub fn get_key(&self) -> &FieldColumn<'a> {
+        &self.fields[self.key_index]
+    }
+
     /// Returns the column of [`Plan::operand`], which the plan must have.
     #[inline]
     pub fn get_operand(&self) -> &FieldColumn<'a> {

@@ -21,6 +21,14 @@ pub(crate) struct User<'a> {
 }
 
 impl<'a> User<'a> {
+    pub(super) fn new(pieces: &'a [Piece<'a>], piece_offsets: &'a [u32]) -> Self {
+        Self { pieces, piece_offsets }
+    }
+
+    pub(super) fn selection_count(self) -> usize {
+        self.piece_offsets.len() - 1
+    }
+
     /// Returns the user's events of the selection `selection_index`.
     #[inline]
     pub fn get_series(self, selection_index: usize) -> Series<'a> {

@@ -52,7 +52,8 @@ impl<'a> Fields<'a> {
         Error::invalid_request(format!("{}{name}: {message}", self.prefix))
     }
 
-    fn take_raw(&mut self, name: &'static str) -> Option<&'a RawValue> {
+    /// Takes the JSON text of a field.
+    pub fn take_raw(&mut self, name: &'static str) -> Option<&'a RawValue> {
         self.known_names.push(name);
         self.values.remove(name).filter(|raw| raw.get() != "null")
     }
@@ -103,9 +104,22 @@ impl<'a> Fields<'a> {
     }
 
     /// Takes a duration and returns it in microseconds.
-    pub fn take_duration(&mut self, name: &'static str, default: &str) -> Result<i64> {
+    pub fn take_optional_duration(&mut self, name: &'static str) -> Result<Option<i64>> {
         let text: Option<String> = self.take(name)?;
-        parse_duration(text.as_deref().unwrap_or(default)).map_err(|error| self.reject(name, error))
+        text.map(|text| parse_duration(&text).map_err(|error| self.reject(name, error))).transpose()
+    }
+
+    /// Like [`Self::take_optional_duration`], with a `default`.
+    pub fn take_duration(&mut self, name: &'static str, default: &str) -> Result<i64> {
+        self.take_optional_duration(name)?.map_or_else(|| parse_duration(default), Ok)
+    }
+
+    /// Fails if `option` is used together with one of `others`, each given with whether it is used.
+    pub fn reject_combinations(&self, option: &str, is_used: bool, others: &[(&str, bool)]) -> Result<()> {
+        match others.iter().find(|(_, is_other_used)| is_used && *is_other_used) {
+            Some((other, _)) => Err(self.reject(option, format!("cannot be combined with {other}"))),
+            None => Ok(()),
+        }
     }
 
     /// Takes the name of a property or `event_type`.

@@ -1,6 +1,8 @@
 //! Queries, parsed from JSON and validated against a schema. `docs/queries.md` defines their meaning.
 
+mod attribution;
 mod fields;
+mod funnel;
 mod lookup;
 mod matcher;
 mod parse;
@@ -10,6 +12,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use attribution::{Attribution, AttributionModel, MAX_MARKOV_GROUPS, Touch};
+pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};
 pub use lookup::{Sample, Timeline, Users};
 pub use matcher::{Condition, Matcher, Predicate};
 
@@ -65,6 +69,8 @@ pub enum QueryType {
     Paths,
     /// See [`Attribution`].
     Attribution,
+    /// See [`Frequency`].
+    Frequency,
     /// See [`Users`].
     Users,
     /// See [`Timeline`].
@@ -84,6 +90,8 @@ pub enum Analysis {
     Paths(Paths),
     /// See [`Attribution`].
     Attribution(Attribution),
+    /// See [`Frequency`].
+    Frequency(Frequency),
     /// See [`Users`].
     Users(Users),
     /// See [`Timeline`].
@@ -133,39 +141,6 @@ pub struct Count {
     pub sum: Option<Field>,
 }
 
-/// Counts the users who reach each step of a sequence.
-#[derive(Clone, Debug)]
-pub struct Funnel {
-    /// The steps in order.
-    pub steps: Vec<Matcher>,
-    /// The longest time from the first step to the last.
-    pub window: i64,
-    /// Splits the rows by the period of the first step.
-    pub interval: Option<Interval>,
-    /// Events that must not lie between two steps.
-    pub exclusions: Vec<Exclusion>,
-    /// A property that several steps must share.
-    pub hold_constant: Option<HoldConstant>,
-}
-
-/// Forbids matches strictly between the timestamps of two consecutive steps.
-#[derive(Clone, Debug)]
-pub struct Exclusion {
-    /// The forbidden events.
-    pub matcher: Matcher,
-    /// The zero-based index of the earlier step: `after_step` minus one.
-    pub step_index: usize,
-}
-
-/// Requires consecutive steps to carry one non-null value.
-#[derive(Clone, Debug)]
-pub struct HoldConstant {
-    /// The field that holds the value.
-    pub field: Field,
-    /// The zero-based indexes of the steps.
-    pub step_indexes: Range<usize>,
-}
-
 /// Counts the users of each cohort who return in later periods.
 #[derive(Clone, Debug)]
 pub struct Retention {
@@ -179,6 +154,8 @@ pub struct Retention {
     pub periods: usize,
     /// Which periods a return counts in.
     pub mode: RetentionMode,
+    /// If set, periods have this length and start at each user's own start event.
+    pub rolling_period: Option<i64>,
 }
 
 /// Which periods a return counts in.
@@ -208,6 +185,10 @@ pub struct Paths {
     pub window: i64,
     /// Whether a label equal to the previous one is skipped.
     pub collapse_repeats: bool,
+    /// The event that ends a path.
+    pub end: Option<Matcher>,
+    /// The longest time between consecutive events of a path.
+    pub idle_gap: Option<i64>,
 }
 
 /// The direction of a path in time.
@@ -220,46 +201,15 @@ pub enum Direction {
     Backward,
 }
 
-/// Shares each conversion among the touches that precede it.
+/// Counts users by how often they had an event, and how many of them converted.
 #[derive(Clone, Debug)]
-pub struct Attribution {
-    /// The conversions.
-    pub conversion: Matcher,
-    /// The numeric property that holds the value of a conversion.
-    pub value: Option<Field>,
-    /// The events that can receive credit.
-    pub touches: Vec<Touch>,
-    /// The distinct models, in the order of the result's rows.
-    pub models: Vec<AttributionModel>,
-    /// The age at which the weight of a touch halves under [`AttributionModel::TimeDecay`].
-    pub half_life: i64,
-    /// Whether a conversion uses up the touches before it.
-    pub reset_on_conversion: bool,
-}
-
-/// A kind of touch.
-#[derive(Clone, Debug)]
-pub struct Touch {
-    /// The events.
-    pub matcher: Matcher,
-    /// The longest time from such an event to a conversion.
-    pub lookback: i64,
-}
-
-/// A rule for sharing a conversion among its touches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AttributionModel {
-    /// All to the first touch.
-    FirstTouch,
-    /// All to the last touch.
-    LastTouch,
-    /// Equal shares.
-    Linear,
-    /// Shares that halve with every half-life of age.
-    TimeDecay,
-    /// 40% to the first, 40% to the last and 20% to the rest.
-    PositionBased,
+pub struct Frequency {
+    /// The events to count per user.
+    pub events: Matcher,
+    /// The event that makes a user a converter, and ends the user's count.
+    pub conversion: Option<Matcher>,
+    /// The last bucket holds this frequency and all higher ones.
+    pub max_frequency: usize,
 }
 
 impl Query {
@@ -274,6 +224,7 @@ impl Query {
             Analysis::Retention(_) => QueryType::Retention,
             Analysis::Paths(_) => QueryType::Paths,
             Analysis::Attribution(_) => QueryType::Attribution,
+            Analysis::Frequency(_) => QueryType::Frequency,
         }
     }
 
@@ -286,7 +237,8 @@ impl Query {
                 funnel.steps.iter().chain(funnel.exclusions.iter().map(|exclusion| &exclusion.matcher)).collect()
             }
             Analysis::Retention(retention) => vec![&retention.start, &retention.returning],
-            Analysis::Paths(paths) => vec![&paths.anchor, &paths.events],
+            Analysis::Paths(paths) => [&paths.anchor, &paths.events].into_iter().chain(&paths.end).collect(),
+            Analysis::Frequency(frequency) => std::iter::once(&frequency.events).chain(&frequency.conversion).collect(),
             Analysis::Attribution(attribution) => {
                 attribution.touches.iter().map(|touch| &touch.matcher).chain([&attribution.conversion]).collect()
             }

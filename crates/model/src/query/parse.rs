@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use jiff::tz::TimeZone;
 
+use super::attribution::read_attribution;
 use super::fields::Fields;
+use super::funnel::read_funnel;
 use super::lookup::{DEFAULT_LOOKUP_LIMIT, MAX_LOOKUP_LIMIT, read_timeline, read_users, take_sample};
 use super::matcher::read_matcher;
 use super::*;
-use crate::{Result, Schema};
+use crate::{MICROS_PER_DAY, Result, Schema};
 
-const DEFAULT_WINDOW: &str = "30d";
+pub(super) const DEFAULT_WINDOW: &str = "30d";
 const DEFAULT_GROUP_LIMIT: usize = 10_000;
 const DEFAULT_PATH_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000_000;
-const MAX_MATCHER_LIST_LENGTH: usize = 32;
+const MAX_FREQUENCY_BUCKETS: usize = 1_000;
+pub(super) const MAX_MATCHER_LIST_LENGTH: usize = 32;
 const MAX_RETENTION_PERIODS: usize = 4_000;
 
 impl Query {
@@ -47,7 +50,6 @@ fn read_query(fields: &mut Fields) -> Result<Query> {
     let mut query = Query {
         range: from..to,
         timezone,
-        breakdown,
         limit: fields.take_integer("limit", 1..=max_limit)?.unwrap_or(default_limit),
         user_filters: fields.take_objects("user_filters", 0..=MAX_MATCHER_LIST_LENGTH, read_user_filter)?,
         min_snapshot: fields.take("min_snapshot")?,
@@ -57,13 +59,15 @@ fn read_query(fields: &mut Fields) -> Result<Query> {
         sample: None,
         analysis: match query_type {
             QueryType::Count => Analysis::Count(read_count(fields)?),
-            QueryType::Funnel => Analysis::Funnel(read_funnel(fields)?),
+            QueryType::Funnel => Analysis::Funnel(read_funnel(fields, &breakdown)?),
             QueryType::Retention => Analysis::Retention(read_retention(fields)?),
             QueryType::Paths => Analysis::Paths(read_paths(fields)?),
-            QueryType::Attribution => Analysis::Attribution(read_attribution(fields)?),
+            QueryType::Attribution => Analysis::Attribution(read_attribution(fields, &breakdown)?),
+            QueryType::Frequency => Analysis::Frequency(read_frequency(fields)?),
             QueryType::Users => Analysis::Users(read_users(fields)?),
             QueryType::Timeline => Analysis::Timeline(read_timeline(fields)?),
         },
+        breakdown,
     };
     if let Some(sample) = take_sample(fields, &query.analysis)? {
         // The rank of a row depends on the users who are scanned, so no row may be cut.
@@ -89,7 +93,7 @@ fn take_breakdown(fields: &mut Fields) -> Result<Vec<Field>> {
     names.into_iter().map(|name| fields.resolve_field("breakdown", name)).collect()
 }
 
-fn take_matcher(fields: &mut Fields, name: &'static str) -> Result<Option<Matcher>> {
+pub(super) fn take_matcher(fields: &mut Fields, name: &'static str) -> Result<Option<Matcher>> {
     fields.take_object(name, read_matcher)
 }
 
@@ -111,36 +115,17 @@ fn read_count(fields: &mut Fields) -> Result<Count> {
     })
 }
 
-fn read_funnel(fields: &mut Fields) -> Result<Funnel> {
-    let steps = fields.take_objects("steps", 2..=MAX_FUNNEL_STEPS, read_matcher)?;
-    let step_count = steps.len();
-    Ok(Funnel {
-        steps,
-        window: fields.take_duration("window", DEFAULT_WINDOW)?,
-        interval: fields.take("interval")?,
-        exclusions: fields.take_objects("exclude", 0..=MAX_MATCHER_LIST_LENGTH, |fields| {
-            let matcher = read_matcher(fields)?;
-            let step = fields.require("after_step", |fields, name| fields.take_integer(name, 1..=step_count - 1))?;
-            Ok(Exclusion { matcher, step_index: step - 1 })
-        })?,
-        hold_constant: fields.take_object("hold_constant", |fields| read_hold_constant(fields, step_count))?,
-    })
-}
-
-fn read_hold_constant(fields: &mut Fields, step_count: usize) -> Result<HoldConstant> {
-    let field = fields.require("property", Fields::take_field)?;
-    let steps: Vec<usize> = fields.take("steps")?.unwrap_or_else(|| (1..=step_count).collect());
-    let is_valid =
-        steps.iter().all(|step| (1..=step_count).contains(step)) && steps.windows(2).all(|pair| pair[0] + 1 == pair[1]);
-    match (steps.first(), steps.last()) {
-        (Some(first), Some(last)) if is_valid => Ok(HoldConstant { field, step_indexes: first - 1..*last }),
-        _ => Err(fields.reject("steps", format!("expected consecutive steps from 1 to {step_count}, found {steps:?}"))),
-    }
-}
-
 fn read_retention(fields: &mut Fields) -> Result<Retention> {
+    let interval = fields.take("interval")?.unwrap_or(Interval::Day);
+    let is_rolling = fields.take("rolling")?.unwrap_or(false);
+    fields.reject_combinations("rolling", is_rolling, &[("interval month", interval == Interval::Month)])?;
     Ok(Retention {
-        interval: fields.take("interval")?.unwrap_or(Interval::Day),
+        interval,
+        rolling_period: is_rolling.then_some(if interval == Interval::Week {
+            7 * MICROS_PER_DAY
+        } else {
+            MICROS_PER_DAY
+        }),
         periods: fields.take_integer("periods", 0..=MAX_RETENTION_PERIODS)?.unwrap_or(30),
         mode: fields.take("mode")?.unwrap_or(RetentionMode::On),
         start: fields.require("start", take_matcher)?,
@@ -156,28 +141,16 @@ fn read_paths(fields: &mut Fields) -> Result<Paths> {
         depth: fields.take_integer("depth", 0..=MAX_PATH_DEPTH)?.unwrap_or(4),
         window: fields.take_duration("window", DEFAULT_WINDOW)?,
         collapse_repeats: fields.take("collapse_repeats")?.unwrap_or(true),
+        end: take_matcher(fields, "end")?,
+        idle_gap: fields.take_optional_duration("idle_gap")?,
         anchor: fields.require("anchor", take_matcher)?,
     })
 }
 
-fn read_attribution(fields: &mut Fields) -> Result<Attribution> {
-    let models: Vec<AttributionModel> =
-        fields.take_one_or_many("models")?.unwrap_or_else(|| vec![AttributionModel::LastTouch]);
-    if models.is_empty() || (1..models.len()).any(|index| models[..index].contains(&models[index])) {
-        return Err(fields.reject("models", "expected at least one model, each listed once"));
-    }
-    let half_life = fields.take_duration("half_life", "7d")?;
-    if half_life == 0 {
-        return Err(fields.reject("half_life", "expected a duration above zero"));
-    }
-    Ok(Attribution {
-        models,
-        half_life,
-        value: fields.take_numeric_field("value")?,
-        reset_on_conversion: fields.take("reset_on_conversion")?.unwrap_or(false),
-        conversion: fields.require("conversion", take_matcher)?,
-        touches: fields.take_objects("touches", 1..=MAX_MATCHER_LIST_LENGTH, |fields| {
-            Ok(Touch { matcher: read_matcher(fields)?, lookback: fields.take_duration("lookback", DEFAULT_WINDOW)? })
-        })?,
+fn read_frequency(fields: &mut Fields) -> Result<Frequency> {
+    Ok(Frequency {
+        events: take_matcher(fields, "events")?.unwrap_or_default(),
+        conversion: take_matcher(fields, "conversion")?,
+        max_frequency: fields.take_integer("max_frequency", 1..=MAX_FREQUENCY_BUCKETS)?.unwrap_or(10),
     })
 }

@@ -1,13 +1,13 @@
-//! Credit in fixed point, so that sums have the same bits in any order, and its conversion to result rows.
+//! Credit in fixed point, so that sums have the same bits in any order.
 
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Neg};
 
-use userseq_model::query::{Attribution, Field};
-use userseq_model::{Amount, AttributionRow, Credit, Error, ErrorCode, Query, QueryResult, Result};
+use userseq_model::query::Field;
+use userseq_model::{Amount, Credit, Error, ErrorCode, Result};
 
 use super::super::{grow_to, to_amount};
 use crate::control::get_heap_bytes;
-use crate::group_table::{GroupTable, add_counters};
+use crate::group_table::add_counters;
 use crate::scan::GroupSums;
 use crate::scan::simd::round_to_integer;
 
@@ -44,10 +44,22 @@ impl FixedCredit {
         self.0
     }
 
-    /// Rounds counters to the nine places of a result.
-    fn round_counters(counters: &[i128], value_field: Option<&Field>) -> Credit {
+    pub fn from_counters(counters: &[i128]) -> Self {
+        Self([counters[0], counters[1]])
+    }
+
+    pub fn divide(self, divisor: usize) -> Self {
+        Self(self.0.map(|fixed| fixed / divisor as i128))
+    }
+
+    pub fn multiply(self, factor: f64) -> Self {
+        Self(self.0.map(|fixed| (fixed as f64 * factor) as i128))
+    }
+
+    /// Rounds to the nine places of a result.
+    pub fn round(self, value_field: Option<&Field>) -> Credit {
         let round = |index: usize, unit: Amount| {
-            let (fixed, bits) = (counters[index], FRACTION_BITS[index]);
+            let (fixed, bits) = (self.0[index], FRACTION_BITS[index]);
             let fraction = fixed & ((1 << bits) - 1);
             Amount((fixed >> bits) * unit.0 + ((fraction * unit.0 + (1 << (bits - 1))) >> bits))
         };
@@ -60,6 +72,15 @@ impl AddAssign for FixedCredit {
     #[inline]
     fn add_assign(&mut self, other: Self) {
         self.0 = std::array::from_fn(|index| self.0[index].wrapping_add(other.0[index]));
+    }
+}
+
+impl Neg for FixedCredit {
+    type Output = Self;
+
+    #[inline]
+    fn neg(self) -> Self {
+        Self(self.0.map(i128::wrapping_neg))
     }
 }
 
@@ -121,58 +142,41 @@ fn get_exponent(value: f64) -> i32 {
 /// The credit of all conversions, and of those that have a touch.
 #[derive(Clone, Default)]
 pub(super) struct Totals {
-    all: FixedCredit,
-    attributed: FixedCredit,
+    pub all: FixedCredit,
+    pub attributed: FixedCredit,
     absolute_value: i128,
 }
 
 impl Totals {
     #[inline]
-    pub fn add_user(&mut self, values: impl Iterator<Item = i64>, attributed: FixedCredit) {
-        self.attributed += attributed;
-        for value in values {
-            self.all += FixedCredit::whole(value);
-            self.absolute_value += i128::from(value).abs();
-        }
+    pub fn add_conversion(&mut self, value: i64) {
+        self.all += FixedCredit::whole(value);
+        self.absolute_value += i128::from(value).abs();
+    }
+
+    #[inline]
+    pub fn add_attributed(&mut self, credit: FixedCredit) {
+        self.attributed += credit;
     }
 
     pub fn add_to_sums(&self, sums: &mut GroupSums) {
-        let [all, attributed] = [self.all.0, self.attributed.0];
-        let unattributed = [0, 1].map(|index| all[index].wrapping_sub(attributed[index]));
-        add_counters(&mut sums.totals, &[all[0], all[1], unattributed[0], unattributed[1], self.absolute_value]);
+        add_counters(&mut sums.totals, &[&self.all.0[..], &self.attributed.0, &[self.absolute_value]].concat());
     }
-}
 
-/// Builds the rows from two counters per model and group, and from the counters of [`Totals`].
-pub(crate) fn build_result(
-    query: &Query,
-    attribution: &Attribution,
-    mut table: GroupTable,
-    mut totals: Vec<i128>,
-) -> Result<QueryResult> {
-    totals.resize(5, 0);
-    let value_field = attribution.value.as_ref();
-    if let Some(field) = value_field.filter(|_| totals[4] >= MAX_VALUE_SUM) {
-        let message =
-            format!("value: the sum of {:?} exceeds the limit of {}", field.name, to_amount(MAX_VALUE_SUM, field));
-        return Err(Error::new(ErrorCode::TooLarge, message));
+    /// Reads the merged counters of [`Self::add_to_sums`], and fails if the values were too large to be summed.
+    pub fn from_counters(mut counters: Vec<i128>, value_field: Option<&Field>) -> Result<Self> {
+        counters.resize(5, 0);
+        let [all, attributed] = [0, 2].map(|offset| FixedCredit::from_counters(&counters[offset..]));
+        match value_field.filter(|_| counters[4] >= MAX_VALUE_SUM) {
+            Some(field) => {
+                let message = format!(
+                    "value: the sum of {:?} exceeds the limit of {}",
+                    field.name,
+                    to_amount(MAX_VALUE_SUM, field)
+                );
+                Err(Error::new(ErrorCode::TooLarge, message))
+            }
+            None => Ok(Self { all, attributed, absolute_value: counters[4] }),
+        }
     }
-    if query.breakdown.is_empty() {
-        table.ensure_total_row(2 * attribution.models.len());
-    }
-    let (mut rows, mut truncated) = (Vec::new(), false);
-    for (index, &model) in attribution.models.iter().enumerate() {
-        let get_credit = |counters: &[i128]| FixedCredit::round_counters(&counters[2 * index..], value_field);
-        let (ranked_rows, is_truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| {
-            let credit = get_credit(counters);
-            (credit != Credit::default() || query.breakdown.is_empty()).then_some(credit.conversions.0)
-        });
-        truncated |= is_truncated;
-        rows.extend(ranked_rows.into_iter().map(|row| {
-            let Credit { conversions, value } = get_credit(row.counters);
-            AttributionRow { model, group: row.group, conversions, value }
-        }));
-    }
-    let [total, unattributed] = [0, 2].map(|offset| FixedCredit::round_counters(&totals[offset..], value_field));
-    Ok(QueryResult::Attribution { rows, truncated, total, unattributed })
 }

@@ -1,178 +1,233 @@
-//! Attribution. First and last touch are one search per conversion. The models that share a conversion among all its
-//! touches are in [`shares`], which takes time linear in touches plus conversions.
+//! Attribution. First and last touch are one search per conversion. The other models are in [`shares`], [`shapley`]
+//! and [`journeys`], and each takes time near-linear in touches plus conversions.
 
 mod credit;
 mod decay;
+mod journeys;
+mod markov;
+mod result;
+mod shapley;
 mod shares;
+mod tier;
 mod touches;
 
-use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::query::{Attribution, AttributionModel, Touch, UNBOUNDED_RANGE};
-use userseq_model::{Query, Timestamp};
+use userseq_model::Query;
+use userseq_model::query::{Attribution, AttributionModel, UNBOUNDED_RANGE};
 
-pub(crate) use self::credit::build_result;
 use self::credit::{CreditTable, FixedCredit, Totals};
+use self::journeys::Journeys;
+pub(crate) use self::result::build_result;
+use self::shapley::Shapley;
 use self::shares::Shares;
-use crate::scan::{EventRef, GroupSums, Grouper, Plan, Reads, Scanner, Selection, SortedRuns, User};
+use self::tier::{Batch, Conversion, Tier, sort_touches};
+use crate::control::get_heap_bytes;
+use crate::scan::{
+    EventRef, GroupSums, Grouper, KeySplit, ListedEvent, Plan, Reads, Scanner, Selection, Series, SortedRuns, User,
+};
 
 const CONVERSION: usize = 0;
-/// The most conversions of one user whose touches are prefetched.
+/// The most conversions of one piece whose touches are prefetched.
 const PREFETCHED_CONVERSION_COUNT: usize = 8;
 
-fn sort_touches(attribution: &Attribution) -> Vec<&Touch> {
-    let mut touches: Vec<&Touch> = attribution.touches.iter().collect();
-    touches.sort_by_key(|touch| Reverse(touch.lookback));
-    touches
-}
-
-/// Selects the conversions, then one disjoint *class* of touches per entry of `touches`. An event that matches
-/// several entries belongs to the one with the longest lookback.
+/// Selects the conversions, then the classes of each [`Tier`].
 pub(crate) fn describe_reads(query: &Query, attribution: &Attribution) -> Reads {
-    let Range { start, end } = query.range;
-    let touches = sort_touches(attribution);
-    let conversion_start = if attribution.reset_on_conversion { start - touches[0].lookback } else { start };
-    let classes = touches.iter().enumerate().map(|(index, touch)| Selection {
-        excluded: touches[..index].iter().map(|touch| touch.matcher.clone()).collect(),
-        ..Selection::new(&touch.matcher, start - touch.lookback..end)
+    let (Range { start, end }, touches) = (query.range.clone(), sort_touches(attribution));
+    let reset_lookback = touches.iter().map(|touch| touch.lookback).max().filter(|_| attribution.reset_on_conversion);
+    let conversions = Selection::new(&attribution.conversion, start - reset_lookback.unwrap_or(0)..end);
+    let classes = touches.iter().enumerate().map(|(index, touch)| {
+        let longer_touches = touches[..index].iter().filter(|other| other.priority == touch.priority);
+        Selection {
+            excluded: longer_touches.map(|other| other.matcher.clone()).collect(),
+            ..Selection::new(&touch.matcher, start - touch.lookback..end)
+        }
     });
-    let selections = std::iter::once(Selection::new(&attribution.conversion, conversion_start..end)).chain(classes);
-    Reads { selections: selections.collect(), operand: attribution.value.clone(), interval: None }
-}
-
-#[derive(Clone, Copy)]
-struct Conversion {
-    time: Timestamp,
-    /// No touch of this conversion is earlier. It never decreases from one conversion to the next.
-    min_touch_time: Timestamp,
-    /// The stored value, with 0 for null.
-    value: i64,
-    piece_index: u32,
-    row: u32,
-}
-
-impl Conversion {
-    #[inline]
-    fn get_event<'a>(&self, user: User<'a>) -> EventRef<'a> {
-        let source = user.get_series(CONVERSION).pieces[self.piece_index as usize].source;
-        EventRef { source, row: self.row as usize, time: self.time }
-    }
-
-    /// Returns the times of the touches of a class with `lookback`.
-    #[inline]
-    fn get_window(&self, lookback: i64) -> Range<Timestamp> {
-        self.min_touch_time.max(self.time - lookback)..self.time + 1
-    }
-
-    /// Returns the first touch; `lookbacks` has an entry per class.
-    #[inline]
-    fn find_first_touch<'a>(&self, user: User<'a>, lookbacks: &[i64]) -> Option<EventRef<'a>> {
-        let (event, mut first) = (self.get_event(user), None::<EventRef>);
-        for (selection_index, lookback) in (CONVERSION + 1..).zip(lookbacks) {
-            let times = self.get_window(*lookback).start..first.map_or(self.time, |first| first.time) + 1;
-            let touch = user.get_series(selection_index).find_first_except(times, Some(&event));
-            first = first.into_iter().chain(touch).min_by(EventRef::compare);
-        }
-        first
-    }
-
-    #[inline]
-    fn find_last_touch<'a>(&self, user: User<'a>, lookbacks: &[i64]) -> Option<EventRef<'a>> {
-        let (event, mut last) = (self.get_event(user), None::<EventRef>);
-        for (selection_index, lookback) in (CONVERSION + 1..).zip(lookbacks) {
-            let window = self.get_window(*lookback);
-            let times = last.map_or(window.start, |last| last.time.max(window.start))..window.end;
-            let touch = user.get_series(selection_index).find_last_except(times, Some(&event));
-            last = last.into_iter().chain(touch).max_by(EventRef::compare);
-        }
-        last
+    Reads {
+        selections: std::iter::once(conversions).chain(classes).collect(),
+        key: attribution.match_field.clone(),
+        operand: attribution.value.clone(),
+        interval: attribution.interval,
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct AttributionScanner {
     plan: Arc<Plan>,
-    /// Per class of touches.
-    lookbacks: Vec<i64>,
+    tiers: Vec<Tier>,
     reset_on_conversion: bool,
+    listed_conversions: SortedRuns<ListedEvent>,
+    conversions: Vec<Conversion>,
+    key_split: KeySplit,
+    models: Models,
+}
+
+/// The state of all models.
+#[derive(Clone)]
+struct Models {
     grouper: Grouper,
-    conversions: SortedRuns<Conversion>,
     shares: Shares,
+    shapley: Shapley,
+    /// Present if the Markov model is asked for.
+    journeys: Option<Journeys>,
     tables: Vec<(AttributionModel, CreditTable)>,
     totals: Totals,
+    /// The conversions for which no tier has had a touch so far.
+    unattributed: Vec<Conversion>,
 }
 
 impl AttributionScanner {
     pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Self {
-        let lookbacks: Vec<i64> = sort_touches(attribution).iter().map(|touch| touch.lookback).collect();
-        Self {
-            plan: plan.clone(),
-            shares: Shares::new(plan, attribution, &lookbacks),
-            lookbacks,
-            reset_on_conversion: attribution.reset_on_conversion,
+        let models = Models {
             grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()),
-            conversions: SortedRuns::default(),
+            shares: Shares::new(attribution),
+            shapley: Shapley::default(),
+            journeys: attribution.models.contains(&AttributionModel::Markov).then(Journeys::default),
             tables: attribution.models.iter().map(|model| (*model, CreditTable::default())).collect(),
             totals: Totals::default(),
+            unattributed: Vec::new(),
+        };
+        Self {
+            plan: plan.clone(),
+            tiers: Tier::list(attribution),
+            reset_on_conversion: attribution.reset_on_conversion,
+            listed_conversions: SortedRuns::default(),
+            conversions: Vec::new(),
+            key_split: KeySplit::default(),
+            models,
         }
     }
-}
 
-/// Returns the user's conversions in event order.
-fn collect_conversions<'b>(user: User, plan: &Plan, runs: &'b mut SortedRuns<Conversion>) -> &'b mut [Conversion] {
-    runs.clear();
-    for (piece, piece_index) in user.get_series(CONVERSION).pieces.iter().zip(0..) {
-        piece.for_each_chunk(piece.find_rows(&plan.range), |chunk| {
-            runs.extend(chunk.iter_events().map(|event| Conversion {
-                time: event.time,
-                min_touch_time: UNBOUNDED_RANGE.start,
-                value: plan.operand.as_ref().and_then(|_| event.get_operand()).unwrap_or(0),
-                piece_index,
-                row: event.row as u32,
-            }));
+    /// Lists the user's conversions in event order.
+    fn collect_conversions(&mut self, series: Series) {
+        let Plan { range, operand, .. } = &*self.plan;
+        let earlier = self.reset_on_conversion.then(|| series.find_last(UNBOUNDED_RANGE.start..range.start)).flatten();
+        let mut next_min_time = earlier.map_or(UNBOUNDED_RANGE.start, |event| event.time + 1);
+        self.conversions.clear();
+        for &event in self.listed_conversions.list_events(series, range) {
+            let value = operand.as_ref().and_then(|_| event.resolve(series).get_operand()).unwrap_or(0);
+            self.conversions.push(Conversion { event, min_touch_time: next_min_time, value });
+            self.models.totals.add_conversion(value);
+            if self.reset_on_conversion {
+                next_min_time = event.time + 1;
+            }
+        }
+    }
+
+    /// Attributes the conversions of each key to the touches that carry it.
+    fn attribute_by_key(&mut self, user: User) {
+        let Self { plan, tiers, conversions, key_split, models, .. } = self;
+        let conversion_series = user.get_series(CONVERSION);
+        let get_key = |conversion: &Conversion| conversion.event.resolve(conversion_series).get_key();
+        conversions.sort_by_cached_key(get_key);
+        let parts: Vec<(i64, &[Conversion])> = conversions
+            .chunk_by(|left, right| get_key(left) == get_key(right))
+            .filter_map(|part| Some((get_key(&part[0])?, part)))
+            .collect();
+        let class_count: usize = tiers.iter().map(|tier| tier.lookbacks.len()).sum();
+        key_split.index_user(user, CONVERSION + 1..CONVERSION + 1 + class_count, |key| {
+            parts.binary_search_by_key(&key, |part| part.0).is_ok()
         });
-        runs.end_run();
-    }
-    let conversions = runs.merge(|conversion| conversion.time);
-    // Rates are summed as floats, so the order of tied conversions must not depend on the runs.
-    for tied in conversions.chunk_by_mut(|left, right| left.time == right.time) {
-        if tied[0].piece_index != tied[tied.len() - 1].piece_index {
-            tied.sort_by(|left, right| left.get_event(user).compare(&right.get_event(user)));
+        for (key, conversions) in parts {
+            key_split.visit_key(user, key, |user| {
+                models.attribute(plan, tiers, Batch { conversions, conversion_series, tier: &tiers[0], user })
+            });
         }
     }
-    conversions
 }
 
-/// Limits each conversion to the touches after the conversion that precedes it in event order.
-fn reset_windows(user: User, plan: &Plan, conversions: &mut [Conversion]) {
-    let earlier = user.get_series(CONVERSION).find_last(UNBOUNDED_RANGE.start..plan.range.start);
-    let mut min_touch_time = earlier.map_or(UNBOUNDED_RANGE.start, |event| event.time + 1);
-    for conversion in conversions {
-        conversion.min_touch_time = std::mem::replace(&mut min_touch_time, conversion.time + 1);
+impl Models {
+    /// Gives each conversion of `batch`, which has the first tier, to the first tier in which it has a touch.
+    #[inline]
+    fn attribute(&mut self, plan: &Plan, tiers: &[Tier], batch: Batch) {
+        self.attribute_by_period(plan, batch);
+        if tiers.len() > 1 {
+            let mut unattributed = std::mem::take(&mut self.unattributed);
+            unattributed.splice(.., batch.conversions.iter().copied());
+            for (previous_tier, tier) in tiers.iter().zip(&tiers[1..]) {
+                unattributed
+                    .retain(|conversion| Batch { tier: previous_tier, ..batch }.find_last_touch(conversion).is_none());
+                self.attribute_by_period(plan, Batch { conversions: &unattributed, tier, ..batch });
+            }
+            self.unattributed = unattributed;
+        }
     }
+
+    #[inline]
+    fn attribute_by_period(&mut self, plan: &Plan, batch: Batch) {
+        let get_period = |conversion: &Conversion| {
+            plan.calendar.as_ref().map_or(0, |calendar| calendar.find_period(conversion.time()))
+        };
+        for conversions in batch.conversions.chunk_by(|left, right| get_period(left) == get_period(right)) {
+            self.grouper.fix_period(get_period(&conversions[0]));
+            self.run_models(Batch { conversions, ..batch });
+        }
+    }
+
+    fn run_models(&mut self, batch: Batch) {
+        let Self { grouper, shares, shapley, tables, totals, .. } = self;
+        shares.read_touches(batch, grouper);
+        // Every model attributes the same conversions.
+        let mut attributed = FixedCredit::default();
+        for (model, table) in tables {
+            attributed = match model {
+                AttributionModel::FirstTouch => credit_one_touch(batch, Batch::find_first_touch, |touch, credit| {
+                    table.add(grouper.get_group(touch), credit)
+                }),
+                AttributionModel::LastTouch => credit_one_touch(batch, Batch::find_last_touch, |touch, credit| {
+                    table.add(grouper.get_group(touch), credit)
+                }),
+                // Its shares are known only once all journeys are counted.
+                AttributionModel::Markov => credit_one_touch(batch, Batch::find_last_touch, |_, _| ()),
+                AttributionModel::Shapley => shapley.share_credit(batch, grouper, table),
+                _ => shares.share_credit(*model, batch, grouper, table),
+            };
+        }
+        totals.add_attributed(attributed);
+    }
+}
+
+/// Gives each conversion to the touch that `find_touch` picks, and returns the credit given.
+#[inline]
+fn credit_one_touch<'a>(
+    batch: Batch<'a>,
+    find_touch: impl Fn(Batch<'a>, &Conversion) -> Option<EventRef<'a>>,
+    mut add_credit: impl FnMut(&EventRef, FixedCredit),
+) -> FixedCredit {
+    let mut attributed = FixedCredit::default();
+    for conversion in batch.conversions {
+        if let Some(touch) = find_touch(batch, conversion) {
+            add_credit(&touch, FixedCredit::whole(conversion.value));
+            attributed += FixedCredit::whole(conversion.value);
+        }
+    }
+    attributed
 }
 
 impl Scanner for AttributionScanner {
     type Output = GroupSums;
 
     fn prefetch(&self, user: User) {
-        for piece in user.get_series(CONVERSION).pieces {
-            if self.shares.is_needed() {
-                for (selection_index, lookback) in (CONVERSION + 1..).zip(&self.lookbacks) {
-                    let times = piece.first_time.max(self.plan.range.start) - lookback
-                        ..piece.last_time.min(self.plan.range.end);
-                    user.get_series(selection_index).prefetch_stream(&times, true);
-                }
+        let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
+        let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
+        for piece in conversion_series.pieces {
+            if self.models.tables.iter().any(|(model, _)| model.is_fractional()) {
+                let (first_time, last_time) = (piece.first_time.max(range.start), piece.last_time.min(range.end));
+                batch
+                    .iter_classes()
+                    .for_each(|(series, lookback)| series.prefetch_stream(&(first_time - lookback..last_time), true));
                 continue;
             }
             let times = piece.rows().take(PREFETCHED_CONVERSION_COUNT).map(|row| piece.get_event(row).time);
-            for time in times.filter(|time| self.plan.range.contains(time)) {
-                for (selection_index, lookback) in (CONVERSION + 1..).zip(&self.lookbacks) {
-                    for (model, _) in &self.tables {
-                        let target = if *model == AttributionModel::FirstTouch { time - lookback } else { time };
-                        user.get_series(selection_index).prefetch_search(target);
+            for time in times.filter(|time| range.contains(time)) {
+                for (series, lookback) in batch.iter_classes() {
+                    for (model, _) in &self.models.tables {
+                        series.prefetch_search(if *model == AttributionModel::FirstTouch {
+                            time - lookback
+                        } else {
+                            time
+                        });
                     }
                 }
             }
@@ -180,53 +235,42 @@ impl Scanner for AttributionScanner {
     }
 
     fn scan_user(&mut self, user: User) {
-        let Self { plan, lookbacks, grouper, shares, tables, totals, .. } = self;
-        let conversions = collect_conversions(user, plan, &mut self.conversions);
-        if conversions.is_empty() {
-            return;
+        let conversion_series = user.get_series(CONVERSION);
+        self.collect_conversions(conversion_series);
+        if self.plan.key.is_some() && !self.conversions.is_empty() {
+            return self.attribute_by_key(user);
         }
-        if self.reset_on_conversion {
-            reset_windows(user, plan, conversions);
+        let batch = Batch { conversions: &self.conversions, conversion_series, tier: &self.tiers[0], user };
+        self.models.attribute(&self.plan, &self.tiers, batch);
+        if let Some(journeys) = &mut self.models.journeys {
+            journeys.add_user(batch, &self.plan.range, &mut self.models.grouper);
         }
-        if shares.is_needed() {
-            shares.read_touches(user, conversions, grouper);
-        }
-        // Every model attributes the same conversions.
-        let mut attributed = FixedCredit::default();
-        for (model, table) in tables {
-            attributed = match model {
-                AttributionModel::FirstTouch | AttributionModel::LastTouch => {
-                    let mut attributed = FixedCredit::default();
-                    for conversion in &*conversions {
-                        let touch = match model {
-                            AttributionModel::FirstTouch => conversion.find_first_touch(user, lookbacks),
-                            _ => conversion.find_last_touch(user, lookbacks),
-                        };
-                        if let Some(touch) = touch {
-                            table.add(grouper.get_group(&touch), FixedCredit::whole(conversion.value));
-                            attributed += FixedCredit::whole(conversion.value);
-                        }
-                    }
-                    attributed
-                }
-                _ => shares.share_credit(*model, user, conversions, grouper, table),
-            };
-        }
-        totals.add_user(conversions.iter().map(|conversion| conversion.value), attributed);
     }
 
     fn memory_bytes(&self) -> usize {
-        let table_bytes: usize = self.tables.iter().map(|(_, table)| table.memory_bytes()).sum();
-        self.grouper.memory_bytes() + self.conversions.memory_bytes() + self.shares.memory_bytes() + table_bytes
+        let Models { grouper, shares, shapley, journeys, tables, unattributed, .. } = &self.models;
+        self.listed_conversions.memory_bytes()
+            + get_heap_bytes(&self.conversions)
+            + get_heap_bytes(unattributed)
+            + self.key_split.memory_bytes()
+            + grouper.memory_bytes()
+            + shares.memory_bytes()
+            + shapley.memory_bytes()
+            + journeys.as_ref().map_or(0, Journeys::memory_bytes)
+            + tables.iter().map(|(_, table)| table.memory_bytes()).sum::<usize>()
     }
 
+    /// A row has two counters per model, followed for the Markov model by the ends of journeys.
     fn finish(self, output: &mut GroupSums) {
-        self.totals.add_to_sums(output);
+        let Models { grouper, journeys, tables, totals, .. } = self.models;
+        totals.add_to_sums(output);
+        journeys.iter().for_each(|journeys| journeys.add_transitions_to_sums(&grouper, output));
         let mut row = Vec::new();
-        for group in 0..self.grouper.group_count() {
-            row.splice(.., self.tables.iter().flat_map(|(_, table)| table.get(group).to_counters()));
+        for group in 0..grouper.group_count() {
+            row.splice(.., tables.iter().flat_map(|(_, table)| table.get(group).to_counters()));
+            row.extend(journeys.iter().flat_map(|journeys| journeys.get_ends(group).map(i128::from)));
             if row.iter().any(|counter| *counter != 0) {
-                self.grouper.add_to_sums(group, &row, output);
+                grouper.add_to_sums(group, &row, output);
             }
         }
     }

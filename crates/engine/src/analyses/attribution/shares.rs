@@ -4,25 +4,24 @@
 //! find each conversion's total weight, which gives its *rate*: credit per unit of weight. A second pass slides over
 //! the conversions to sum the rates that apply to each segment, and each touch then receives its credit once.
 
+use userseq_model::DECIMAL_SCALE;
 use userseq_model::query::{Attribution, AttributionModel};
 
 use super::credit::{CreditTable, FixedCredit, Rate};
 use super::decay::{Decay, SlidingSum, Weighted};
+use super::tier::Batch;
 use super::touches::{ClassTouches, Segment, Span};
-use super::{CONVERSION, Conversion};
 use crate::control::get_heap_bytes;
-use crate::scan::{Grouper, Plan, User};
-
-/// The share of the first touch, and of the last, under the position-based model.
-const END_SHARE: f64 = 0.4;
+use crate::scan::Grouper;
 
 #[derive(Clone)]
 pub(super) struct Shares {
-    lookbacks: Vec<i64>,
-    /// Per class; empty if no model needs them.
+    /// Whether any of these models is asked for.
+    is_needed: bool,
+    /// Per class of the current tier; further entries are unused.
     classes: Vec<ClassTouches>,
-    /// Per class: whether a conversion can be one of its touches.
-    may_hold_conversions: Vec<bool>,
+    /// The shares of the first and the last touch under the position-based model, in millionths.
+    position_weights: [i64; 2],
     /// Present if time decay is among the models.
     time_decay: Option<Decay>,
     /// Per conversion: its total weight, and then its rate. The time of a rate is negated, as a rate counts for less
@@ -34,71 +33,66 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    pub fn new(plan: &Plan, attribution: &Attribution, lookbacks: &[i64]) -> Self {
-        let has_one_touch =
-            |model: &AttributionModel| matches!(model, AttributionModel::FirstTouch | AttributionModel::LastTouch);
-        let class_count = if attribution.models.iter().all(has_one_touch) { 0 } else { lookbacks.len() };
-        let has_time_decay = attribution.models.contains(&AttributionModel::TimeDecay);
+    pub fn new(attribution: &Attribution) -> Self {
+        let has_model = |model| attribution.models.contains(&model);
         Self {
-            lookbacks: lookbacks.to_vec(),
-            classes: vec![ClassTouches::default(); class_count],
-            may_hold_conversions: (1..=class_count)
-                .map(|class| plan.may_overlap(CONVERSION, CONVERSION + class))
-                .collect(),
-            time_decay: has_time_decay.then(|| Decay::from_half_life(attribution.half_life)),
+            is_needed: [AttributionModel::Linear, AttributionModel::TimeDecay, AttributionModel::PositionBased]
+                .into_iter()
+                .any(has_model),
+            classes: vec![ClassTouches::default(); attribution.touches.len()],
+            position_weights: attribution.position_weights,
+            time_decay: has_model(AttributionModel::TimeDecay).then(|| Decay::from_half_life(attribution.half_life)),
             rates: Vec::new(),
             segment_rates: Vec::new(),
             sliding_sum: SlidingSum::default(),
         }
     }
 
-    pub fn is_needed(&self) -> bool {
-        !self.classes.is_empty()
-    }
-
-    /// Reads the user's touches, once for all models.
-    pub fn read_touches(&mut self, user: User, conversions: &[Conversion], grouper: &mut Grouper) {
-        for (index, class) in self.classes.iter_mut().enumerate() {
-            class.read(user.get_series(CONVERSION + 1 + index), conversions, self.lookbacks[index], grouper);
+    /// Reads the batch's touches, once for all models.
+    #[inline]
+    pub fn read_touches(&mut self, batch: Batch, grouper: &mut Grouper) {
+        for (class, (series, lookback)) in
+            self.classes.iter_mut().zip(batch.iter_classes()).take_while(|_| self.is_needed)
+        {
+            class.read(series, batch.conversions, lookback, grouper);
             if let Some(decay) = self.time_decay {
                 class.compute_weights(decay);
             }
         }
     }
 
-    /// Adds the user's credit under `model` to `table`, and returns that of the conversions that have touches.
+    /// Adds the batch's credit under `model` to `table`, and returns that of the conversions that have touches.
     pub fn share_credit(
         &mut self,
         model: AttributionModel,
-        user: User,
-        conversions: &[Conversion],
+        batch: Batch,
         grouper: &mut Grouper,
         table: &mut CreditTable,
     ) -> FixedCredit {
         let decay = self.time_decay.filter(|_| model == AttributionModel::TimeDecay);
-        self.sum_weights(decay, user, conversions);
+        self.sum_weights(decay, batch);
         let mut attributed = FixedCredit::default();
-        for (conversion, rate) in conversions.iter().zip(&mut self.rates) {
+        for (conversion, rate) in batch.conversions.iter().zip(&mut self.rates) {
             let Some(Weighted { time, amounts: [weight, _] }) = *rate else { continue };
             attributed += FixedCredit::whole(conversion.value);
             let get_rate = |share: f64| [share, share * conversion.value as f64];
             let mut share = 1.0 / weight;
-            if model == AttributionModel::PositionBased && weight > 2.0 {
+            if model == AttributionModel::PositionBased && weight > 1.0 {
                 // Every touch receives the share of a middle one, and the two ends the remainder of theirs.
-                share = (1.0 - 2.0 * END_SHARE) / (weight - 2.0);
-                let ends = [
-                    conversion.find_first_touch(user, &self.lookbacks),
-                    conversion.find_last_touch(user, &self.lookbacks),
-                ];
-                for touch in ends.iter().flatten() {
-                    table.add(grouper.get_group(touch), FixedCredit::from_rate(get_rate(END_SHARE - share)));
+                let end_shares;
+                (end_shares, share) = get_position_shares(self.position_weights, weight);
+                let ends = [batch.find_first_touch(conversion), batch.find_last_touch(conversion)];
+                for (touch, end_share) in ends.iter().flatten().zip(end_shares) {
+                    let mut credit = FixedCredit::from_rate(get_rate(end_share));
+                    credit += -FixedCredit::from_rate(get_rate(share));
+                    table.add(grouper.get_group(touch), credit);
                 }
             }
             *rate = Some(Weighted { time: -time, amounts: get_rate(share) });
         }
-        for class_index in 0..self.classes.len() {
+        for class_index in 0..batch.tier.lookbacks.len() {
             self.sum_earlier_rates(decay.unwrap_or(Decay::NONE), class_index);
-            self.add_tied_rates(class_index, user, conversions, grouper, table);
+            self.add_tied_rates(class_index, batch, grouper, table);
             let ClassTouches { spans, groups, weights, .. } = &self.classes[class_index];
             for Span { segment, touches } in spans {
                 let (groups, rate) = (&groups[touches.clone()], self.segment_rates[*segment]);
@@ -114,37 +108,31 @@ impl Shares {
     /// Returns the segment at the time of a conversion, and how many of its touches serve that conversion: all but
     /// the conversion itself. Returns `None` if none does.
     #[inline]
-    fn find_tied_touches(
-        &self,
-        class_index: usize,
-        user: User,
-        conversions: &[Conversion],
-        index: usize,
-    ) -> Option<(usize, usize)> {
+    fn find_tied_touches(&self, class_index: usize, batch: Batch, index: usize) -> Option<(usize, usize)> {
         let class = &self.classes[class_index];
         let segment = class.windows[index].tied_segment?;
-        let is_touch = self.may_hold_conversions[class_index]
-            && user.get_series(CONVERSION + 1 + class_index).contains(&conversions[index].get_event(user));
+        let is_touch =
+            batch.get_touches(class_index..class_index + 1).contains(&batch.get_event(&batch.conversions[index]));
         Some((segment, class.segments[segment].touch_count - usize::from(is_touch))).filter(|(_, count)| *count > 0)
     }
 
     /// Sets `rates` to the total weight of each conversion's touches. Without `decay`, each weighs 1.
-    fn sum_weights(&mut self, decay: Option<Decay>, user: User, conversions: &[Conversion]) {
+    fn sum_weights(&mut self, decay: Option<Decay>, batch: Batch) {
         let weigh = |segment: &Segment| {
             let weight = if decay.is_some() { segment.get_weight_sum() } else { segment.touch_count as f64 };
             Some(Weighted { time: segment.last_time, amounts: [weight, 0.0] })
         };
         let decay = decay.unwrap_or(Decay::NONE);
-        self.rates.splice(.., conversions.iter().map(|_| None));
-        for (class_index, class) in self.classes.iter().enumerate() {
+        self.rates.splice(.., batch.conversions.iter().map(|_| None));
+        for (class_index, class) in self.classes[..batch.tier.lookbacks.len()].iter().enumerate() {
             self.sliding_sum.reset();
             for (index, window) in class.windows.iter().enumerate() {
                 let earlier = self
                     .sliding_sum
                     .sum_window(decay, window.earlier_segments.clone(), |segment| weigh(&class.segments[segment]));
-                let tied = self.find_tied_touches(class_index, user, conversions, index);
-                let tied =
-                    tied.map(|(_, count)| Weighted { time: conversions[index].time, amounts: [count as f64, 0.0] });
+                let tied = self.find_tied_touches(class_index, batch, index);
+                let tied = tied
+                    .map(|(_, count)| Weighted { time: batch.conversions[index].time(), amounts: [count as f64, 0.0] });
                 self.rates[index] = decay.add(self.rates[index], decay.add(earlier, tied));
             }
         }
@@ -169,16 +157,9 @@ impl Shares {
     }
 
     /// Adds to `segment_rates` the rates of the conversions at each segment's own time.
-    fn add_tied_rates(
-        &mut self,
-        class_index: usize,
-        user: User,
-        conversions: &[Conversion],
-        grouper: &mut Grouper,
-        table: &mut CreditTable,
-    ) {
-        for (index, conversion) in conversions.iter().enumerate() {
-            let tied = self.find_tied_touches(class_index, user, conversions, index);
+    fn add_tied_rates(&mut self, class_index: usize, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) {
+        for (index, conversion) in batch.conversions.iter().enumerate() {
+            let tied = self.find_tied_touches(class_index, batch, index);
             let (Some((segment, touch_count)), Some(Weighted { amounts, .. })) = (tied, self.rates[index]) else {
                 continue;
             };
@@ -186,7 +167,7 @@ impl Shares {
             if touch_count < self.classes[class_index].segments[segment].touch_count {
                 // The conversion is in the segment, but does not serve itself.
                 table.add(
-                    grouper.get_group(&conversion.get_event(user)),
+                    grouper.get_group(&batch.get_event(conversion)),
                     FixedCredit::from_rate(amounts.map(|amount| -amount)),
                 );
             }
@@ -198,5 +179,15 @@ impl Shares {
             + get_heap_bytes(&self.rates)
             + get_heap_bytes(&self.segment_rates)
             + self.sliding_sum.memory_bytes()
+    }
+}
+
+/// Returns the shares of the two ends, and of each middle touch, among at least two touches.
+fn get_position_shares([first, last]: [i64; 2], touch_count: f64) -> ([f64; 2], f64) {
+    let divide_ends = |divisor: i64| [first, last].map(|weight| weight as f64 / divisor as f64);
+    if touch_count > 2.0 {
+        (divide_ends(DECIMAL_SCALE), (DECIMAL_SCALE - first - last) as f64 / DECIMAL_SCALE as f64 / (touch_count - 2.0))
+    } else {
+        (if first + last == 0 { [0.5; 2] } else { divide_ends(first + last) }, 0.0)
     }
 }

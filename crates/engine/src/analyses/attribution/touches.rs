@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
-use super::Conversion;
 use super::decay::Decay;
+use super::tier::Conversion;
 use crate::control::get_heap_bytes;
 use crate::scan::{ChunkBuffer, Grouper, Piece, Series, SortedRuns, simd};
 
@@ -89,8 +89,8 @@ impl ClassTouches {
         let runs = &mut self.boundary_runs;
         runs.clear();
         runs.add_run(windows.clone().map(|window| window.start));
-        let tied_conversions = conversions.chunk_by(|left, right| left.time == right.time);
-        runs.add_run(tied_conversions.flat_map(|tied| [tied[0].time, tied[0].time + 1]));
+        let tied_conversions = conversions.chunk_by(|left, right| left.time() == right.time());
+        runs.add_run(tied_conversions.flat_map(|tied| [tied[0].time(), tied[0].time() + 1]));
         self.boundaries.clear();
         self.boundaries.extend_from_slice(runs.merge(|time| *time));
         self.boundaries.dedup();
@@ -142,7 +142,7 @@ impl ClassTouches {
         let windows = conversions.iter().map(|conversion| {
             let times = conversion.get_window(lookback);
             start_index += simd::count_before(&self.boundaries[start_index..], times.start);
-            tied_index += simd::count_before(&self.boundaries[tied_index..], conversion.time);
+            tied_index += simd::count_before(&self.boundaries[tied_index..], conversion.time());
             let [start, tied, end] = [start_index, tied_index, tied_index + 1].map(|index| self.segment_ranks[index]);
             Window {
                 earlier_segments: start.min(tied)..tied,

@@ -21,8 +21,8 @@ impl Matching {
         self.steps.clear();
     }
 
-    /// Adds a step that accepts the distinct `candidates`. Returns whether all steps still have distinct events;
-    /// if not, no more steps may be added.
+    /// Adds a step that accepts the distinct `candidates`, and returns true, if all steps can then still have
+    /// distinct events. There are at most `step_count` steps.
     pub fn add_step(&mut self, candidates: impl Iterator<Item = EventId>, step_count: usize) -> bool {
         let start = self.candidates.len();
         self.candidates.extend(candidates.take(step_count));
@@ -32,7 +32,9 @@ impl Matching {
             return true;
         }
         self.steps.push((start..self.candidates.len(), EventId::MAX));
-        self.assign_event(self.steps.len() - 1, &mut [false; MAX_FUNNEL_STEPS])
+        let is_assigned = self.assign_event(self.steps.len() - 1, &mut [false; MAX_FUNNEL_STEPS]);
+        self.steps.truncate(self.steps.len() - usize::from(!is_assigned));
+        is_assigned
     }
 
     /// Gives `step` a free event, or one whose owner can move to another.

@@ -56,7 +56,7 @@ impl DepthCounts {
 impl<const N: usize> Starts<N> {
     pub fn new(plan: &Arc<Plan>, steps: &Arc<Steps>) -> Self {
         let depth_count = steps.count + 1;
-        let is_held_field = |field| plan.operand.as_ref().is_some_and(|operand| operand.is_same_field(field));
+        let is_held_field = |field| plan.key.as_ref().is_some_and(|key| key.is_same_field(field));
         let is_group_implied = plan.calendar.is_none() && plan.breakdown.iter().all(is_held_field);
         Self {
             steps: steps.clone(),
@@ -68,12 +68,8 @@ impl<const N: usize> Starts<N> {
             },
             reached_groups: vec![Vec::new(); depth_count],
             reached_times: vec![Vec::new(); depth_count + 1],
-            join: HeldJoin::new(Grouper::for_operand(plan, size_of::<[u64; 2]>()), is_group_implied),
+            join: HeldJoin::new(Grouper::for_key(plan, size_of::<[u64; 2]>()), is_group_implied),
         }
-    }
-
-    pub fn has_one_group(&self) -> bool {
-        self.grouper.is_trivial()
     }
 
     /// Returns the groups of the events of `chunk` if they are starts, and their held groups if they are held.
@@ -85,12 +81,6 @@ impl<const N: usize> Starts<N> {
         is_held: bool,
     ) -> [Option<Groups<'a>>; 2] {
         [is_start.then(|| self.grouper.read_groups(chunk)), is_held.then(|| self.join.held_grouper.read_groups(chunk))]
-    }
-
-    /// Counts a user of a funnel that has one group. Depth 0 is not reported.
-    #[inline]
-    pub fn add_ungrouped_user(&mut self, depth: usize) {
-        grow_to(&mut self.counts.user_counts[depth], 1)[0] += 1;
     }
 
     /// Records a start event whose depth the sweep has found.

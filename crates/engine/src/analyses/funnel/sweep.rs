@@ -7,16 +7,20 @@
 use std::hint::select_unpredictable;
 use std::sync::Arc;
 
+use userseq_model::query::Funnel;
+
 use super::Steps;
 use super::matching::Matching;
 use super::slab::{Item, NO_VALUE, Slab};
 use super::starts::Starts;
 use super::sweep_state::{FinishTimes, StepTimes, UNREACHABLE, ValueNumbers};
 use crate::control::get_heap_bytes;
-use crate::scan::{Plan, User};
+use crate::scan::{GroupSums, Plan, Scanner, User};
 
+/// Scans funnels of up to `N` steps.
 #[derive(Clone)]
-pub(super) struct Sweep<const N: usize> {
+pub(crate) struct SweepScanner<const N: usize> {
+    starts: Starts<N>,
     slab: Slab,
     chains: Chains<N>,
 }
@@ -32,8 +36,9 @@ struct Chains<const N: usize> {
     pending_chains: Vec<(Item, StepTimes<N>)>,
 }
 
-impl<const N: usize> Sweep<N> {
-    pub fn new(plan: &Plan, steps: &Arc<Steps>) -> Self {
+impl<const N: usize> SweepScanner<N> {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+        let steps = &Arc::new(Steps::new(plan, funnel));
         let slab = Slab::new(plan, steps);
         let chains = Chains {
             steps: steps.clone(),
@@ -43,11 +48,22 @@ impl<const N: usize> Sweep<N> {
             matching: Matching::default(),
             pending_chains: Vec::new(),
         };
-        Self { slab, chains }
+        Self { starts: Starts::new(plan, steps), slab, chains }
+    }
+}
+
+impl<const N: usize> Scanner for SweepScanner<N> {
+    type Output = GroupSums;
+
+    fn prefetch(&self, user: User) {
+        user.get_series(0).prefetch_stream(&self.chains.steps.start_times, true);
     }
 
-    pub fn scan_user(&mut self, user: User, starts: &mut Starts<N>) {
-        let Self { slab, chains } = self;
+    fn scan_user(&mut self, user: User) {
+        if user.get_series(0).has_no_rows() {
+            return;
+        }
+        let Self { starts, slab, chains } = self;
         let (steps, start_pieces) = (&chains.steps, user.get_series(0).pieces);
         let first_time =
             start_pieces.iter().map(|piece| piece.first_time).min().unwrap_or(0).max(steps.start_times.start);
@@ -64,9 +80,17 @@ impl<const N: usize> Sweep<N> {
         starts.add_user(user, &slab.is_swept_start);
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    fn finish(self, output: &mut GroupSums) {
+        self.starts.finish(output);
+    }
+
+    fn memory_bytes(&self) -> usize {
         let Chains { state, values, pending_chains, .. } = &self.chains;
-        self.slab.memory_bytes() + state.memory_bytes() + values.memory_bytes() + get_heap_bytes(pending_chains)
+        self.starts.memory_bytes()
+            + self.slab.memory_bytes()
+            + state.memory_bytes()
+            + values.memory_bytes()
+            + get_heap_bytes(pending_chains)
     }
 }
 

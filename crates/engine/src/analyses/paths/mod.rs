@@ -14,13 +14,16 @@ use crate::scan::{Reads, Selection};
 
 const ANCHOR: usize = 0;
 const EVENTS: usize = 1;
+const END: usize = 2;
 
 pub(crate) fn describe_reads(query: &Query, paths: &Paths) -> Reads {
     let event_times = match paths.direction {
         Direction::Forward => query.range.start..query.range.end + paths.window,
         Direction::Backward => query.range.start - paths.window..query.range.end,
     };
-    let selections =
-        vec![Selection::new(&paths.anchor, query.range.clone()), Selection::new(&paths.events, event_times)];
-    Reads { selections, operand: Some(paths.label.clone()), interval: None }
+    let mut selections = vec![Selection::new(&paths.anchor, query.range.clone())];
+    selections.extend(
+        std::iter::once(&paths.events).chain(&paths.end).map(|matcher| Selection::new(matcher, event_times.clone())),
+    );
+    Reads { selections, operand: Some(paths.label.clone()), ..Reads::default() }
 }

@@ -8,7 +8,7 @@ use userseq_model::Timestamp;
 use userseq_model::query::{Direction, Paths};
 
 use super::counts::PathCounts;
-use super::{ANCHOR, EVENTS};
+use super::{ANCHOR, END, EVENTS};
 use crate::group_table::GroupValue;
 use crate::scan::{EventRef, Piece, Plan, Scanner, User};
 
@@ -19,6 +19,8 @@ pub(crate) struct PathScanner {
     max_len: usize,
     window: i64,
     collapse_repeats: bool,
+    has_end: bool,
+    idle_gap: Option<i64>,
     /// The label of each type id, which stands in for a null label.
     type_labels: Vec<u32>,
     /// The labels of the values seen so far, if the label is not text.
@@ -32,7 +34,7 @@ pub(crate) struct PathScanner {
 /// The next event of a piece on the path.
 #[derive(Clone)]
 struct Head {
-    /// The label of all the piece's events if repeats are collapsed, else 0.
+    /// The label of all the piece's events if repeats need not be visited, else 0.
     constant_label: u32,
     /// The position of the event; a lower bound while `row` is unknown.
     position: i64,
@@ -83,8 +85,8 @@ impl WalkOrder {
     #[inline]
     fn find_following<'a>(self, piece: &Piece<'a>, event: &EventRef) -> Option<EventRef<'a>> {
         match self.0 {
-            Direction::Forward => piece.find_next(piece.seek_event(event, Ordering::is_le)),
-            Direction::Backward => piece.find_previous(piece.seek_event(event, Ordering::is_lt)),
+            Direction::Forward => piece.find_following(event),
+            Direction::Backward => piece.find_preceding(event),
         }
     }
 }
@@ -101,6 +103,8 @@ impl PathScanner {
             max_len: paths.depth + 1,
             window: paths.window,
             collapse_repeats: paths.collapse_repeats,
+            has_end: paths.end.is_some(),
+            idle_gap: paths.idle_gap,
             type_labels,
             number_labels: dictionary.is_none().then(HashMap::default),
             counts: PathCounts::new(labels),
@@ -121,26 +125,32 @@ impl PathScanner {
         }
     }
 
-    fn walk_path<'a>(&mut self, pieces: &[Piece<'a>], anchor: EventRef<'a>) {
+    fn walk_path<'a>(&mut self, pieces: &[Piece<'a>], anchor: EventRef<'a>, end: Option<EventRef<'a>>) {
         let order = self.order;
         let (mut last_event, mut last_label) = (anchor, self.get_label(&anchor));
         self.path.clear();
         self.path.push(last_label);
         self.heads.clear();
         for piece in pieces {
-            let is_constant = self.collapse_repeats && piece.source.has_constant_operand();
+            let is_constant = self.collapse_repeats && self.idle_gap.is_none() && piece.source.has_constant_operand();
             let constant_label = if is_constant { self.get_label(&piece.get_event(piece.rows().start)) } else { 0 };
             self.heads.push(Head { constant_label, position: order.bound_position(piece, &anchor), row: None });
         }
         while self.path.len() < self.max_len {
-            let Some((index, event)) = self.find_next_event(pieces, &last_event, last_label) else { break };
-            if (event.time - anchor.time).abs() > self.window {
+            let next = self
+                .find_next_event(pieces, &last_event, last_label)
+                .filter(|(_, event)| end.is_none_or(|end| order.is_before(event, &end)));
+            let Some(event) = next.map(|(_, event)| event).or(end) else { break };
+            if (event.time - anchor.time).abs() > self.window
+                || self.idle_gap.is_some_and(|gap| (event.time - last_event.time).abs() > gap)
+            {
                 break;
             }
             let label = self.get_label(&event);
             if !self.collapse_repeats || label != last_label {
                 self.path.push(label);
             }
+            let Some((index, _)) = next else { break };
             (last_event, last_label) = (event, label);
             if self.heads[index].constant_label == 0 {
                 self.heads[index].set_event(order, order.advance(&pieces[index], event.row));
@@ -193,7 +203,11 @@ impl Scanner for PathScanner {
 
     fn scan_user(&mut self, user: User) {
         if let Some(anchor) = user.get_series(ANCHOR).find_first(self.plan.range.clone()) {
-            self.walk_path(user.get_series(EVENTS).pieces, anchor);
+            let end = self.has_end.then(|| user.get_series(END)).and_then(|ends| match self.order.0 {
+                Direction::Forward => ends.find_following(&anchor),
+                Direction::Backward => ends.find_preceding(&anchor),
+            });
+            self.walk_path(user.get_series(EVENTS).pieces, anchor, end);
             self.counts.add_path(&self.path, 1);
         }
     }

@@ -1,0 +1,55 @@
+//! Turns merged credit into the rows of an attribution.
+
+use userseq_model::query::{Attribution, AttributionModel};
+use userseq_model::{AttributionRow, Credit, Query, QueryResult, Result};
+
+use super::super::name_period;
+use super::credit::{FixedCredit, Totals};
+use super::markov;
+use crate::Partial;
+
+pub(crate) fn build_result(query: &Query, attribution: &Attribution, partial: Partial) -> Result<QueryResult> {
+    let Partial { groups: mut table, group_pairs, totals, .. } = partial;
+    let (models, value_field) = (&attribution.models, attribution.value.as_ref());
+    let Totals { all, attributed, .. } = Totals::from_counters(totals, value_field)?;
+    let has_total_row = query.breakdown.is_empty() && attribution.interval.is_none();
+    if has_total_row {
+        table.ensure_total_row(2 * models.len());
+    }
+    if let Some(index) = models.iter().position(|model| *model == AttributionModel::Markov) {
+        let shares = markov::compute_shares(&table, 2 * models.len(), &group_pairs)?;
+        let rows = shares.into_iter().map(|(key, share)| {
+            let mut counters = vec![0; 2 * models.len()];
+            counters[2 * index..][..2].copy_from_slice(&attributed.multiply(share).to_counters());
+            (key, counters)
+        });
+        table.merge(rows.collect());
+    }
+    let (mut rows, mut truncated) = (Vec::new(), false);
+    for (index, &model) in models.iter().enumerate() {
+        let get_credit = |counters: &[i128]| FixedCredit::from_counters(&counters[2 * index..]).round(value_field);
+        let (ranked_rows, is_truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| {
+            let credit = get_credit(counters);
+            (credit != Credit::default() || has_total_row).then_some(credit.conversions.0)
+        });
+        truncated |= is_truncated;
+        rows.extend(ranked_rows.into_iter().map(|row| {
+            let Credit { conversions, value } = get_credit(row.counters);
+            AttributionRow {
+                model,
+                group: row.group,
+                period: name_period(attribution.interval, row.period),
+                conversions,
+                value,
+            }
+        }));
+    }
+    let mut unattributed = all;
+    unattributed += -attributed;
+    Ok(QueryResult::Attribution {
+        rows,
+        truncated,
+        total: all.round(value_field),
+        unattributed: unattributed.round(value_field),
+    })
+}

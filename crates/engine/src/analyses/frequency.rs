@@ -1,0 +1,124 @@
+//! Counts users by their number of events in each group, and the converters among them.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use userseq_model::query::Frequency;
+use userseq_model::{FrequencyRow, Query, QueryResult};
+
+use super::grow_to;
+use crate::control::get_heap_bytes;
+use crate::group_table::GroupTable;
+use crate::scan::{Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
+
+const EVENTS: usize = 0;
+const CONVERSION: usize = 1;
+
+pub(crate) fn describe_reads(query: &Query, frequency: &Frequency) -> Reads {
+    let matchers = std::iter::once(&frequency.events).chain(&frequency.conversion);
+    Reads {
+        selections: matchers.map(|matcher| Selection::new(matcher, query.range.clone())).collect(),
+        ..Reads::default()
+    }
+}
+
+/// A group's counters are its events, its other users by frequency, and its converters by frequency.
+fn count_counters(max_frequency: usize) -> usize {
+    1 + 2 * max_frequency
+}
+
+#[derive(Clone)]
+pub(crate) struct FrequencyScanner {
+    plan: Arc<Plan>,
+    max_frequency: usize,
+    has_conversion: bool,
+    grouper: Grouper,
+    counters: Vec<u64>,
+    /// Per group: the events of the current user.
+    frequencies: Vec<u32>,
+    /// The groups in which the current user has events. Entries from `user_group_count` on are unused.
+    user_groups: Vec<u32>,
+    user_group_count: usize,
+}
+
+impl FrequencyScanner {
+    pub fn new(plan: &Arc<Plan>, frequency: &Frequency) -> Self {
+        Self {
+            plan: plan.clone(),
+            max_frequency: frequency.max_frequency,
+            has_conversion: frequency.conversion.is_some(),
+            grouper: Grouper::for_breakdown(plan, count_counters(frequency.max_frequency) * size_of::<u64>()),
+            counters: Vec::new(),
+            frequencies: Vec::new(),
+            user_groups: Vec::new(),
+            user_group_count: 0,
+        }
+    }
+
+    fn add_chunk(&mut self, chunk: &Chunk) {
+        let groups = self.grouper.read_groups(chunk);
+        let frequencies = grow_to(&mut self.frequencies, groups.group_count);
+        let (user_groups, mut group_count) =
+            (grow_to(&mut self.user_groups, groups.group_count + 1), self.user_group_count);
+        groups.for_each_counted(|group, event_count| {
+            user_groups[group_count] = group as u32;
+            group_count += usize::from(frequencies[group] == 0);
+            frequencies[group] += event_count as u32;
+        });
+        self.user_group_count = group_count;
+    }
+}
+
+impl Scanner for FrequencyScanner {
+    type Output = GroupSums;
+
+    fn prefetch(&self, user: User) {
+        user.get_series(EVENTS).prefetch_stream(&self.plan.range, false);
+    }
+
+    fn scan_user(&mut self, user: User) {
+        let range = self.plan.range.clone();
+        let conversion = self.has_conversion.then(|| user.get_series(CONVERSION).find_first(range.clone())).flatten();
+        for piece in user.get_series(EVENTS).pieces {
+            let end =
+                conversion.map_or_else(|| piece.seek(range.end), |event| piece.seek_event(&event, Ordering::is_lt));
+            piece.for_each_chunk(piece.seek(range.start)..end.min(piece.rows().end), |chunk| self.add_chunk(chunk));
+        }
+        let (width, offset) =
+            (count_counters(self.max_frequency), usize::from(conversion.is_some()) * self.max_frequency);
+        let counters = grow_to(&mut self.counters, self.frequencies.len() * width);
+        for &group in &self.user_groups[..std::mem::take(&mut self.user_group_count)] {
+            let frequency = std::mem::take(&mut self.frequencies[group as usize]) as usize;
+            counters[group as usize * width] += frequency as u64;
+            counters[group as usize * width + offset + frequency.min(self.max_frequency)] += 1;
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.grouper.memory_bytes()
+            + get_heap_bytes(&self.counters)
+            + get_heap_bytes(&self.frequencies)
+            + get_heap_bytes(&self.user_groups)
+    }
+
+    fn finish(self, output: &mut GroupSums) {
+        self.grouper.add_rows_to_sums(&self.counters, count_counters(self.max_frequency), output);
+    }
+}
+
+pub(crate) fn build_result(query: &Query, frequency: &Frequency, mut table: GroupTable) -> QueryResult {
+    let max_frequency = frequency.max_frequency;
+    if query.breakdown.is_empty() {
+        table.ensure_total_row(count_counters(max_frequency));
+    }
+    let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[1..].iter().sum()));
+    let rows = rows.into_iter().map(|row| {
+        let get_count = |index: usize| row.counters.get(index).map_or(0, |count| *count as u64);
+        let converters: Vec<u64> = (1..=max_frequency).map(|index| get_count(max_frequency + index)).collect();
+        let users: Vec<u64> =
+            (1..).zip(&converters).map(|(index, converter_count)| get_count(index) + converter_count).collect();
+        let converters = frequency.conversion.as_ref().map(|_| converters);
+        FrequencyRow { group: row.group, reach: users.iter().sum(), events: get_count(0), users, converters }
+    });
+    QueryResult::Frequency { rows: rows.collect(), truncated }
+}
