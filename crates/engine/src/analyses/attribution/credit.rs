@@ -19,7 +19,7 @@ const MAX_VALUE_SUM: i128 = 1 << (126 - FRACTION_BITS[1]);
 const MANTISSA_BITS: i32 = 50;
 
 /// A number of conversions and their value.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct FixedCredit([i128; 2]);
 
 /// A number of conversions and their value, before rounding to fixed point.
@@ -98,10 +98,10 @@ impl CreditTable {
         grow_to(&mut self.0, group + 1)[group] += credit;
     }
 
-    /// Adds `rate` to each of `groups`, which are below `group_count`.
+    /// Adds `credit` to each of `groups`, which are below `group_count`.
     #[inline]
-    pub fn add_equal(&mut self, groups: &[u32], group_count: usize, rate: Rate) {
-        let (credits, credit) = (grow_to(&mut self.0, group_count), FixedCredit::from_rate(rate));
+    pub fn add_equal(&mut self, groups: &[u32], group_count: usize, credit: FixedCredit) {
+        let credits = grow_to(&mut self.0, group_count);
         groups.iter().for_each(|group| credits[*group as usize] += credit);
     }
 

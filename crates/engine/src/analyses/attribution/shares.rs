@@ -7,6 +7,7 @@
 use userseq_model::DECIMAL_SCALE;
 use userseq_model::query::{Attribution, AttributionModel};
 
+use super::super::grow_to;
 use super::credit::{CreditTable, FixedCredit, Rate};
 use super::decay::{Decay, SlidingSum, Weighted};
 use super::tier::Batch;
@@ -29,6 +30,8 @@ pub(super) struct Shares {
     rates: Vec<Option<Weighted>>,
     /// Per segment of one class.
     segment_rates: Vec<Rate>,
+    /// Per segment of one class: what each touch receives from the conversions at its own time.
+    tied_credits: Vec<FixedCredit>,
     sliding_sum: SlidingSum,
 }
 
@@ -44,6 +47,7 @@ impl Shares {
             time_decay: has_model(AttributionModel::TimeDecay).then(|| Decay::from_half_life(attribution.half_life)),
             rates: Vec::new(),
             segment_rates: Vec::new(),
+            tied_credits: Vec::new(),
             sliding_sum: SlidingSum::default(),
         }
     }
@@ -92,13 +96,13 @@ impl Shares {
         }
         for class_index in 0..batch.tier.lookbacks.len() {
             self.sum_earlier_rates(decay.unwrap_or(Decay::NONE), class_index);
-            self.add_tied_rates(class_index, batch, grouper, table);
+            self.credit_tied_touches(class_index, batch, grouper, table);
             let ClassTouches { spans, groups, weights, .. } = &self.classes[class_index];
             for Span { segment, touches } in spans {
                 let (groups, rate) = (&groups[touches.clone()], self.segment_rates[*segment]);
                 match decay {
                     Some(_) => table.add_weighted(groups, grouper.group_count(), &weights[touches.clone()], rate),
-                    None => table.add_equal(groups, grouper.group_count(), rate),
+                    None => table.add_equal(groups, grouper.group_count(), FixedCredit::from_rate(rate)),
                 }
             }
         }
@@ -156,20 +160,29 @@ impl Shares {
         self.segment_rates.splice(.., rates);
     }
 
-    /// Adds to `segment_rates` the rates of the conversions at each segment's own time.
-    fn add_tied_rates(&mut self, class_index: usize, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) {
+    /// Credits the touches at each conversion's own time, which all weigh 1. Fixed point lets the share of a
+    /// conversion that is among them be taken back exactly.
+    fn credit_tied_touches(
+        &mut self,
+        class_index: usize,
+        batch: Batch,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) {
+        let ClassTouches { segments, spans, groups, .. } = &self.classes[class_index];
+        self.tied_credits.clear();
         for (index, conversion) in batch.conversions.iter().enumerate() {
             let tied = self.find_tied_touches(class_index, batch, index);
-            let (Some((segment, touch_count)), Some(Weighted { amounts, .. })) = (tied, self.rates[index]) else {
-                continue;
-            };
-            self.segment_rates[segment] = [0, 1].map(|index| self.segment_rates[segment][index] + amounts[index]);
-            if touch_count < self.classes[class_index].segments[segment].touch_count {
-                // The conversion is in the segment, but does not serve itself.
-                table.add(
-                    grouper.get_group(&batch.get_event(conversion)),
-                    FixedCredit::from_rate(amounts.map(|amount| -amount)),
-                );
+            let (Some((segment, touch_count)), Some(rate)) = (tied, self.rates[index]) else { continue };
+            let credit = FixedCredit::from_rate(rate.amounts);
+            grow_to(&mut self.tied_credits, segment + 1)[segment] += credit;
+            if touch_count < segments[segment].touch_count {
+                table.add(grouper.get_group(&batch.get_event(conversion)), -credit);
+            }
+        }
+        for Span { segment, touches } in spans.iter().take_while(|_| !self.tied_credits.is_empty()) {
+            if let Some(credit) = self.tied_credits.get(*segment).filter(|credit| **credit != FixedCredit::default()) {
+                table.add_equal(&groups[touches.clone()], grouper.group_count(), *credit);
             }
         }
     }
@@ -178,6 +191,7 @@ impl Shares {
         self.classes.iter().map(ClassTouches::memory_bytes).sum::<usize>()
             + get_heap_bytes(&self.rates)
             + get_heap_bytes(&self.segment_rates)
+            + get_heap_bytes(&self.tied_credits)
             + self.sliding_sum.memory_bytes()
     }
 }
