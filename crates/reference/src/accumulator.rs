@@ -1,32 +1,27 @@
 //! Runs one query over any number of disjoint sets of users.
 
 use userseq_model::query::{Analysis, Sample};
-use userseq_model::{Query, QueryResult, Timestamp};
+use userseq_model::{Query, QueryResult, Result, Timestamp};
 
+use crate::attribution::Credits;
 use crate::event::EventRef;
 use crate::lookups::Listing;
 use crate::matcher::passes_user_filters;
 use crate::table::Table;
-use crate::{Dataset, attribution, count, funnel, paths, retention};
+use crate::{Dataset, count, frequency, funnel, paths, retention};
 
 /// The aggregate of one query over the users added so far. The order of additions and merges changes nothing.
 pub struct Accumulator<'a> {
     query: &'a Query,
-    /// The rows of the result; for attribution, the totals.
     table: Table,
-    /// For attribution, the rows of each model.
-    model_tables: Vec<Table>,
+    credits: Credits,
     listing: Listing,
 }
 
 impl<'a> Accumulator<'a> {
     /// Starts `query` with no users.
     pub fn new(query: &'a Query) -> Self {
-        let model_tables = match &query.analysis {
-            Analysis::Attribution(analysis) => analysis.models.iter().map(|_| Table::default()).collect(),
-            _ => Vec::new(),
-        };
-        Self { query, table: Table::default(), model_tables, listing: Listing::default() }
+        Self { query, table: Table::default(), credits: Credits::default(), listing: Listing::default() }
     }
 
     /// Adds the users of `dataset` at `snapshot`. The dataset must hold every commit's rows for each of its users,
@@ -41,13 +36,14 @@ impl<'a> Accumulator<'a> {
     }
 
     fn add_user(&mut self, events: &[EventRef]) {
-        let Self { query, table, model_tables, listing } = self;
+        let Self { query, table, credits, listing } = self;
         match &query.analysis {
             Analysis::Count(analysis) => count::add_user(query, analysis, events, table),
             Analysis::Funnel(analysis) => funnel::add_user(query, analysis, events, table),
             Analysis::Retention(analysis) => retention::add_user(query, analysis, events, table),
             Analysis::Paths(analysis) => paths::add_user(query, analysis, events, table),
-            Analysis::Attribution(analysis) => attribution::add_user(query, analysis, events, table, model_tables),
+            Analysis::Attribution(analysis) => credits.add_user(query, analysis, events),
+            Analysis::Frequency(analysis) => frequency::add_user(query, analysis, events, table),
             Analysis::Users(analysis) => listing.add_counted_user(query, &analysis.events, events),
             Analysis::Timeline(analysis) => listing.add_timeline(query, analysis, events),
         }
@@ -57,7 +53,7 @@ impl<'a> Accumulator<'a> {
     fn sample_user(&mut self, sample: &Sample, events: &[EventRef]) {
         let mut accumulator = Self::new(self.query);
         accumulator.add_user(events);
-        if sample.is_positive_in(&accumulator.finish_analysis(0)) == Ok(true) {
+        if accumulator.finish_analysis(0).and_then(|result| sample.is_positive_in(&result)) == Ok(true) {
             self.listing.add_sampled_user(events);
         }
     }
@@ -66,29 +62,28 @@ impl<'a> Accumulator<'a> {
     pub fn merge(&mut self, other: Self) {
         self.table.merge(other.table);
         self.listing.merge(other.listing);
-        for (table, other_table) in self.model_tables.iter_mut().zip(other.model_tables) {
-            table.merge(other_table);
-        }
+        self.credits.merge(other.credits);
     }
 
     /// Returns the result. `watermark` only decides which retention periods are complete.
-    pub fn finish(self, watermark: Timestamp) -> QueryResult {
+    pub fn finish(self, watermark: Timestamp) -> Result<QueryResult> {
         match &self.query.sample {
-            Some(sample) => self.listing.finish_users(sample.limit),
+            Some(sample) => Ok(self.listing.finish_users(sample.limit)),
             None => self.finish_analysis(watermark),
         }
     }
 
-    fn finish_analysis(self, watermark: Timestamp) -> QueryResult {
-        let Self { query, table, model_tables, listing } = self;
-        match &query.analysis {
+    fn finish_analysis(self, watermark: Timestamp) -> Result<QueryResult> {
+        let Self { query, table, credits, listing } = self;
+        Ok(match &query.analysis {
             Analysis::Users(_) => listing.finish_users(query.limit),
             Analysis::Timeline(analysis) => listing.finish_timeline(analysis, query.limit),
             Analysis::Count(analysis) => count::finish(query, analysis, table),
             Analysis::Funnel(analysis) => funnel::finish(query, analysis, table),
             Analysis::Retention(analysis) => retention::finish(query, analysis, table, watermark),
             Analysis::Paths(_) => paths::finish(query, table),
-            Analysis::Attribution(analysis) => attribution::finish(query, analysis, table, model_tables),
-        }
+            Analysis::Attribution(analysis) => credits.finish(query, analysis)?,
+            Analysis::Frequency(analysis) => frequency::finish(query, analysis, table),
+        })
     }
 }

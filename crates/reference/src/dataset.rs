@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use userseq_model::{Event, EventBatch, Id, Query, QueryResult, Schema, Timestamp};
+use userseq_model::{Event, EventBatch, Id, Query, QueryResult, Result, Schema, Timestamp};
 
 use crate::Accumulator;
 use crate::event::EventRef;
@@ -74,7 +74,7 @@ impl<'a> Dataset<'a> {
     }
 
     /// Answers `query` over the commits whose sequence is at most `snapshot`.
-    pub fn run_query(&self, query: &Query, snapshot: u64, watermark: Timestamp) -> QueryResult {
+    pub fn run_query(&self, query: &Query, snapshot: u64, watermark: Timestamp) -> Result<QueryResult> {
         let mut accumulator = Accumulator::new(query);
         accumulator.add_users(self, snapshot);
         accumulator.finish(watermark)

@@ -13,6 +13,7 @@ mod calendar;
 mod count;
 mod dataset;
 mod event;
+mod frequency;
 mod funnel;
 mod lookups;
 mod matcher;

@@ -17,14 +17,21 @@ pub fn add_user(query: &Query, paths: &Paths, events: &[EventRef], table: &mut T
         Direction::Backward => Box::new(events[..anchor_index].iter().rev()),
     };
     let mut path = vec![get_label(paths, anchor)];
-    for &event in neighbours.filter(|event| is_match(&paths.events, **event)) {
-        if path.len() > paths.depth || (event.timestamp - anchor.timestamp).abs() > paths.window {
+    let is_end = |event: EventRef| paths.end.as_ref().is_some_and(|end| is_match(end, event));
+    let mut previous = anchor;
+    for &event in neighbours.filter(|event| is_match(&paths.events, **event) || is_end(**event)) {
+        let is_idle = paths.idle_gap.is_some_and(|gap| (event.timestamp - previous.timestamp).abs() > gap);
+        if path.len() > paths.depth || is_idle || (event.timestamp - anchor.timestamp).abs() > paths.window {
             break;
         }
         let label = get_label(paths, event);
         if !paths.collapse_repeats || path.last() != Some(&label) {
             path.push(label);
         }
+        if is_end(event) {
+            break;
+        }
+        previous = event;
     }
     table.add(RowKey { group: path, period: None }, &[1]);
 }

@@ -20,7 +20,10 @@ pub fn add_user(query: &Query, retention: &Retention, events: &[EventRef], table
         if index == start_index || event.timestamp < start.timestamp || !is_match(&retention.returning, event) {
             continue;
         }
-        let period_index = calendar.count_periods(cohort, calendar.find_period(event.timestamp));
+        let period_index = match retention.rolling_period {
+            Some(length) => ((event.timestamp - start.timestamp) / length) as usize,
+            None => calendar.count_periods(cohort, calendar.find_period(event.timestamp)),
+        };
         match retention.mode {
             RetentionMode::On if period_index <= retention.periods => has_returned[period_index] = 1,
             RetentionMode::On => {}
@@ -35,8 +38,11 @@ pub fn finish(query: &Query, retention: &Retention, table: Table, watermark: Tim
     let calendar = Calendar { timezone: &query.timezone, interval: retention.interval };
     let (rows, truncated) = table.select_rows(query.limit, |RowKey { group, period }, counters| {
         let cohort = period.expect("a retention row has a cohort");
-        let period_ends =
-            (0..=retention.periods).map(|index| calendar.get_start(calendar.add_periods(cohort, index + 1)));
+        let get_end = |index: usize| calendar.get_start(calendar.add_periods(cohort, index + 1));
+        let period_ends = (0..=retention.periods).map(|index| match retention.rolling_period {
+            Some(length) => get_end(0) + (index as i64 + 1) * length,
+            None => get_end(index),
+        });
         RetentionRow {
             group,
             cohort,

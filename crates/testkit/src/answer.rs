@@ -14,15 +14,20 @@ pub fn check_result(query: &Query, expected: &QueryResult, actual: &QueryResult)
         return Ok(());
     };
     let get_model_index = |row: &AttributionRow| attribution.models.iter().position(|model| *model == row.model);
+    let groups: Vec<&[AttributionRow]> =
+        rows.chunk_by(|left, right| (left.model, &left.group) == (right.model, &right.group)).collect();
+    let sum_conversions = |rows: &[AttributionRow]| rows.iter().map(|row| row.conversions.0).sum::<i128>();
     ensure!(
-        rows.is_sorted_by_key(|row| (get_model_index(row), -row.conversions.0)),
-        "rows are not ordered by model and then by conversions: {rows:?}"
+        groups.is_sorted_by_key(|rows| (get_model_index(&rows[0]), -sum_conversions(rows)))
+            && groups.iter().all(|rows| rows.is_sorted_by_key(|row| row.period)),
+        "rows are not ordered by model, then by their group's conversions, then by period: {rows:?}"
     );
     for model in &attribution.models {
         let model_rows: Vec<&AttributionRow> = rows.iter().filter(|row| row.model == *model).collect();
-        let row_count = model_rows.len();
-        ensure!(row_count <= query.limit, "{model:?} has {row_count} rows, above limit {}", query.limit);
-        ensure!(row_count == 1 || !query.breakdown.is_empty(), "{model:?} has {row_count} rows without a breakdown");
+        let group_count = groups.iter().filter(|rows| rows[0].model == *model).count();
+        ensure!(group_count <= query.limit, "{model:?} has {group_count} groups, above limit {}", query.limit);
+        let is_split = !query.breakdown.is_empty() || attribution.interval.is_some();
+        ensure!(is_split || model_rows.len() == 1, "{model:?} has {} rows without a breakdown", model_rows.len());
         ensure!(
             *truncated || is_credit_conserved(&model_rows, *unattributed, *total),
             "the rows of {model:?} plus {unattributed:?} do not add up to {total:?}: {model_rows:?}"

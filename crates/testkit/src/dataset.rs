@@ -36,6 +36,6 @@ impl TestDataset for ReferenceDataset {
 
     fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
         let query = Query::parse(json, schema)?;
-        Ok((Dataset::replay(schema, &self.commits).run_query(&query, LATEST_SNAPSHOT, watermark), watermark))
+        Ok((Dataset::replay(schema, &self.commits).run_query(&query, LATEST_SNAPSHOT, watermark)?, watermark))
     }
 }

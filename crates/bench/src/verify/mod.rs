@@ -87,7 +87,7 @@ pub fn verify_run(generator: &Generator, evidence: &Evidence, progress: &Progres
     let mut mismatches: Vec<String> = count_mismatches.collect();
     for (accumulator, ParsedAnswer { query_json, response, .. }) in expectations.accumulators.into_iter().zip(&answers)
     {
-        if let Err(difference) = compare_results(&accumulator.finish(response.watermark), &response.result) {
+        if let Err(difference) = compare_results(&accumulator.finish(response.watermark)?, &response.result) {
             mismatches.push(format!("query {query_json} at snapshot {}: {difference}", response.snapshot));
         }
     }

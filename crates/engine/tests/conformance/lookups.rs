@@ -36,7 +36,12 @@ impl LookupDataset {
     /// Samples a random number of `result`.
     fn check_sample(&mut self, schema: &Schema, mut query: Value, result: &Value) -> Result<()> {
         let Some(row) = result["rows"].as_array().context("no rows")?.choose(&mut self.random) else { return Ok(()) };
+        // The engines may round a tiny share to zero differently, and `markov` credits no single user.
+        let is_row_sampled = row["model"] != "time_decay" && row["model"] != "markov";
+        let other_counts = ["/reach", "/converters/0", "/time_to_convert/buckets/0/users"];
+        let other_count = other_counts.choose(&mut self.random).and_then(|cell| Some((cell, row.pointer(cell)?)));
         let (mut sample, number) = match &row["users"] {
+            _ if let Some((cell, count)) = other_count => (json!({"cell": cell}), count.as_u64()),
             Value::Array(counts) => {
                 let index = self.random.random_range(0..counts.len());
                 let get_count = |index: usize| counts.get(index).and_then(Value::as_u64);
@@ -47,11 +52,10 @@ impl LookupDataset {
                 }
             }
             Value::Number(count) => (json!({"cell": "/users"}), count.as_u64()),
-            // The engines may round a tiny share to zero differently.
-            _ if row["model"] == "time_decay" => (json!({"cell": "/unattributed/conversions"}), None),
+            _ if !is_row_sampled => (json!({"cell": "/unattributed/conversions"}), None),
             _ => (json!({"cell": "/conversions"}), None),
         };
-        if row["model"] != "time_decay" {
+        if is_row_sampled {
             sample["rows"] = json!([select_fields(row, &["group", "period", "cohort", "path", "model"])]);
         }
         let limit = pick(&mut self.random, &[1, 3, 1_000]);
@@ -135,5 +139,9 @@ fn invalid_samples_name_their_field() -> Result<()> {
         let message = format!("{:#}", dataset.run_query(&schema, &query, 0).expect_err("the sample is invalid"));
         assert!(message.contains(expected), "{message}");
     }
+    let query = json!({"type": "attribution", "conversion": {}, "touches": [{}], "breakdown": ["event_type"],
+                       "models": ["linear", "markov"], "sample": {"rows": [{}], "cell": "/conversions"}});
+    let error = dataset.run_query(&schema, &query.to_string(), 0).expect_err("the rows include those of markov");
+    assert!(format!("{error:#}").contains("sample.rows: model markov"), "{error:#}");
     Ok(())
 }

@@ -122,12 +122,15 @@ pub(super) fn read_timeline(fields: &mut Fields) -> Result<Timeline> {
 }
 
 /// Takes the field `sample`, unless `analysis` is itself a lookup.
-pub(super) fn take_sample(fields: &mut Fields, analysis: &Analysis) -> Result<Option<Sample>> {
+pub(super) fn take_sample(fields: &mut Fields, analysis: &mut Analysis) -> Result<Option<Sample>> {
     if matches!(analysis, Analysis::Users(_) | Analysis::Timeline(_)) {
         return Ok(None);
     }
     fields.take_object("sample", |fields| {
         let rows = fields.take_objects("rows", 0..=MAX_ROW_KEYS, read_row_key)?;
+        if let Analysis::Attribution(attribution) = analysis {
+            remove_markov_model(fields, &rows, &mut attribution.models)?;
+        }
         Ok(Sample {
             limit: fields.take_integer("limit", 1..=MAX_SAMPLE_LIMIT)?.unwrap_or(DEFAULT_SAMPLE_LIMIT),
             rows: Some(rows).filter(|rows| !rows.is_empty()),
@@ -135,6 +138,16 @@ pub(super) fn take_sample(fields: &mut Fields, analysis: &Analysis) -> Result<Op
             cell: fields.require("cell", take_pointer)?,
         })
     })
+}
+
+/// The credit of `markov` is not a sum over users, so none of its rows may be selected, and it need not be computed.
+fn remove_markov_model(fields: &Fields, rows: &[RowKey], models: &mut Vec<AttributionModel>) -> Result<()> {
+    let Some(index) = models.iter().position(|model| *model == AttributionModel::Markov) else { return Ok(()) };
+    if rows.iter().any(|row| row.model.is_none_or(|model| model == AttributionModel::Markov)) {
+        return Err(fields.reject("rows", "model markov credits no single user; select the rows of another model"));
+    }
+    models.remove(index);
+    Ok(())
 }
 
 fn read_row_key(fields: &mut Fields) -> Result<RowKey> {
@@ -147,10 +160,10 @@ fn read_row_key(fields: &mut Fields) -> Result<RowKey> {
     })
 }
 
-/// Amounts can be negative, so one user's could hide another's in the sum over a set of users.
+/// Amounts can be negative, so one user's could hide another's in the sum over a set of users. Durations are no sums.
 fn take_pointer(fields: &mut Fields, name: &'static str) -> Result<Option<String>> {
     match fields.take::<String>(name)? {
-        Some(pointer) if pointer.ends_with("/sum") || pointer.ends_with("/value") => {
+        Some(pointer) if ["/sum", "/value", "_seconds"].iter().any(|suffix| pointer.ends_with(suffix)) => {
             let message = format!("expected a count of users, events or conversions, found the amount {pointer:?}");
             Err(fields.reject(name, message))
         }

@@ -69,7 +69,7 @@ fn read_query(fields: &mut Fields) -> Result<Query> {
         },
         breakdown,
     };
-    if let Some(sample) = take_sample(fields, &query.analysis)? {
+    if let Some(sample) = take_sample(fields, &mut query.analysis)? {
         // The rank of a row depends on the users who are scanned, so no row may be cut.
         (query.sample, query.limit) = (Some(sample), MAX_LIMIT);
     }

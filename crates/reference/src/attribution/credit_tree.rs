@@ -3,6 +3,7 @@
 //! Credit is deposited on the few nodes that tile the ranges, and pushed down to the touches once at the end. Weights
 //! are only added and are relative to the latest touch of their node, so nothing cancels or becomes NaN.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
@@ -12,24 +13,21 @@ struct Node {
     latest_timestamp: Timestamp,
     /// The total weight of the node's touches, where a touch at `latest_timestamp` weighs 1.
     weight: f64,
-    credit: [f64; 2],
 }
 
 /// Node `i` has the children `2i` and `2i + 1`, and the second half of the nodes are the touches.
 pub struct CreditTree {
     nodes: Vec<Node>,
+    /// The credit deposited on each node.
+    credits: BTreeMap<usize, [f64; 2]>,
     half_life: f64,
 }
 
 impl CreditTree {
     /// Creates a tree over touches at `timestamps`. An infinite `half_life` weighs them equally.
     pub fn new(timestamps: &[Timestamp], half_life: f64) -> Self {
-        let mut tree = Self { nodes: vec![Node::default(); timestamps.len()], half_life };
-        tree.nodes.extend(timestamps.iter().map(|&latest_timestamp| Node {
-            latest_timestamp,
-            weight: 1.0,
-            credit: [0.0; 2],
-        }));
+        let mut tree = Self { nodes: vec![Node::default(); timestamps.len()], credits: BTreeMap::new(), half_life };
+        tree.nodes.extend(timestamps.iter().map(|&latest_timestamp| Node { latest_timestamp, weight: 1.0 }));
         for parent in (1..timestamps.len()).rev() {
             tree.nodes[parent] = tree.combine_nodes(&[2 * parent, 2 * parent + 1]);
         }
@@ -51,13 +49,14 @@ impl CreditTree {
         self.deposit_credit(&indexes, credit.map(|counter| counter as f64));
     }
 
-    /// Returns the credit of each touch.
-    pub fn into_touch_credits(mut self) -> impl Iterator<Item = [i128; 2]> {
-        let touch_count = self.nodes.len() / 2;
-        for parent in 1..touch_count {
-            self.deposit_credit(&[2 * parent, 2 * parent + 1], self.nodes[parent].credit);
+    /// Removes all credit, and calls `add_credit` with that of each touch.
+    pub fn drain_credit(&mut self, mut add_credit: impl FnMut(usize, [i128; 2])) {
+        while let Some((index, credit)) = self.credits.pop_first() {
+            match index.checked_sub(self.nodes.len() / 2) {
+                Some(touch) => add_credit(touch, credit.map(|counter| counter.round() as i128)),
+                None => self.deposit_credit(&[2 * index, 2 * index + 1], credit),
+            }
         }
-        self.nodes.into_iter().skip(touch_count).map(|node| node.credit.map(|counter| counter.round() as i128))
     }
 
     /// Returns the weight of the node `index` where a touch at `timestamp` weighs 1.
@@ -70,14 +69,14 @@ impl CreditTree {
         let latest_timestamp =
             indexes.iter().map(|index| self.nodes[*index].latest_timestamp).max().unwrap_or_default();
         let weight = indexes.iter().map(|index| self.get_weight(*index, latest_timestamp)).sum();
-        Node { latest_timestamp, weight, credit: [0.0; 2] }
+        Node { latest_timestamp, weight }
     }
 
     fn deposit_credit(&mut self, indexes: &[usize], credit: [f64; 2]) {
         let total = self.combine_nodes(indexes);
         for &index in indexes {
             let share = self.get_weight(index, total.latest_timestamp) / total.weight;
-            for (counter, increment) in self.nodes[index].credit.iter_mut().zip(credit) {
+            for (counter, increment) in self.credits.entry(index).or_default().iter_mut().zip(credit) {
                 *counter += share * increment;
             }
         }

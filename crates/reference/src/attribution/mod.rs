@@ -1,15 +1,23 @@
 //! The `attribution` analysis. The counters of a row are conversions and value, in units of 10^-14.
 
 mod credit_tree;
+mod journeys;
+mod markov;
+mod shapley;
+mod shares;
 mod touches;
 
-use userseq_model::query::{Attribution, AttributionModel};
-use userseq_model::{Amount, AttributionRow, Credit, Query, QueryResult, Value};
+use std::collections::BTreeMap;
 
-use self::credit_tree::CreditTree;
-use self::touches::{TouchList, TouchSet};
+use jiff::civil::Date;
+use userseq_model::query::{Attribution, AttributionModel};
+use userseq_model::{Amount, AttributionRow, Credit, Query, QueryResult, Result, Value};
+
+use self::journeys::Journey;
+use self::markov::Transitions;
+use self::touches::{TouchList, get_match_value, split_touches};
 use crate::event::EventRef;
-use crate::matcher::is_match;
+use crate::matcher::{is_match, is_match_in_range};
 use crate::table::{RowKey, Table};
 
 /// Counters are finer than an [`Amount`], so that the rounding errors of a bot's touches stay negligible. They
@@ -17,98 +25,139 @@ use crate::table::{RowKey, Table};
 const UNITS_PER_AMOUNT_UNIT: i128 = 100_000;
 const UNITS_PER_ONE: i128 = Amount::SCALE * UNITS_PER_AMOUNT_UNIT;
 
-/// The row of the totals table that sums the conversions with touches, or those without.
-fn get_totals_key(is_attributed: bool) -> RowKey {
-    RowKey { group: vec![Value::Boolean(is_attributed)], period: None }
+type JourneysByPeriod = BTreeMap<Option<Date>, Vec<Journey>>;
+
+/// The aggregate of an attribution.
+#[derive(Default)]
+pub struct Credits {
+    /// The sum of the conversions that have touches.
+    attributed: [i128; 2],
+    unattributed: [i128; 2],
+    model_tables: BTreeMap<AttributionModel, Table>,
+    transitions: Transitions,
 }
 
-pub fn add_user(
+fn add_counters(sum: &mut [i128; 2], increment: [i128; 2]) {
+    *sum = [sum[0] + increment[0], sum[1] + increment[1]];
+}
+
+impl Credits {
+    pub fn add_user(&mut self, query: &Query, attribution: &Attribution, events: &[EventRef]) {
+        if attribution.models.contains(&AttributionModel::Markov) {
+            self.transitions.add_lost_journey(query, iter_unconverted_touches(query, attribution, events));
+        }
+        let conversion_indexes: Vec<usize> =
+            (0..events.len()).filter(|index| is_match(&attribution.conversion, events[*index])).collect();
+        if conversion_indexes.is_empty() {
+            return;
+        }
+        let touch_lists = split_touches(attribution, events);
+        // By match value and the index of the touch list.
+        let mut journeys: BTreeMap<(&Value, usize), JourneysByPeriod> = BTreeMap::new();
+        for (position, &index) in conversion_indexes.iter().enumerate() {
+            let conversion = events[index];
+            if !query.range.contains(&conversion.timestamp) {
+                continue;
+            }
+            let previous_index = conversion_indexes[..position].last().filter(|_| attribution.reset_on_conversion);
+            let reset_at = previous_index.map(|index| events[*index].timestamp);
+            let credit = [UNITS_PER_ONE, conversion.get_amount(attribution.value.as_ref()).0 * UNITS_PER_AMOUNT_UNIT];
+            let found = get_match_value(attribution, conversion).and_then(|value| {
+                let (value, lists) = touch_lists.get_key_value(&value)?;
+                let mut touch_sets = lists.iter().map(|list| list.find_touches(index, reset_at)).enumerate();
+                Some((value, touch_sets.find(|(_, touches)| !touches.is_empty())?))
+            });
+            add_counters(if found.is_some() { &mut self.attributed } else { &mut self.unattributed }, credit);
+            if let Some((value, (list_index, touches))) = found {
+                let period = RowKey::from_event(query, attribution.interval, conversion).period;
+                journeys
+                    .entry((value, list_index))
+                    .or_default()
+                    .entry(period)
+                    .or_default()
+                    .push(Journey { touches, credit });
+            }
+        }
+        for ((value, list_index), journeys) in journeys {
+            self.add_journeys(query, attribution, &touch_lists[value][list_index], &journeys);
+        }
+    }
+
+    fn add_journeys(
+        &mut self,
+        query: &Query,
+        attribution: &Attribution,
+        touches: &TouchList,
+        journeys_by_period: &JourneysByPeriod,
+    ) {
+        let get_group = |touch: usize| touches.get_event(touch).get_group(&query.breakdown);
+        for &model in &attribution.models {
+            let table = self.model_tables.entry(model).or_default();
+            let mut tree = shares::create_tree(attribution, model, touches);
+            for (&period, journeys) in journeys_by_period {
+                let add_credit =
+                    |touch, credit: [i128; 2]| table.add(RowKey { group: get_group(touch), period }, &credit);
+                match model {
+                    AttributionModel::Markov => self.transitions.add_converting_journeys(query, touches, journeys),
+                    AttributionModel::Shapley => shapley::share_among_groups(journeys, get_group, add_credit),
+                    _ => shares::share_among_touches(attribution, model, touches, &mut tree, journeys, add_credit),
+                }
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        add_counters(&mut self.attributed, other.attributed);
+        add_counters(&mut self.unattributed, other.unattributed);
+        for (model, table) in other.model_tables {
+            self.model_tables.entry(model).or_default().merge(table);
+        }
+        self.transitions.merge(other.transitions);
+    }
+
+    pub fn finish(mut self, query: &Query, attribution: &Attribution) -> Result<QueryResult> {
+        let effects = self.transitions.compute_removal_effects()?;
+        let total_effect: f64 = effects.iter().map(|(_, effect)| effect).sum();
+        for (group, effect) in effects.into_iter().filter(|(_, effect)| *effect > 0.0) {
+            let credit = self.attributed.map(|counter| (counter as f64 * effect / total_effect).round() as i128);
+            self.model_tables.entry(AttributionModel::Markov).or_default().add(RowKey { group, period: None }, &credit);
+        }
+        let (mut rows, mut truncated) = (Vec::new(), false);
+        for &model in &attribution.models {
+            let mut table = round_counters(self.model_tables.remove(&model).unwrap_or_default());
+            table.add_ungrouped_row(query, attribution.interval, 2);
+            let (model_rows, is_model_truncated) =
+                table.select_rows(query.limit, |RowKey { group, period }, counters| AttributionRow {
+                    model,
+                    group,
+                    period,
+                    conversions: Amount(counters[0]),
+                    value: Amount(counters[1]),
+                });
+            rows.extend(model_rows);
+            truncated |= is_model_truncated;
+        }
+        let mut total = self.attributed;
+        add_counters(&mut total, self.unattributed);
+        let [total, unattributed] = [total, self.unattributed].map(|counters| {
+            let [conversions, value] = counters.map(|counter| Amount(counter / UNITS_PER_AMOUNT_UNIT));
+            Credit { conversions, value }
+        });
+        Ok(QueryResult::Attribution { rows, truncated, total, unattributed })
+    }
+}
+
+/// Iterates over the touches in the range that are later than the last conversion in it.
+fn iter_unconverted_touches<'a>(
     query: &Query,
     attribution: &Attribution,
-    events: &[EventRef],
-    totals: &mut Table,
-    model_tables: &mut [Table],
-) {
-    let conversion_indexes: Vec<usize> =
-        (0..events.len()).filter(|index| is_match(&attribution.conversion, events[*index])).collect();
-    if conversion_indexes.is_empty() {
-        return;
-    }
-    let touches = TouchList::new(attribution, events);
-    let mut journeys = Vec::new();
-    for (position, &index) in conversion_indexes.iter().enumerate() {
-        if query.range.contains(&events[index].timestamp) {
-            let previous_index = conversion_indexes[..position].last().filter(|_| attribution.reset_on_conversion);
-            let touch_set = touches.find_touches(index, previous_index.map(|index| events[*index].timestamp));
-            let credit =
-                [UNITS_PER_ONE, events[index].get_amount(attribution.value.as_ref()).0 * UNITS_PER_AMOUNT_UNIT];
-            totals.add(get_totals_key(!touch_set.is_empty()), &credit);
-            if !touch_set.is_empty() {
-                journeys.push((touch_set, credit));
-            }
-        }
-    }
-    for (&model, table) in attribution.models.iter().zip(model_tables) {
-        share_credit(attribution, model, &touches, &journeys, |touch, credit| {
-            table.add(RowKey { group: touches.get_event(touch).get_group(&query.breakdown), period: None }, &credit);
-        });
-    }
-}
-
-/// Calls `add_credit` with the shares that `model` gives to each touch of `journeys`.
-fn share_credit(
-    attribution: &Attribution,
-    model: AttributionModel,
-    touches: &TouchList,
-    journeys: &[(TouchSet, [i128; 2])],
-    mut add_credit: impl FnMut(usize, [i128; 2]),
-) {
-    let half_life = if model == AttributionModel::TimeDecay { attribution.half_life as f64 } else { f64::INFINITY };
-    let mut tree = CreditTree::new(&touches.list_timestamps(), half_life);
-    for (touch_set, credit) in journeys {
-        let (first, last) = (touches.find_first(touch_set), touches.find_last(touch_set));
-        let take_percent = |percent: i128| credit.map(|counter| counter / 100 * percent);
-        match model {
-            AttributionModel::FirstTouch => add_credit(first, *credit),
-            AttributionModel::LastTouch => add_credit(last, *credit),
-            AttributionModel::Linear | AttributionModel::TimeDecay => tree.spread_credit(touch_set.ranges(), *credit),
-            AttributionModel::PositionBased => {
-                let middle_touches = touch_set.remove_touch(first).remove_touch(last);
-                let end_percent = if middle_touches.is_empty() { 50 } else { 40 };
-                add_credit(first, take_percent(end_percent));
-                add_credit(last, take_percent(end_percent));
-                tree.spread_credit(middle_touches.ranges(), take_percent(100 - 2 * end_percent));
-            }
-        }
-    }
-    for (touch, credit) in tree.into_touch_credits().enumerate().filter(|(_, credit)| *credit != [0, 0]) {
-        add_credit(touch, credit);
-    }
-}
-
-pub fn finish(query: &Query, attribution: &Attribution, totals: Table, model_tables: Vec<Table>) -> QueryResult {
-    let (mut total, mut unattributed) = (Credit::default(), Credit::default());
-    for (key, counters) in round_counters(totals).into_rows() {
-        total.conversions.0 += counters[0];
-        total.value.0 += counters[1];
-        if key == get_totals_key(false) {
-            unattributed = Credit { conversions: Amount(counters[0]), value: Amount(counters[1]) };
-        }
-    }
-    let (mut rows, mut truncated) = (Vec::new(), false);
-    for (&model, table) in attribution.models.iter().zip(model_tables) {
-        let mut table = round_counters(table);
-        table.add_ungrouped_row(query, None, 2);
-        let (model_rows, is_model_truncated) = table.select_rows(query.limit, |key, counters| AttributionRow {
-            model,
-            group: key.group,
-            conversions: Amount(counters[0]),
-            value: Amount(counters[1]),
-        });
-        rows.extend(model_rows);
-        truncated |= is_model_truncated;
-    }
-    QueryResult::Attribution { rows, truncated, total, unattributed }
+    events: &[EventRef<'a>],
+) -> impl Iterator<Item = EventRef<'a>> {
+    let last_conversion = events.iter().rfind(|event| is_match_in_range(query, &attribution.conversion, **event));
+    events.iter().copied().filter(move |event| {
+        last_conversion.is_none_or(|conversion| event.timestamp > conversion.timestamp)
+            && attribution.touches.iter().any(|entry| is_match_in_range(query, &entry.matcher, *event))
+    })
 }
 
 /// Rounds the counters to the units of an [`Amount`], and drops the rows that become zero.

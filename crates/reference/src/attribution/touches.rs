@@ -1,17 +1,20 @@
 //! Finds the touches of a conversion without visiting them.
 //!
-//! The touches of a user are sorted by their longest lookback and then in event order. Those of one conversion are
-//! then one contiguous range per distinct lookback.
+//! The touches of a user are split by match value and priority. Each list is sorted by longest lookback and then in
+//! event order, so the touches of one conversion are one contiguous range per distinct lookback.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use userseq_model::Timestamp;
 use userseq_model::query::Attribution;
+use userseq_model::{Timestamp, Value};
 
 use crate::event::EventRef;
 use crate::matcher::is_match;
 
 /// Indexes into a [`TouchList`], as disjoint non-empty ranges.
+#[derive(Default)]
 pub struct TouchSet(Vec<Range<usize>>);
 
 impl TouchSet {
@@ -23,15 +26,57 @@ impl TouchSet {
         self.0.is_empty()
     }
 
+    pub fn into_touches(self) -> impl Iterator<Item = usize> {
+        self.0.into_iter().flatten()
+    }
+
     /// Returns the set without `touch`.
     pub fn remove_touch(&self, touch: usize) -> Self {
-        let parts =
-            self.0.iter().flat_map(|range| [range.start..range.end.min(touch), range.start.max(touch + 1)..range.end]);
+        self.remove_range(&(touch..touch + 1))
+    }
+
+    /// Returns the set without the touches of `other`.
+    pub fn subtract(&self, other: &Self) -> Self {
+        other.0.iter().fold(Self(self.0.clone()), |rest, range| rest.remove_range(range))
+    }
+
+    fn remove_range(&self, removed: &Range<usize>) -> Self {
+        let parts = self
+            .0
+            .iter()
+            .flat_map(|range| [range.start..range.end.min(removed.start), range.start.max(removed.end)..range.end]);
         Self(parts.filter(|range| !range.is_empty()).collect())
     }
 }
 
-/// The events of a user that match some entry of `touches`.
+/// Returns the value on which `event` is paired with other events; `None` if it is paired with none.
+pub fn get_match_value(attribution: &Attribution, event: EventRef) -> Option<Value> {
+    match &attribution.match_field {
+        Some(field) => Some(event.get_value(field)).filter(|value| *value != Value::Null),
+        None => Some(Value::Null),
+    }
+}
+
+/// Returns the touches among `events` by match value, each in one list per priority, the highest first.
+pub fn split_touches<'a>(attribution: &Attribution, events: &'a [EventRef<'a>]) -> BTreeMap<Value, Vec<TouchList<'a>>> {
+    let mut lookbacks: BTreeMap<(Value, Reverse<i32>), BTreeMap<usize, i64>> = BTreeMap::new();
+    for (index, &event) in events.iter().enumerate() {
+        for entry in attribution.touches.iter().filter(|entry| is_match(&entry.matcher, event)) {
+            if let Some(value) = get_match_value(attribution, event) {
+                let lookback = lookbacks.entry((value, Reverse(entry.priority))).or_default().entry(index).or_default();
+                *lookback = entry.lookback.max(*lookback);
+            }
+        }
+    }
+    let mut lists: BTreeMap<Value, Vec<TouchList>> = BTreeMap::new();
+    for ((value, _), lookbacks) in lookbacks {
+        let touches = lookbacks.into_iter().map(|(index, lookback)| (lookback, index)).collect();
+        lists.entry(value).or_default().push(TouchList::new(events, touches));
+    }
+    lists
+}
+
+/// The events of a user that have one match value and match an entry of `touches` of one priority.
 pub struct TouchList<'a> {
     events: &'a [EventRef<'a>],
     /// The longest lookback of each touch and its index in `events`, sorted.
@@ -41,16 +86,15 @@ pub struct TouchList<'a> {
 }
 
 impl<'a> TouchList<'a> {
-    pub fn new(attribution: &Attribution, events: &'a [EventRef<'a>]) -> Self {
-        let find_lookback = |event: EventRef| {
-            attribution.touches.iter().filter(|touch| is_match(&touch.matcher, event)).map(|touch| touch.lookback).max()
-        };
-        let mut touches: Vec<(i64, usize)> =
-            (0..events.len()).filter_map(|index| Some((find_lookback(events[index])?, index))).collect();
+    fn new(events: &'a [EventRef<'a>], mut touches: Vec<(i64, usize)>) -> Self {
         touches.sort_unstable();
         let mut lookbacks: Vec<i64> = touches.iter().map(|(lookback, _)| *lookback).collect();
         lookbacks.dedup();
         Self { events, touches, lookbacks }
+    }
+
+    pub fn get_event_index(&self, touch: usize) -> usize {
+        self.touches[touch].1
     }
 
     pub fn get_event(&self, touch: usize) -> EventRef<'a> {

@@ -10,7 +10,8 @@ pub struct Matching<'a> {
 }
 
 impl<'a> Matching<'a> {
-    /// Adds a step that accepts `candidates`. Returns whether every step can still have its own event.
+    /// Adds a step that accepts `candidates`. Returns whether it can have its own event while every step that has
+    /// one keeps one.
     pub fn add_step(&mut self, candidates: &'a [usize]) -> bool {
         self.candidates.push(candidates);
         self.assigned_events.push(None);

@@ -1,128 +1,103 @@
-//! The `funnel` analysis. The counters of a row are the users who reach each step.
-//!
-//! A chain of steps is a sequence of runs, each within one timestamp. The search visits timestamps from last to
-//! first and remembers, for chains that begin with step `i` at a later timestamp, the earliest time at which they reach
-//! each further step. That does not depend on the attempt, so every attempt only compares those times with its window.
+//! The `funnel` analysis. The counters of a row are the users who reach each step, then the sum of their times to
+//! convert, then the buckets of those times.
 
+mod adjacent;
+mod any_order;
 mod matching;
+mod sequential;
+mod sliding_minimum;
+mod starts;
 mod tie;
 
 use std::collections::BTreeMap;
-use std::slice;
 
-use userseq_model::query::Funnel;
-use userseq_model::{FunnelRow, Query, QueryResult, Timestamp, Value};
+use userseq_model::query::{Attempts, Funnel, StepOrder};
+use userseq_model::{Amount, DurationBucket, FunnelRow, Query, QueryResult, TimeToConvert, Timestamp, Value};
 
-use self::matching::Matching;
-use self::tie::{Tie, is_held};
 use crate::event::EventRef;
-use crate::matcher::is_match;
+use crate::matcher::is_match_in_range;
 use crate::table::{RowKey, Table, to_user_counts};
 
-/// For each step, the earliest timestamp at which some chain reaches it.
-type Arrivals = Vec<Timestamp>;
-const UNREACHED: Timestamp = Timestamp::MAX;
+/// The best chain of one user in each row.
+#[derive(Default)]
+struct BestChains(BTreeMap<RowKey, Chain>);
 
-pub fn add_user(query: &Query, funnel: &Funnel, events: &[EventRef], table: &mut Table) {
-    let mut search = BackwardSearch { funnel, continuations: vec![BTreeMap::new(); funnel.steps.len()] };
-    let mut depths: BTreeMap<RowKey, usize> = BTreeMap::new();
-    for tied_events in events.chunk_by(|left, right| left.timestamp == right.timestamp).rev() {
-        let tie = Tie::new(funnel, tied_events);
-        if query.range.contains(&tie.timestamp) {
-            for ((_, held_value), attempts) in &tie.attempts {
-                let attempt_depth = search.compute_depth(&tie, attempts[0], held_value);
-                for &index in attempts {
-                    let key = RowKey::from_event(query, funnel.interval, tied_events[index]);
-                    let depth = depths.entry(key).or_default();
-                    *depth = attempt_depth.max(*depth);
-                }
-            }
+/// A valid sequence of events for the first `depth` steps, from the timestamp `start` to the timestamp `end`.
+#[derive(Clone, Copy)]
+struct Chain {
+    depth: usize,
+    start: Timestamp,
+    end: Timestamp,
+}
+
+impl BestChains {
+    /// Keeps the deepest chain of the row `key`, and among those the one that starts first and then ends first.
+    fn add_chain(&mut self, key: RowKey, chain: Chain) {
+        let best = self.0.entry(key).or_insert(chain);
+        if (best.depth, chain.start, chain.end) < (chain.depth, best.start, best.end) {
+            *best = chain;
         }
-        search.move_before(&tie, tied_events);
-    }
-    for (key, depth) in depths {
-        table.add(key, &(0..funnel.steps.len()).map(|step| i128::from(step < depth)).collect::<Vec<_>>());
     }
 }
 
+pub fn add_user(query: &Query, funnel: &Funnel, events: &[EventRef], table: &mut Table) {
+    let mut chains = BestChains::default();
+    match funnel.order {
+        StepOrder::Sequential => sequential::find_chains(query, funnel, events, &mut chains),
+        StepOrder::Adjacent => adjacent::find_chains(query, funnel, events, &mut chains),
+        StepOrder::Any => any_order::find_chains(query, funnel, events, &mut chains),
+    }
+    let step_count = funnel.steps.len();
+    for (key, chain) in chains.0.into_iter().filter(|(_, chain)| chain.depth > funnel.breakdown_step_index) {
+        let mut counters = vec![0; count_counters(funnel)];
+        counters[..chain.depth].fill(1);
+        if let Some(bounds) = funnel.time_to_convert.as_ref().filter(|_| chain.depth == step_count) {
+            let duration = chain.end - chain.start;
+            counters[step_count] = duration.into();
+            counters[step_count + 1 + bounds.partition_point(|bound| *bound <= duration)] = 1;
+        }
+        table.add(key, &counters);
+    }
+}
+
+/// Returns the indexes of the events that can start a chain.
+fn list_attempts(query: &Query, funnel: &Funnel, events: &[EventRef]) -> Vec<usize> {
+    let first_hold = funnel.hold_constant.as_ref().filter(|hold| hold.step_indexes.contains(&0));
+    let indexes = (0..events.len()).filter(|index| {
+        is_match_in_range(query, &funnel.steps[0], events[*index])
+            && first_hold.is_none_or(|hold| events[*index].get_value(&hold.field) != Value::Null)
+    });
+    indexes.take(if funnel.attempts == Attempts::First { 1 } else { usize::MAX }).collect()
+}
+
+/// Returns the longest time from the step before `step` to `step`.
+fn get_step_limit(funnel: &Funnel, step: usize) -> i64 {
+    funnel.step_limits[step].unwrap_or(funnel.window)
+}
+
+fn count_counters(funnel: &Funnel) -> usize {
+    funnel.steps.len() + funnel.time_to_convert.as_ref().map_or(0, |bounds| bounds.len() + 2)
+}
+
 pub fn finish(query: &Query, funnel: &Funnel, mut table: Table) -> QueryResult {
-    table.add_ungrouped_row(query, funnel.interval, funnel.steps.len());
-    let (rows, truncated) = table.select_rows(query.limit, |RowKey { group, period }, counters| FunnelRow {
-        group,
-        period,
-        users: to_user_counts(counters),
+    table.add_ungrouped_row(query, funnel.interval, count_counters(funnel));
+    let (rows, truncated) = table.select_rows(query.limit, |RowKey { group, period }, counters| {
+        let (users, times) = counters.split_at(funnel.steps.len());
+        let time_to_convert = funnel.time_to_convert.as_ref().map(|bounds| build_times(bounds, times[0], &times[1..]));
+        FunnelRow { group, period, users: to_user_counts(users), time_to_convert }
     });
     QueryResult::Funnel { rows, truncated }
 }
 
-struct BackwardSearch<'a> {
-    funnel: &'a Funnel,
-    /// By step and carried value: the arrivals of the chains that begin with that step after the current timestamp,
-    /// with no exclusion of the step before it in between.
-    continuations: Vec<BTreeMap<Value, Arrivals>>,
-}
-
-impl BackwardSearch<'_> {
-    /// Returns the value that `step` must share with the step before it, or null if it need not.
-    fn get_carried_value<'v>(&self, step: usize, held_value: &'v Value) -> &'v Value {
-        if step > 0 && is_held(self.funnel, step - 1) && is_held(self.funnel, step) { held_value } else { &Value::Null }
-    }
-
-    /// Returns how many steps the event `attempt` of `tie`, which has `own_value` as its held value, reaches.
-    fn compute_depth(&self, tie: &Tie, attempt: usize, own_value: &Value) -> usize {
-        let held_values = if is_held(self.funnel, 0) { slice::from_ref(own_value) } else { &tie.held_values };
-        let deadline = tie.timestamp + self.funnel.window;
-        let depths = held_values.iter().map(|held_value| {
-            let arrivals = self.compute_arrivals(tie, 0, &[attempt], held_value);
-            arrivals.iter().take_while(|arrival| **arrival <= deadline).count()
-        });
-        depths.max().expect("held_values is never empty")
-    }
-
-    /// Returns the arrivals of the chains that begin at `first_step` with one of `first_events` of `tie`, and whose
-    /// held steps within `tie` have `held_value`.
-    fn compute_arrivals(&self, tie: &Tie, first_step: usize, first_events: &[usize], held_value: &Value) -> Arrivals {
-        let mut arrivals = vec![UNREACHED; self.funnel.steps.len()];
-        let mut matching = Matching::default();
-        for step in first_step..self.funnel.steps.len() {
-            if !matching.add_step(if step == first_step { first_events } else { tie.get_candidates(step, held_value) })
-            {
-                break;
-            }
-            arrivals[step] = tie.timestamp;
-            let carried_value = self.get_carried_value(step + 1, held_value);
-            if let Some(later_arrivals) =
-                self.continuations.get(step + 1).and_then(|by_value| by_value.get(carried_value))
-            {
-                keep_earliest(&mut arrivals, later_arrivals);
-            }
-        }
-        arrivals
-    }
-
-    /// Updates the continuations from just after the timestamp of `tie` to just before it.
-    fn move_before(&mut self, tie: &Tie, tied_events: &[EventRef]) {
-        // Each step reads only the continuations of later steps, which are still unchanged.
-        for step in 1..self.funnel.steps.len() {
-            let mut exclusions = self.funnel.exclusions.iter().filter(|exclusion| exclusion.step_index + 1 == step);
-            if exclusions.any(|exclusion| tied_events.iter().any(|event| is_match(&exclusion.matcher, *event))) {
-                self.continuations[step].clear();
-            }
-            for held_value in &tie.held_values {
-                let candidates = tie.get_candidates(step, held_value);
-                if !candidates.is_empty() {
-                    let arrivals = self.compute_arrivals(tie, step, candidates, held_value);
-                    let carried_value = self.get_carried_value(step, held_value).clone();
-                    let entry = self.continuations[step].entry(carried_value);
-                    entry.and_modify(|known| keep_earliest(known, &arrivals)).or_insert(arrivals);
-                }
-            }
-        }
-    }
-}
-
-fn keep_earliest(arrivals: &mut Arrivals, other: &Arrivals) {
-    for (arrival, other_arrival) in arrivals.iter_mut().zip(other) {
-        *arrival = (*arrival).min(*other_arrival);
+fn build_times(bounds: &[i64], total_micros: i128, user_counts: &[i128]) -> TimeToConvert {
+    let user_count: i128 = user_counts.iter().sum();
+    let total_seconds = Amount::from_millionths(total_micros);
+    let buckets = user_counts.iter().enumerate().map(|(index, users)| DurationBucket {
+        below_seconds: bounds.get(index).map(|bound| Amount::from_millionths((*bound).into())),
+        users: *users as u64,
+    });
+    TimeToConvert {
+        mean_seconds: (2 * total_seconds.0 + user_count).checked_div(2 * user_count).map(Amount),
+        buckets: buckets.collect(),
     }
 }

@@ -13,9 +13,15 @@ pub fn is_held(funnel: &Funnel, step: usize) -> bool {
     funnel.hold_constant.as_ref().is_some_and(|hold| hold.step_indexes.contains(&step))
 }
 
+/// Iterates over the ties of the ordered `events`.
+pub fn iter_ties<'a>(funnel: &'a Funnel, events: &'a [EventRef<'a>]) -> impl DoubleEndedIterator<Item = Tie<'a>> {
+    events.chunk_by(|left, right| left.timestamp == right.timestamp).map(|events| Tie::new(funnel, events))
+}
+
 /// Events are named by their index among the tied events.
 pub struct Tie<'a> {
     funnel: &'a Funnel,
+    pub events: &'a [EventRef<'a>],
     pub timestamp: Timestamp,
     /// The values with which a held step can be filled here, and null, with which none can.
     pub held_values: Vec<Value>,
@@ -27,7 +33,7 @@ pub struct Tie<'a> {
 }
 
 impl<'a> Tie<'a> {
-    pub fn new(funnel: &'a Funnel, events: &[EventRef]) -> Self {
+    fn new(funnel: &'a Funnel, events: &'a [EventRef<'a>]) -> Self {
         let mut held_values = BTreeSet::from([Value::Null]);
         let mut attempts: BTreeMap<_, Vec<usize>> = BTreeMap::new();
         let mut candidates = vec![BTreeMap::<Value, Vec<usize>>::new(); funnel.steps.len()];
@@ -51,7 +57,13 @@ impl<'a> Tie<'a> {
             }
         }
         let held_values = held_values.into_iter().collect();
-        Self { funnel, timestamp: events[0].timestamp, held_values, attempts, candidates }
+        Self { funnel, events, timestamp: events[0].timestamp, held_values, attempts, candidates }
+    }
+
+    /// Returns whether an event here is an exclusion between `step` and the next.
+    pub fn blocks_move_from(&self, step: usize) -> bool {
+        let mut exclusions = self.funnel.exclusions.iter().filter(|exclusion| exclusion.step_index == step);
+        exclusions.any(|exclusion| self.events.iter().any(|event| is_match(&exclusion.matcher, *event)))
     }
 
     /// Returns the events that can fill `step` in a chain that holds `held_value`.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::civil::{Date, Weekday};
 use userseq_model::query::{Field, Interval, Matcher, Predicate};
-use userseq_model::{Event, OwnedId, Query, Schema, Timestamp, Value};
+use userseq_model::{Amount, Event, OwnedId, Query, Schema, Timestamp, Value};
 
 /// Returns the ordered events of each user who passes the user filters.
 pub fn list_users(schema: &Schema, query: &Query, events: &[Event]) -> Vec<Vec<Event>> {
@@ -31,6 +31,10 @@ pub fn get_value(event: &Event, field: &Field) -> Value {
         "event_type" => event.event_type.as_str().into(),
         name => event.properties.get(name).cloned().unwrap_or(Value::Null),
     }
+}
+
+pub fn sum_field<'a>(field: Option<&Field>, events: impl IntoIterator<Item = &'a Event>) -> Amount {
+    Amount(events.into_iter().filter_map(|event| get_value(event, field?).to_amount()).map(|amount| amount.0).sum())
 }
 
 pub fn get_group(query: &Query, event: &Event) -> Vec<Value> {

@@ -1,7 +1,10 @@
 //! Checks the reference against a literal, exhaustive reading of `docs/queries.md` on tiny datasets.
 
 mod analyses;
+mod attribution;
 mod definitions;
+mod funnel;
+mod markov;
 
 use std::collections::HashSet;
 

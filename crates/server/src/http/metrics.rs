@@ -67,6 +67,7 @@ impl Metrics {
             QueryResult::Retention { .. } => "retention",
             QueryResult::Paths { .. } => "paths",
             QueryResult::Attribution { .. } => "attribution",
+            QueryResult::Frequency { .. } => "frequency",
             QueryResult::Users { .. } => "users",
             QueryResult::Timeline { .. } => "timeline",
         };

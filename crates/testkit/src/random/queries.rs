@@ -1,15 +1,21 @@
 //! Random valid queries, with every type, field and operator.
 
+use std::collections::BTreeSet;
+
 use jiff::tz::TimeZone;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::{Value as Json, json};
-use userseq_model::{PropertyType, Value, format_timestamp};
+use userseq_model::{MICROS_PER_DAY, PropertyType, Query, Value, format_timestamp};
 
 use super::{Domain, EXTREME_PROPERTY, Random, TEXTS, pick, pick_skewed};
 
 const INTERVALS: [&str; 4] = ["day", "day", "week", "month"];
-const MODELS: [&str; 5] = ["first_touch", "last_touch", "linear", "time_decay", "position_based"];
+const MODELS: [&str; 7] = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
+/// Properties whose values combine to fewer groups than the `markov` model takes.
+const SMALL_PROPERTIES: [&str; 3] = ["campaign", "quantity", "is_mobile"];
+/// Parts of the errors for options that are valid alone, but not together.
+const REFUSALS: [&str; 3] = ["cannot be combined", "needs a breakdown", "order any takes at most"];
 const REGEXES: [&str; 6] = ["a", "^a.*c$", "(?i)b", "^$", "[0-9]{2}", "ick|view"];
 
 /// Returns `value` with the given probability, and otherwise null, which leaves its field out.
@@ -32,16 +38,32 @@ fn generate_list(random: &mut Random, max_length: usize, mut generate_item: impl
 impl Domain {
     /// Draws a query as a JSON object.
     pub fn generate_query(&self, random: &mut Random) -> Json {
-        let analysis = match random.random_range(0..9) {
+        let query_kind = random.random_range(0..14);
+        loop {
+            // Options are drawn independently, so the parser decides which combinations occur.
+            let query = self.generate_candidate(random, query_kind);
+            match Query::parse(&query.to_string(), &self.schema) {
+                Ok(_) => return query,
+                Err(error) => assert!(REFUSALS.iter().any(|text| error.message.contains(text)), "{query}: {error}"),
+            }
+        }
+    }
+
+    fn generate_candidate(&self, random: &mut Random, query_kind: u32) -> Json {
+        let analysis = match query_kind {
             0 => self.generate_count(random),
-            1..4 => self.generate_funnel(random),
-            4 => self.generate_retention(random),
-            5..7 => self.generate_paths(random),
+            1..6 => self.generate_funnel(random),
+            6 => self.generate_retention(random),
+            7..9 => self.generate_paths(random),
+            9 => self.generate_frequency(random),
             _ => self.generate_attribution(random),
         };
         let timezone = if random.random_bool(0.7) { Some(self.timezone) } else { None };
         let [from, to] = self.generate_range(random, timezone.unwrap_or("UTC"));
-        let breakdown = generate_list(random, 3, |random| self.pick_field(random).0.into());
+        let is_markov = analysis["models"].as_array().is_some_and(|models| models.contains(&json!("markov")));
+        let breakdown = generate_list(random, 3, |random| {
+            if is_markov { pick(random, &SMALL_PROPERTIES) } else { self.pick_field(random).0 }.into()
+        });
         let breakdown_share = if analysis["type"] == "paths" { 0.0 } else { 0.55 };
         let user_filters = generate_list(random, 2, |random| self.generate_user_filter(random));
         let common_fields = json!({
@@ -68,7 +90,16 @@ impl Domain {
         let max_step_count =
             if random.random_bool(0.15) { self.size.max_step_count } else { self.size.max_step_count.min(4) };
         let step_count = random.random_range(2..=max_step_count);
-        let steps: Vec<Json> = (0..step_count).map(|_| self.generate_matcher(random)).collect();
+        let within_share = pick(random, &[0.0, 0.0, 0.6]);
+        let generate_step = |index: usize| {
+            let within = keep_sometimes(within_share, self.generate_duration(random, 0), random);
+            merge_objects([self.generate_matcher(random), json!({"within": (index > 0).then_some(within)})])
+        };
+        let steps: Vec<Json> = (0..step_count).map(generate_step).collect();
+        let order = pick(random, &["sequential", "adjacent", "any", "any"]);
+        let bounds: BTreeSet<i64> =
+            (0..random.random_range(0..5)).map(|_| self.generate_micros(random).max(0)).collect();
+        let bounds: Json = bounds.iter().map(|micros| format!("{micros}us")).collect();
         let exclusions = generate_list(random, 3, |random| {
             merge_objects([self.generate_matcher(random), json!({"after_step": random.random_range(1..step_count)})])
         });
@@ -82,6 +113,10 @@ impl Domain {
             "interval": keep_sometimes(0.25, pick(random, &INTERVALS).into(), random),
             "exclude": keep_sometimes(0.35, exclusions, random),
             "hold_constant": keep_sometimes(0.35, merge_objects([hold]), random),
+            "order": keep_sometimes(0.5, order.into(), random),
+            "attempts": keep_sometimes(0.25, pick(random, &["all", "first", "first"]).into(), random),
+            "breakdown_step": keep_sometimes(0.4, random.random_range(1..=step_count).into(), random),
+            "time_to_convert": keep_sometimes(0.35, pick(random, &[json!(true), json!(false), bounds.clone(), bounds]), random),
         })
     }
 
@@ -93,28 +128,45 @@ impl Domain {
             "interval": keep_sometimes(0.7, pick(random, &INTERVALS).into(), random),
             "periods": keep_sometimes(0.85, pick(random, &[0, 1, 2, 3, 5, 63, 64, 130]).into(), random),
             "mode": keep_sometimes(0.7, pick(random, &["on", "on_or_after"]).into(), random),
+            "rolling": keep_sometimes(0.5, random.random_bool(0.8).into(), random),
         })
     }
 
     fn generate_paths(&self, random: &mut Random) -> Json {
         json!({
-            "type": "paths",
-            "anchor": self.generate_matcher(random),
-            "direction": keep_sometimes(0.8, pick(random, &["forward", "backward", "backward"]).into(), random),
-            "events": keep_sometimes(0.5, self.generate_matcher(random), random),
-            "label": keep_sometimes(0.6, self.pick_field(random).0.into(), random),
-            "depth": keep_sometimes(0.8, pick(random, &[0, 1, 1, 2, 2, 3, 7, 16]).into(), random),
-            "window": keep_sometimes(0.6, self.generate_duration(random, 0), random),
-            "collapse_repeats": keep_sometimes(0.7, random.random_bool(0.3).into(), random),
+                    "type": "paths",
+                    "anchor": self.generate_matcher(random),
+                    "direction": keep_sometimes(0.8, pick(random, &["forward", "backward", "backward"]).into(), random),
+                    "events": keep_sometimes(0.5, self.generate_matcher(random), random),
+                    "label": keep_sometimes(0.6, self.pick_field(random).0.into(), random),
+                    "depth": keep_sometimes(0.8, pick(random, &[0, 1, 1, 2, 2, 3, 7, 16]).into(), random),
+                    "window": keep_sometimes(0.6, self.generate_duration(random, 0), random),
+                    "collapse_repeats": keep_sometimes(0.7, random.random_bool(0.3).into(), random),
+                    "end": keep_sometimes(0.3, self.generate_matcher(random), random),
+                    "idle_gap": keep_sometimes(0.3, self.generate_duration(random, 0), random),
+        })
+    }
+
+    fn generate_frequency(&self, random: &mut Random) -> Json {
+        json!({
+            "type": "frequency",
+            "events": keep_sometimes(0.8, self.generate_matcher(random), random),
+            "conversion": keep_sometimes(0.6, self.generate_matcher(random), random),
+            "max_frequency": keep_sometimes(0.7, pick(random, &[1, 2, 3, 70]).into(), random),
         })
     }
 
     fn generate_attribution(&self, random: &mut Random) -> Json {
+        let priority_share = pick(random, &[0.0, 0.0, 0.8]);
         let touches = generate_list(random, 3, |random| {
             let lookback = keep_sometimes(0.8, self.generate_duration(random, 0), random);
-            merge_objects([self.generate_matcher(random), json!({"lookback": lookback})])
+            let priority = keep_sometimes(priority_share, random.random_range(-1..=1).into(), random);
+            merge_objects([self.generate_matcher(random), json!({"lookback": lookback, "priority": priority})])
         });
-        let model_count = pick(random, &[1, 1, 2, 5]);
+        let model_count = pick(random, &[1, 1, 2, 4, MODELS.len()]);
+        let [first, last] = pick(random, &[[0.0, 0.0], [0.0, 0.3], [1.0, 0.0], [0.3, 0.7], [0.25, 0.000001]]);
+        // The reference visits the touches in a lookback once per period.
+        let interval_share = if self.tick * self.tick_count <= 400 * MICROS_PER_DAY { 0.3 } else { 0.0 };
         let models: Json = MODELS.choose_multiple(random, model_count).copied().collect();
         // A tiny half-life makes the weights of all but the newest touches underflow.
         let half_life = if random.random_bool(0.2) {
@@ -130,6 +182,9 @@ impl Domain {
             "models": keep_sometimes(0.9, models, random),
             "half_life": keep_sometimes(0.7, half_life, random),
             "reset_on_conversion": keep_sometimes(0.5, random.random_bool(0.7).into(), random),
+            "match_property": keep_sometimes(0.25, self.pick_field(random).0.into(), random),
+            "position_weights": keep_sometimes(0.5, json!({"first": first, "last": last}), random),
+            "interval": keep_sometimes(interval_share, pick(random, &INTERVALS).into(), random),
         })
     }
 
@@ -149,10 +204,13 @@ impl Domain {
     }
 
     /// Draws a multiple of the tick, so that events often lie exactly on the edge of a window.
-    fn generate_duration(&self, random: &mut Random, min_micros: i64) -> Json {
+    fn generate_micros(&self, random: &mut Random) -> i64 {
         let max_tick_count = pick(random, &[3, self.tick_count / 4, self.tick_count]);
-        let micros = random.random_range(0..=max_tick_count) * self.tick + self.generate_jitter(random);
-        format!("{}us", micros.max(min_micros)).into()
+        random.random_range(0..=max_tick_count) * self.tick + self.generate_jitter(random)
+    }
+
+    fn generate_duration(&self, random: &mut Random, min_micros: i64) -> Json {
+        format!("{}us", self.generate_micros(random).max(min_micros)).into()
     }
 
     fn generate_user_filter(&self, random: &mut Random) -> Json {

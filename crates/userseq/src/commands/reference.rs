@@ -75,7 +75,7 @@ impl ReferenceArguments {
         let commits = read_commits(&entries, inputs, &schema)?;
         self.input.report_rejected_rows(&options)?;
         let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
-        let response = answer_query(&query, &schema, &commits, watermark);
+        let response = answer_query(&query, &schema, &commits, watermark)?;
         match format {
             OutputFormat::Json => print_json(&response),
             OutputFormat::Table => print_text(render_response(&query, &response, self.full)),
@@ -118,17 +118,17 @@ fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schem
     Ok(commits)
 }
 
-fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: Timestamp) -> QueryResponse {
+fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: Timestamp) -> Result<QueryResponse> {
     let _spinner = start_spinner("Running the query");
     let start_time = Instant::now();
     let dataset = Dataset::replay(schema, commits);
     let snapshot = query.snapshot.unwrap_or_else(|| commits.last().map_or(0, |commit| commit.sequence));
-    let result = dataset.run_query(query, snapshot, watermark);
+    let result = dataset.run_query(query, snapshot, watermark)?;
     let event_types = dataset.list_event_types(snapshot);
     let named_types = query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten());
     let unknown_types: std::collections::BTreeSet<_> =
         named_types.filter(|name| !event_types.contains(name.as_str())).collect();
-    QueryResponse {
+    Ok(QueryResponse {
         snapshot,
         watermark,
         lag_seconds: 0.0,
@@ -139,5 +139,5 @@ fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: T
             event_count: dataset.count_events(snapshot),
             ..QueryStats::default()
         },
-    }
+    })
 }

@@ -1,7 +1,7 @@
 //! The tables of counts, funnels, paths and attribution.
 
 use jiff::civil::Date;
-use userseq_model::query::{Attribution, AttributionModel, Count, Direction, Funnel, Paths};
+use userseq_model::query::{Attribution, AttributionModel, Count, Direction, Funnel, Paths, StepOrder};
 use userseq_model::{AttributionRow, CountRow, Credit, FunnelRow, PathRow, Query, Value};
 
 use super::matcher::describe_matcher;
@@ -61,7 +61,10 @@ pub fn build_funnel_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow]) ->
         for (index, (step, &user_count)) in funnel.steps.iter().zip(&row.users).enumerate() {
             let reached = user_count as f64;
             let step_cells = [
-                format!("{}. {}", index + 1, describe_matcher(step)),
+                match funnel.order {
+                    StepOrder::Any => format!("any {} of {}", index + 1, funnel.steps.len()),
+                    _ => format!("{}. {}", index + 1, describe_matcher(step)),
+                },
                 format_count(user_count),
                 previous_count
                     .replace(reached)
@@ -106,18 +109,20 @@ pub fn build_attribution_tables(
         let mut table = Table::default();
         table.add_text_columns(["model"]);
         table.add_text_columns(query.breakdown.iter().map(|field| escape_text(&field.name)));
+        table.add_text_columns(attribution.interval.map(|_| "period"));
         table.add_number_columns(attribution.value.iter().map(|field| escape_text(&field.name)));
         table.add_number_columns(["conversions", "share"]);
         table.add_text_columns([""]);
+        let largest = rows.iter().map(|row| row.conversions).max().unwrap_or_default();
         for row in rows {
             let conversions = row.conversions.to_f64();
             let mut cells = vec![get_model_name(row.model)];
-            cells.extend(format_group(&row.group, None));
+            cells.extend(format_group(&row.group, row.period));
             cells.extend(attribution.value.iter().map(|_| format_amount(row.value.to_f64())));
             cells.extend([
                 format_amount(conversions),
                 format_percentage(conversions, total.conversions.to_f64()),
-                format_bar(conversions, rows[0].conversions.to_f64()),
+                format_bar(conversions, largest.to_f64()),
             ]);
             table.add_row(cells);
         }

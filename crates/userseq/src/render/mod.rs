@@ -2,6 +2,7 @@
 
 mod analyses;
 mod bench;
+mod histograms;
 mod lookups;
 mod matcher;
 mod retention;
@@ -28,7 +29,12 @@ pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> Stri
             (vec![analyses::build_count_table(query, count, rows)], Vec::new(), truncated)
         }
         (Analysis::Funnel(funnel), QueryResult::Funnel { rows, truncated }) => {
-            (vec![analyses::build_funnel_table(query, funnel, rows)], Vec::new(), truncated)
+            let mut tables = vec![analyses::build_funnel_table(query, funnel, rows)];
+            tables.extend(funnel.time_to_convert.is_some().then(|| histograms::build_time_table(query, funnel, rows)));
+            (tables, Vec::new(), truncated)
+        }
+        (Analysis::Frequency(frequency), QueryResult::Frequency { rows, truncated }) => {
+            (histograms::build_frequency_tables(query, frequency, rows), Vec::new(), truncated)
         }
         (Analysis::Retention(retention), QueryResult::Retention { rows, truncated }) => {
             let (table, notes) = retention::build_retention_table(query, retention, rows, is_full);

@@ -94,3 +94,51 @@ Conversions: 4 worth 1,550.00. Without a touch: 1 worth 50.00.
 ";
     assert_eq!(text, expected);
 }
+
+#[test]
+fn any_order_funnel_counts_steps_and_shows_the_time_to_convert() {
+    let buckets = json!([{"below_seconds": 3600, "users": 1}, {"below_seconds": null, "users": 3}]);
+    let text = render_rows(
+        json!({"type": "funnel", "steps": [{}, {}], "order": "any", "time_to_convert": ["1h"]}),
+        json!({"rows": [{"group": [], "users": [8, 4], "time_to_convert": {"mean_seconds": 9000, "buckets": buckets}}]}),
+    );
+    let expected = "\
+step        users  of previous  of first
+any 1 of 2      8                 100.0%  ████████████████████████
+any 2 of 2      4        50.0%     50.0%  ████████████
+
+mean  time to convert  users  share
+2.5h  < 1h                 1  25.0%  ████████
+      >= 1h                3  75.0%  ████████████████████████
+";
+    assert_eq!(text, expected);
+}
+
+#[test]
+fn frequency_shows_the_reach_and_the_conversion_rate_of_each_bucket() {
+    let text = render_rows(
+        json!({"type": "frequency", "conversion": {}, "max_frequency": 2, "breakdown": ["campaign"]}),
+        json!({"rows": [{"group": ["x"], "reach": 6, "events": 9, "users": [4, 2], "converters": [1, 1]}]}),
+    );
+    let expected = "\
+campaign  reach  events  mean frequency
+x             6       9            1.50
+
+campaign  frequency  converters  conversion rate  users  share
+x                 1           1            25.0%      4  66.7%  ████████████████████████
+                 2+           1            50.0%      2  33.3%  ████████████
+";
+    assert_eq!(text, expected);
+}
+
+#[test]
+fn attribution_by_period_scales_bars_to_the_largest_row() {
+    let rows = [("2026-11-01", 1), ("2026-11-02", 3)].map(|(period, conversions)| {
+        json!({"model": "shapley", "group": [], "period": period, "conversions": conversions, "value": 0})
+    });
+    let text = render_rows(
+        json!({"type": "attribution", "conversion": {}, "touches": [{}], "models": ["shapley"], "interval": "day"}),
+        json!({"rows": rows, "total": {"conversions": 4, "value": 0}}),
+    );
+    assert!(text.contains("shapley  2026-11-01         1.00  25.0%  ████████\n"), "{text}");
+}
