@@ -87,6 +87,25 @@ fn a_drained_node_stays_until_the_loads_staged_on_it_are_done() {
 }
 
 #[test]
+fn a_draining_voter_keeps_its_vote_while_its_replacement_is_down() {
+    check_script(async |simulation| {
+        let (_, cluster) = (simulation.start(4).await?, &simulation.cluster);
+        let spare = find_non_voter(cluster)?;
+        let [draining, wiped] = [1, 2].map(|offset| (spare + offset) % 4);
+        let spare_id = get_node_id(cluster, spare)?;
+        cluster.crash(spare, Crash::Kill);
+        wait_for_state(cluster, "the verdict", |state| !state.is_up(spare_id)).await?;
+        let lose_disk = async {
+            sleep_seconds(10).await;
+            inject_fault(cluster, &[wiped], &Fault::EmptyDisk, async {}).await;
+            cluster.restart(spare);
+            Ok(())
+        };
+        futures::try_join!(simulation.remove_machine(draining), lose_disk).map(drop)
+    });
+}
+
+#[test]
 fn a_slow_move_holds_the_log_floor_and_a_dead_target_releases_it() {
     check_script(async |simulation| {
         simulation.cluster.configure(|config| config.catalog.repair_delay = Duration::from_secs(10));

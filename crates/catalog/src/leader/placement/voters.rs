@@ -43,6 +43,10 @@ pub(in crate::leader) fn choose_voters(
         let Some(member) = candidates.min_by_key(get_cost) else { break };
         chosen.push(member);
     }
+    // Two voters survive no failure, so a draining one stays while the node that should replace it is down.
+    let missing_count = members.len().min(REPLICA_COUNT).saturating_sub(chosen.len());
+    let is_draining_voter = |member: &&Member| member.lifecycle == Lifecycle::Draining && is_current(member);
+    chosen.extend(state.members.values().filter(is_draining_voter).filter(|member| member.is_up()).take(missing_count));
     chosen.iter().map(|member| member.peer.id).collect()
 }
 
