@@ -41,7 +41,7 @@ plant_bug "range answered twice" cluster/src/query/scanner.rs \
   'engine.scan(&request, &sources, &control)' \
   'engine.scan(&request, &[&sources[..], &sources[2.min(sources.len())..]].concat(), &control)'
 plant_bug "log truncated before the flush" cluster/src/replica/report.rs \
-  '(store.applied_sequence(), store.durable_sequence())' '(store.applied_sequence(), store.applied_sequence())'
+  'durable_sequence.max(store.durable_sequence())' 'durable_sequence.max(store.applied_sequence())'
 plant_bug "idempotency key ignored" catalog/src/state/log.rs \
   'first_sequence.or_else(|| new_keys.get(&key?).copied())' 'new_keys.get(&key.unwrap()).copied()'
 plant_bug "watermark from the fastest clock" catalog/src/leader/epochs.rs \

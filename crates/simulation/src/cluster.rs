@@ -117,10 +117,7 @@ impl Cluster {
             let machines = self.machines.lock();
             (machines[index].faults.clone(), machines.len())
         };
-        let host = self.get_host(index);
-        if host.get_crash().is_none() {
-            host.crash(Crash::Kill);
-        }
+        self.get_host(index).crash(Crash::Kill);
         if !self.machines.lock()[index].is_decommissioned {
             tracing::info!("restart of machine {index}");
             let machine = self.boot(index, disk, faults, machine_count);

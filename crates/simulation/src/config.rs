@@ -57,6 +57,10 @@ fn generate_settings(random: &Random) -> Settings {
             ..StoreOptions::default()
         },
         forwarding_scan_count: random.pick([0, 4]),
+        segment_event_count: random.pick([15, 128 << 10]),
+        max_pending_event_count: random.pick([30, 2 << 20, 2 << 20]),
+        max_visibility_lag: random.pick([2, 15].map(Duration::from_secs)),
+        max_unpublished_event_count: random.pick([20, 5_000_000]),
         ..Settings::default()
     }
 }

@@ -86,7 +86,10 @@ impl SimulatedHost {
 
     /// Ends the boot, unless it has ended. No destructor of the node reaches the disk.
     pub(crate) fn crash(&self, crash: Crash) {
-        self.crash.lock().get_or_insert(crash);
+        if self.get_crash().is_some() {
+            return;
+        }
+        *self.crash.lock() = Some(crash);
         self.disk.restart();
         self.environment.shut_down();
         self.set_paused(false);

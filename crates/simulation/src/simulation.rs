@@ -156,7 +156,7 @@ impl Simulation {
                     Ok(())
                 })
                 .await?;
-                client.audit_events(index).await?;
+                client.export(index).await?;
             }
             client.check_history()?;
         }
@@ -166,9 +166,8 @@ impl Simulation {
     pub(crate) fn collect_counters(&self) -> BTreeMap<&'static str, u64> {
         let mut counters = self.counters.lock().clone();
         counters.extend(self.cluster.network.get_call_counts());
-        for (write_count, answer_count) in self.list_clients().iter().map(Client::count_operations) {
-            *counters.entry("acknowledged writes").or_default() += write_count as u64;
-            *counters.entry("checked answers").or_default() += answer_count as u64;
+        for (name, count) in self.list_clients().iter().flat_map(Client::count_operations) {
+            *counters.entry(name).or_default() += count as u64;
         }
         counters
     }
@@ -196,7 +195,8 @@ impl Simulation {
             45..50 if can_write => self.spawn(async move { client.load(load_row_count).await }),
             50..52 => self.spawn(async move { client.abandon_load(load_row_count).await }),
             52..55 => self.spawn(async move { client.compact().await }),
-            55.. => self.spawn(async move { client.send_random_query().await }),
+            55 => self.spawn(async move { client.export(client.choose_machine()).await }),
+            56.. => self.spawn(async move { client.send_random_query().await }),
             _ => {}
         }
     }

@@ -169,8 +169,13 @@ impl Campaign {
     async fn override_quorum_if_awaited(&self) -> Result<()> {
         sleep(OPERATOR_DELAY).await;
         for index in self.cluster.list_machines() {
-            let node = self.cluster.get_node(index)?;
-            if node.check_ready().is_err_and(|error| error.message.contains("override-quorum")) {
+            let read_catalog = |node: Node| async move { Ok(node.catalog().read_linearizable().await?) };
+            if self
+                .cluster
+                .call(index, read_catalog)
+                .await
+                .is_err_and(|error| error.message.contains("override-quorum"))
+            {
                 self.simulation.increment_counter("quorum overrides");
                 let override_quorum = |node: Node| async move { Ok(node.catalog().override_quorum().await?) };
                 return wait_until("the override", async || Ok(self.cluster.call(index, override_quorum).await?)).await;

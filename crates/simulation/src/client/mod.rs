@@ -14,6 +14,7 @@ use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, History, Read, Write};
 use userseq_testkit::random::{Domain, DomainSize};
 
+use self::audit::Export;
 pub use self::load::LoadPlan;
 use crate::Cluster;
 
@@ -23,6 +24,7 @@ const REPEAT_PROBABILITY: f64 = 0.1;
 
 struct Record {
     history: History,
+    exports: Vec<Export>,
     /// Every row generated, from which later commits draw duplicates and corrections.
     generated_rows: Vec<Event>,
     /// Errors that no fault explains.
@@ -48,6 +50,7 @@ impl Client {
         let history = History::new(domain.schema.clone());
         let record = Record {
             history,
+            exports: Vec::new(),
             generated_rows: Vec::new(),
             unexpected_errors: Vec::new(),
             pending_write_count: 0,
@@ -223,7 +226,7 @@ impl Client {
     }
 
     /// Like a client that fails over, mostly avoids the machines that fail.
-    fn choose_machine(&self) -> usize {
+    pub(crate) fn choose_machine(&self) -> usize {
         let (random, machines) = (&self.cluster.random, self.cluster.list_machines());
         let mut healthy_machines = machines.clone();
         healthy_machines.retain(|index| !self.record.lock().failing_machines.contains(index));
