@@ -1,0 +1,151 @@
+// Attribution: the credit of each group, with the models side by side.
+
+import { createColumnChart } from "../charts/columns.js";
+import { MAX_SERIES, getColor } from "../charts/frame.js";
+import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
+import { createCard, createSelect, createTiles } from "../controls/widgets.js";
+import {
+  describeMatcher,
+  formatAmount,
+  formatCompact,
+  formatIdentifier,
+  formatNumber,
+  formatPercentage,
+  sumBy,
+} from "../lib/format.js";
+import { listModels } from "./attribution_builder.js";
+
+export { createBuilder } from "./attribution_builder.js";
+export const title = "Attribution";
+export const summary = "Which touches earn the credit for conversions, under several models";
+
+export function createQuery(dataset, eventTypes) {
+  const findProperty = (type) => Object.keys(dataset.properties).find((name) => dataset.properties[name] === type);
+  const steps = eventTypes.slice(0, 4);
+  return {
+    type: "attribution",
+    conversion: { event: steps.at(-1) },
+    value: findProperty("decimal"),
+    touches: [{ event: steps[steps.length > 2 ? 1 : 0] }],
+    models: ["first_touch", "last_touch", "linear", "time_decay"],
+    breakdown: [findProperty("string") ?? "event_type"],
+  };
+}
+
+/** Markov credit is not a sum over users, so it has no sample. */
+function createCreditAction(report, { model, group, period, conversions }) {
+  const target = {
+    title: `${formatIdentifier(model)} credit`,
+    count: conversions,
+    rows: [{ model, group, period }],
+    cell: "/conversions",
+  };
+  return model === "markov" ? undefined : report.createSampleAction(target);
+}
+
+/** Returns each group with `credits`, a map from a model to the group's credit in all periods, largest first. */
+function pivotGroups(report) {
+  const addRows = (rows) => {
+    const [conversions, value] = ["conversions", "value"].map((name) => sumBy(rows, (row) => row[name]));
+    return { ...rows[0], ...(rows.length > 1 && { conversions, value }), period: undefined };
+  };
+  const groups = report.listGroups().map((group) => {
+    const credits = [...Map.groupBy(group.rows, (row) => row.model)].map(([model, rows]) => [model, addRows(rows)]);
+    return { ...group, credits: new Map(credits), size: sumBy(group.rows, (row) => row.conversions) };
+  });
+  return groups.sort((left, right) => right.size - left.size);
+}
+
+function createSummary(report) {
+  const { query, response } = report;
+  const { total, unattributed } = response;
+  const createLink = (title, name) =>
+    report.createSampleLink({ title, count: response[name].conversions, cell: `/${name}/conversions` });
+  return createTiles([
+    { label: "Conversions", value: createLink("Converted", "total"), detail: describeMatcher(query.conversion) },
+    query.value && { label: "Value", value: formatAmount(total.value), detail: query.value },
+    {
+      label: "Attributed",
+      value: formatPercentage(1 - unattributed.conversions / total.conversions),
+      detail: "of conversions",
+    },
+    {
+      label: "Without a touch",
+      value: createLink("Converted without a touch", "unattributed"),
+      detail: query.value ? `worth ${formatAmount(unattributed.value)}` : "conversions",
+    },
+  ]);
+}
+
+function createModelChart(report, groups, metric) {
+  const chartedGroups = groups.slice(0, MAX_SERIES);
+  const createColumn = (name, credit) =>
+    credit && {
+      title: `${name} · ${formatIdentifier(credit.model)}`,
+      value: credit[metric],
+      caption: formatCompact(credit[metric]),
+      lines: [
+        ["Conversions", formatNumber(credit.conversions)],
+        ...(report.query.value ? [["Value", formatAmount(credit.value)]] : []),
+      ],
+      onSelect: createCreditAction(report, credit),
+    };
+  const series = listModels(report.query).map((model) => ({
+    name: formatIdentifier(model),
+    columns: chartedGroups.map(({ name, credits }) => createColumn(name, credits.get(model))),
+  }));
+  return createColumnChart({ label: "Credit by model", categories: chartedGroups, series, formatTick: formatCompact });
+}
+
+function createTrendCard(report, metric) {
+  const options = listModels(report.query).map((model) => [model, formatIdentifier(model)]);
+  const [model, actions] = report.createChoice("model", options, createSelect.bind(null, "Model"));
+  const label = `${formatIdentifier(model)} credit by ${report.query.interval}`;
+  const rows = report.rows.filter((row) => row.model === model);
+  const [getValue, getAction] = [(row) => row[metric], (row) => createCreditAction(report, row)];
+  const chart = report.createTrendChart({
+    label,
+    rows,
+    getValue,
+    getAction,
+    formatValue: formatAmount,
+    formatTick: formatCompact,
+  });
+  return createCard({ title: label, actions }, chart);
+}
+
+function createModelTable(report, groups, metric) {
+  const modelColumns = listModels(report.query).map((model, index) =>
+    createNumberColumn(formatIdentifier(model), ({ credits }) => credits.get(model)?.[metric], {
+      format: metric === "conversions" && model.endsWith("_touch") ? formatNumber : formatAmount,
+      getAction: ({ credits }) => createCreditAction(report, credits.get(model)),
+      barRows: groups,
+      barColor: getColor(index),
+    }),
+  );
+  const keyColumns =
+    report.breakdown.length > 0 ? report.createGroupColumns() : createTextColumn("Group", ({ name }) => name);
+  return createTable([keyColumns, modelColumns], groups);
+}
+
+export function createResult(report) {
+  const { query } = report;
+  const metrics = Object.entries({ conversions: "Conversions", ...(query.value && { value: "Value" }) });
+  const [metric, actions] = report.createChoice("metric", metrics);
+  const groups = pivotGroups(report);
+  return [
+    createSummary(report),
+    groups.length > 0 && [
+      createCard(
+        { title: "Credit by model", actions, note: report.describeChartLimit(groups) },
+        createModelChart(report, groups, metric),
+      ),
+      query.interval && createTrendCard(report, metric),
+      createCard({}, createModelTable(report, groups, metric)),
+    ],
+  ];
+}
+
+export function buildCsv(report) {
+  return report.buildCsv(["model", "conversions", "value"], (row) => [[row.model, row.conversions, row.value]]);
+}

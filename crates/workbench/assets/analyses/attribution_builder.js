@@ -1,0 +1,68 @@
+// The controls of an attribution query.
+
+import { createCollapsibleSection, createRow, createSection } from "../controls/form.js";
+import { createMatcherField, createMatcherList } from "../controls/matcher.js";
+import { NUMERIC_TYPES, createBreakdownSection, createIntervalRow } from "../controls/sections.js";
+import { html } from "../lib/dom.js";
+import { formatIdentifier, toList } from "../lib/format.js";
+
+const MODELS = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
+
+export function listModels(query) {
+  return toList(query.models ?? "last_touch");
+}
+
+function createModelSection(form, query) {
+  const models = listModels(query);
+  const createToggle = (model) => {
+    const onclick = () =>
+      form.setList(
+        query,
+        "models",
+        MODELS.filter((other) => models.includes(other) !== (other === model)),
+      );
+    return html.button(
+      { type: "button", class: "toggle", "aria-pressed": String(models.includes(model)), onclick },
+      formatIdentifier(model),
+    );
+  };
+  const createWeightInput = (name) =>
+    form.createNumberInput(`Weight of the ${name} touch`, (query.position_weights ??= {}), name, "0.4");
+  return createSection(
+    "Models",
+    "models",
+    html.div({ class: "chips" }, MODELS.map(createToggle)),
+    models.includes("time_decay") && form.createDurationRow("Half-life", query, "half_life", "7d"),
+    models.includes("position_based") &&
+      createRow("First, last weight", "position_weights", ["first", "last"].map(createWeightInput)),
+  );
+}
+
+export function createBuilder(form, query) {
+  const createRows = (touch) => [
+    form.createDurationRow("Lookback", touch, "lookback", "30d"),
+    query.touches.length > 1 && form.createNumberRow("Priority", touch, "priority", "0"),
+  ];
+  return [
+    createSection(
+      "Conversion",
+      "conversion",
+      createMatcherField(form, query, "conversion"),
+      form.createPropertyRow("Value", query, "value", { types: NUMERIC_TYPES }),
+    ),
+    createSection(
+      "Touches",
+      "touches",
+      createMatcherList(form, query, "touches", { minLength: 1, createRows }),
+      form.createAddButton("Add touch", query, "touches", () => ({})),
+    ),
+    createModelSection(form, query),
+    createBreakdownSection(form, query, createIntervalRow(form, query)),
+    createCollapsibleSection(
+      "Touch rules",
+      Boolean(query.match_property || query.reset_on_conversion),
+      form.createPropertyRow("Same value of", query, "match_property"),
+      form.createCheckboxRow("A conversion uses up earlier touches", query, "reset_on_conversion"),
+    ),
+  ];
+}

@@ -1,0 +1,15 @@
+// The query types that have a page. Each exports:
+//
+// - `title` and `summary`;
+// - `createQuery(dataset, eventTypes)`, a first query that suits the data;
+// - `createBuilder(form, query)`, the controls of its own fields;
+// - `createResult(report)` and `buildCsv(report)`, for a response that has rows.
+
+import * as attribution from "./attribution.js";
+import * as count from "./count.js";
+import * as frequency from "./frequency.js";
+import * as funnel from "./funnel.js";
+import * as paths from "./paths.js";
+import * as retention from "./retention.js";
+
+export const ANALYSES = new Map(Object.entries({ count, funnel, retention, paths, attribution, frequency }));

@@ -1,0 +1,95 @@
+// Paths: a Sankey diagram and the most common whole paths.
+
+import { buildFlows } from "../charts/flows.js";
+import { createSankey } from "../charts/sankey.js";
+import { createNumberColumn, createTable } from "../charts/table.js";
+import { createSection } from "../controls/form.js";
+import { createMatcherField, createOptionalMatcher } from "../controls/matcher.js";
+import { createCard } from "../controls/widgets.js";
+import { html } from "../lib/dom.js";
+import { describeMatcher, findMax, formatCount, formatPercentage, sumBy } from "../lib/format.js";
+
+const DEFAULT_DEPTH = 4;
+const LABEL_COUNT_OPTIONS = [5, 10, 20].map((count) => [count, `Top ${count}`]);
+const DIRECTION_OPTIONS = [
+  ["forward", "What follows it"],
+  ["backward", "What leads to it"],
+];
+
+export const title = "Paths";
+export const summary = "What users do after or before an event";
+
+export function createQuery(_, eventTypes) {
+  return { type: "paths", anchor: { event: eventTypes[1] ?? eventTypes[0] }, events: {}, depth: 3, limit: 5000 };
+}
+
+export function createBuilder(form, query) {
+  return [
+    createSection(
+      "Anchor",
+      "anchor",
+      createMatcherField(form, query, "anchor"),
+      form.createSelectRow("Show", query, "direction", DIRECTION_OPTIONS),
+    ),
+    createSection(
+      "Steps",
+      "events",
+      createMatcherField(form, query, "events"),
+      form.createPropertyRow("Named by", query, "label", { emptyLabel: "Event type" }),
+      form.createNumberRow("Most steps", query, "depth", DEFAULT_DEPTH),
+      form.createCheckboxRow("Collapse repeated steps", query, "collapse_repeats", true),
+    ),
+    createSection(
+      "End of a path",
+      "end",
+      form.createDurationRow("Window", query, "window", "30d"),
+      form.createDurationRow("Idle gap", query, "idle_gap"),
+      createOptionalMatcher(form, query, "end", "End at an event"),
+    ),
+  ];
+}
+
+export function createResult(report) {
+  const { query, response, rows } = report;
+  const isBackward = query.direction === "backward";
+  const getAction = (paths, title) =>
+    report.createSampleAction({ title, count: paths.length, rows: paths, cell: "/users" });
+  const [labelCount, actions] = report.createChoice("labels", LABEL_COUNT_OPTIONS);
+  const sankey = createSankey(buildFlows(response, query.depth ?? DEFAULT_DEPTH, labelCount), {
+    isBackward,
+    getAction,
+  });
+  const unlistedCount = response.total_users - sumBy(rows, (row) => row.users);
+  const note =
+    unlistedCount > 0 &&
+    `“Rarer paths” holds the ${formatCount(unlistedCount, "user")} outside the ${formatCount(rows.length, "path")} listed. No other node counts them.`;
+  const heading = `${formatCount(response.total_users, "user")} ${isBackward ? "before" : "after"} ${describeMatcher(query.anchor)}`;
+
+  const orderByTime = (path) => (isBackward ? path.toReversed() : path);
+  const pathColumn = {
+    header: "Path",
+    createCell: (row) =>
+      html.td(
+        {},
+        html.div(
+          { class: "path" },
+          orderByTime(row.path).map((label) => html.span({ title: label }, label)),
+        ),
+      ),
+  };
+  const userColumn = createNumberColumn("Users", (row) => row.users, {
+    getAction: (row) => getAction([row], orderByTime(row.path).join(" → ")),
+    getDetail: (row) => formatPercentage(row.users / response.total_users),
+    barRows: rows,
+  });
+  return [
+    createCard({ title: heading, actions, note }, sankey),
+    createCard({}, createTable([pathColumn, userColumn], rows)),
+  ];
+}
+
+export function buildCsv(report) {
+  const length = findMax(report.rows.map((row) => row.path.length));
+  const headers = Array.from({ length }, (_, index) => (index === 0 ? "anchor" : `step_${index}`));
+  return report.buildCsv(["users", ...headers], (row) => [[row.users, ...headers.map((_, index) => row.path[index])]]);
+}

@@ -1,0 +1,128 @@
+// Retention: the average curve of each group, and a heat map of one group's cohorts.
+
+import { MAX_SERIES, formatPercentageTick } from "../charts/frame.js";
+import { createLineChart } from "../charts/lines.js";
+import { createNumberColumn, createNumberLink, createTable, createTextColumn } from "../charts/table.js";
+import { createSection } from "../controls/form.js";
+import { createMatcherField } from "../controls/matcher.js";
+import { INTERVAL_OPTIONS, createBreakdownSection } from "../controls/sections.js";
+import { createCard, createSelect } from "../controls/widgets.js";
+import { html } from "../lib/dom.js";
+import { findMax, formatIdentifier, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
+
+const MAX_HEAT_MAP_PERIODS = 120;
+const MODE_OPTIONS = [
+  ["on", "In that period"],
+  ["on_or_after", "In it or later"],
+];
+
+export const title = "Retention";
+export const summary = "Who comes back in the periods after a first event";
+
+export function createQuery(_, [event]) {
+  return { type: "retention", start: { event }, return: {}, periods: 10 };
+}
+
+export function createBuilder(form, query) {
+  return [
+    createSection("Users who first did", "start", createMatcherField(form, query, "start")),
+    createSection("And came back to do", "return", createMatcherField(form, query, "return")),
+    createSection(
+      "Periods",
+      null,
+      form.createSelectRow("Length", query, "interval", INTERVAL_OPTIONS),
+      form.createNumberRow("Last period", query, "periods", "30"),
+      form.createSelectRow("Count a return", query, "mode", MODE_OPTIONS),
+      form.createCheckboxRow("Start at each user's own first event", query, "rolling"),
+    ),
+    createBreakdownSection(form, query),
+  ];
+}
+
+function listPeriodNames({ query, rows }) {
+  return rows[0].users.map((_, period) => `${formatIdentifier(query.interval ?? "day")} ${period}`);
+}
+
+function createReturnAction(report, rows, period) {
+  const title = `Returned in ${report.query.interval ?? "day"} ${period}`;
+  return report.createSampleAction({
+    title,
+    count: sumBy(rows, (row) => row.users[period]),
+    rows,
+    cell: `/users/${period}`,
+  });
+}
+
+/** A period that can still grow would pull the average down, so each point covers only complete ones. */
+function createCurves(report, groups) {
+  const labels = listPeriodNames(report);
+  const series = groups.slice(0, MAX_SERIES).map(({ name, rows }) => {
+    const listComplete = (period) => rows.filter((row) => period < row.complete_periods);
+    const getAverage = (complete, period) =>
+      complete.length === 0
+        ? null
+        : sumBy(complete, (row) => row.users[period]) / sumBy(complete, (row) => row.cohort_size);
+    const onSelect = (period) => createReturnAction(report, listComplete(period), period)?.();
+    return { name, values: labels.map((_, period) => getAverage(listComplete(period), period)), onSelect };
+  });
+  const chart = createLineChart({
+    label: "Average retention",
+    labels,
+    series,
+    formatValue: formatPercentage,
+    formatTick: formatPercentageTick,
+  });
+  const note = ["Weighted by cohort size, over complete periods only.", report.describeChartLimit(groups)]
+    .filter(Boolean)
+    .join(" ");
+  return createCard({ title: "Average retention", note }, chart);
+}
+
+function createHeatColumn(report, header, period, maxRate, unit) {
+  const createCell = (row) => {
+    const [count, isComplete] = [row.users[period], period < row.complete_periods];
+    if (period > row.complete_periods && count === 0) return html.td({ class: "future" });
+    const rate = count / row.cohort_size;
+    const heat = Math.min(rate / maxRate, 1);
+    const text = (unit === "rate" ? formatPercentage(rate) : formatNumber(count)) + (isComplete ? "" : "*");
+    return html.td(
+      { class: ["heat", heat > 0.7 && "dark", !isComplete && "incomplete"], style: { "--heat": heat } },
+      createNumberLink(text, createReturnAction(report, [row], period)),
+    );
+  };
+  return { header, createCell };
+}
+
+function createHeatMap(report, groups) {
+  const groupOptions = groups.map(({ name }, index) => [index, name]);
+  const [groupIndex, groupControl] = report.createChoice("group", groupOptions, createSelect.bind(null, "Group"));
+  const [unit, unitControl] = report.createChoice("unit", Object.entries({ rate: "Percent", count: "Users" }));
+  const { rows } = groups[groupIndex];
+  const names = listPeriodNames(report);
+  // Period 0 is often near 100%, and would leave little contrast for the others.
+  const maxRate = findMax(rows.map((row) => findMax(row.users.slice(1)) / row.cohort_size)) || 1;
+  const getAction = (row) =>
+    report.createSampleAction({ title: "Cohort", count: row.cohort_size, rows: [row], cell: "/cohort_size" });
+  const columns = [
+    createTextColumn("Cohort", (row) => row.cohort),
+    createNumberColumn("Users", (row) => row.cohort_size, { getAction }),
+    names.slice(0, MAX_HEAT_MAP_PERIODS).map((name, period) => createHeatColumn(report, name, period, maxRate, unit)),
+  ];
+  const note = [
+    rows.some((row) => row.complete_periods < names.length) &&
+      "* The period had not ended at the watermark, so its count can still grow.",
+    names.length > MAX_HEAT_MAP_PERIODS && ` The CSV has the periods after the first ${MAX_HEAT_MAP_PERIODS}.`,
+  ];
+  const card = { title: "Cohorts", actions: [groupControl, unitControl], note: note.filter(Boolean).join("") || null };
+  return createCard(card, createTable(columns, rows, { className: "heat-map", pageSize: 40 }));
+}
+
+export function createResult(report) {
+  const groups = report.listGroups();
+  return [createHeatMap(report, groups), createCurves(report, groups)];
+}
+
+export function buildCsv(report) {
+  const headers = ["cohort", "cohort_size", "complete_periods", ...listPeriodNames(report)];
+  return report.buildCsv(headers, (row) => [[row.cohort, row.cohort_size, row.complete_periods, ...row.users]]);
+}

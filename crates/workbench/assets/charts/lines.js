@@ -1,0 +1,85 @@
+// A line chart over evenly spaced positions.
+
+import { svg } from "../lib/dom.js";
+import { createChart, createLegend, createValueAxis, getColor, hideTooltip, showTooltip } from "./frame.js";
+
+const HEIGHT = 300;
+const MIN_TICK_SPACING = 72;
+const MAX_MARKED_POINTS = 45;
+
+/** Returns a path through `points`, with a gap at each null. */
+function tracePoints(points) {
+  return points.map((point, index) => (point ? `${points[index - 1] ? "L" : "M"}${point}` : "")).join("");
+}
+
+function drawSeries(points, color, completeCount) {
+  const isMarked = (index) => points.length <= MAX_MARKED_POINTS || !(points[index - 1] || points[index + 1]);
+  return svg.g(
+    { style: { color } },
+    svg.path({ class: "line", d: tracePoints(points.slice(0, completeCount)) }),
+    svg.path({ class: "line incomplete", d: tracePoints(points.slice(Math.max(completeCount - 1, 0))) }),
+    points.map(
+      (point, index) => point && isMarked(index) && svg.circle({ class: "point", cx: point[0], cy: point[1], r: 2.5 }),
+    ),
+  );
+}
+
+/** Returns a transparent layer that follows the pointer with a rule and a tooltip. */
+function drawPointerLayer({ labels, series, formatValue, completeCount }, plot, getX, getY) {
+  const rule = svg.line({ class: "rule", y1: plot.top, y2: plot.bottom });
+  const findPoint = ({ offsetX, offsetY }) => {
+    const index = Math.min(
+      Math.floor(((offsetX - plot.left) / (plot.right - plot.left)) * labels.length),
+      labels.length - 1,
+    );
+    const getDistance = ({ values }) => (values[index] == null ? Infinity : Math.abs(getY(values[index]) - offsetY));
+    return {
+      index: Math.max(index, 0),
+      nearest: series.toSorted((left, right) => getDistance(left) - getDistance(right))[0],
+    };
+  };
+  const onpointermove = (event) => {
+    const { index, nearest } = findPoint(event);
+    ["x1", "x2"].forEach((name) => rule.setAttribute(name, getX(index)));
+    showTooltip(event, {
+      title: labels[index] + (index < completeCount ? "" : " (incomplete)"),
+      lines: series.map(({ name, values }, seriesIndex) => [
+        name,
+        values[index] == null ? "–" : formatValue(values[index]),
+        getColor(seriesIndex),
+      ]),
+      hint: nearest.onSelect && `Click to see sample users of ${nearest.name}`,
+    });
+  };
+  const onclick = (event) => {
+    const { index, nearest } = findPoint(event);
+    nearest.onSelect?.(index);
+  };
+  const bounds = { x: plot.left, y: plot.top, width: plot.right - plot.left, height: plot.bottom - plot.top };
+  return [svg.rect({ class: "pointer-layer", ...bounds, onpointermove, onpointerleave: hideTooltip, onclick }), rule];
+}
+
+/**
+ * Each of `series` is `{name, values, onSelect(index)}`, with a number or null for each of `labels`. Lines are dashed
+ * after the first `completeCount` positions.
+ */
+export function createLineChart({ label, labels, series, formatValue, formatTick, completeCount = labels.length }) {
+  const draw = (width) => {
+    const plot = { left: 52, right: width - 8, top: 10, bottom: HEIGHT - 28 };
+    const { gridlines, getY } = createValueAxis(series.flatMap(({ values }) => values).map(Number), plot, formatTick);
+    const spacing = (plot.right - plot.left) / labels.length;
+    const getX = (index) => plot.left + (index + 0.5) * spacing;
+    const tickStep = Math.ceil(MIN_TICK_SPACING / spacing);
+    const drawTick = (text, index) =>
+      index % tickStep === 0 &&
+      getX(index) < width - 24 &&
+      svg.text({ class: "tick", x: getX(index), y: HEIGHT - 8, "text-anchor": "middle" }, text);
+    const lines = series.map(({ values }, seriesIndex) => {
+      const points = values.map((value, index) => (value == null ? null : [getX(index), getY(value)]));
+      return drawSeries(points, getColor(seriesIndex), completeCount);
+    });
+    const pointerLayer = drawPointerLayer({ labels, series, formatValue, completeCount }, plot, getX, getY);
+    return [gridlines, labels.map(drawTick), lines.toReversed(), pointerLayer];
+  };
+  return [createLegend(series), createChart({ label, height: HEIGHT }, draw)];
+}

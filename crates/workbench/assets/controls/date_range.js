@@ -1,0 +1,50 @@
+// The controls of `from`, `to` and `timezone`.
+
+import { addPeriods, getLocalTime, isDate } from "../lib/dates.js";
+import { html } from "../lib/dom.js";
+import { createRow, createSection } from "./form.js";
+import { createPickerButton } from "./picker.js";
+import { createSegments } from "./widgets.js";
+
+const PRESET_DAY_COUNTS = [7, 30, 90];
+
+/** `to` is exclusive, but people name the last day, so that control shows the date shifted by `dayOffset`. */
+function createDateRow(form, query, name, label, dayOffset) {
+  const hasDate = query[name] == null || isDate(query[name]);
+  const shiftDate = (text, dayCount) => (isDate(text) ? addPeriods(text, dayCount) : text);
+  const onchange = ({ target }) => form.setField(query, name, shiftDate(target.value, -dayOffset) || undefined, false);
+  const attributes = { type: hasDate ? "date" : "text", "aria-label": label, onchange };
+  return createRow(label, name, html.input({ ...attributes, value: shiftDate(query[name], dayOffset) }));
+}
+
+function createPresets(form, query) {
+  const setPreset = (dayCount) => {
+    const today = getLocalTime(Date.now(), query.timezone).date;
+    delete query.to;
+    form.setField(query, "from", dayCount === 0 ? undefined : addPeriods(today, 1 - dayCount));
+  };
+  const options = [[0, "All time"], ...PRESET_DAY_COUNTS.map((dayCount) => [dayCount, `${dayCount} days`])];
+  return createSegments(options, undefined, setPreset);
+}
+
+function createTimeZonePicker(form, query) {
+  const localZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  const zones = new Set(["UTC", localZone, ...Intl.supportedValuesOf("timeZone")]);
+  return createPickerButton(query.timezone ?? "UTC", {
+    label: "Search time zones",
+    listChoices: () => [...zones].map((zone) => ({ value: zone, label: zone, detail: zone === localZone && "local" })),
+    isSelected: (zone) => zone === (query.timezone ?? "UTC"),
+    onPick: (zone) => form.setField(query, "timezone", zone === "UTC" ? undefined : zone),
+  });
+}
+
+export function createDateRangeSection(form, query) {
+  return createSection(
+    "Date range",
+    null,
+    createPresets(form, query),
+    createDateRow(form, query, "from", "From", 0),
+    createDateRow(form, query, "to", query.to == null || isDate(query.to) ? "Through" : "Before", -1),
+    createRow("Time zone", "timezone", createTimeZonePicker(form, query)),
+  );
+}

@@ -1,0 +1,119 @@
+// Controls that edit the fields of a query in place. Each takes the object that holds the field, and the field's name.
+
+import { html } from "../lib/dom.js";
+import { parseNumber } from "../lib/json.js";
+import { createPickerButton } from "./picker.js";
+import { createButton, createSelect } from "./widgets.js";
+
+const DURATION_UNITS = { s: "seconds", m: "minutes", h: "hours", d: "days" };
+
+export function createSection(title, fieldName, ...content) {
+  return html.section({ class: "form-section", "data-field": fieldName }, html.h2({}, title), content);
+}
+
+/** Sections that the user has expanded stay so when the form is rebuilt. */
+const expandedTitles = new Set();
+
+/** A section that is collapsed unless `isUsed`. */
+export function createCollapsibleSection(title, isUsed, ...content) {
+  const ontoggle = (event) => (event.target.open ? expandedTitles.add(title) : expandedTitles.delete(title));
+  const attributes = { class: "form-section", open: isUsed || expandedTitles.has(title), ontoggle };
+  return html.details(attributes, html.summary({}, html.h2({}, title)), content);
+}
+
+export function createRow(label, fieldName, ...controls) {
+  return html.div({ class: "form-row", "data-field": fieldName }, html.span({}, label), html.div({}, controls));
+}
+
+export class Form {
+  /** `onChange(needsRebuild)` follows every edit. Typing needs no rebuild, which would swallow the next click. */
+  constructor(dataset, onChange) {
+    this.dataset = dataset;
+    this.onChange = onChange;
+  }
+
+  /** Sets a field, or removes it if `value` is undefined. */
+  setField(object, name, value, needsRebuild = true) {
+    if (value === undefined) delete object[name];
+    else object[name] = value;
+    this.onChange(needsRebuild);
+  }
+
+  /** Sets a field to `items`, or removes it if there are none. */
+  setList(object, name, items) {
+    this.setField(object, name, items.length > 0 ? items : undefined);
+  }
+
+  createAddButton(label, object, name, createItem) {
+    const addItem = () => this.setList(object, name, [...(object[name] ?? []), createItem()]);
+    return createButton(label, addItem, { icon: "add", variant: "quiet" });
+  }
+
+  /** The first of `options`, which are `[value, label]` pairs, is the field's default. */
+  createSelectRow(label, object, name, options) {
+    const onChange = (value) => this.setField(object, name, value === options[0][0] ? undefined : value);
+    return createRow(label, name, createSelect(label, options, object[name] ?? options[0][0], onChange));
+  }
+
+  createCheckboxRow(label, object, name, defaultValue = false) {
+    const onchange = ({ target }) =>
+      this.setField(object, name, target.checked === defaultValue ? undefined : target.checked);
+    const checkbox = html.input({ type: "checkbox", checked: Boolean(object[name] ?? defaultValue), onchange });
+    return html.label({ class: "form-checkbox", "data-field": name }, checkbox, label);
+  }
+
+  /** Text that is not a number is sent as it is, so that the server's error names it. */
+  createNumberInput(label, object, name, placeholder) {
+    const onchange = ({ target }) =>
+      this.setField(object, name, target.value.trim() ? (parseNumber(target.value) ?? target.value) : undefined, false);
+    const attributes = { class: "number-input", inputmode: "decimal", "aria-label": label, placeholder };
+    return html.input({ ...attributes, value: object[name], onchange });
+  }
+
+  createNumberRow(label, object, name, placeholder) {
+    return createRow(label, name, this.createNumberInput(label, object, name, placeholder));
+  }
+
+  /** Without `defaultDuration`, an empty field means no limit. */
+  createDurationRow(label, object, name, defaultDuration) {
+    const splitDuration = (text) => /^(.*?)(us|ms|[smhd]|)$/s.exec(text).slice(1);
+    const [defaultAmount, defaultUnit] = splitDuration(defaultDuration ?? "h");
+    let [amount, unit] = object[name] == null ? ["", defaultUnit] : splitDuration(object[name]);
+    const setDuration = (newAmount, newUnit) => {
+      [amount, unit] = [newAmount, newUnit];
+      const text = (amount || defaultAmount) + unit;
+      this.setField(object, name, text === unit || text === defaultDuration ? undefined : text, false);
+    };
+    const input = html.input({
+      class: "number-input",
+      inputmode: "numeric",
+      "aria-label": label,
+      placeholder: defaultAmount || "any",
+      value: amount,
+      onchange: ({ target }) => setDuration(target.value.trim(), unit),
+    });
+    const select = createSelect(`${label} unit`, Object.entries(DURATION_UNITS), unit, (name) =>
+      setDuration(amount, name),
+    );
+    return createRow(label, name, input, select);
+  }
+
+  /** Returns picker choices for the properties that have one of `types`, or for all and `event_type`. */
+  listProperties(types) {
+    const properties = [...Object.entries(this.dataset.properties), ["event_type", "string"]];
+    const accepted = properties.filter(([, type]) => types?.includes(type) ?? true);
+    return accepted.map(([name, type]) => ({ value: name, label: name, detail: type }));
+  }
+
+  /** `onPick` receives the name of a property, or undefined for `emptyLabel`. */
+  createPropertyPicker(property, { emptyLabel = "None", types }, onPick) {
+    const listChoices = () => [{ label: emptyLabel }, ...this.listProperties(types)];
+    const options = { label: "Search properties", listChoices, onPick, isSelected: (value) => value === property };
+    return createPickerButton(property ?? emptyLabel, options);
+  }
+
+  createPropertyRow(label, object, name, options = {}) {
+    const onPick = (property) => this.setField(object, name, property);
+    return createRow(label, name, this.createPropertyPicker(object[name], options, onPick));
+  }
+}

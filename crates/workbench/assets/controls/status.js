@@ -1,0 +1,56 @@
+// What accompanies a response: its snapshot and cost, its warnings, or the error in its stead.
+
+import { html, setChildren } from "../lib/dom.js";
+import { formatCompact, formatCount, formatSeconds } from "../lib/format.js";
+
+const REMEDIES = {
+  invalid_request: "Correct the field that the message names.",
+  unauthorized: "Sign out, then sign in with a valid token.",
+  forbidden: "Ask for a token that has this role and dataset.",
+  too_large: "Use fewer breakdown properties, a shorter date range or more filters.",
+  timeout: "Use a shorter date range or more filters, or raise the timeout under Limits.",
+  snapshot_expired: "Remove the field snapshot in the JSON tab to read the newest data.",
+  overloaded: "The cluster is busy. Run the query again in a few seconds.",
+  partition_unavailable: "Some users have no live replica. The Cluster page shows which nodes are down.",
+  no_quorum: "Too few nodes are up. Try again, or open the workbench on another node.",
+  unreachable: "Check that the node is running, or open the workbench on another node.",
+};
+
+export function createErrorNotice(error) {
+  const remedy = REMEDIES[error.code];
+  return html.div({ class: "notice error", role: "alert" }, html.strong({}, error.message), html.span({}, remedy));
+}
+
+export function createWarning(message) {
+  return html.div({ class: "notice warning" }, message);
+}
+
+export function createStatusLine({ snapshot, watermark, lag_seconds, stats }) {
+  const createItem = (label, value, title) => html.span({ title }, `${label} `, html.b({}, value));
+  const cost = `${formatSeconds(stats.cpu_seconds)} of CPU on ${formatCount(stats.node_count, "node")}`;
+  return html.div(
+    { class: "status-line" },
+    createItem("Snapshot", String(snapshot), "The result covers exactly the commits up to this sequence."),
+    createItem("Watermark", formatInstant(watermark), "Every commit acknowledged before this time is counted."),
+    createItem("Lag", formatSeconds(lag_seconds), "The time of the response minus the watermark."),
+    createItem(
+      "Events",
+      formatCompact(stats.event_count),
+      `${formatCount(stats.event_count, "event")} in the snapshot`,
+    ),
+    createItem("Took", formatSeconds(stats.elapsed_seconds), cost),
+  );
+}
+
+export function formatInstant(timestamp) {
+  return `${timestamp.slice(0, 19).replace("T", " ")} UTC`;
+}
+
+/** Fills `container` with what `load` resolves to, or with its error. Does nothing once `signal` is aborted. */
+export async function loadInto(container, signal, load) {
+  container.setAttribute("aria-busy", "true");
+  const content = await load().catch(createErrorNotice);
+  if (signal.aborted) return;
+  container.removeAttribute("aria-busy");
+  setChildren(container, content);
+}

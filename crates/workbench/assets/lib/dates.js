@@ -1,0 +1,37 @@
+// Calendar dates, as `YYYY-MM-DD` strings.
+
+const dayFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", day: "numeric" });
+const monthFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", year: "numeric" });
+
+export function isDate(text) {
+  return /^\d{4}-\d\d-\d\d$/.test(text) && !Number.isNaN(Date.parse(text));
+}
+
+export function addPeriods(date, count, interval = "day") {
+  const time = new Date(date);
+  if (interval === "month") time.setUTCMonth(time.getUTCMonth() + count);
+  else time.setUTCDate(time.getUTCDate() + count * (interval === "week" ? 7 : 1));
+  return time.toISOString().split("T")[0];
+}
+
+/** Returns the date and the time of day of `instant` in `timeZone`. */
+export function getLocalTime(instant, timeZone = "UTC") {
+  // The Swedish locale writes ISO 8601.
+  const [date, time] = new Date(instant).toLocaleString("sv-SE", { timeZone }).split(" ");
+  return { date: date.padStart(10, "0"), time };
+}
+
+/** Returns every period from the earliest to the latest of `dates`, or only the last `limit` of them. */
+export function listPeriods(dates, interval, limit) {
+  const sortedDates = dates.toSorted();
+  const periods = [];
+  for (let date = sortedDates.at(-1); date >= sortedDates[0] && periods.length < limit;) {
+    periods.push(date);
+    date = addPeriods(date, -1, interval);
+  }
+  return periods.reverse();
+}
+
+export function formatPeriod(date, interval) {
+  return (interval === "month" ? monthFormat : dayFormat).format(new Date(date));
+}

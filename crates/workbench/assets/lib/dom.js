@@ -1,0 +1,39 @@
+// Element factories. Strings among the children become text nodes, so no value is ever parsed as markup.
+
+function createFactories(namespace) {
+  const createElement = (tag, attributes = {}, ...children) => {
+    const element = document.createElementNS(namespace, tag);
+    setChildren(element, children);
+    Object.entries(attributes).forEach(([name, value]) => setAttribute(element, name, value));
+    return element;
+  };
+  return new Proxy({}, { get: (_, tag) => createElement.bind(null, tag) });
+}
+
+function setAttribute(element, name, value) {
+  if (value == null || value === false) return;
+  if (name.startsWith("on")) {
+    element.addEventListener(name.slice(2), value);
+  } else if (name === "style") {
+    // The security policy forbids the style attribute, but not the style object.
+    Object.entries(value).forEach(([property, text]) => element.style.setProperty(property, text));
+  } else if (name === "class") {
+    element.setAttribute(name, [value].flat().filter(Boolean).join(" "));
+  } else {
+    element.setAttribute(name, value === true ? "" : value);
+  }
+}
+
+/** `html.div(attributes, ...children)` creates an element. `class` may be a list, and `onclick` is a listener. */
+export const html = createFactories("http://www.w3.org/1999/xhtml");
+export const svg = createFactories("http://www.w3.org/2000/svg");
+
+/** Replaces the children of `element`. Lists are flattened; null, undefined and false are skipped. */
+export function setChildren(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
+}
+
+/** Appends `element` to the body, or to the open dialog, outside which nothing receives input. */
+export function appendOverlay(element) {
+  (document.querySelector("dialog[open]") ?? document.body).append(element);
+}

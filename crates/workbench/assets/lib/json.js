@@ -1,0 +1,37 @@
+// JSON that keeps every digit of 64-bit integers and exact decimals.
+
+/** A number whose digits a double may not hold. Arithmetic uses the nearest double; text and JSON use the digits. */
+class ExactNumber extends Number {
+  constructor(digits) {
+    super(digits);
+    this.digits = digits;
+  }
+
+  toString() {
+    return this.digits;
+  }
+
+  toJSON() {
+    return JSON.rawJSON(this.digits);
+  }
+}
+
+export function parseJson(text) {
+  return JSON.parse(text, (_, value, context) =>
+    typeof value === "number" && context && context.source !== String(value) ? new ExactNumber(context.source) : value,
+  );
+}
+
+export function cloneJson(value) {
+  return parseJson(JSON.stringify(value));
+}
+
+export function isNumber(value) {
+  return typeof value === "number" || value instanceof Number;
+}
+
+/** Returns the number that `text` spells in plain decimal notation, or undefined. */
+export function parseNumber(text) {
+  const [, sign, digits] = /^(-?)0*(\d+(?:\.\d+)?)$/.exec(text.trim()) ?? [];
+  return digits && parseJson(sign + digits);
+}

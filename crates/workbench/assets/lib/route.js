@@ -1,0 +1,15 @@
+// The page's state in the URL's fragment: `#/PAGE?dataset=...&query=...`. Browsers never send a fragment to a server.
+
+export function readRoute() {
+  const [, page, search] = /^#?\/?([^?]*)\??(.*)$/s.exec(location.hash);
+  return { page, parameters: Object.fromEntries(new URLSearchParams(search)) };
+}
+
+export function formatRoute(page, parameters) {
+  return `#/${page}?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
+}
+
+/** Updates the URL without opening the page again. */
+export function replaceRoute(page, parameters) {
+  history.replaceState(null, "", formatRoute(page, parameters));
+}

@@ -1,0 +1,101 @@
+// Opens the page that the URL names, inside the navigation that all pages share.
+
+import { ANALYSES } from "./analyses/index.js";
+import { hideTooltip } from "./charts/frame.js";
+import { createIcon } from "./controls/icons.js";
+import { createErrorNotice } from "./controls/status.js";
+import { createButton, createCard, createEmptyState, createSelect } from "./controls/widgets.js";
+import { RequestSlot, callApi, getToken, setToken } from "./lib/api.js";
+import { html, setChildren } from "./lib/dom.js";
+import { formatRoute, readRoute } from "./lib/route.js";
+import { createAnalysisPage } from "./pages/analysis.js";
+import { createClusterPage } from "./pages/cluster.js";
+import { createSavedPage } from "./pages/saved.js";
+import { createSignInPage } from "./pages/sign_in.js";
+import { createUsersPage } from "./pages/users.js";
+
+const DEFAULT_PAGE = "funnel";
+const PAGES = new Map([
+  ...[...ANALYSES].map(([page, { title }]) => [
+    page,
+    { title, section: "Analyses", create: createAnalysisPage, needsDataset: true },
+  ]),
+  ["users", { title: "Users", section: "Browse", create: createUsersPage, needsDataset: true }],
+  ["saved", { title: "Saved", section: "Browse", create: createSavedPage }],
+  ["cluster", { title: "Cluster", section: "Browse", create: createClusterPage }],
+]);
+
+/** Leaving a page aborts its requests. */
+const pageSlot = new RequestSlot();
+
+function signOut() {
+  setToken(null);
+  // A reload also drops the cached suggestions and drafts.
+  location.reload();
+}
+
+function createNavigation(currentPage, datasets, datasetName) {
+  const createLink = ([page, { title }]) =>
+    html.a(
+      { href: formatRoute(page, { dataset: datasetName }), "aria-current": page === currentPage && "page" },
+      createIcon(page),
+      title,
+    );
+  const sections = Map.groupBy(PAGES, ([, { section }]) => section);
+  const openDataset = (dataset) => (location.hash = formatRoute(currentPage, { dataset }));
+  return html.nav(
+    {},
+    html.div({ class: "brand" }, html.img({ src: "assets/icon.svg", alt: "" }), "userseq"),
+    datasets.length > 0 &&
+      createSelect(
+        "Dataset",
+        datasets.map(({ name }) => [name, name]),
+        datasetName,
+        openDataset,
+      ),
+    [...sections].map(([section, pages]) => [html.h2({}, section), pages.map(createLink)]),
+    getToken() && createButton("Sign out", signOut, { variant: "quiet" }),
+  );
+}
+
+function createMissingDatasetPage(name) {
+  const emptyState = name
+    ? createEmptyState(
+        `No dataset named “${name}”`,
+        "It does not exist, or your token does not cover it. Choose another.",
+      )
+    : createEmptyState(
+        "No datasets yet",
+        "Load files with ",
+        html.code({}, "userseq load NAME FILE..."),
+        ", then reload this page.",
+      );
+  return html.div({ class: "page-body" }, createCard({}, emptyState));
+}
+
+async function openRoute() {
+  const [signal, route] = [pageSlot.start(), readRoute()];
+  const page = PAGES.has(route.page) ? route.page : DEFAULT_PAGE;
+  const { title, create, needsDataset } = PAGES.get(page);
+  let [datasets, datasetName, content] = [[], route.parameters.dataset, null];
+  try {
+    ({ datasets } = await callApi("datasets", { signal }));
+    datasetName ??= datasets[0]?.name;
+    const dataset = datasets.find(({ name }) => name === datasetName);
+    content =
+      dataset || !needsDataset
+        ? await create({ page, dataset, parameters: route.parameters, signal })
+        : createMissingDatasetPage(datasetName);
+  } catch (error) {
+    if (error.code === "unauthorized") return setChildren(document.body, createSignInPage(error, openRoute));
+    const message = error.code ? error.message : `This link is incomplete or invalid: ${error.message}`;
+    content = html.div({ class: "page-body" }, createErrorNotice({ code: error.code, message }));
+  }
+  if (signal.aborted) return;
+  hideTooltip();
+  document.title = `${title} · userseq`;
+  setChildren(document.body, createNavigation(page, datasets, datasetName), html.main({}, content));
+}
+
+addEventListener("hashchange", openRoute);
+openRoute();

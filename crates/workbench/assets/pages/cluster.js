@@ -1,0 +1,152 @@
+// The state of the cluster. Each part loads by itself, since a token may cover only some of them.
+
+import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
+import { formatInstant, loadInto } from "../controls/status.js";
+import { createButton, createCard, createPageHeader, createTiles, showToast } from "../controls/widgets.js";
+import { callApi, runQuery } from "../lib/api.js";
+import { html } from "../lib/dom.js";
+import { formatBytes, formatCount, formatNumber, formatPercentage, formatSeconds, sumBy } from "../lib/format.js";
+import { formatRoute } from "../lib/route.js";
+
+const REFRESH_MILLISECONDS = 5000;
+const STATE_TONES = { up: "good", committed: "good", down: "bad" };
+
+function createStateColumn() {
+  const createCell = ({ state }) =>
+    html.td({}, html.span({ class: ["state", STATE_TONES[state] ?? "warning"] }, state));
+  return { header: "State", getValue: (row) => row.state, createCell };
+}
+
+function createTableCard(title, columns, rows, emptyText) {
+  return createCard(
+    { title, note: rows.length === 0 && emptyText },
+    rows.length > 0 && createTable(columns, rows, { pageSize: 100 }),
+  );
+}
+
+function describeReplication({ partition_count, under_replicated_partitions, unavailable_partitions }) {
+  const [count, value, tone] =
+    unavailable_partitions > 0
+      ? [unavailable_partitions, "Unavailable", "bad"]
+      : under_replicated_partitions > 0
+        ? [under_replicated_partitions, "Degraded", "warning"]
+        : [partition_count, "Healthy", "good"];
+  return {
+    label: "Replication",
+    value,
+    tone,
+    detail: `${formatNumber(count)} of ${formatCount(partition_count, "partition")}`,
+  };
+}
+
+async function loadNodes(signal) {
+  const status = await callApi("cluster", { signal });
+  const { nodes } = status;
+  const upCount = nodes.filter((node) => node.state !== "down").length;
+  const tiles = createTiles([
+    {
+      label: "Nodes up",
+      value: `${upCount} of ${nodes.length}`,
+      detail: formatCount(new Set(nodes.map((node) => node.zone)).size, "zone"),
+      tone: upCount < nodes.length && "warning",
+    },
+    describeReplication(status),
+    { label: "Lag", value: formatSeconds(status.lag_seconds), detail: `watermark ${formatInstant(status.watermark)}` },
+    { label: "Snapshot", value: formatNumber(status.snapshot), detail: "newest visible sequence" },
+    { label: "Stored", value: formatBytes(sumBy(nodes, (node) => node.disk_bytes)), detail: "in all replicas" },
+  ]);
+  const columns = [
+    createTextColumn("Node", (node) => node.url),
+    createStateColumn(),
+    createTextColumn("Zone", (node) => node.zone),
+    createTextColumn("Catalog role", (node) => (node.leader ? "leader" : node.voter ? "voter" : "–")),
+    createNumberColumn("Partitions", (node) => node.partition_count),
+    createNumberColumn("Events", (node) => node.event_count, { barRows: nodes }),
+    createNumberColumn("Disk", (node) => node.disk_bytes, { format: formatBytes }),
+  ];
+  return [tiles, createTableCard("Nodes", columns, nodes)];
+}
+
+async function loadBulkLoads(dataset, signal) {
+  const { loads } = await callApi(`datasets/${dataset.name}/loads`, { signal });
+  const columns = [
+    createTextColumn("Load", (load) => load.load_id),
+    createStateColumn(),
+    createNumberColumn("Parts", (load) => load.part_count),
+    createNumberColumn("Events", (load) => load.event_count),
+    createNumberColumn("Sequence", (load) => load.sequence),
+  ];
+  return createTableCard(
+    `Bulk loads into ${dataset.name}`,
+    columns,
+    loads.toReversed(),
+    "None is running or was committed in the last day.",
+  );
+}
+
+async function loadRunningQueries(signal) {
+  const { queries } = await callApi("queries", { signal });
+  const cancelQuery = ({ id }) =>
+    callApi(`queries/${id}`, { method: "DELETE" }).then(
+      () => showToast("Query cancelled"),
+      (error) => showToast(error.message),
+    );
+  const columns = [
+    createTextColumn("Caller", (query) => query.caller),
+    createTextColumn("Dataset", (query) => query.dataset),
+    createTextColumn("Query", (query) => query.query),
+    createNumberColumn("Elapsed", (query) => query.elapsed_seconds, { format: formatSeconds }),
+    {
+      header: "",
+      createCell: (query) =>
+        html.td(
+          { class: "number" },
+          createButton("Cancel", () => cancelQuery(query)),
+        ),
+    },
+  ];
+  return createTableCard("Queries running on this node", columns, queries, "None.");
+}
+
+async function loadHeaviestUsers(dataset, signal) {
+  const { rows, stats } = await runQuery(dataset, { type: "users", limit: 10 }, signal);
+  const createLink = (user) => html.a({ href: formatRoute("users", { dataset: dataset.name, user }) }, user);
+  const columns = [
+    { header: "User", createCell: (row) => html.td({ class: "text" }, createLink(row.user_id)) },
+    createNumberColumn("Events", (row) => row.events, {
+      barRows: rows,
+      getDetail: (row) => formatPercentage(row.events / stats.event_count),
+    }),
+  ];
+  return createTableCard(`Heaviest users of ${dataset.name}`, columns, rows, "The dataset has no events.");
+}
+
+/** With `isRefreshed`, loads the panel again a while after each response, while the tab is visible. */
+function createPanel(signal, isRefreshed, load) {
+  const panel = html.div({ class: ["stack", isRefreshed && "refreshed"] });
+  const refreshPanel = async () => {
+    if (signal.aborted) return;
+    if (!document.hidden || !panel.hasChildNodes()) await loadInto(panel, signal, load);
+    if (isRefreshed) setTimeout(refreshPanel, REFRESH_MILLISECONDS);
+  };
+  refreshPanel();
+  return panel;
+}
+
+export function createClusterPage({ dataset, signal }) {
+  const activity = html.div(
+    { class: "stack" },
+    dataset && createPanel(signal, true, () => loadBulkLoads(dataset, signal)),
+    createPanel(signal, true, () => loadRunningQueries(signal)),
+  );
+  const body = html.div(
+    { class: "page-body" },
+    createPanel(signal, true, () => loadNodes(signal)),
+    html.div(
+      { class: "columns" },
+      activity,
+      dataset && createPanel(signal, false, () => loadHeaviestUsers(dataset, signal)),
+    ),
+  );
+  return html.div({ class: "page" }, createPageHeader("Cluster", `As ${location.host} sees it`), body);
+}

@@ -1,0 +1,29 @@
+// Finds a user by id or among the heaviest, and shows their timeline.
+
+import { loadInto } from "../controls/status.js";
+import { createEmptyState, createPageHeader } from "../controls/widgets.js";
+import { runQuery } from "../lib/api.js";
+import { html } from "../lib/dom.js";
+import { formatRoute, replaceRoute } from "../lib/route.js";
+import { createUserBrowser } from "../users/browser.js";
+
+export function createUsersPage({ dataset, parameters, signal }) {
+  const input = html.input({ type: "search", placeholder: "User id", "aria-label": "User id", required: true });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = formatRoute("users", { dataset: dataset.name, user: input.value });
+  };
+  const search = html.form(
+    { class: "actions", onsubmit },
+    input,
+    html.button({ class: "button primary" }, "Open timeline"),
+  );
+  const body = html.div({ class: "page-body fixed" });
+  loadInto(body, signal, async () => {
+    const { rows } = await runQuery(dataset, { type: "users", limit: 50 }, signal);
+    if (rows.length === 0) return createEmptyState("No users", "The dataset has no events yet.");
+    const onSelect = (user) => replaceRoute("users", { dataset: dataset.name, user });
+    return createUserBrowser(dataset, rows, { heading: "Heaviest users", signal, userId: parameters.user, onSelect });
+  });
+  return html.div({ class: "page" }, createPageHeader("Users", "Every event of one user, in order", search), body);
+}
