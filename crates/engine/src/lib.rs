@@ -9,6 +9,7 @@ mod calendar;
 mod control;
 mod dictionary;
 mod engine;
+mod group_key;
 mod group_table;
 mod lookups;
 mod pool;

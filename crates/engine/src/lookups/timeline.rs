@@ -14,7 +14,7 @@ use userseq_storage::StorageError;
 
 use super::{EVENTS, LookupPartial};
 use crate::engine::Scan;
-use crate::group_table::GroupValue;
+use crate::group_key::{GroupValue, decode_value, encode_value};
 use crate::scan::{EventRef, OpenUnit, Piece, Series, visit_units};
 use crate::{Partial, ScanError};
 
@@ -30,8 +30,8 @@ struct DecodedEvent {
     time: Timestamp,
     event_type: String,
     event_id: Option<String>,
-    /// The non-null values, each with the index of its property.
-    values: Vec<(usize, GroupValue)>,
+    /// The encoded non-null values, each with the index of its property.
+    values: Vec<(usize, Vec<u8>)>,
 }
 
 impl Page {
@@ -43,8 +43,7 @@ impl Page {
 
 impl DecodedEvent {
     fn memory_bytes(&self) -> usize {
-        let get_text_length = |value: &GroupValue| if let GroupValue::Text(text) = value { text.len() } else { 0 };
-        size_of_val(&self.values[..]) + self.values.iter().map(|(_, value)| get_text_length(value)).sum::<usize>()
+        size_of_val(&self.values[..]) + self.values.iter().map(|(_, value)| value.len()).sum::<usize>()
     }
 }
 
@@ -110,13 +109,13 @@ fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, Stora
         let column = section.property(index)?;
         let value = match (property.property_type, column.values.get(row)) {
             (PropertyType::String, 0) => continue,
-            (PropertyType::String, code) => {
-                GroupValue::Text(section.run().dictionary(index)?.get(code as usize - 1).to_owned())
-            }
+            (PropertyType::String, code) => GroupValue::Text(section.run().dictionary(index)?.get(code as usize - 1)),
             _ if column.validity.get(row) == 0 => continue,
             (_, number) => GroupValue::Number(number),
         };
-        values.push((index, value));
+        let mut encoded = Vec::new();
+        encode_value(value, &mut encoded);
+        values.push((index, encoded));
     }
     let event_id = Some(section.event_ids()?.get(row)).filter(|id| !matches!(id, Id::Derived(_)));
     Ok(DecodedEvent {
@@ -129,9 +128,9 @@ fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, Stora
 
 pub(crate) fn build_result(timeline: &Timeline, schema: &Schema, partial: LookupPartial) -> QueryResult {
     let Page { total_events, events } = partial.page;
-    let name_value = |(index, value): &(usize, GroupValue)| {
+    let name_value = |(index, value): &(usize, Vec<u8>)| {
         let property = &schema.properties[*index];
-        (property.name.clone(), value.to_value(property.property_type))
+        (property.name.clone(), decode_value(value, property.property_type))
     };
     let truncated = timeline.offset + (events.len() as u64) < total_events;
     let rows = events.into_iter().map(|event| TimelineRow {

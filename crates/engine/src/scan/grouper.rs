@@ -13,7 +13,8 @@ use super::source::{FieldColumn, Source};
 use super::{Chunk, ChunkBuffer, EventRef, Groups, Plan};
 use crate::Partial;
 use crate::control::get_heap_bytes;
-use crate::group_table::{GroupKey, GroupValue, add_counters};
+use crate::group_key::{GroupValue, encode_period, encode_value};
+use crate::group_table::add_counters;
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
@@ -245,22 +246,8 @@ pub(crate) struct GroupSums {
 impl GroupSums {
     /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
     pub fn into_partial(self, plan: &Plan) -> Partial {
-        let get_value = |key: &LocalKey, index: usize| match plan.breakdown[index].dictionary() {
-            _ if key.validity & (1 << index) == 0 => GroupValue::Null,
-            Some(dictionary) => {
-                GroupValue::Text(dictionary.read().entries().get(key.values[index] as usize - 1).to_owned())
-            }
-            None => GroupValue::Number(key.values[index]),
-        };
-        let get_values = |key: LocalKey| (0..plan.breakdown.len()).map(move |index| get_value(&key, index));
-        let group_pairs = self.group_pairs.into_iter().map(|(keys, count)| {
-            (GroupKey { values: keys.into_iter().flat_map(get_values).collect(), period: None }, vec![count])
-        });
-        let groups = self.groups.into_iter().map(|(key, counters)| {
-            let values = get_values(key).collect();
-            let period = plan.calendar.as_ref().map(|calendar| calendar.get_ordinal(key.period as usize));
-            (GroupKey { values, period }, counters)
-        });
+        let groups = self.groups.into_iter().map(|(key, counters)| (encode_keys(plan, &[key]), counters));
+        let group_pairs = self.group_pairs.into_iter().map(|(keys, count)| (encode_keys(plan, &keys), [count]));
         Partial {
             groups: groups.collect(),
             group_pairs: group_pairs.collect(),
@@ -268,4 +255,23 @@ impl GroupSums {
             ..Partial::default()
         }
     }
+}
+
+fn encode_keys(plan: &Plan, keys: &[LocalKey]) -> Vec<u8> {
+    let mut encoded = Vec::with_capacity(size_of::<LocalKey>());
+    for key in keys {
+        for (index, field) in plan.breakdown.iter().enumerate() {
+            let dictionary = field.dictionary().map(|dictionary| dictionary.read());
+            let value = match &dictionary {
+                _ if key.validity & (1 << index) == 0 => GroupValue::Null,
+                Some(dictionary) => GroupValue::Text(dictionary.entries().get(key.values[index] as usize - 1)),
+                None => GroupValue::Number(key.values[index]),
+            };
+            encode_value(value, &mut encoded);
+        }
+        if let Some(calendar) = &plan.calendar {
+            encode_period(calendar.get_ordinal(key.period as usize), &mut encoded);
+        }
+    }
+    encoded
 }

@@ -9,32 +9,32 @@ use userseq_model::query::MAX_MARKOV_GROUPS;
 use userseq_model::{Error, Result};
 
 use super::journeys::{CONVERTED, LOST, STARTED};
-use crate::group_table::{GroupKey, GroupTable, GroupValue};
+use crate::group_key::split_key;
+use crate::group_table::GroupTable;
 
 /// Returns the share of each group. `groups` has the ends of journeys from the counter `ends_offset` on, and
-/// `transitions` is keyed by the values of two groups.
+/// `transitions` is keyed by the `field_count` values of each of two groups.
 pub(super) fn compute_shares(
     groups: &GroupTable,
     ends_offset: usize,
     transitions: &GroupTable,
-) -> Result<Vec<(GroupKey, f64)>> {
+    field_count: usize,
+) -> Result<Vec<(Vec<u8>, f64)>> {
     let ends = || groups.iter().filter(|(_, counters)| counters[ends_offset..].iter().any(|count| *count > 0));
-    let pairs =
-        || transitions.iter().map(|(key, counters)| (key.values.split_at(key.values.len() / 2), counters[0] as f64));
-    let states: BTreeSet<&[GroupValue]> =
-        ends().map(|(key, _)| &key.values[..]).chain(pairs().map(|((from, _), _)| from)).collect();
+    let pairs = || transitions.iter().map(|(key, counters)| (split_key(key, field_count), counters[0] as f64));
+    let states: BTreeSet<&[u8]> = ends().map(|(key, _)| key).chain(pairs().map(|((from, _), _)| from)).collect();
     if states.len() > MAX_MARKOV_GROUPS {
         let message =
             format!("model markov takes at most {MAX_MARKOV_GROUPS} groups, but the breakdown has {}", states.len());
         return Err(Error::invalid_request(message));
     }
-    let states: Vec<&[GroupValue]> = states.into_iter().collect();
-    let find_state = |values: &[GroupValue]| states.partition_point(|state| *state < values);
+    let states: Vec<&[u8]> = states.into_iter().collect();
+    let find_state = |values: &[u8]| states.partition_point(|state| *state < values);
     // The matrix is the identity minus the transition probabilities, with each row scaled by its state's exits.
     let mut matrix = vec![vec![0.0; states.len()]; states.len()];
     let [mut started, mut converted] = [(); 2].map(|()| vec![0.0; states.len()]);
     for (key, counters) in ends() {
-        let (state, ends) = (find_state(&key.values), &counters[ends_offset..]);
+        let (state, ends) = (find_state(key), &counters[ends_offset..]);
         (started[state], converted[state]) = (ends[STARTED] as f64, ends[CONVERTED] as f64);
         matrix[state][state] = (ends[CONVERTED] + ends[LOST]) as f64;
     }
@@ -53,9 +53,7 @@ pub(super) fn compute_shares(
     let effects: Vec<f64> = (0..states.len()).map(compute_effect).collect();
     let effect_sum: f64 = effects.iter().sum();
     let shares = states.iter().zip(effects).filter(|(_, effect)| *effect > 0.0);
-    Ok(shares
-        .map(|(values, effect)| (GroupKey { values: values.to_vec(), period: None }, effect / effect_sum))
-        .collect())
+    Ok(shares.map(|(values, effect)| (values.to_vec(), effect / effect_sum)).collect())
 }
 
 /// Gauss-Jordan elimination in place. Every walk ends, so the matrix is diagonally dominant and needs no pivoting.

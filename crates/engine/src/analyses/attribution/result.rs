@@ -17,7 +17,7 @@ pub(crate) fn build_result(query: &Query, attribution: &Attribution, partial: Pa
         table.ensure_total_row(2 * models.len());
     }
     if let Some(index) = models.iter().position(|model| *model == AttributionModel::Markov) {
-        let shares = markov::compute_shares(&table, 2 * models.len(), &group_pairs)?;
+        let shares = markov::compute_shares(&table, 2 * models.len(), &group_pairs, query.breakdown.len())?;
         let rows = shares.into_iter().map(|(key, share)| {
             let mut counters = vec![0; 2 * models.len()];
             counters[2 * index..][..2].copy_from_slice(&attributed.multiply(share).to_counters());

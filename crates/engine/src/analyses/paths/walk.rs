@@ -9,7 +9,7 @@ use userseq_model::query::{Direction, Paths};
 
 use super::counts::PathCounts;
 use super::{ANCHOR, END, EVENTS};
-use crate::group_table::GroupValue;
+use crate::group_key::to_value;
 use crate::scan::{EventRef, Piece, Plan, Scanner, User};
 
 #[derive(Clone)]
@@ -117,7 +117,7 @@ impl PathScanner {
     fn get_label(&mut self, event: &EventRef) -> u32 {
         match (event.get_operand(), &mut self.number_labels, &self.plan.operand) {
             (Some(number), Some(labels), Some(field)) => *labels.entry(number).or_insert_with(|| {
-                let text = GroupValue::Number(number).to_value(field.property_type).to_string();
+                let text = to_value(number, field.property_type).to_string();
                 self.counts.labels.write().intern(&text)
             }),
             (Some(id), ..) => id as u32,

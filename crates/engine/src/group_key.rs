@@ -1,0 +1,113 @@
+//! Encodes a group and period as bytes that compare like the values, so that tables merge without decoding keys.
+//!
+//! ```text
+//! key    = value* period?
+//! value  = 0 (null) | 1 number | 2 text 0 0     a zero byte in text is written as 0 1
+//! number = 8 bytes, big endian, sign bit flipped; period = the same in 4 bytes
+//! ```
+
+use userseq_model::query::Field;
+use userseq_model::{PropertyType, Value};
+
+const NULL_TAG: u8 = 0;
+const NUMBER_TAG: u8 = 1;
+const TEXT_TAG: u8 = 2;
+
+/// A breakdown value as it is stored: booleans and decimals are numbers.
+#[derive(Clone, Copy)]
+pub(crate) enum GroupValue<'a> {
+    Null,
+    Number(i64),
+    Text(&'a str),
+}
+
+pub(crate) fn encode_value(value: GroupValue, key: &mut Vec<u8>) {
+    match value {
+        GroupValue::Null => key.push(NULL_TAG),
+        GroupValue::Number(number) => {
+            key.push(NUMBER_TAG);
+            key.extend((number ^ i64::MIN).to_be_bytes());
+        }
+        GroupValue::Text(text) => {
+            key.push(TEXT_TAG);
+            for part in text.as_bytes().split(|byte| *byte == 0) {
+                key.extend_from_slice(part);
+                key.extend([0, 1]);
+            }
+            key.pop();
+            key.push(0);
+        }
+    }
+}
+
+pub(crate) fn encode_period(ordinal: i32, key: &mut Vec<u8>) {
+    key.extend((ordinal ^ i32::MIN).to_be_bytes());
+}
+
+/// Splits `key` after its first `value_count` values.
+pub(crate) fn split_key(key: &[u8], value_count: usize) -> (&[u8], &[u8]) {
+    key.split_at((0..value_count).fold(0, |offset, _| offset + get_value_len(&key[offset..])))
+}
+
+fn get_value_len(key: &[u8]) -> usize {
+    match key.first() {
+        Some(&NULL_TAG) => 1,
+        Some(&NUMBER_TAG) => key.len().min(1 + size_of::<i64>()),
+        _ => key.windows(2).position(|pair| pair == [0, 0]).map_or(key.len(), |offset| offset + 2),
+    }
+}
+
+/// Returns the values of `breakdown` in `key`, and the ordinal of its period if it has one.
+pub(crate) fn decode_key(mut key: &[u8], breakdown: &[Field]) -> (Vec<Value>, Option<i32>) {
+    let values = breakdown.iter().map(|field| {
+        let value;
+        (value, key) = split_key(key, 1);
+        decode_value(value, field.property_type)
+    });
+    (values.collect(), key.try_into().ok().map(|bytes| i32::from_be_bytes(bytes) ^ i32::MIN))
+}
+
+pub(crate) fn decode_value(encoded: &[u8], property_type: PropertyType) -> Value {
+    match encoded {
+        [NUMBER_TAG, bytes @ ..] => {
+            bytes.try_into().map_or(Value::Null, |bytes| to_value(i64::from_be_bytes(bytes) ^ i64::MIN, property_type))
+        }
+        [TEXT_TAG, bytes @ .., 0, 0] => Value::String(String::from_utf8_lossy(bytes).replace("\0\u{1}", "\0")),
+        _ => Value::Null,
+    }
+}
+
+/// Returns the value that a stored `number` of a property stands for.
+pub(crate) fn to_value(number: i64, property_type: PropertyType) -> Value {
+    match property_type {
+        PropertyType::Boolean => Value::Boolean(number != 0),
+        PropertyType::Decimal => Value::Decimal(number),
+        _ => Value::Integer(number),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_round_trip_and_compare_like_their_values() {
+        let integer = Field { property_type: PropertyType::Integer, ..Field::event_type() };
+        let mut keys = Vec::new();
+        for text in [None, Some(""), Some("\0"), Some("\0\0"), Some("\0\u{1}"), Some("a"), Some("a\0"), Some("ab")] {
+            for number in [None, Some(i64::MIN), Some(-1), Some(0), Some(256)] {
+                for period in [-1, 0, 1] {
+                    let mut key = Vec::new();
+                    encode_value(text.map_or(GroupValue::Null, GroupValue::Text), &mut key);
+                    encode_value(number.map_or(GroupValue::Null, GroupValue::Number), &mut key);
+                    encode_period(period, &mut key);
+                    let expected =
+                        vec![text.map_or(Value::Null, Value::from), number.map_or(Value::Null, Value::Integer)];
+                    assert_eq!(decode_key(&key, &[Field::event_type(), integer.clone()]), (expected, Some(period)));
+                    keys.push(key);
+                }
+            }
+        }
+        assert!(keys.is_sorted_by(|left, right| left < right));
+    }
+}
