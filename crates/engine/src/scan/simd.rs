@@ -15,6 +15,7 @@ const MAX_NARROW_WIDTH: u32 = 25;
 const MAX_WIDE_WIDTH: u32 = 57;
 /// With more periods of a month, floats could misplace a time that is next to a boundary.
 pub(crate) const MAX_EQUAL_PERIODS: usize = 128;
+const STREAM_PREFETCH_BYTES: usize = 2048;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Runs `kernel` compiled for the best instruction set, so that its plain loops are vectorised.
@@ -31,6 +32,12 @@ macro_rules! define_unpacker {
         struct $name<'a, S: Simd> {
             column: &'a PackedColumn<'a>,
             row: usize,
+            /// From the byte of `row` on; empty if the values are too wide for a lane.
+            bytes: &'a [u8],
+            stride: usize,
+            mask: $vector<S>,
+            scale: $vector<S>,
+            base: $vector<S>,
             byte_indexes: u8x64<S>,
             shifts: $vector<S>,
         }
@@ -43,21 +50,39 @@ macro_rules! define_unpacker {
                 let byte_ones = <$lane>::MAX / 0xff;
                 let byte_steps = <$lane>::from_le_bytes(std::array::from_fn(|index| index as u8));
                 let byte_indexes = ((bit_offsets >> 3) * byte_ones + byte_steps).bitcast();
-                Self { column, row, byte_indexes, shifts: bit_offsets & 7 }
+                let width = column.width() as usize;
+                Self {
+                    column,
+                    row,
+                    bytes: if column.width() > $max_width { &[] } else { &column.bytes()[row * width / 8..] },
+                    stride: width * $lane_count / 8,
+                    mask: $vector::splat(simd, (1 as $lane).wrapping_shl(column.width()) - 1),
+                    scale: $vector::splat(simd, column.scale() as $lane),
+                    base: $vector::splat(simd, column.base() as $lane),
+                    byte_indexes,
+                    shifts: bit_offsets & 7,
+                }
             }
 
             /// Returns the next values. The first must be within the column; those past its end are unspecified.
             #[inline(always)]
             fn read_next(&mut self) -> $vector<S> {
-                let (simd, column, row) = (self.shifts.simd, self.column, self.row);
+                let (simd, row) = (self.shifts.simd, self.row);
                 self.row += $lane_count;
-                if column.width() > $max_width {
-                    return $vector::from_fn(simd, |lane| column.get(row + lane) as $lane);
-                }
-                let bytes = u8x64::from_slice(simd, &column.bytes()[row * column.width() as usize / 8..][..64]);
-                let words: $vector<S> = bytes.swizzle_dyn(self.byte_indexes).bitcast();
-                let raw = (words >> self.shifts) & ((1 << column.width()) - 1);
-                raw * column.scale() as $lane + column.base() as $lane
+                let Some(bytes) = self.bytes.first_chunk::<64>() else {
+                    std::hint::cold_path();
+                    return $vector::from_fn(simd, |lane| self.column.get(row + lane) as $lane);
+                };
+                self.bytes = &self.bytes[self.stride.min(64)..];
+                let words: $vector<S> = u8x64::from_slice(simd, bytes).swizzle_dyn(self.byte_indexes).bitcast();
+                ((words >> self.shifts) & self.mask) * self.scale + self.base
+            }
+
+            /// Like [`Self::read_next`], for a pass that will go on to the following rows or the next user's.
+            #[inline(always)]
+            fn stream_next(&mut self) -> $vector<S> {
+                prefetch_address(self.bytes.as_ptr().wrapping_add(STREAM_PREFETCH_BYTES));
+                self.read_next()
             }
         }
     };
@@ -75,19 +100,18 @@ macro_rules! define_unpack {
             mask: Option<&[u64]>,
             output: &mut [$lane],
         ) -> usize {
-            let column = *column;
             dispatch!(Level::new(), simd => {
-                let mut unpacker = $unpacker::new(simd, &column, rows.start);
+                let mut unpacker = $unpacker::new(simd, column, rows.start);
                 let Some(mask) = mask else {
                     for values in output[..rows.len().next_multiple_of($lane_count)].chunks_exact_mut($lane_count) {
-                        unpacker.read_next().bitcast::<$vector<_>>().store_slice(values);
+                        unpacker.stream_next().bitcast::<$vector<_>>().store_slice(values);
                     }
                     return rows.len();
                 };
                 let mut count = 0;
                 for offset in (0..rows.len()).step_by($lane_count) {
                     let bits = (mask[offset / 64] >> (offset % 64)) & ((1 << $lane_count) - 1);
-                    let values = unpacker.read_next().bitcast::<$vector<_>>();
+                    let values = unpacker.stream_next().bitcast::<$vector<_>>();
                     values.compress($mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..$lane_count]);
                     count += bits.count_ones() as usize;
                 }
@@ -120,9 +144,8 @@ fn fill_masks<const LANE_COUNT: usize>(row_count: usize, masks: &mut [u64], mut 
 
 /// Sets a bit of `masks` for each of `rows` whose code, below 32, selects a set bit of `accepted`.
 pub(crate) fn match_small_codes(column: &PackedColumn, rows: Range<usize>, accepted: u32, masks: &mut [u64]) {
-    let column = *column;
     dispatch!(Level::new(), simd => {
-        let mut unpacker = NarrowUnpacker::new(simd, &column, rows.start);
+        let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
         fill_masks::<16>(rows.len(), masks, #[inline(always)] || {
             ((u32x16::splat(simd, accepted) >> (unpacker.read_next() & 31)) & 1).simd_eq(1).to_bitmask()
         });
@@ -136,9 +159,9 @@ pub(crate) fn match_number_range(
     range: &RangeInclusive<i64>,
     masks: &mut [u64],
 ) {
-    let (column, min, max) = (*column, *range.start(), *range.end());
+    let (min, max) = (*range.start(), *range.end());
     dispatch!(Level::new(), simd => {
-        let mut unpacker = WideUnpacker::new(simd, &column, rows.start);
+        let mut unpacker = WideUnpacker::new(simd, column, rows.start);
         fill_masks::<8>(rows.len(), masks, #[inline(always)] || {
             let values: i64x8<_> = unpacker.read_next().bitcast();
             (values.simd_ge(min) & values.simd_le(max)).to_bitmask()
@@ -197,17 +220,22 @@ fn compare_window<S: Simd>(simd: S, column: &PackedColumn, start: usize, target:
     is_below
 }
 
-/// Starts loading `rows` into the cache. It has no effect on other architectures than x86-64.
+/// Starts loading `rows` into the cache.
 #[inline]
 pub(crate) fn prefetch_rows(column: &PackedColumn, rows: Range<usize>) {
     let [start, end] = [rows.start, rows.end].map(|row| row * column.width() as usize / 8);
     for offset in (start..end + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
-        let _address = column.bytes().as_ptr().wrapping_add(offset);
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
-        }
+        prefetch_address(column.bytes().as_ptr().wrapping_add(offset));
+    }
+}
+
+/// It has no effect on other architectures than x86-64.
+#[inline(always)]
+fn prefetch_address(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
     }
 }
 

@@ -5,18 +5,14 @@ use std::ops::{AddAssign, Neg};
 use userseq_model::query::Field;
 use userseq_model::{Amount, Credit, Error, ErrorCode, Result};
 
-use super::super::{grow_to, to_amount};
-use crate::control::get_heap_bytes;
+use super::super::to_amount;
 use crate::group_table::add_counters;
 use crate::scan::GroupSums;
-use crate::scan::simd::round_to_integer;
 
 /// The fraction bits of a number of conversions, and of a value in the property's stored unit.
 const FRACTION_BITS: [u32; 2] = [64, 48];
 /// Values must add up to less than this, in absolute terms, for their fixed-point sums not to overflow.
 const MAX_VALUE_SUM: i128 = 1 << (126 - FRACTION_BITS[1]);
-/// A weighted credit is rounded to this many significant bits, relative to the credit of the weight 1.
-const MANTISSA_BITS: i32 = 50;
 
 /// A number of conversions and their value.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -25,7 +21,9 @@ pub(super) struct FixedCredit([i128; 2]);
 /// A number of conversions and their value, before rounding to fixed point.
 pub(super) type Rate = [f64; 2];
 
-fn scale_rate(rate: Rate) -> Rate {
+/// Returns `rate` in the units of a [`FixedCredit`].
+#[inline]
+pub(super) fn scale_rate(rate: Rate) -> Rate {
     std::array::from_fn(|index| rate[index] * (1u128 << FRACTION_BITS[index]) as f64)
 }
 
@@ -82,61 +80,6 @@ impl Neg for FixedCredit {
     fn neg(self) -> Self {
         Self(self.0.map(i128::wrapping_neg))
     }
-}
-
-/// The credit of each group under one model.
-#[derive(Clone, Default)]
-pub(super) struct CreditTable(Vec<FixedCredit>);
-
-impl CreditTable {
-    pub fn get(&self, group: usize) -> FixedCredit {
-        self.0.get(group).copied().unwrap_or_default()
-    }
-
-    #[inline]
-    pub fn add(&mut self, group: usize, credit: FixedCredit) {
-        grow_to(&mut self.0, group + 1)[group] += credit;
-    }
-
-    /// Adds `credit` to each of `groups`, which are below `group_count`.
-    #[inline]
-    pub fn add_equal(&mut self, groups: &[u32], group_count: usize, credit: FixedCredit) {
-        let credits = grow_to(&mut self.0, group_count);
-        groups.iter().for_each(|group| credits[*group as usize] += credit);
-    }
-
-    /// Adds `rate` times its weight, from 0 to 1, to each of `groups`.
-    #[inline]
-    pub fn add_weighted(&mut self, groups: &[u32], group_count: usize, weights: &[f64], rate: Rate) {
-        // Converting a float to 128 bits is slow. A 64-bit conversion times a power of two does the same.
-        let scaled = scale_rate(rate);
-        let shifts = scaled.map(|scaled| (get_exponent(scaled) - MANTISSA_BITS).max(0));
-        let credits = grow_to(&mut self.0, group_count);
-        if shifts.iter().any(|shift| *shift > 62) {
-            for (group, weight) in groups.iter().zip(weights) {
-                credits[*group as usize] += FixedCredit::from_rate(rate.map(|rate| rate * weight));
-            }
-            return;
-        }
-        // Hiding that they are powers of two keeps a multiplication, which is faster than a 128-bit shift.
-        let multipliers = std::hint::black_box(shifts.map(|shift| 1i64 << shift));
-        let mantissas: Rate = std::array::from_fn(|index| scaled[index] / multipliers[index] as f64);
-        for (group, weight) in groups.iter().zip(weights) {
-            let convert =
-                |index: usize| i128::from(round_to_integer(mantissas[index] * weight)) * i128::from(multipliers[index]);
-            credits[*group as usize] += FixedCredit([convert(0), convert(1)]);
-        }
-    }
-
-    pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.0)
-    }
-}
-
-/// Returns the least `exponent` with `|value| < 2^exponent`, for a normal `value`.
-#[inline]
-fn get_exponent(value: f64) -> i32 {
-    (value.abs().to_bits() >> 52) as i32 - 1022
 }
 
 /// The credit of all conversions, and of those that have a touch.

@@ -56,7 +56,7 @@ impl Decay {
     /// Returns the weight of a non-negative `age`.
     #[inline(always)]
     pub fn get_weight(self, age: i64) -> f64 {
-        exp2(-age as f64 * self.halvings_per_micro)
+        exp2(age as f64 * -self.halvings_per_micro)
     }
 
     /// Returns the sum, as it weighs at the later of the two times. `None` is an empty sum.

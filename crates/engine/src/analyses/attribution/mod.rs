@@ -2,6 +2,7 @@
 //! and [`journeys`], and each takes time near-linear in touches plus conversions.
 
 mod credit;
+mod credit_table;
 mod decay;
 mod journeys;
 mod markov;
@@ -17,7 +18,8 @@ use std::sync::Arc;
 use userseq_model::Query;
 use userseq_model::query::{Attribution, AttributionModel, UNBOUNDED_RANGE};
 
-use self::credit::{CreditTable, FixedCredit, Totals};
+use self::credit::{FixedCredit, Totals};
+use self::credit_table::CreditTable;
 use self::journeys::Journeys;
 pub(crate) use self::result::build_result;
 use self::shapley::Shapley;
@@ -84,7 +86,11 @@ impl AttributionScanner {
             shares: Shares::new(attribution),
             shapley: Shapley::default(),
             journeys: attribution.models.contains(&AttributionModel::Markov).then(Journeys::default),
-            tables: attribution.models.iter().map(|model| (*model, CreditTable::default())).collect(),
+            tables: attribution
+                .models
+                .iter()
+                .map(|model| (*model, CreditTable::new(attribution.value.as_ref().map(|field| field.property_type))))
+                .collect(),
             totals: Totals::default(),
             unattributed: Vec::new(),
         };

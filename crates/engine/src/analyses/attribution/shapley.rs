@@ -9,7 +9,8 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 
 use super::super::grow_to;
-use super::credit::{CreditTable, FixedCredit};
+use super::credit::FixedCredit;
+use super::credit_table::CreditTable;
 use super::tier::Batch;
 use crate::control::get_heap_bytes;
 use crate::scan::{Grouper, SortedRuns};

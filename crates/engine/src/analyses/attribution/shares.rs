@@ -8,7 +8,8 @@ use userseq_model::DECIMAL_SCALE;
 use userseq_model::query::{Attribution, AttributionModel};
 
 use super::super::grow_to;
-use super::credit::{CreditTable, FixedCredit, Rate};
+use super::credit::{FixedCredit, Rate};
+use super::credit_table::CreditTable;
 use super::decay::{Decay, SlidingSum, Weighted};
 use super::tier::Batch;
 use super::touches::{ClassTouches, Segment, Span};
@@ -97,7 +98,7 @@ impl Shares {
         for class_index in 0..batch.tier.lookbacks.len() {
             self.sum_earlier_rates(decay.unwrap_or(Decay::NONE), class_index);
             self.credit_tied_touches(class_index, batch, grouper, table);
-            let ClassTouches { spans, groups, weights, .. } = &self.classes[class_index];
+            let ClassTouches { spans, groups, times_or_weights: weights, .. } = &self.classes[class_index];
             for Span { segment, touches } in spans {
                 let (groups, rate) = (&groups[touches.clone()], self.segment_rates[*segment]);
                 match decay {

@@ -3,6 +3,7 @@
 //! All touches of a segment serve the same conversions. Segments depend only on the events, not on how runs divide
 //! them, so floating-point work done per segment gives the same bits on every replica.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
@@ -16,6 +17,9 @@ use crate::scan::{ChunkBuffer, Grouper, Piece, Series, SortedRuns, simd};
 const WEIGHT_BITS: u32 = 50;
 /// This many weights can be summed in 64 bits.
 const WEIGHTS_PER_SUM: usize = 1 << (62 - WEIGHT_BITS);
+
+/// Weights are computed this many at a time, so that no span ends in a scalar loop.
+const WEIGHT_LANES: usize = 16;
 
 /// The touches from one boundary to the next.
 #[derive(Clone, Copy)]
@@ -57,9 +61,8 @@ pub(super) struct ClassTouches {
     pub spans: Vec<Span>,
     /// Per touch.
     pub groups: Vec<u32>,
-    /// Per touch, after [`Self::compute_weights`].
-    pub weights: Vec<f64>,
-    times: Vec<Timestamp>,
+    /// Per touch: its time, which [`Self::compute_weights`] replaces by the bits of its weight.
+    pub times_or_weights: Vec<i64>,
     boundary_runs: SortedRuns<Timestamp>,
     boundaries: Vec<Timestamp>,
     /// For each boundary, the number of segments with touches before it.
@@ -76,9 +79,9 @@ impl ClassTouches {
             .splice(.., self.boundaries.iter().map(|time| Segment { touch_count: 0, last_time: *time, weight_sum: 0 }));
         self.spans.clear();
         self.groups.clear();
-        self.times.clear();
+        self.times_or_weights.clear();
         self.groups.reserve(series.count_rows());
-        self.times.reserve(series.count_rows());
+        self.times_or_weights.reserve(series.count_rows() + WEIGHT_LANES);
         series.pieces.iter().for_each(|piece| self.read_piece(piece, grouper));
         self.drop_empty_segments();
         self.find_windows(conversions, lookback);
@@ -104,22 +107,22 @@ impl ClassTouches {
     }
 
     fn read_piece(&mut self, piece: &Piece, grouper: &mut Grouper) {
-        let mut index = self.times.len();
+        let mut index = self.times_or_weights.len();
         let covered_times =
             &self.covered_times[self.covered_times.partition_point(|times| times.end <= piece.first_time)..];
         for times in covered_times.iter().take_while(|times| times.start <= piece.last_time) {
             piece.for_each_chunk(piece.find_rows(times), |chunk| {
-                self.times.extend_from_slice(chunk.read_timestamps(&mut self.chunk_times));
+                self.times_or_weights.extend_from_slice(chunk.read_timestamps(&mut self.chunk_times));
                 grouper.read_groups(chunk).append_to(&mut self.groups);
             });
         }
         let mut segment = self.boundaries.partition_point(|time| *time <= piece.first_time).saturating_sub(1);
-        while let Some(first_time) = self.times.get(index) {
+        while let Some(first_time) = self.times_or_weights.get(index) {
             segment += simd::count_before(&self.boundaries[segment + 1..], first_time + 1);
-            let end = index + simd::count_before(&self.times[index..], self.boundaries[segment + 1]);
+            let end = index + simd::count_before(&self.times_or_weights[index..], self.boundaries[segment + 1]);
             let Segment { touch_count, last_time, .. } = &mut self.segments[segment];
             *touch_count += end - index;
-            *last_time = self.times[end - 1].max(*last_time);
+            *last_time = self.times_or_weights[end - 1].max(*last_time);
             self.spans.push(Span { segment, touches: index..end });
             index = end;
         }
@@ -154,23 +157,17 @@ impl ClassTouches {
 
     /// Weighs each touch by its age at the latest touch of its segment, and sums the weights of each segment.
     pub fn compute_weights(&mut self, decay: Decay) {
-        let Self { segments, spans, weights, times, .. } = self;
-        super::super::grow_to(weights, times.len());
+        self.times_or_weights.extend([0; WEIGHT_LANES]);
+        let Self { segments, spans, times_or_weights, .. } = self;
         simd::vectorize(
             #[inline(always)]
             || {
                 for Span { segment, touches } in spans.iter() {
                     let Segment { last_time, weight_sum, .. } = &mut segments[*segment];
-                    let chunks = weights[touches.clone()]
-                        .chunks_mut(WEIGHTS_PER_SUM)
-                        .zip(times[touches.clone()].chunks(WEIGHTS_PER_SUM));
-                    for (weights, times) in chunks {
-                        let mut sum = 0;
-                        for (weight, time) in weights.iter_mut().zip(times) {
-                            *weight = decay.get_weight(*last_time - time);
-                            sum += simd::round_to_integer(*weight * (1u64 << WEIGHT_BITS) as f64);
-                        }
-                        *weight_sum += sum as u128;
+                    for start in touches.clone().step_by(WEIGHTS_PER_SUM) {
+                        let len = WEIGHTS_PER_SUM.min(touches.end - start);
+                        *weight_sum +=
+                            replace_by_weights(&mut times_or_weights[start..], len, *last_time, decay) as u128;
                     }
                 }
             },
@@ -182,11 +179,27 @@ impl ClassTouches {
             + get_heap_bytes(&self.windows)
             + get_heap_bytes(&self.spans)
             + get_heap_bytes(&self.groups)
-            + get_heap_bytes(&self.weights)
-            + get_heap_bytes(&self.times)
+            + get_heap_bytes(&self.times_or_weights)
             + get_heap_bytes(&self.boundaries)
             + get_heap_bytes(&self.segment_ranks)
             + get_heap_bytes(&self.covered_times)
             + self.boundary_runs.memory_bytes()
     }
+}
+
+/// Replaces the first `len` of `times` by the bits of their weights at `last_time`, and returns the weights' sum in
+/// fixed point. At least [`WEIGHT_LANES`] more elements must follow; they keep their values.
+#[inline(always)]
+fn replace_by_weights(times: &mut [i64], len: usize, last_time: Timestamp, decay: Decay) -> i64 {
+    let mut sums = [0; WEIGHT_LANES];
+    for (index, lanes) in times.as_chunks_mut::<WEIGHT_LANES>().0[..len.div_ceil(WEIGHT_LANES)].iter_mut().enumerate() {
+        let used_count = len - index * WEIGHT_LANES;
+        for lane in 0..WEIGHT_LANES {
+            let (weight, is_used) = (decay.get_weight(last_time.wrapping_sub(lanes[lane])), lane < used_count);
+            sums[lane] +=
+                select_unpredictable(is_used, simd::round_to_integer(weight * (1u64 << WEIGHT_BITS) as f64), 0);
+            lanes[lane] = select_unpredictable(is_used, weight.to_bits() as i64, lanes[lane]);
+        }
+    }
+    sums.iter().sum()
 }

@@ -10,7 +10,7 @@ use userseq_model::Timestamp;
 use super::super::grow_to;
 use super::sweep_state::{StepTimes, UNREACHABLE, lower_times};
 use crate::control::get_heap_bytes;
-use crate::scan::{ChunkBuffer, EventRef, Grouper, Piece};
+use crate::scan::{ChunkBuffer, EventRef, Grouper, Groups, Piece, simd};
 
 #[derive(Clone)]
 pub(super) struct HeldJoin<const N: usize> {
@@ -26,15 +26,26 @@ pub(super) struct HeldJoin<const N: usize> {
     next_number: u64,
     /// Per held group: the latest start that has not been joined.
     latest_starts: Vec<u64>,
-    /// Per row of the current piece: the previous start of its value. `None` if the value implies the start's group,
-    /// because the latest start is then the only one that matters.
-    previous_starts: Option<Vec<u64>>,
+    /// The number of the current user's first start.
+    first_user_number: u64,
+    grouping: Grouping,
     timestamps: ChunkBuffer<Timestamp>,
     rows: ChunkBuffer<u32>,
 }
 
+/// How the group of a start relates to its held value.
+#[derive(Clone)]
+pub(super) enum Grouping {
+    /// They are equal, so the pass also counts the users who have a start, per held group.
+    ByHeldValue { user_counts: Vec<u32> },
+    /// The value implies the group, so the latest start of a value is the only one that matters.
+    Implied,
+    /// Per row of the current piece: the previous start of its value.
+    Independent { previous_starts: Vec<u64> },
+}
+
 impl<const N: usize> HeldJoin<N> {
-    pub fn new(held_grouper: Grouper, is_group_implied: bool) -> Self {
+    pub fn new(held_grouper: Grouper, grouping: Grouping) -> Self {
         Self {
             held_grouper,
             second_steps: Vec::new(),
@@ -42,14 +53,21 @@ impl<const N: usize> HeldJoin<N> {
             latest_entries: Vec::new(),
             next_number: 1,
             latest_starts: Vec::new(),
-            previous_starts: (!is_group_implied).then(Vec::new),
+            first_user_number: 1,
+            grouping,
             timestamps: ChunkBuffer::default(),
             rows: ChunkBuffer::default(),
         }
     }
 
+    /// Returns the number of users with a start in each held group, if the pass counts them.
+    pub fn get_user_counts(&self) -> Option<&[u32]> {
+        if let Grouping::ByHeldValue { user_counts } = &self.grouping { Some(user_counts) } else { None }
+    }
+
     /// Prepares for another user.
     pub fn clear(&mut self) {
+        self.first_user_number = self.next_number;
         self.second_steps.clear();
         self.min_start_times.clear();
     }
@@ -71,7 +89,8 @@ impl<const N: usize> HeldJoin<N> {
         self.second_steps.push((time, held_group));
     }
 
-    /// Calls `add_start` with the starts of `piece` in `start_times` that reach the second step, and their depths.
+    /// Calls `add_start` with starts of `piece` in `start_times` and their depths, among them the deepest of each
+    /// group that reaches the second step.
     pub fn join_piece(
         &mut self,
         piece: &Piece,
@@ -79,23 +98,28 @@ impl<const N: usize> HeldJoin<N> {
         window: i64,
         mut add_start: impl FnMut(&EventRef, usize),
     ) {
-        let Self { held_grouper, second_steps, min_start_times, latest_starts, previous_starts, .. } = self;
-        let Some(&(last_entry_time, _)) = second_steps.first() else { return };
-        let rows = piece.find_rows(&(start_times.start..start_times.end.min(last_entry_time + 1)));
+        let end_time = match self.second_steps.first() {
+            _ if self.get_user_counts().is_some() => start_times.end,
+            Some((last_time, _)) => start_times.end.min(last_time + 1),
+            None => return,
+        };
+        let Self { held_grouper, second_steps, min_start_times, latest_starts, grouping, first_user_number, .. } = self;
+        let rows = piece.find_rows(&(start_times.start..end_time));
         let first_number = self.next_number;
         self.next_number += rows.len() as u64;
-        let mut previous_starts = previous_starts.as_mut().map(|starts| grow_to(starts, rows.len()));
-        let mut join_entry = |entry: usize, latest_starts: &mut [u64], previous_starts: Option<&[u64]>| {
-            let min_times = &min_start_times[entry][1..];
-            let mut number = std::mem::take(&mut latest_starts[second_steps[entry].1 as usize]);
+        let mut join_entry = |entry: usize, latest_starts: &mut [u64], grouping: &Grouping| {
+            let latest_start = &mut latest_starts[second_steps[entry].1 as usize];
+            let mut number = *latest_start;
             while let Some(offset) = number.checked_sub(first_number) {
                 let row = rows.start + offset as usize;
                 let start = EventRef { source: piece.source, row, time: piece.source.timestamps.get(row) };
-                match min_times.iter().filter(|min_time| **min_time <= start.time).count() {
-                    0 => break,
-                    count => add_start(&start, count + 1),
-                }
-                number = previous_starts.map_or(0, |starts| starts[offset as usize]);
+                add_start(
+                    &start,
+                    1 + min_start_times[entry][1..].iter().filter(|min_time| **min_time <= start.time).count(),
+                );
+                let Grouping::Independent { previous_starts } = grouping else { break };
+                (*latest_start, number) =
+                    (0, if start.time < min_start_times[entry][1] { 0 } else { previous_starts[offset as usize] });
             }
         };
         // The entries from this index on have been joined, or precede the piece.
@@ -103,33 +127,30 @@ impl<const N: usize> HeldJoin<N> {
         grow_to(latest_starts, held_grouper.group_count());
         piece.for_each_chunk(rows.clone(), |chunk| {
             let groups = held_grouper.read_groups(chunk);
-            let latest_starts = grow_to(latest_starts, groups.group_count);
-            let (timestamps, chunk_rows) =
-                (chunk.read_timestamps(&mut self.timestamps), chunk.read_rows(&mut self.rows));
-            let mut indexes = 0..0;
+            let latest_starts = &mut grow_to(latest_starts, groups.group_count)[..groups.group_count];
+            let timestamps = if entry_count > 0 { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
+            let (chunk_rows, mut indexes) = (chunk.read_rows(&mut self.rows), 0..0);
             loop {
-                let entry_time = second_steps[entry_count - 1].0;
-                indexes = indexes.end
-                    ..indexes.end + crate::scan::simd::count_before(&timestamps[indexes.end..], entry_time + 1);
-                let offsets = chunk_rows[indexes.clone()].iter().map(|row| *row as usize - rows.start);
-                let groups = groups.slice(indexes.clone());
-                match previous_starts.as_deref_mut() {
-                    None => groups
-                        .for_each_with(offsets, |group, offset| latest_starts[group] = first_number + offset as u64),
-                    Some(previous_starts) => groups.for_each_with(offsets, |group, offset| {
-                        previous_starts[offset] =
-                            std::mem::replace(&mut latest_starts[group], first_number + offset as u64);
-                    }),
-                }
-                if indexes.end == timestamps.len() {
+                let entry = entry_count.checked_sub(1);
+                let count_starts =
+                    |entry: usize| simd::count_before(&timestamps[indexes.end..], second_steps[entry].0 + 1);
+                indexes = indexes.end..entry.map_or(chunk.len(), |entry| indexes.end + count_starts(entry));
+                let numbers = Numbers { first_row: rows.start, first_number, first_user_number: *first_user_number };
+                grouping.add_starts(
+                    groups.slice(indexes.clone()),
+                    &chunk_rows[indexes.clone()],
+                    numbers,
+                    latest_starts,
+                );
+                if indexes.end == chunk.len() {
                     break;
                 }
                 entry_count -= 1;
-                join_entry(entry_count, latest_starts, previous_starts.as_deref());
+                join_entry(entry_count, latest_starts, grouping);
             }
         });
         for entry in (0..entry_count).rev().take_while(|entry| second_steps[*entry].0 <= piece.last_time + window) {
-            join_entry(entry, latest_starts, previous_starts.as_deref());
+            join_entry(entry, latest_starts, grouping);
         }
     }
 
@@ -139,6 +160,47 @@ impl<const N: usize> HeldJoin<N> {
             + get_heap_bytes(&self.min_start_times)
             + get_heap_bytes(&self.latest_entries)
             + get_heap_bytes(&self.latest_starts)
-            + self.previous_starts.as_ref().map_or(0, get_heap_bytes)
+            + if let Grouping::Independent { previous_starts } = &self.grouping {
+                get_heap_bytes(previous_starts)
+            } else {
+                0
+            }
+    }
+}
+
+/// How the starts of the current piece are numbered.
+#[derive(Clone, Copy)]
+struct Numbers {
+    first_row: usize,
+    /// The number of `first_row`.
+    first_number: u64,
+    first_user_number: u64,
+}
+
+impl Grouping {
+    /// Makes the starts at `rows` the latest of their held `groups`.
+    #[inline(always)]
+    fn add_starts(&mut self, groups: Groups, rows: &[u32], numbers: Numbers, latest_starts: &mut [u64]) {
+        let (Numbers { first_row, first_user_number, .. }, group_count) = (numbers, latest_starts.len());
+        let row_zero_number = numbers.first_number.wrapping_sub(first_row as u64);
+        let mut replace_latest = |group: usize, row: &u32| {
+            std::mem::replace(&mut latest_starts[group], row_zero_number.wrapping_add((*row).into()))
+        };
+        match self {
+            Self::ByHeldValue { user_counts } => {
+                let user_counts = &mut grow_to(user_counts, group_count)[..group_count];
+                groups.for_each_with(rows, |group, row| {
+                    user_counts[group] += u32::from(replace_latest(group, row) < first_user_number)
+                });
+            }
+            Self::Implied => groups.for_each_with(rows, |group, row| _ = replace_latest(group, row)),
+            Self::Independent { previous_starts } => {
+                let previous_starts =
+                    grow_to(previous_starts, rows.last().map_or(0, |row| *row as usize - first_row + 1));
+                groups.for_each_with(rows, |group, row| {
+                    previous_starts[*row as usize - first_row] = replace_latest(group, row)
+                });
+            }
+        }
     }
 }

@@ -11,7 +11,7 @@ use userseq_model::Timestamp;
 
 use super::super::grow_to;
 use super::Steps;
-use super::held_join::HeldJoin;
+use super::held_join::{Grouping, HeldJoin};
 use super::sweep_state::StepTimes;
 use crate::control::get_heap_bytes;
 use crate::scan::{Chunk, GroupSums, Grouper, Groups, Plan, User};
@@ -54,10 +54,16 @@ impl DepthCounts {
 }
 
 impl<const N: usize> Starts<N> {
-    pub fn new(plan: &Arc<Plan>, steps: &Arc<Steps>) -> Self {
+    pub fn new(plan: &Arc<Plan>, steps: &Arc<Steps>, has_swept_starts: bool) -> Self {
         let depth_count = steps.count + 1;
         let is_held_field = |field| plan.key.as_ref().is_some_and(|key| key.is_same_field(field));
-        let is_group_implied = plan.calendar.is_none() && plan.breakdown.iter().all(is_held_field);
+        let grouping = if plan.calendar.is_some() || !plan.breakdown.iter().all(is_held_field) {
+            Grouping::Independent { previous_starts: Vec::new() }
+        } else if plan.breakdown.len() == 1 && steps.continues_hold(1) && !has_swept_starts {
+            Grouping::ByHeldValue { user_counts: Vec::new() }
+        } else {
+            Grouping::Implied
+        };
         Self {
             steps: steps.clone(),
             grouper: Grouper::for_breakdown(plan, depth_count * size_of::<u32>()),
@@ -68,7 +74,7 @@ impl<const N: usize> Starts<N> {
             },
             reached_groups: vec![Vec::new(); depth_count],
             reached_times: vec![Vec::new(); depth_count + 1],
-            join: HeldJoin::new(Grouper::for_key(plan, size_of::<[u64; 2]>()), is_group_implied),
+            join: HeldJoin::new(Grouper::for_key(plan, size_of::<[u64; 2]>()), grouping),
         }
     }
 
@@ -119,9 +125,9 @@ impl<const N: usize> Starts<N> {
         join.clear();
         counts.user_number += 1;
         reached_times[1].push(steps.start_times.clone());
-        for depth in (1..=steps.count).rev() {
+        let min_depth = if join.get_user_counts().is_some() { 2 } else { 1 };
+        for depth in (min_depth..=steps.count).rev() {
             counts.add_groups(depth, Groups::new(&reached_groups[depth], grouper.group_count()));
-            reached_groups[depth].clear();
             for piece in pieces.clone() {
                 subtract_ranges(&reached_times[depth], &reached_times[depth + 1], |times| {
                     let times = times.start.max(steps.start_times.start)..times.end.min(steps.start_times.end);
@@ -135,6 +141,7 @@ impl<const N: usize> Starts<N> {
                 });
             }
         }
+        reached_groups.iter_mut().for_each(Vec::clear);
         reached_times.iter_mut().for_each(Vec::clear);
     }
 
@@ -147,12 +154,19 @@ impl<const N: usize> Starts<N> {
     }
 
     pub fn finish(self, output: &mut GroupSums) {
-        let mut row = Vec::new();
+        let (mut row, start_counts) = (Vec::new(), self.join.get_user_counts());
+        for (group, count) in start_counts.into_iter().flatten().enumerate().filter(|(_, count)| **count > 0) {
+            self.join.held_grouper.add_to_sums(group, &[i128::from(*count)], output);
+        }
         for group in 0..self.grouper.group_count() {
             let counts =
                 self.counts.user_counts[1..].iter().map(|counts| i128::from(counts.get(group).copied().unwrap_or(0)));
             row.splice(.., counts);
             if row.iter().any(|count| *count > 0) {
+                if start_counts.is_some() {
+                    // The join has counted these users at depth 1.
+                    row[0] = -row.iter().sum::<i128>();
+                }
                 self.grouper.add_to_sums(group, &row, output);
             }
         }

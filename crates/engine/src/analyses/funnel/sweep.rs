@@ -48,7 +48,7 @@ impl<const N: usize> SweepScanner<N> {
             matching: Matching::default(),
             pending_chains: Vec::new(),
         };
-        Self { starts: Starts::new(plan, steps), slab, chains }
+        Self { starts: Starts::new(plan, steps, slab.has_swept_starts), slab, chains }
     }
 }
 
