@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use userseq_model::HashRange;
 use userseq_model::query::{Analysis, MAX_FUNNEL_STEPS};
+use userseq_model::{HashRange, catch_panic};
 use userseq_storage::Snapshot;
 
 use crate::analyses::attribution::AttributionScanner;
@@ -46,50 +46,57 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<Partial, ScanError> {
-        control.measure_cpu(|| {
-            let query = request.parse_query()?;
-            let reads = match &query.analysis {
-                Analysis::Count(analysis) => count::describe_reads(query, analysis),
-                Analysis::Funnel(analysis) => funnel::describe_reads(query, analysis),
-                Analysis::Retention(analysis) => retention::describe_reads(query, analysis),
-                Analysis::Paths(analysis) => paths::describe_reads(query, analysis),
-                Analysis::Attribution(analysis) => attribution::describe_reads(query, analysis),
-                Analysis::Frequency(analysis) => frequency::describe_reads(query, analysis),
-                Analysis::Users(analysis) => lookups::describe_reads(query, &analysis.events),
-                Analysis::Timeline(analysis) => lookups::describe_reads(query, &analysis.events),
-            };
-            let plan = Arc::new(Plan::new(query, &request.schema, reads, inputs, &self.dictionaries)?);
-            let scan = Scan { request, plan: &plan, pool: &self.pool, control };
-            let mut partial = match &query.analysis {
-                Analysis::Users(_) => heaviest::find_heaviest_users(&scan, query.limit)?,
-                Analysis::Timeline(analysis) => timeline::read_page(&scan, analysis, query.limit)?,
-                Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
-                Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis))?,
-                Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {
-                    scan.scan_groups(ChainScanner::new(&plan, analysis))?
-                }
-                Analysis::Funnel(analysis) => match analysis.steps.len() {
-                    ..=4 => scan.scan_groups(SweepScanner::<4>::new(&plan, analysis))?,
-                    5..=8 => scan.scan_groups(SweepScanner::<8>::new(&plan, analysis))?,
-                    _ => scan.scan_groups(SweepScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
-                },
-                Analysis::Retention(analysis) => scan.scan_groups(RetentionScanner::new(&plan, analysis))?,
-                Analysis::Attribution(analysis) => scan.scan_groups(AttributionScanner::new(&plan, analysis))?,
-                Analysis::Paths(analysis) if let Some(sample) = &query.sample => {
-                    let into_partial =
-                        |counts, _: &Plan| Partial { paths: PathPartial::from_counts(counts), ..Partial::default() };
-                    sample_users(&scan, sample, PathScanner::new(&plan, analysis), into_partial)?
-                }
-                Analysis::Paths(analysis) => {
-                    let scan_paths = || scan_users(&self.pool, &plan, control, PathScanner::new(&plan, analysis));
-                    Partial { paths: self.path_cache.answer_round(request, inputs, scan_paths)?, ..Partial::default() }
-                }
-            };
-            partial.event_count = plan.count_events()?;
-            partial.known_event_types =
-                list_event_types(query).into_iter().filter(|name| plan.event_types.contains(name)).cloned().collect();
-            Ok(partial)
-        })
+        control.measure_cpu(|| catch_panic(|| self.run_scan(request, inputs, control))?)
+    }
+
+    fn run_scan(
+        &self,
+        request: &ScanRequest,
+        inputs: &[(Snapshot, HashRange)],
+        control: &ScanControl,
+    ) -> Result<Partial, ScanError> {
+        let query = request.parse_query()?;
+        let reads = match &query.analysis {
+            Analysis::Count(analysis) => count::describe_reads(query, analysis),
+            Analysis::Funnel(analysis) => funnel::describe_reads(query, analysis),
+            Analysis::Retention(analysis) => retention::describe_reads(query, analysis),
+            Analysis::Paths(analysis) => paths::describe_reads(query, analysis),
+            Analysis::Attribution(analysis) => attribution::describe_reads(query, analysis),
+            Analysis::Frequency(analysis) => frequency::describe_reads(query, analysis),
+            Analysis::Users(analysis) => lookups::describe_reads(query, &analysis.events),
+            Analysis::Timeline(analysis) => lookups::describe_reads(query, &analysis.events),
+        };
+        let plan = Arc::new(Plan::new(query, &request.schema, reads, inputs, &self.dictionaries)?);
+        let scan = Scan { request, plan: &plan, pool: &self.pool, control };
+        let mut partial = match &query.analysis {
+            Analysis::Users(_) => heaviest::find_heaviest_users(&scan, query.limit)?,
+            Analysis::Timeline(analysis) => timeline::read_page(&scan, analysis, query.limit)?,
+            Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
+            Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis))?,
+            Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {
+                scan.scan_groups(ChainScanner::new(&plan, analysis))?
+            }
+            Analysis::Funnel(analysis) => match analysis.steps.len() {
+                ..=4 => scan.scan_groups(SweepScanner::<4>::new(&plan, analysis))?,
+                5..=8 => scan.scan_groups(SweepScanner::<8>::new(&plan, analysis))?,
+                _ => scan.scan_groups(SweepScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
+            },
+            Analysis::Retention(analysis) => scan.scan_groups(RetentionScanner::new(&plan, analysis))?,
+            Analysis::Attribution(analysis) => scan.scan_groups(AttributionScanner::new(&plan, analysis))?,
+            Analysis::Paths(analysis) if let Some(sample) = &query.sample => {
+                let into_partial =
+                    |counts, _: &Plan| Partial { paths: PathPartial::from_counts(counts), ..Partial::default() };
+                sample_users(&scan, sample, PathScanner::new(&plan, analysis), into_partial)?
+            }
+            Analysis::Paths(analysis) => {
+                let scan_paths = || scan_users(&self.pool, &plan, control, PathScanner::new(&plan, analysis));
+                Partial { paths: self.path_cache.answer_round(request, inputs, scan_paths)?, ..Partial::default() }
+            }
+        };
+        partial.event_count = plan.count_events()?;
+        partial.known_event_types =
+            list_event_types(query).into_iter().filter(|name| plan.event_types.contains(name)).cloned().collect();
+        Ok(partial)
     }
 }
 

@@ -4,12 +4,11 @@
 //! pool's total service time when the job arrived, plus a multiple of the service that the job has received. So a new
 //! query overtakes a long one, queries of similar cost finish in arrival order, and none starves.
 
-use std::any::Any;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use userseq_model::{Error, Result, catch_panic};
 
 /// How much faster a job's priority value grows with its own service than that of a later arrival.
 const SERVICE_WEIGHT: u32 = 2;
@@ -44,7 +43,7 @@ struct QueuedJob {
 struct Job {
     task: Box<Task>,
     /// Carries panics to the caller. It disconnects when the last task has ended.
-    panics: mpsc::Sender<Box<dyn Any + Send>>,
+    panics: mpsc::Sender<Error>,
 }
 
 impl Pool {
@@ -68,10 +67,10 @@ impl Pool {
         self.thread_count.max(1)
     }
 
-    /// Calls `task(task_index, thread_index)` for every index below `task_count`, and waits for all of them.
-    pub fn run(&self, task_count: usize, task: impl Fn(usize, usize) + Send + Sync + 'static) {
+    /// Calls `task(task_index, thread_index)` for every index below `task_count`, and waits for all of them or for a panic.
+    pub fn run(&self, task_count: usize, task: impl Fn(usize, usize) + Send + Sync + 'static) -> Result<()> {
         if !self.has_threads() || task_count == 0 {
-            return (0..task_count).for_each(|task_index| task(task_index, 0));
+            return catch_panic(|| (0..task_count).for_each(|task_index| task(task_index, 0)));
         }
         let (panics, panic_receiver) = mpsc::channel();
         let job = Arc::new(Job { task: Box::new(task), panics });
@@ -82,9 +81,7 @@ impl Pool {
         for _ in 0..task_count.min(self.thread_count) {
             self.shared.has_work.notify_one();
         }
-        if let Ok(payload) = panic_receiver.recv() {
-            resume_unwind(payload);
-        }
+        panic_receiver.recv().map_or(Ok(()), Err)
     }
 }
 
@@ -106,9 +103,9 @@ impl Shared {
             let job_address = Arc::as_ptr(&job);
             let service = MutexGuard::unlocked(&mut queue, move || {
                 let start = Instant::now();
-                if let Err(payload) = catch_unwind(AssertUnwindSafe(|| (job.task)(task_index, thread_index))) {
+                if let Err(error) = catch_panic(|| (job.task)(task_index, thread_index)) {
                     // The caller stops listening after the first panic.
-                    job.panics.send(payload).ok();
+                    job.panics.send(error).ok();
                 }
                 start.elapsed()
             });
@@ -140,9 +137,16 @@ mod tests {
         for thread_count in [0, 3] {
             let sum = Arc::new(AtomicUsize::new(0));
             let task_sum = sum.clone();
-            Pool::new(thread_count).run(100, move |index, _| _ = task_sum.fetch_add(index, Ordering::Relaxed));
+            Pool::new(thread_count).run(100, move |index, _| _ = task_sum.fetch_add(index, Ordering::Relaxed)).unwrap();
             assert_eq!(sum.load(Ordering::Relaxed), 4950);
         }
+    }
+
+    #[test]
+    fn a_panic_fails_only_its_job() {
+        let pool = Pool::new(1);
+        assert!(pool.run(3, |index, _| assert_ne!(index, 1)).is_err());
+        assert_eq!(pool.run(3, |_, _| ()), Ok(()));
     }
 
     #[test]
@@ -163,7 +167,7 @@ mod tests {
             });
             start_receiver.recv().unwrap();
             let is_done = is_short_job_done.clone();
-            pool.run(1, move |_, _| is_done.store(true, Ordering::Relaxed));
+            pool.run(1, move |_, _| is_done.store(true, Ordering::Relaxed)).unwrap();
         });
         assert!(start_receiver.iter().count() < LONG_TASK_COUNT / 2);
     }

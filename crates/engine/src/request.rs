@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Analysis;
-use userseq_model::{Query, QueryResult, Result, Schema, Timestamp};
+use userseq_model::{Query, QueryResult, Result, Schema, Timestamp, catch_panic};
 
 use crate::analyses::paths::{self, PathPartial, PathRound};
 use crate::analyses::{attribution, count, frequency, funnel, retention};
@@ -94,7 +94,7 @@ impl ScanRequest {
 
     /// Concludes a round from the aggregate of all users.
     pub fn finish(&self, partial: Partial, watermark: Timestamp) -> Result<Outcome> {
-        self.conclude_round(partial, watermark, self.parse_query()?.sample.is_some())
+        catch_panic(|| self.conclude_round(partial, watermark, self.parse_query()?.sample.is_some()))?
     }
 
     /// Like [`Self::finish`], but ignores the query's `sample`.

@@ -29,7 +29,6 @@ mod text;
 mod unit;
 mod write;
 
-pub use arrow::is_panic_recoverable;
 pub use body::{Body, read_body};
 pub use check::{CheckReport, check_inputs};
 pub use error::{Error, Result, RowError};

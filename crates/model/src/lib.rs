@@ -9,6 +9,7 @@ mod event;
 mod hash_range;
 mod id;
 mod occurrence;
+mod panic_guard;
 pub mod query;
 mod result;
 mod schema;
@@ -24,6 +25,7 @@ pub use event::Event;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
 pub use occurrence::OccurrenceCounter;
+pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use query::Query;
 pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FrequencyRow, FunnelRow, PathRow, QueryResponse, QueryResult,

@@ -30,11 +30,11 @@ fn main() -> ExitCode {
 }
 
 /// A broken invariant in one thread must stop the process, not leave a node running without that thread. The build
-/// cannot use `panic = "abort"` for this, because file decoders report corrupt input by panicking.
+/// cannot use `panic = "abort"` for this, because a panic in a decoder or a scan only fails its request.
 fn abort_on_panic() {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        if !userseq_formats::is_panic_recoverable() {
+        if !userseq_model::is_panic_recoverable() {
             report_panic(panic);
             std::process::abort();
         }

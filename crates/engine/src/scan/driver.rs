@@ -80,7 +80,7 @@ pub(crate) fn visit_units(
         if is_needed(unit.hash_range) {
             shared_scan.run_task(unit, thread_index, &visit);
         }
-    });
+    })?;
     scan.error.lock().take().map_or(Ok(()), Err)
 }
 

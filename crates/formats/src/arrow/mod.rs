@@ -9,7 +9,6 @@ mod parquet;
 pub(crate) use column::{ArrowColumn, DECIMAL_PLACES, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;
 pub(crate) use ipc::{IpcReader, count_decompressed_stream_bytes};
-pub use panic_guard::is_panic_recoverable;
 pub(crate) use parquet::ParquetFile;
 
 /// The key of the schema metadata in which a written file keeps its dataset's `event_order`, as a JSON list.

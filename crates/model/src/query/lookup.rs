@@ -146,7 +146,14 @@ fn remove_markov_model(fields: &Fields, rows: &[RowKey], models: &mut Vec<Attrib
     if rows.iter().any(|row| row.model.is_none_or(|model| model == AttributionModel::Markov)) {
         return Err(fields.reject("rows", "model markov credits no single user; select the rows of another model"));
     }
-    models.remove(index);
+    // The totals need at least one model.
+    if models.len() > 1 {
+        models.remove(index);
+    } else if rows.is_empty() {
+        models[index] = AttributionModel::LastTouch;
+    } else {
+        return Err(fields.reject("rows", "the query has only the model markov, which credits no single user"));
+    }
     Ok(())
 }
 
