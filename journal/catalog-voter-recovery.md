@@ -39,6 +39,7 @@ its replicas and only gets a new voter id.
 | simulation | The cluster was ready about 1 s before the voters were inside one group. | The first placement waits for them. |
 | promise check | A node whose join list named only removed nodes could not rejoin after its disk was emptied. | The leader calls the addresses of members that are down and invites an empty node there. |
 | simulation | A drained node was removed while it held the only staged slices of an open load. | Its removal waits for the loads that began before it left the placement. |
+| fault tests | A draining voter left while the node that should replace it was down; with two voters, one lost disk then stopped commits. | It stays until the replacement is up. |
 | review | Voters that restarted at new addresses never found each other. | The survey also asks the join list and records addresses; the leader then corrects the membership. |
 | review, confirmed by a test | After an override that lost entries, lease ids were issued twice, so two segments could share a name. | The override skips a million ids and versions. |
 | real processes | A paused leader was declared down only after its successor's own heartbeat timeout. | A new leader probes the other voters at once. |
