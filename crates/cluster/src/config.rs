@@ -105,6 +105,8 @@ pub struct Settings {
     pub reserved_disk_bytes: u64,
     /// While this many scans run on a node, it forwards cacheable queries to where their duplicates can be shared.
     pub forwarding_scan_count: usize,
+    /// The width of the trees that carry log segments and requests to all nodes. At least 2.
+    pub fan_out: usize,
     /// The options of every store.
     pub store: StoreOptions,
 }
@@ -131,6 +133,7 @@ impl Default for Settings {
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
             forwarding_scan_count: 4,
+            fan_out: 16,
             reserved_disk_bytes: 64 << 20,
             store: StoreOptions::default(),
         }

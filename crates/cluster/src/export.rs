@@ -3,24 +3,25 @@
 //! Invariant: the pages tile the hash space. A page is handed out only once it is complete, so a page that fails on
 //! one replica is read again from another without repeating an event.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{Dataset, DatasetId, Partition, Sequence};
+use userseq_catalog::{Dataset, DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result, Schema};
 use userseq_runtime::{NodeId, Request, Task, frame};
 use userseq_storage::{Snapshot, StorageError};
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Download, Offer, Offers};
+use crate::multicast::{Multicast, call_storing_nodes, register_relay};
 use crate::replica::{Refusal, Replicas};
 
 /// Keeps a snapshot readable beyond the catalog's retention, for a bulk RPC timeout.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct PinSnapshot {
     dataset_id: DatasetId,
     sequence: Sequence,
@@ -29,6 +30,15 @@ struct PinSnapshot {
 impl Request for PinSnapshot {
     const SERVICE: &'static str = "export.pin_snapshot";
     type Response = Result<()>;
+}
+
+impl Multicast for PinSnapshot {
+    const RELAY_SERVICE: &'static str = "export.pin_snapshot.relay";
+    type Output = ();
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().rpc_timeout
+    }
 }
 
 /// Encodes the events of a prefix of `range`, one file per batch.
@@ -56,6 +66,7 @@ impl ExportService {
     pub fn register(self) {
         let service = Arc::new(self);
         service.context.register(&service, Self::read_page);
+        register_relay::<PinSnapshot>(&service.context);
         service.context.register(&service, |service, PinSnapshot { dataset_id, sequence }| async move {
             service.replicas.pin_snapshot(dataset_id, sequence, service.context.settings().bulk_rpc_timeout);
             Ok(())
@@ -105,12 +116,13 @@ pub struct Export {
 impl Export {
     pub(crate) async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
         let request = PinSnapshot { dataset_id: dataset.id, sequence };
-        pin_snapshot(&context, &request).await;
+        // A replica that misses the pin refuses its pages later.
+        call_storing_nodes(&context, request).await;
         let task_context = context.clone();
         let pin_renewal = context.environment().spawn(async move {
             loop {
                 tokio::time::sleep(task_context.settings().rpc_timeout).await;
-                pin_snapshot(&task_context, &request).await;
+                call_storing_nodes(&task_context, request).await;
             }
         });
         let _pin_renewal = pin_renewal.abort_on_drop();
@@ -165,12 +177,4 @@ impl Export {
         }
         Ok((last_hash, encoded_batches))
     }
-}
-
-/// Pins a snapshot on every replica that answers. A replica that misses the pin refuses its pages later.
-async fn pin_snapshot(context: &Context, request: &PinSnapshot) {
-    let state = context.catalog.get_state();
-    let node_ids = state.placement.partitions.iter().flat_map(Partition::iterate_nodes);
-    let node_ids: BTreeSet<NodeId> = node_ids.filter(|node_id| state.is_up(*node_id)).collect();
-    join_all(node_ids.into_iter().map(|node_id| context.call(node_id, request, context.settings().rpc_timeout))).await;
 }

@@ -19,6 +19,7 @@ mod download;
 mod export;
 mod load;
 mod log;
+mod multicast;
 mod node;
 mod query;
 mod replica;

@@ -2,30 +2,26 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use userseq_catalog::{
     AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
     LoadPart, Member, Progress, PutDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Property, QueryResponse, Result, Schema};
-use userseq_runtime::{NodeId, Rpc};
+use userseq_runtime::Rpc;
 use userseq_storage::Disk;
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
 use crate::log::{AppendBatch, Log};
+use crate::multicast::call_storing_nodes;
 use crate::query::Coordinator;
 use crate::replica::{CompactDataset, Replicas};
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
 use crate::{ClusterStatus, Export, LoadHandle, NodeConfig, SliceAddress, load, log, status};
-
-/// The timeout of one node's part of a compaction, whose duration grows with its data.
-const COMPACTION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// The acknowledgement of a live batch or a bulk load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -214,18 +210,14 @@ impl Node {
         let state = self.catalog().read_linearizable().await?;
         let request = CompactDataset { dataset_id: state.get_dataset(dataset_name)?.id, sequence: state.last_sequence };
         self.wait_until_published(request.sequence).await?;
-        let state = self.catalog().get_state();
-        let node_ids = state.placement.partitions.iter().flat_map(|partition| partition.replicas.iter().copied());
-        let node_ids: BTreeSet<NodeId> = node_ids.filter(|node_id| state.is_up(*node_id)).collect();
-        let calls = node_ids.into_iter().map(|node_id| self.context.call(node_id, &request, COMPACTION_TIMEOUT));
-        let results = join_all(calls).await;
-        let ranges: BTreeSet<HashRange> = results.iter().flatten().flatten().copied().collect();
+        let results = call_storing_nodes(&self.context, request).await;
+        let ranges: BTreeSet<HashRange> = results.values().flatten().flatten().copied().collect();
         let is_compacted =
             |hash| ranges.range(..=HashRange::new(hash, u64::MAX)).rev().any(|range| range.contains(hash));
         // A hash without a compacted replica lies at the start of the hash space or right after a compacted range.
         let range_starts = ranges.iter().filter_map(|range| range.last.checked_add(1));
         let Some(hash) = range_starts.chain([0]).find(|hash| !is_compacted(*hash)) else { return Ok(()) };
-        let failure = results.into_iter().find_map(Result::err).unwrap_or(create_unavailable_error("none is up"));
+        let failure = results.into_values().find_map(Result::err).unwrap_or(create_unavailable_error("none is up"));
         Err(failure.with_context(format!("no replica of hash {hash:016x} was compacted")))
     }
 

@@ -1,14 +1,15 @@
 //! The state of the cluster as one node sees it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Lifecycle, Member, Progress, REPLICA_COUNT};
 use userseq_model::{Result, Timestamp};
 use userseq_runtime::{NodeId, Request};
 
 use crate::context::Context;
+use crate::multicast::{Multicast, call_nodes};
 
 /// The state of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,14 +60,21 @@ impl Request for ReadProgress {
     type Response = Result<Progress>;
 }
 
+impl Multicast for ReadProgress {
+    const RELAY_SERVICE: &'static str = "replica.read_progress.relay";
+    type Output = Progress;
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().stand_in_delay
+    }
+}
+
 /// Combines the catalog's state with what the nodes that are up say about their replicas.
 pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     let state = context.catalog.get_state();
-    let calls = state.members.values().filter(|member| member.is_up()).map(|member| async {
-        let progress = context.rpc.call(&member.peer, &ReadProgress, context.settings().stand_in_delay).await;
-        Some((member.peer.id, progress.ok()?.ok()?))
-    });
-    let reports: Reports = join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let node_ids = state.members.values().filter(|member| member.is_up()).map(|member| member.peer.id).collect();
+    let outcomes = call_nodes(context, node_ids, ReadProgress).await;
+    let reports: Reports = outcomes.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))).collect();
     let state = context.catalog.get_state();
     let is_listed = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
     let mut members: Vec<&Member> = state.members.values().filter(is_listed).collect();
@@ -77,8 +85,12 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
         (count_current_replicas(&state, &reports, false), count_current_replicas(&state, &reports, true));
     let count_partitions_below =
         |counts: &[usize], limit: usize| counts.iter().filter(|count| **count < limit).count() as u64;
+    let mut partition_counts: BTreeMap<NodeId, u64> = BTreeMap::new();
+    for node_id in state.placement.partitions.iter().flat_map(|partition| &partition.replicas) {
+        *partition_counts.entry(*node_id).or_default() += 1;
+    }
     ClusterStatus {
-        nodes: members.iter().map(|member| describe_node(&state, member, &reports)).collect(),
+        nodes: members.iter().map(|member| describe_node(&state, member, &reports, &partition_counts)).collect(),
         partition_count: state.placement.partitions.len() as u64,
         under_replicated_partitions: count_partitions_below(&confirmed_counts, active_count.min(REPLICA_COUNT)),
         unavailable_partitions: count_partitions_below(&possible_counts, 1),
@@ -104,10 +116,14 @@ fn count_current_replicas(state: &CatalogState, reports: &Reports, counts_silent
     counts.collect()
 }
 
-fn describe_node(state: &CatalogState, member: &Member, reports: &Reports) -> NodeStatus {
+fn describe_node(
+    state: &CatalogState,
+    member: &Member,
+    reports: &Reports,
+    partition_counts: &BTreeMap<NodeId, u64>,
+) -> NodeStatus {
     let id = member.peer.id;
     let ranges = reports.get(&id).map_or(&[][..], |report| &report.ranges);
-    let partitions = state.placement.partitions.iter();
     NodeStatus {
         id,
         address: member.peer.address.clone(),
@@ -115,7 +131,7 @@ fn describe_node(state: &CatalogState, member: &Member, reports: &Reports) -> No
         state: member.get_state_name(),
         is_voter: state.voters.contains(id),
         is_leader: state.leader == Some(id),
-        partition_count: partitions.filter(|partition| partition.replicas.contains(&id)).count() as u64,
+        partition_count: partition_counts.get(&id).copied().unwrap_or(0),
         event_count: ranges.iter().map(|range| range.event_count).sum(),
         disk_bytes: ranges.iter().map(|range| range.byte_count).sum(),
     }

@@ -56,6 +56,7 @@ fn generate_settings(random: &Random) -> Settings {
             min_cached_rows: random.pick([0, 100, 1 << 20]),
             ..StoreOptions::default()
         },
+        fan_out: random.pick([2, 16]),
         forwarding_scan_count: random.pick([0, 4]),
         segment_event_count: random.pick([15, 128 << 10]),
         max_pending_event_count: random.pick([30, 2 << 20, 2 << 20]),

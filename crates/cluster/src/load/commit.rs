@@ -3,20 +3,17 @@
 //! Invariant: the commit record is conditional on the placement under which every partition had the catalog's minimum
 //! of prepared, and therefore durable, copies.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use futures::future::join_all;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogError, CatalogState, CommitLoad, LoadId, LoadStatus, Partition, Rejection, SealLoad};
 use userseq_model::{Error, Result};
-use userseq_runtime::{NodeId, Request};
 
 use crate::CommitReceipt;
 use crate::context::{Context, create_unavailable_error};
+use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::PollLoad;
 use crate::slices::FetchError;
 
-type Polls = BTreeMap<NodeId, <PollLoad as Request>::Response>;
+type Polls = Outcomes<PollLoad>;
 
 /// How far the replicas have come, from worst to best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +36,7 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId) -> Result<Co
         if let LoadStatus::Committed(sequence) = state.get_load(load_id)?.status {
             return Ok(CommitReceipt { sequence, event_count });
         }
-        match assess_placement(&state, &poll_nodes(context, &state, load_id).await) {
+        match assess_placement(&state, &call_storing_nodes(context, PollLoad { load_id }).await) {
             Ok(readiness) => {
                 last_success_time = Instant::now();
                 sufficient_since = (readiness >= Readiness::Sufficient).then(|| sufficient_since.unwrap_or(poll_time));
@@ -62,15 +59,6 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId) -> Result<Co
         }
         tokio::time::sleep_until(poll_time + settings.retry_interval / 10).await;
     }
-}
-
-async fn poll_nodes(context: &Context, state: &CatalogState, load_id: LoadId) -> Polls {
-    let node_ids = state.placement.partitions.iter().flat_map(Partition::iterate_nodes);
-    let node_ids: BTreeSet<NodeId> = node_ids.filter(|node_id| state.is_up(*node_id)).collect();
-    let polls = node_ids.into_iter().map(|node_id| async move {
-        (node_id, context.call(node_id, &PollLoad { load_id }, context.settings().rpc_timeout).await)
-    });
-    join_all(polls).await.into_iter().collect()
 }
 
 /// Returns the readiness of the least ready partition, or an error if one cannot get enough copies at present.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join};
 use userseq_catalog::{CatalogState, LoadId, LoadStatus, Partition, TouchLoad};
 use userseq_model::{Error, Result};
 use userseq_runtime::NodeId;
@@ -15,7 +15,10 @@ use userseq_storage::{Slice, StorageError};
 
 use super::SliceAddress;
 use crate::context::{Context, create_unavailable_error};
+use crate::multicast::{Multicast, call_targets};
 use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
+
+type NodeWrites = Vec<(NodeId, Arc<WriteFile>)>;
 
 /// Validates and stages the encoded slice `bytes`. Returns its row count.
 pub(crate) async fn stage_slice(
@@ -35,24 +38,25 @@ pub(crate) async fn stage_slice(
         return Err(Error::invalid_request(message));
     }
     let (dataset, job_state) = (state.get_dataset_by_id(load.dataset_id)?.clone(), state.clone());
+    let key = FileKey::Staged(load_id, address);
     let cut_slice = move || {
         let slice = Slice::decode(bytes)?;
         slice.validate(&dataset.schema)?;
         let row_count = slice.row_count() as u64;
-        Ok((row_count, if is_part_finished { BTreeMap::new() } else { encode_node_files(&job_state, slice)? }))
+        Ok((row_count, if is_part_finished { Vec::new() } else { encode_node_files(&job_state, key, slice)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
-    let (row_count, contents) = result.map_err(|error| {
+    let (row_count, writes) = result.map_err(|error| {
         Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
     })?;
     if !is_part_finished {
-        write_node_files(context, files, &state, FileKey::Staged(load_id, address), contents).await?;
+        write_node_files(context, files, &state, writes).await?;
     }
     Ok(row_count)
 }
 
 /// Returns, for each node that is up, a file with the pieces of its partitions.
-fn encode_node_files(state: &CatalogState, slice: Slice) -> Result<BTreeMap<NodeId, Bytes>, StorageError> {
+fn encode_node_files(state: &CatalogState, key: FileKey, slice: Slice) -> Result<NodeWrites, StorageError> {
     let pieces = Piece::cut_by_partition(slice, &state.placement)?;
     let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
     for (index, piece) in pieces.iter().enumerate() {
@@ -62,28 +66,29 @@ fn encode_node_files(state: &CatalogState, slice: Slice) -> Result<BTreeMap<Node
         }
     }
     // The nodes of a replica group receive the same file.
-    let mut files: BTreeMap<&[usize], Bytes> = BTreeMap::new();
-    let node_files = indexes_by_node.iter().map(|(&node_id, indexes)| {
-        let file = files.entry(indexes).or_insert_with(|| encode_file(indexes.iter().map(|&index| &pieces[index])));
-        (node_id, file.clone())
+    let mut nodes_by_indexes: BTreeMap<Vec<usize>, Vec<NodeId>> = BTreeMap::new();
+    indexes_by_node
+        .into_iter()
+        .for_each(|(node_id, indexes)| nodes_by_indexes.entry(indexes).or_default().push(node_id));
+    let writes = nodes_by_indexes.into_iter().flat_map(|(indexes, node_ids)| {
+        let request = Arc::new(WriteFile { key, content: encode_file(indexes.iter().map(|&index| &pieces[index])) });
+        node_ids.into_iter().map(move |node_id| (node_id, request.clone()))
     });
-    Ok(node_files.collect())
+    Ok(writes.collect())
 }
 
 async fn write_node_files(
     context: &Context,
     files: &Arc<SliceFiles>,
     state: &CatalogState,
-    key: FileKey,
-    contents: BTreeMap<NodeId, Bytes>,
+    mut writes: NodeWrites,
 ) -> Result<()> {
-    let writes = contents.into_iter().map(|(node_id, content)| async move {
-        // A node that this one cannot reach, though the catalog can, would otherwise cost every slice a long timeout.
-        let settings = context.settings();
-        let timeout = if context.is_suspected(node_id) { settings.rpc_timeout } else { settings.bulk_rpc_timeout };
-        (node_id, files.write_on(node_id, &WriteFile { key, content }, timeout).await)
-    });
-    let results: BTreeMap<NodeId, Result<()>> = join_all(writes).await.into_iter().collect();
+    let own_write = writes.extract_if(.., |(node_id, _)| *node_id == context.node_id()).next();
+    let own_write = OptionFuture::from(own_write.map(|(node_id, request)| async move {
+        (node_id, files.write_on(node_id, &request, WriteFile::get_timeout(context, node_id)).await)
+    }));
+    let (own_result, mut results) = join(own_write, call_targets(context, &writes)).await;
+    results.extend(own_result);
     state.placement.partitions.iter().try_for_each(|partition| check_copies(state, partition, &results))
 }
 

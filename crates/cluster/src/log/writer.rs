@@ -20,7 +20,7 @@ use super::AppendBatch;
 use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
 use crate::context::{Context, create_unavailable_error};
-use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
+use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file, get_relay_prefix_bits};
 
 /// The fewest segments that one writer sorts and replicates at a time.
 const MIN_CONCURRENT_SEGMENT_COUNT: usize = 4;
@@ -185,10 +185,12 @@ async fn write_segment(
 ) -> Result<NewSegment> {
     let placement = context.catalog.get_state().placement.clone();
     let min_cut_event_count = context.settings().min_cut_event_count;
+    // Relays read spans of many partitions, which a holder cuts on demand.
+    let has_relays = get_relay_prefix_bits(&placement, context.settings().fan_out) > 0;
     let encode_segment = move || -> Result<_, StorageError> {
         let slice = Slice::from_batches(&inputs)?;
-        let is_small = slice.row_count() < min_cut_event_count;
-        let pieces = if is_small { vec![Piece::from(slice)] } else { Piece::cut_by_partition(slice, &placement)? };
+        let is_whole = has_relays || slice.row_count() < min_cut_event_count;
+        let pieces = if is_whole { vec![Piece::from(slice)] } else { Piece::cut_by_partition(slice, &placement)? };
         Ok(encode_file(&pieces))
     };
     let content = context.environment().run_blocking(encode_segment).await?;

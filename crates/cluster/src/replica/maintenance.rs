@@ -4,18 +4,23 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
-use userseq_runtime::Request;
+use userseq_runtime::{NodeId, Request};
 use userseq_storage::StorageError;
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Replica};
-use crate::context::{create_unavailable_error, wait_for};
+use crate::context::{Context, create_unavailable_error, wait_for};
+use crate::multicast::Multicast;
+
+/// The timeout of one node's part of a compaction, whose duration grows with its data.
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Merges everything up to `sequence` into the base of each of the recipient's stores, and returns their ranges.
 #[derive(Serialize, Deserialize)]
@@ -27,6 +32,15 @@ pub(crate) struct CompactDataset {
 impl Request for CompactDataset {
     const SERVICE: &'static str = "replica.compact_dataset";
     type Response = Result<Vec<HashRange>>;
+}
+
+impl Multicast for CompactDataset {
+    const RELAY_SERVICE: &'static str = "replica.compact_dataset.relay";
+    type Output = Vec<HashRange>;
+
+    fn get_timeout(_: &Context, _: NodeId) -> Duration {
+        COMPACTION_TIMEOUT
+    }
 }
 
 impl Replicas {

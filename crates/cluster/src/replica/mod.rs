@@ -37,7 +37,9 @@ use self::recovery::CopyQueue;
 use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::context::{Context, wait_for};
 use crate::download::{Offers, Throttle};
+use crate::multicast::register_relay;
 use crate::slices::SliceFiles;
+use crate::status::ReadProgress;
 
 /// Why this node cannot answer for a hash range at a snapshot. Another replica may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -125,6 +127,9 @@ impl Replicas {
         context.register(&replicas, Self::serve_load_poll);
         context.register(&replicas, Self::serve_compaction);
         context.register(&replicas, Self::serve_progress);
+        register_relay::<PollLoad>(context);
+        register_relay::<CompactDataset>(context);
+        register_relay::<ReadProgress>(context);
         context.environment().spawn(replicas.clone().follow_placement());
         context.environment().spawn(replicas.clone().report_progress());
         context.environment().spawn(replicas.clone().release_snapshots());

@@ -5,16 +5,18 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
-use userseq_runtime::Request;
+use userseq_runtime::{NodeId, Request};
 use userseq_storage::{PreparedLoad, Slice, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, Replica};
-use crate::context::wait_for;
+use crate::context::{Context, wait_for};
+use crate::multicast::Multicast;
 use crate::slices::FetchError;
 use crate::space::Reservation;
 
@@ -28,6 +30,15 @@ impl Request for PollLoad {
     const SERVICE: &'static str = "replica.poll_load";
     /// The ranges that are prepared or have failed. Those that are absent are in progress or have no store.
     type Response = Result<Vec<(HashRange, Result<(), FetchError>)>>;
+}
+
+impl Multicast for PollLoad {
+    const RELAY_SERVICE: &'static str = "replica.poll_load.relay";
+    type Output = Vec<(HashRange, Result<(), FetchError>)>;
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().rpc_timeout
+    }
 }
 
 impl Replicas {

@@ -12,6 +12,7 @@ use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::Slice;
 
+use super::relay::{RelayPieces, find_relays, get_relay_prefix_bits};
 use super::{FileKey, Piece, SliceFiles, encode_file};
 use crate::SliceAddress;
 use crate::context::create_unavailable_error;
@@ -46,14 +47,23 @@ impl SliceFiles {
     pub(super) async fn serve_pieces(self: Arc<Self>, request: ReadPieces) -> Result<Vec<Option<Piece>>> {
         let ReadPieces { keys, range } = request;
         let pieces = self.read_pieces(&keys, range).await;
-        let min_cut_event_count = self.context.settings().min_cut_event_count;
+        Ok(self.narrow_pieces(pieces, range, self.context.settings().min_cut_event_count).await)
+    }
+
+    /// Cuts the pieces that have at least `min_row_count` rows to `range`.
+    pub(super) async fn narrow_pieces(
+        &self,
+        pieces: Vec<Option<Piece>>,
+        range: HashRange,
+        min_row_count: usize,
+    ) -> Vec<Option<Piece>> {
         let narrow_piece =
-            move |piece: Piece| match piece.slice.as_ref().filter(|slice| slice.row_count() >= min_cut_event_count) {
+            move |piece: Piece| match piece.slice.as_ref().filter(|slice| slice.row_count() >= min_row_count) {
                 Some(slice) if piece.range != range => Piece::cut(slice, range).ok(),
                 _ => Some(piece),
             };
         let narrow_pieces = move || pieces.into_iter().map(|piece| piece.and_then(narrow_piece)).collect();
-        Ok(self.context.environment().run_blocking(narrow_pieces).await)
+        self.context.environment().run_blocking(narrow_pieces).await
     }
 
     /// Returns a piece that covers `range` for each of `segments`, normally with one request per set of holders.
@@ -69,9 +79,9 @@ impl SliceFiles {
         for index in (0..segments.len()).filter(|&index| local_pieces[index].is_none()) {
             keys_by_holders.entry(segments[index].holders.iter().copied().collect()).or_default().insert(keys[index]);
         }
-        let fetches = keys_by_holders
-            .into_iter()
-            .map(|(holders, keys)| self.fetch_from_holders(self.context.order_peers(state, holders), keys, range));
+        let prefix_bits = get_relay_prefix_bits(&state.placement, self.context.settings().fan_out);
+        let fetches =
+            keys_by_holders.into_iter().map(|(holders, keys)| self.fetch_remote(holders, keys, range, prefix_bits));
         let mut remote_pieces: BTreeMap<FileKey, Piece> = join_all(fetches).await.into_iter().flatten().collect();
         let pieces = keys.into_iter().zip(local_pieces).map(|(key, local_piece)| {
             let piece = local_piece.or_else(|| remote_pieces.remove(&key));
@@ -80,33 +90,52 @@ impl SliceFiles {
         pieces.collect()
     }
 
-    /// Asks `holders` in turn for the pieces that are still missing. A slow holder races with the next one.
-    async fn fetch_from_holders(
+    /// Asks the relays of at most `max_prefix_bits`, or without any the `holders`, in turn for the pieces that are still
+    /// missing. A slow node races with the next one.
+    pub(super) async fn fetch_remote(
         self: &Arc<Self>,
-        holders: Vec<NodeId>,
+        holders: BTreeSet<NodeId>,
         mut missing_keys: BTreeSet<FileKey>,
         range: HashRange,
-    ) -> Vec<(FileKey, Piece)> {
-        let (mut holders, mut requests, mut pieces) = (holders.into_iter(), FuturesUnordered::new(), Vec::new());
+        max_prefix_bits: u32,
+    ) -> BTreeMap<FileKey, Piece> {
+        let (sources, prefix_bits) = self.list_sources(&holders, range, max_prefix_bits);
+        let (mut sources, mut requests, mut pieces) = (sources.into_iter(), FuturesUnordered::new(), BTreeMap::new());
         while !missing_keys.is_empty() {
-            let holder = holders.next();
-            if let Some(holder) = holder {
-                let (files, keys) = (self.clone(), Vec::from_iter(missing_keys.iter().copied()));
-                // A request outlives this call, so that a holder that was only slow clears its suspicion.
-                requests.push(self.context.environment().spawn(async move {
-                    let response = files.request_pieces(holder, keys.clone(), range).await;
-                    keys.into_iter().zip(response.unwrap_or_default()).filter_map(|(key, piece)| Some((key, piece?)))
-                }));
+            let source = sources.next();
+            if let Some(source) = source {
+                let keys = missing_keys.iter().copied().collect();
+                let request = RelayPieces { keys, holders: holders.clone(), range, prefix_bits };
+                // A request outlives this call, so that a node that was only slow clears its suspicion.
+                requests.push(self.context.environment().spawn(self.clone().ask_source(source, request)));
             }
             match tokio::time::timeout(self.context.settings().stand_in_delay / 2, requests.next()).await {
                 Ok(Some(response)) => {
                     pieces.extend(response.into_iter().flatten().filter(|(key, _)| missing_keys.remove(key)))
                 }
                 Ok(None) => break,
-                Err(_) => holder.into_iter().for_each(|holder| self.context.record_answer(holder, false)),
+                Err(_) => source.into_iter().for_each(|source| self.context.record_answer(source, false)),
             }
         }
         pieces
+    }
+
+    /// Returns the nodes to ask, best first, and their prefix length, which is 0 for holders.
+    fn list_sources(&self, holders: &BTreeSet<NodeId>, range: HashRange, max_prefix_bits: u32) -> (Vec<NodeId>, u32) {
+        let (state, own_id) = (self.context.catalog.get_state(), self.context.node_id());
+        find_relays(&self.context, &state, range, max_prefix_bits).unwrap_or_else(|| {
+            let other_holders = self.context.order_peers(&state, holders.iter().copied());
+            (holders.get(&own_id).copied().into_iter().chain(other_holders).collect(), 0)
+        })
+    }
+
+    async fn ask_source(self: Arc<Self>, source: NodeId, request: RelayPieces) -> Vec<(FileKey, Piece)> {
+        let response = match request.prefix_bits {
+            0 => self.request_pieces(source, request.keys.clone(), request.range).await,
+            _ => self.context.call(source, &request, self.context.settings().rpc_timeout).await,
+        };
+        let pieces = request.keys.into_iter().zip(response.unwrap_or_default());
+        pieces.filter_map(|(key, piece)| Some((key, piece?))).collect()
     }
 
     /// Returns the slices of the finished parts of `load` for `range`, in input order and backed by local files.

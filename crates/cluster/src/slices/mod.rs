@@ -9,6 +9,7 @@
 
 mod fetch;
 mod file;
+mod relay;
 #[cfg(test)]
 mod tests;
 
@@ -30,9 +31,13 @@ use userseq_storage::{Disk, StorageError};
 pub(crate) use self::fetch::FetchError;
 use self::file::decode_file;
 pub(crate) use self::file::{FileKey, Piece, encode_file};
+use self::relay::RelayCache;
+pub(crate) use self::relay::get_relay_prefix_bits;
 use crate::context::{Context, create_unavailable_error, with_path};
+use crate::multicast::{Multicast, register_relay};
 
 const DIRECTORY: &str = "slices";
+const MIN_STAGING_SLOT_COUNT: usize = 4;
 
 /// Durably stores a slice file.
 #[derive(Serialize, Deserialize)]
@@ -44,6 +49,17 @@ pub(crate) struct WriteFile {
 impl Request for WriteFile {
     const SERVICE: &'static str = "slices.write_file";
     type Response = Result<()>;
+}
+
+impl Multicast for WriteFile {
+    const RELAY_SERVICE: &'static str = "slices.write_file.relay";
+    type Output = ();
+
+    /// A node that this one cannot reach, though the catalog can, would otherwise cost every slice a long timeout.
+    fn get_timeout(context: &Context, node_id: NodeId) -> Duration {
+        let settings = context.settings();
+        if context.is_suspected(node_id) { settings.rpc_timeout } else { settings.bulk_rpc_timeout }
+    }
 }
 
 /// Returns an intact copy of a whole segment file.
@@ -101,6 +117,9 @@ pub(crate) struct SliceFiles {
     index: Mutex<Index>,
     /// All partitions read at the start of an epoch. Each would otherwise take a thread to wait for the same files.
     read_slots: Semaphore,
+    /// Every loader may send a slice at once. Each would otherwise take a thread to wait for the same disk.
+    staging_slots: Semaphore,
+    relay_cache: RelayCache,
 }
 
 impl SliceFiles {
@@ -108,10 +127,19 @@ impl SliceFiles {
     pub async fn start(context: Arc<Context>) -> Result<Arc<Self>> {
         let index = Mutex::new(context.run_storage_job(read_index).await?);
         let read_slots = Semaphore::new(2 * context.config.get_job_limit());
-        let files = Arc::new(Self { context: context.clone(), index, read_slots });
+        let staging_slots = Semaphore::new(MIN_STAGING_SLOT_COUNT.max(context.config.thread_count));
+        let files = Arc::new(Self {
+            context: context.clone(),
+            index,
+            read_slots,
+            staging_slots,
+            relay_cache: RelayCache::default(),
+        });
         context.register(&files, |files, WriteFile { key, content }| async move { files.write(key, content).await });
         context.register(&files, |files, ReadFile { key }| async move { files.read_file(key).await });
         context.register(&files, Self::serve_pieces);
+        context.register(&files, Self::relay_pieces);
+        register_relay::<WriteFile>(&context);
         context.environment().spawn(files.clone().collect_garbage());
         Ok(files)
     }
@@ -136,6 +164,10 @@ impl SliceFiles {
     /// Durably adds a file. Fails with `overloaded` if the disk is too full.
     pub async fn write(self: &Arc<Self>, key: FileKey, content: Bytes) -> Result<()> {
         let byte_count = content.len() as u64;
+        let _permit = match key {
+            FileKey::Segment(_) => None,
+            FileKey::Staged(..) => Some(self.staging_slots.acquire().await),
+        };
         let required_bytes = match key {
             FileKey::Segment(_) if self.contains(key) => return Ok(()),
             FileKey::Segment(_) => byte_count,
@@ -190,6 +222,7 @@ impl SliceFiles {
         self.context.catalog.wait_until_ready().await;
         loop {
             self.context.sleep_before_retry().await;
+            self.relay_cache.remove_expired(self.context.settings().rpc_timeout);
             let (unused_files, garbage) = self.remove_garbage_from_index();
             let release_files = move |context: &Context| {
                 unused_files.iter().for_each(|file| *file.pieces.lock() = None);

@@ -8,3 +8,4 @@ mod ingest;
 mod loads;
 mod queries;
 mod repair;
+mod scale;
