@@ -51,7 +51,7 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     if context.identity.get().cluster_id.is_some() {
         return Ok(false);
     }
-    if let Ok(discovery) = discover(&context, context.iterate_seeds().cloned().collect()).await {
+    if let Ok((_, discovery)) = discover(&context, context.iterate_seeds().cloned().collect()).await {
         adopt_cluster(&context, discovery).await?;
         return Ok(false);
     }
@@ -60,10 +60,12 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     Ok(is_founded)
 }
 
-/// The error lists the failures of the seeds that did not answer.
-async fn discover(context: &Context, seeds: Vec<String>) -> Result<Discovery, Vec<String>> {
-    let ask =
-        |seed: String| async move { context.rpc.call_address(&seed, &Discover, context.config.failure_timeout).await };
+/// Returns the seed that knows the cluster, and its answer. The error lists the failures of the seeds that did not answer.
+async fn discover(context: &Context, seeds: Vec<String>) -> Result<(String, Discovery), Vec<String>> {
+    let ask = |seed: String| async move {
+        let discovery = context.rpc.call_address(&seed, &Discover, context.config.failure_timeout).await;
+        discovery.map(|discovery| Some((seed, discovery?)))
+    };
     let mut responses = futures::stream::iter(seeds).map(ask).buffer_unordered(MAX_CONCURRENT_DISCOVERIES);
     let mut failures = Vec::new();
     while let Some(response) = responses.next().await {
@@ -95,7 +97,8 @@ async fn search_cluster(context: &Context) -> std::io::Error {
     let mut delay = MIN_RETRY_DELAY;
     for round in seeds.chunks(SEEDS_PER_ROUND).cycle() {
         match discover(context, round.to_vec()).await {
-            Ok(discovery) => {
+            Ok((seed, discovery)) => {
+                context.tree.introducer.get_or_init(|| seed);
                 if let Err(error) = adopt_cluster(context, discovery).await {
                     return error;
                 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::error::Error;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
 use bytes::{Buf, BufMut, Bytes};
@@ -23,6 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection whose peer lost power is replaced after an unanswered ping. Only connections in use are pinged.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection closes once it has started no call for one to two such periods and its calls have ended.
+const IDLE_PERIOD: Duration = Duration::from_secs(120);
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 const CONNECTION_WINDOW_SIZE: u32 = 32 << 20;
 
@@ -60,21 +62,42 @@ impl tonic::server::UnaryService<Bytes> for Dispatcher {
 ///
 /// Services named `catalog.*` have a connection of their own, so that heartbeats never queue behind bulk data.
 pub struct GrpcTransport {
-    channels: Mutex<HashMap<(String, bool), Channel>>,
+    channels: Mutex<Channels>,
     tls: Option<ClientTlsConfig>,
+}
+
+/// The address, and whether the channel is the catalog's.
+type ChannelKey = (String, bool);
+
+/// The channels that were used in this period, and those that were last used in the previous one.
+struct Channels {
+    period_start: Instant,
+    current: HashMap<ChannelKey, Channel>,
+    previous: HashMap<ChannelKey, Channel>,
+}
+
+impl Channels {
+    fn find_channel(&mut self, key: &ChannelKey) -> Option<Channel> {
+        if self.period_start.elapsed() >= IDLE_PERIOD {
+            (self.period_start, self.previous) = (Instant::now(), std::mem::take(&mut self.current));
+        }
+        self.current.extend(self.previous.remove_entry(key));
+        self.current.get(key).cloned()
+    }
 }
 
 impl GrpcTransport {
     /// Creates a transport that uses TLS if `tls` is given, and plain HTTP/2 otherwise.
     pub fn new(tls: Option<ClientTlsConfig>) -> Self {
-        Self { channels: Mutex::default(), tls }
+        let channels = Channels { period_start: Instant::now(), current: HashMap::new(), previous: HashMap::new() };
+        Self { channels: Mutex::new(channels), tls }
     }
 
     fn get_channel(&self, address: &str, service: &str) -> Result<Channel, tonic::transport::Error> {
         let key = (address.to_owned(), service.starts_with("catalog."));
         let mut channels = self.channels.lock();
-        if let Some(channel) = channels.get(&key) {
-            return Ok(channel.clone());
+        if let Some(channel) = channels.find_channel(&key) {
+            return Ok(channel);
         }
         let endpoint = match &self.tls {
             Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
@@ -87,7 +110,7 @@ impl GrpcTransport {
             .initial_stream_window_size(STREAM_WINDOW_SIZE)
             .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
             .connect_lazy();
-        channels.insert(key, channel.clone());
+        channels.current.insert(key, channel.clone());
         Ok(channel)
     }
 

@@ -8,7 +8,7 @@ mod reports;
 mod topology;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -25,6 +25,9 @@ const AVOIDANCE_FACTOR: u32 = 3;
 #[derive(Default)]
 pub(crate) struct Tree {
     pub reports: Reports,
+    /// The seed through which this node found the cluster. It is the parent until this node is a member, which spares
+    /// the voters a copy of the state for every node of a new cluster.
+    pub introducer: OnceLock<String>,
     topology: Mutex<Option<Arc<Topology>>>,
     avoided_until: Mutex<BTreeMap<String, Instant>>,
 }
@@ -46,7 +49,8 @@ fn choose_parent(context: &Context, state: &CatalogState) -> Option<String> {
     let mut avoided_until = context.tree.avoided_until.lock();
     avoided_until.retain(|_, deadline| *deadline > Instant::now());
     let voters = voters.iterate_peers().map(|peer| &peer.address);
-    let mut candidates = topology.parents.iter().chain(voters).chain(context.iterate_seeds());
+    let introducer = context.tree.introducer.get().filter(|_| !state.members.contains_key(&context.node_id));
+    let mut candidates = topology.parents.iter().chain(introducer).chain(voters).chain(context.iterate_seeds());
     let parent = candidates.find(|address| *address != context.rpc.address() && !avoided_until.contains_key(*address));
     if parent.is_none() {
         avoided_until.clear();
