@@ -34,10 +34,10 @@ impl SnapshotHistory {
 
     /// A failed poll observes nothing, so the outage counts as lag.
     async fn poll(&mut self, client: &Client) {
-        if let Ok(cluster) = client.get_cluster().await
-            && self.0.last().is_none_or(|&(snapshot, _)| snapshot < cluster.snapshot)
+        if let Ok(status) = client.get_snapshot().await
+            && self.0.last().is_none_or(|&(snapshot, _)| snapshot < status.snapshot)
         {
-            self.0.push((cluster.snapshot, Instant::now()));
+            self.0.push((status.snapshot, Instant::now()));
         }
     }
 

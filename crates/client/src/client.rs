@@ -14,7 +14,7 @@ use crate::connection::{Connection, Json, Route, parse_header};
 use crate::wire::{
     ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
     InitRequest, InitResponse, Load, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery, SNAPSHOT_HEADER,
-    SliceAddress, StagedSlice,
+    SliceAddress, SnapshotStatus, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -77,6 +77,11 @@ impl Client {
     /// Returns the state of the cluster.
     pub async fn get_cluster(&self) -> Result<ClusterStatus> {
         self.fetch((Method::GET, &["cluster"]), identity).await
+    }
+
+    /// Returns the newest snapshot. Unlike [`Self::get_cluster`] it involves one node only, so it suits polling.
+    pub async fn get_snapshot(&self) -> Result<SnapshotStatus> {
+        self.fetch((Method::GET, &["cluster", "snapshot"]), identity).await
     }
 
     /// Returns the partitions and their replicas.

@@ -183,6 +183,17 @@ pub struct ClusterStatus {
     pub lag_seconds: f64,
 }
 
+/// The newest snapshot that queries on one node can read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotStatus {
+    /// Its sequence.
+    pub snapshot: u64,
+    /// Its watermark, in RFC 3339.
+    pub watermark: String,
+    /// The current time minus the watermark.
+    pub lag_seconds: f64,
+}
+
 /// One member of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {

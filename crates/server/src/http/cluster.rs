@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_client::wire::{
-    ClusterStatus, Empty, InitRequest, InitResponse, NodeRemoval, NodeStatus, Partition, PartitionList,
+    ClusterStatus, Empty, InitRequest, InitResponse, NodeRemoval, NodeStatus, Partition, PartitionList, SnapshotStatus,
 };
 use userseq_model::{Error, format_timestamp, get_lag_seconds};
 
@@ -50,6 +50,19 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
         snapshot: status.snapshot,
         watermark: format_timestamp(status.watermark),
         lag_seconds: get_lag_seconds(status.watermark, api.environment.get_wall_time()),
+    }))
+}
+
+/// Returns the newest snapshot, without contacting another node.
+#[utoipa::path(get, path = "/v1/cluster/snapshot", responses((status = OK, body = SnapshotStatus)))]
+pub(super) async fn get_snapshot(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<SnapshotStatus>> {
+    claims.authorize_cluster(Role::Read)?;
+    api.node.catalog().check_ready().map_err(Error::from)?;
+    let published = api.node.catalog().get_state().published;
+    Ok(Json(SnapshotStatus {
+        snapshot: published.sequence,
+        watermark: format_timestamp(published.watermark),
+        lag_seconds: get_lag_seconds(published.watermark, api.environment.get_wall_time()),
     }))
 }
 

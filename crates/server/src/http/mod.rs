@@ -107,6 +107,7 @@ pub(crate) fn create_router(api: Arc<Api>, rpc: Rpc) -> Router {
 fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
         .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::get_snapshot))
         .routes(routes!(cluster::list_partitions))
         .routes(routes!(cluster::init_cluster))
         .routes(routes!(cluster::remove_node))
