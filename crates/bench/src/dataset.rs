@@ -55,7 +55,7 @@ impl Target {
 }
 
 /// The generated events beyond the history.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// The live batches with indexes below this.
     pub live_batch_count: u64,

@@ -20,6 +20,7 @@ use userseq_loader::LoadError;
 pub use bulk::load_history;
 pub use dataset::{BenchDataset, Target};
 pub use report::{FeedReport, LoadReport, Percentiles, QueryReport, Report, Verification};
+pub use verify::{Evidence, verify_evidence};
 pub use workload::{RunOptions, Workload};
 
 /// The reason that a run did not finish. A failed query is not one: it counts as a miss in the [`Report`].

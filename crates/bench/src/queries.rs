@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_client::Client;
 use userseq_model::QueryStats;
@@ -25,6 +25,7 @@ pub struct Measurement {
 }
 
 /// A query and its response, kept for the reference.
+#[derive(Serialize, Deserialize)]
 pub struct Answer {
     pub query_json: String,
     pub response_json: String,

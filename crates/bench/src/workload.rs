@@ -1,7 +1,5 @@
 //! One run: the traffic of a workload, then the check of its answers.
 
-use std::sync::Arc;
-
 use futures::{FutureExt, Stream, StreamExt, stream, try_join};
 use indicatif::ProgressBar;
 use rustix::time::{ClockId, clock_gettime};
@@ -17,9 +15,9 @@ use crate::bulk::load_nightly_file;
 use crate::dataset::Extent;
 use crate::feed::{Feed, run_feed, schedule_evenly};
 use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
-use crate::verify::{Evidence, list_sources, verify_run};
+use crate::verify::Evidence;
 use crate::visibility::SnapshotHistory;
-use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, Verification, start_phase};
+use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
 
 /// Bounds the driver's memory while the cluster takes no writes. Delayed batches still count from their due times.
 const MAX_FEED_CONCURRENCY: usize = 1_024;
@@ -68,8 +66,6 @@ pub struct RunOptions {
     pub live_format: Format,
     /// Whether queries may be answered from caches.
     pub is_cache_allowed: bool,
-    /// Whether to compare answers and event counts with the reference engine.
-    pub is_verified: bool,
 }
 
 /// What was sent and received.
@@ -91,8 +87,14 @@ struct Run<'a> {
 }
 
 impl BenchDataset {
-    /// Runs `workload` on the dataset, which must have been prepared and must have no other writer.
-    pub async fn run(&self, workload: &Workload, options: &RunOptions, progress: &ProgressBar) -> Result<Report> {
+    /// Runs `workload` on the dataset, which must have been prepared and must have no other writer. The report has no
+    /// verification yet; pass the evidence to [`crate::verify_evidence`].
+    pub async fn run(
+        &self,
+        workload: &Workload,
+        options: &RunOptions,
+        progress: &ProgressBar,
+    ) -> Result<(Report, Evidence)> {
         let run = Run {
             dataset: self,
             options,
@@ -104,16 +106,29 @@ impl BenchDataset {
         let mut traffic = traffic?;
         let final_count = self.count_events().await?;
         let feeds = traffic.feeds.iter().filter(|feed| !feed.batches.is_empty());
-        Ok(Report {
+        let report = Report {
             elapsed_seconds: traffic.elapsed_seconds,
             driver_cpu_seconds: traffic.cpu_seconds,
             event_count: QueryResponse::from_json(QueryType::Count, &final_count.response_json)?.stats.event_count,
             queries: QueryReport::summarize_shapes(&traffic.queries.measurements),
             query_errors: std::mem::take(&mut traffic.queries.error_counts),
             feeds: feeds.map(|feed| FeedReport::summarize(feed, &snapshots)).collect(),
-            verification: run.verify_traffic(workload, &mut traffic, final_count, progress).await?,
-            nightly_load: traffic.nightly_load,
-        })
+            verification: None,
+            nightly_load: traffic.nightly_load.take(),
+        };
+        let live_commits = traffic.feeds.iter().flat_map(|feed| &feed.batches);
+        let evidence = Evidence {
+            config: self.get_config().clone(),
+            earlier_extent: run.earlier_extent,
+            live_commits: live_commits.map(|commit| (commit.sequence, commit.batch_index)).collect(),
+            nightly_commits: match (workload, &report.nightly_load) {
+                (&Workload::Nightly { event_count }, Some(load)) => vec![(load.sequence, event_count)],
+                _ => Vec::new(),
+            },
+            answers: traffic.queries.take_samples().into_iter().chain([final_count]).collect(),
+            event_counts: traffic.queries.event_counts,
+        };
+        Ok((report, evidence))
     }
 
     /// Counts every event with a query of its own, which the reference checks like the sampled ones.
@@ -160,30 +175,6 @@ impl Run<'_> {
         let batch_count: u64 = feeds.iter().map(|feed| feed.batches.len() as u64).sum();
         self.dataset.record_commits(self.earlier_extent.live_batch_count + batch_count).await?;
         Ok(Traffic { queries, feeds, nightly_load, elapsed_seconds, cpu_seconds })
-    }
-
-    async fn verify_traffic(
-        &self,
-        workload: &Workload,
-        traffic: &mut Traffic,
-        final_count: Answer,
-        progress: &ProgressBar,
-    ) -> Result<Option<Verification>> {
-        if !self.options.is_verified {
-            return Ok(None);
-        }
-        let nightly_commit = match (workload, &traffic.nightly_load) {
-            (&Workload::Nightly { event_count }, Some(load)) => Some((load.sequence, event_count)),
-            _ => None,
-        };
-        let live_commits = traffic.feeds.iter().flat_map(|feed| &feed.batches);
-        let (generator, progress) = (Arc::clone(&self.dataset.generator), progress.clone());
-        let evidence = Evidence {
-            sources: list_sources(&generator, &self.earlier_extent, live_commits, nightly_commit),
-            answers: traffic.queries.take_samples().into_iter().chain([final_count]).collect(),
-            event_counts: std::mem::take(&mut traffic.queries.event_counts),
-        };
-        tokio::task::spawn_blocking(move || verify_run(&generator, &evidence, &progress)).await?.map(Some)
     }
 
     async fn finish_after<T>(&self, work: impl Future<Output = T>) -> T {

@@ -44,6 +44,11 @@ impl ClientArguments {
         Self { urls: self.urls.iter().take(1).cloned().collect(), ..*self }
     }
 
+    /// Returns these arguments, with `urls` if they have none.
+    pub fn with_default_urls(&self, urls: Vec<String>) -> Self {
+        Self { urls: if self.urls.is_empty() { urls } else { self.urls.clone() }, ..*self }
+    }
+
     fn create_client(&self, default_retry_timeout: Duration) -> Result<Client> {
         let retry_timeout = self.retry_timeout.unwrap_or(default_retry_timeout);
         Ok(Client::new(self.get_urls()?, &ClientOptions { token: read_token(), retry_timeout })?)
@@ -89,7 +94,7 @@ pub async fn wait_until(timeout: Duration, condition: impl AsyncFn() -> bool) ->
 /// durable, so a timeout is only a warning.
 pub async fn wait_until_visible(client: &Client, sequence: u64) {
     let spinner = start_spinner("Waiting until the commit is visible");
-    let is_visible = async || client.get_cluster().await.is_ok_and(|cluster| cluster.snapshot >= sequence);
+    let is_visible = async || client.get_snapshot().await.is_ok_and(|status| status.snapshot >= sequence);
     if !wait_until(VISIBILITY_TIMEOUT, is_visible).await {
         spinner.finish_and_clear();
         eprintln!("warning: commit {sequence} is saved but not yet visible; queries can wait for it with min_snapshot");

@@ -1,4 +1,4 @@
-//! A cluster of child processes on loopback.
+//! Nodes that run as child processes: a whole cluster on loopback, or one machine's share of a larger one.
 //!
 //! - A directory's cluster is founded once. The marker file that records this lies outside every node's directory,
 //!   so emptying those can never lead to a second founding.
@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -28,6 +29,8 @@ const MAX_JOIN_ADDRESSES: usize = 9;
 const MIN_VOTER_COUNT: usize = 3;
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
+const USAGE_EXIT_CODE: i32 = 2;
+const RESTART_DELAY: Duration = Duration::from_secs(2);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node as `cluster.json` lists it.
@@ -35,9 +38,19 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct NodeDescription {
     pub url: String,
     pub pid: u32,
-    pub zone: &'static str,
+    pub zone: String,
     pub data_dir: String,
     pub argv: Vec<String>,
+}
+
+/// The command line of a node, apart from its directory.
+pub struct NodeOptions<'a> {
+    pub listen: String,
+    pub advertise: String,
+    pub join: &'a [String],
+    pub zone: &'a str,
+    pub thread_count: usize,
+    pub further_options: &'a [String],
 }
 
 /// The node processes of one directory.
@@ -53,37 +66,50 @@ impl LocalCluster {
     pub fn spawn(directory: &Path, ports: &[u16], thread_count: Option<usize>) -> Result<Self> {
         let thread_count = thread_count.unwrap_or_else(|| count_cores().div_ceil(ports.len()));
         let addresses: Vec<String> = ports.iter().map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST)).collect();
+        let describe_node = |(address, zone): (&String, &'static str)| NodeOptions {
+            listen: address.clone(),
+            advertise: address.clone(),
+            join: &addresses[..addresses.len().min(MAX_JOIN_ADDRESSES)],
+            zone,
+            thread_count,
+            further_options: &[],
+        };
+        Self::spawn_nodes(directory, addresses.iter().zip(ZONES.into_iter().cycle()).map(describe_node).collect())
+    }
+
+    /// Starts `nodes` below the existing `directory`.
+    pub fn spawn_nodes(directory: &Path, nodes: Vec<NodeOptions>) -> Result<Self> {
         // Otherwise another process on one of the ports could answer the readiness checks in place of a node.
-        for address in &addresses {
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        for NodeOptions { listen, .. } in &nodes {
+            TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         }
         let mut cluster = Self { directory: directory.canonicalize()?, nodes: Vec::new(), processes: Vec::new() };
-        if cluster.get_log_path(ports.len()).exists() {
-            eprintln!("warning: {} has had more than {} nodes; check --nodes", directory.display(), ports.len());
+        if cluster.get_log_path(nodes.len()).exists() {
+            eprintln!("warning: {} has had more than {} nodes; check --nodes", directory.display(), nodes.len());
         }
-        for index in 0..ports.len() {
-            cluster.spawn_node(index, &addresses, thread_count)?;
+        for (index, node) in nodes.iter().enumerate() {
+            cluster.spawn_node(index, node)?;
         }
         Ok(cluster)
     }
 
-    fn spawn_node(&mut self, index: usize, addresses: &[String], thread_count: usize) -> Result<()> {
-        let (address, zone) = (&addresses[index], ZONES[index % ZONES.len()]);
+    fn spawn_node(&mut self, index: usize, node: &NodeOptions) -> Result<()> {
         let data_dir = convert_path(self.directory.join(format!("node-{index}")))?;
-        let join = addresses[..addresses.len().min(MAX_JOIN_ADDRESSES)].join(",");
         let options = [
             ["--data-dir", &data_dir],
-            ["--listen", address],
-            ["--advertise", address],
-            ["--join", &join],
-            ["--zone", zone],
-            ["--threads", &thread_count.to_string()],
+            ["--listen", &node.listen],
+            ["--advertise", &node.advertise],
+            ["--join", &node.join.join(",")],
+            ["--zone", node.zone],
+            ["--threads", &node.thread_count.to_string()],
         ];
         let mut argv = vec![convert_path(std::env::current_exe()?)?, "node".to_owned()];
         argv.extend(options.as_flattened().iter().map(ToString::to_string));
+        argv.extend_from_slice(node.further_options);
         let process = spawn_process(&argv, &self.get_log_path(index))?;
         let pid = process.id().context("a node has no process id")?;
-        self.nodes.push(NodeDescription { url: format!("http://{address}"), pid, zone, data_dir, argv });
+        let (url, zone) = (format!("http://{}", node.advertise), node.zone.to_owned());
+        self.nodes.push(NodeDescription { url, pid, zone, data_dir, argv });
         self.processes.push((index, process));
         Ok(())
     }
@@ -109,8 +135,7 @@ impl LocalCluster {
         tokio::select! {
             outcome = formation => outcome.with_context(|| format!("see the logs in {}", self.directory.display())),
             (index, status) = self.wait_for_exit() => {
-                let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
-                bail!("node {index} ended during startup ({}): {}", status?, log.lines().last().unwrap_or_default())
+                bail!("node {index} ended during startup ({}): {}", status?, self.read_last_log_line(index))
             }
         }
     }
@@ -125,10 +150,41 @@ impl LocalCluster {
         (self.processes.remove(position).0, status)
     }
 
+    /// Restarts every node that ends. It returns only on an error, such as a node that rejects its options.
+    pub async fn restart_ended_nodes(&mut self) -> Result<()> {
+        loop {
+            let (index, status) = self.wait_for_exit().await;
+            let (status, log_path) = (status?, self.get_log_path(index));
+            ensure!(
+                status.code() != Some(USAGE_EXIT_CODE),
+                "node {index} rejected its options; see {}",
+                log_path.display()
+            );
+            eprintln!(
+                "Node {index} ended ({status}) and is restarted: {}",
+                escape_text(&self.read_last_log_line(index))
+            );
+            tokio::time::sleep(RESTART_DELAY).await;
+            self.processes.push((index, spawn_process(&self.nodes[index].argv, &log_path)?));
+        }
+    }
+
+    fn read_last_log_line(&self, index: usize) -> String {
+        let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
+        log.lines().last().unwrap_or_default().to_owned()
+    }
+
     /// Stops the running nodes and waits for them to end.
     pub async fn stop(mut self) {
         join_all(self.processes.iter_mut().map(|(_, process)| stop_process(process))).await;
     }
+}
+
+/// Returns `count` consecutive ports.
+pub fn list_ports(first_port: NonZeroU16, count: NonZeroU16) -> Result<Vec<u16>> {
+    let last_port = first_port.checked_add(count.get() - 1);
+    let last_port = last_port.with_context(|| format!("{count} nodes from port {first_port} exceed port 65535"))?;
+    Ok((first_port.get()..=last_port.get()).collect())
 }
 
 /// Returns `count` loopback ports that are free at the moment.

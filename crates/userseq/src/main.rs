@@ -3,6 +3,7 @@
 mod commands;
 mod connection;
 mod directory_lock;
+mod host_list;
 mod inputs;
 mod local_cluster;
 mod output;

@@ -1,5 +1,6 @@
 //! Checks a run against the reference engine, one shard of users at a time.
 
+mod evidence;
 mod shards;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,19 +14,10 @@ use userseq_reference::{Accumulator, Commit, Dataset};
 use crate::queries::Answer;
 use crate::{Result, Verification, start_phase};
 
-pub use shards::{Source, list_sources};
+pub use evidence::Evidence;
 
 /// The live and nightly rows that are held at a time; about 5 GB.
 const PASS_ROW_COUNT: u64 = 100_000_000;
-
-/// What the cluster was sent, beyond the history, and what it answered.
-pub struct Evidence {
-    /// The live batches and nightly parts in commit order.
-    pub sources: Vec<Source>,
-    pub answers: Vec<Answer>,
-    /// Each snapshot that was read, with each event count that a response reported for it.
-    pub event_counts: BTreeSet<(u64, u64)>,
-}
 
 struct ParsedAnswer<'a> {
     query_json: &'a str,
@@ -65,14 +57,16 @@ impl<'a> Expectations<'a> {
 }
 
 /// Compares every answer and event count of `evidence` with the reference.
-pub fn verify_run(generator: &Generator, evidence: &Evidence, progress: &ProgressBar) -> Result<Verification> {
+pub fn verify_evidence(evidence: &Evidence, progress: &ProgressBar) -> Result<Verification> {
+    let generator = &Generator::new(evidence.config.clone())?;
+    let sources = shards::list_sources(generator, evidence);
     let answers = evidence.answers.iter().map(|answer| parse_answer(answer, generator)).collect::<Result<Vec<_>>>()?;
     let mut event_counts = evidence.event_counts.clone();
     event_counts.extend(answers.iter().map(|answer| (answer.response.snapshot, answer.response.stats.event_count)));
     let snapshots: BTreeSet<u64> = event_counts.iter().map(|&(snapshot, _)| snapshot).collect();
 
     start_phase(progress, "Checking answers", generator.user_shard_count() as u64);
-    let expectations = shards::iter_shard_commits(generator, &evidence.sources, &snapshots, PASS_ROW_COUNT)
+    let expectations = shards::iter_shard_commits(generator, &sources, &snapshots, PASS_ROW_COUNT)
         .map(|pass| {
             pass.map(|commits| Expectations::compute(&answers, generator, &commits))
                 .inspect(|_| progress.inc(1))

@@ -11,8 +11,7 @@ use userseq_generator::Generator;
 use userseq_model::{EventBatch, IdColumn, PropertyColumn};
 use userseq_reference::{Commit, CommitKind};
 
-use crate::dataset::Extent;
-use crate::feed::Acknowledgement;
+use super::Evidence;
 
 /// The live batches that one task generates and splits.
 const CHUNK_BATCH_COUNT: usize = 1_000;
@@ -33,24 +32,19 @@ enum Rows {
     NightlyPart { event_count: u64, index: usize },
 }
 
-/// Lists in commit order what earlier runs committed, then this run's `live_commits` and its nightly load, given as
-/// sequence and event count.
-pub fn list_sources<'a>(
-    generator: &Generator,
-    earlier_extent: &Extent,
-    live_commits: impl Iterator<Item = &'a Acknowledgement>,
-    nightly_commit: Option<(u64, u64)>,
-) -> Vec<Source> {
+/// Lists in commit order what was committed beyond the history.
+pub fn list_sources(generator: &Generator, evidence: &Evidence) -> Vec<Source> {
+    let Evidence { earlier_extent, live_commits, nightly_commits, .. } = evidence;
     // No query of this run saw a snapshot between the earlier commits, and a bulk copy wins over a live one in either
     // order, so the lowest sequences can stand in for theirs.
     let earlier_batches = (0..earlier_extent.live_batch_count).map(|index| (HISTORY_SEQUENCE + 1, index));
     let earlier_loads = (HISTORY_SEQUENCE + 2..).zip(earlier_extent.nightly_event_counts.iter().copied());
     let row_count = generator.config().live_batch_size as u64;
     let mut sources: Vec<Source> = earlier_batches
-        .chain(live_commits.map(|commit| (commit.sequence, commit.batch_index)))
+        .chain(live_commits.iter().copied())
         .map(|(sequence, index)| Source { sequence, row_count, rows: Rows::LiveBatch { index } })
         .collect();
-    for (sequence, event_count) in earlier_loads.chain(nightly_commit) {
+    for (sequence, event_count) in earlier_loads.chain(nightly_commits.iter().copied()) {
         let part_count = generator.nightly_part_count(event_count);
         sources.extend((0..part_count).map(|index| Source {
             sequence,
@@ -153,7 +147,6 @@ fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBat
 mod tests {
     use std::collections::HashSet;
 
-    use tokio::time::Instant;
     use userseq_generator::Config;
     use userseq_reference::Dataset;
 
@@ -164,12 +157,16 @@ mod tests {
         let generator =
             Generator::new(Config { event_count: 3_000, live_batch_size: 50, ..Config::default() }).unwrap();
         let (nightly_sequence, nightly_event_count) = (25, 400);
-        let live_commits = [(1, 10), (0, 20), (2, 30), (3, 31)].map(|(batch_index, sequence)| {
-            let now = Instant::now();
-            Acknowledgement { batch_index, sequence, event_count: 50, scheduled_at: now, acknowledged_at: now }
-        });
-        let nightly_commit = Some((nightly_sequence, nightly_event_count));
-        let sources = list_sources(&generator, &Extent::default(), live_commits.iter(), nightly_commit);
+        let live_commits = [(10, 1), (20, 0), (30, 2), (31, 3)];
+        let evidence = Evidence {
+            config: generator.config().clone(),
+            earlier_extent: Default::default(),
+            live_commits: live_commits.into(),
+            nightly_commits: vec![(nightly_sequence, nightly_event_count)],
+            answers: Vec::new(),
+            event_counts: BTreeSet::new(),
+        };
+        let sources = list_sources(&generator, &evidence);
         let snapshots = BTreeSet::from([5, 20, 25, 30, 31]);
         let passes: Vec<Vec<_>> =
             iter_shard_commits(&generator, &sources, &snapshots, 200).map(|pass| pass.collect()).collect();
@@ -184,7 +181,7 @@ mod tests {
                 batches,
             }),
         );
-        commits.extend(live_commits.map(|Acknowledgement { batch_index, sequence, .. }| Commit {
+        commits.extend(live_commits.map(|(sequence, batch_index)| Commit {
             sequence,
             kind: CommitKind::Live,
             batches: vec![generator.generate_live_batch(batch_index)],

@@ -1,11 +1,14 @@
-//! `userseq bench`.
+//! `userseq bench` and `userseq bench-verify`.
 
+use std::fs;
 use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use indicatif::ProgressBar;
 use serde_json::json;
-use userseq_bench::{BenchDataset, Report, RunOptions, Target, Workload};
+use userseq_bench::{BenchDataset, Evidence, Report, RunOptions, Target, Verification, Workload, verify_evidence};
 use userseq_formats::Format;
 use userseq_generator::Config;
 
@@ -13,7 +16,7 @@ use super::generate::{DataArguments, parse_count};
 use crate::connection::{ClientArguments, read_token};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_bar;
-use crate::render::{render_load, render_report};
+use crate::render::{render_load, render_report, render_verification};
 
 const DASHBOARD_QUERY_COUNT: usize = 600;
 const MIX_QUERY_COUNT: usize = 3_000;
@@ -78,6 +81,9 @@ pub struct BenchArguments {
     /// Skip the comparison with the reference engine
     #[arg(long)]
     no_verify: bool,
+    /// Save the commits and the sampled answers for `bench-verify`, instead of checking them now
+    #[arg(long, value_name = "FILE", conflicts_with = "no_verify")]
+    evidence: Option<PathBuf>,
     #[command(flatten)]
     data: DataArguments,
 }
@@ -102,10 +108,12 @@ impl BenchArguments {
             live_rate: self.feed_rate.unwrap_or(config.live_rate as f64),
             live_format: self.feed_formats[0],
             is_cache_allowed: !self.no_cache,
-            is_verified: !self.no_verify,
         };
         let report = match self.create_workload(config) {
-            Some(workload) => Some(dataset.run(&workload, &options, &progress).await?),
+            Some(workload) => {
+                let (report, evidence) = dataset.run(&workload, &options, &progress).await?;
+                Some(Report { verification: self.handle_evidence(evidence, &progress).await?, ..report })
+            }
             None => None,
         };
         drop(progress);
@@ -118,7 +126,18 @@ impl BenchArguments {
                 print_text(report.as_ref().map(|report| render_report(report, options.seed)).unwrap_or_default())?;
             }
         }
-        report.as_ref().map_or(Ok(()), check_report)
+        report.and_then(|report| report.verification).as_ref().map_or(Ok(()), check_verification)
+    }
+
+    async fn handle_evidence(&self, evidence: Evidence, progress: &ProgressBar) -> Result<Option<Verification>> {
+        if let Some(path) = &self.evidence {
+            fs::write(path, serde_json::to_vec(&evidence)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        if self.no_verify || self.evidence.is_some() {
+            return Ok(None);
+        }
+        verify_in_background(evidence, progress.clone()).await.map(Some)
     }
 
     fn create_workload(&self, config: &Config) -> Option<Workload> {
@@ -141,8 +160,44 @@ impl BenchArguments {
     }
 }
 
-fn check_report(report: &Report) -> Result<()> {
-    let mismatch_count = report.verification.as_ref().map_or(0, |verification| verification.mismatches.len());
+#[derive(Args)]
+pub struct BenchVerifyArguments {
+    /// Files that `bench --evidence` wrote in consecutive runs, in their order
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// Compare only a sample of this many answers of each run. Every event count is checked in any case
+    #[arg(long = "answers", value_name = "COUNT")]
+    answer_count: Option<usize>,
+}
+
+impl BenchVerifyArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let mut evidence = self.read_evidence(&self.files[0])?;
+        for path in &self.files[1..] {
+            evidence.append(self.read_evidence(path)?).with_context(|| path.display().to_string())?;
+        }
+        let verification = verify_in_background(evidence, start_bar("Preparing", 0)).await?;
+        match arguments.format {
+            OutputFormat::Json => print_json(&json!(verification))?,
+            OutputFormat::Table => print_text(render_verification(&verification))?,
+        }
+        check_verification(&verification)
+    }
+
+    fn read_evidence(&self, path: &Path) -> Result<Evidence> {
+        let read_file = || anyhow::Ok(serde_json::from_slice::<Evidence>(&fs::read(path)?)?);
+        let mut evidence = read_file().with_context(|| format!("cannot read {}", path.display()))?;
+        evidence.sample_answers(self.answer_count.unwrap_or(usize::MAX));
+        Ok(evidence)
+    }
+}
+
+async fn verify_in_background(evidence: Evidence, progress: ProgressBar) -> Result<Verification> {
+    Ok(tokio::task::spawn_blocking(move || verify_evidence(&evidence, &progress)).await??)
+}
+
+fn check_verification(verification: &Verification) -> Result<()> {
+    let mismatch_count = verification.mismatches.len();
     ensure!(mismatch_count == 0, "the run is void: {mismatch_count} results differ from the reference");
     Ok(())
 }

@@ -4,14 +4,15 @@ use std::fs;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
 
+use super::hosts::{CheckArguments, LaunchArguments};
 use super::status::print_status;
 use crate::connection::ClientArguments;
 use crate::directory_lock::lock_directory;
-use crate::local_cluster::LocalCluster;
+use crate::local_cluster::{LocalCluster, list_ports};
 use crate::output::print_text;
 use crate::progress::start_spinner;
 use crate::signals::TerminationSignals;
@@ -20,6 +21,10 @@ use crate::signals::TerminationSignals;
 pub enum ClusterCommand {
     /// Run node processes on loopback, in three zones, until interrupted. Running it again on DIR reopens the cluster
     Start(StartArguments),
+    /// Run this machine's nodes of a cluster that a host list describes, and restart those that end
+    Launch(LaunchArguments),
+    /// Check that every node of a host list is up and that every partition has its replicas
+    Check(CheckArguments),
     /// Found a cluster, once, on the first node of --url. The other nodes join it through their --join addresses
     Init {
         /// Wait for this many nodes before placing partitions, which saves moving them as the nodes join
@@ -43,6 +48,8 @@ impl ClusterCommand {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         match self {
             Self::Start(start) => return start.run().await,
+            Self::Launch(launch) => return launch.run().await,
+            Self::Check(check) => return check.run(arguments).await,
             // Failing over after a lost reply could found a second cluster on another node.
             Self::Init { nodes } => {
                 let is_new = arguments.select_first_url().create_writer()?.init_cluster(nodes.get()).await?;
@@ -77,13 +84,7 @@ pub struct StartArguments {
 
 impl StartArguments {
     async fn run(self) -> Result<()> {
-        let ports: Vec<u16> = (self.port.get()..=u16::MAX).take(self.nodes.get().into()).collect();
-        ensure!(
-            ports.len() == usize::from(self.nodes.get()),
-            "{} nodes from port {} exceed port 65535",
-            self.nodes,
-            self.port
-        );
+        let ports = list_ports(self.port, self.nodes)?;
         let _lock = lock_directory(&self.data_dir).await?;
         let mut signals = TerminationSignals::install()?;
         let mut cluster = LocalCluster::spawn(&self.data_dir, &ports, self.threads.map(usize::from))?;

@@ -6,6 +6,7 @@ mod dataset;
 mod demo;
 mod export;
 mod generate;
+mod hosts;
 mod ingest;
 mod load;
 mod load_parts;
@@ -75,6 +76,8 @@ enum Command {
     Generate(generate::GenerateArguments),
     /// Benchmark a cluster with generated data, and check its answers
     Bench(bench::BenchArguments),
+    /// Check the answers that `bench --evidence` saved. It needs no cluster
+    BenchVerify(bench::BenchVerifyArguments),
     /// Create a cluster secret, or print its certificate
     #[command(subcommand)]
     Secret(security::SecretCommand),
@@ -109,6 +112,7 @@ impl CommandLine {
             Command::Export(arguments) => arguments.run(client).await,
             Command::Generate(arguments) => arguments.run(),
             Command::Bench(arguments) => arguments.run(client).await,
+            Command::BenchVerify(arguments) => arguments.run(client).await,
             Command::Secret(command) => command.run(),
             Command::Token(command) => command.run(),
             Command::Completions { shell } => print_completions(shell),

@@ -66,3 +66,23 @@ fn a_dataset_loaded_from_generated_files_can_be_adopted() {
     shell.run("load bench history");
     assert_eq!(run_bench(&shell, "dashboard --queries 10 --already-loaded")["verification"]["answer_count"], 11);
 }
+
+#[test]
+fn saved_evidence_of_consecutive_runs_is_checked_offline() {
+    let mut shell = Shell::start_cluster(1);
+    shell.run("bench mix --events 50000 --queries 10 --rate 20 --evidence first.json");
+    shell.run("bench nightly --nightly-events 5000 --evidence second.json");
+    shell.run("bench mix --queries 10 --rate 20 --evidence third.json");
+    shell.url = None;
+    let verification = shell.run_json("bench-verify first.json second.json third.json --answers 1");
+    assert_eq!((&verification["answer_count"], &verification["mismatches"]), (&json!(3), &json!([])));
+    assert_contains(
+        &shell.run_failing("bench-verify first.json third.json"),
+        &["third.json", "does not directly follow"],
+    );
+
+    let mut evidence: Value = serde_json::from_slice(&std::fs::read(shell.get_path("first.json")).unwrap()).unwrap();
+    evidence["live_commits"].as_array_mut().unwrap().remove(0);
+    shell.write_file("first.json", evidence.to_string());
+    assert_contains(&shell.run_failing("bench-verify first.json"), &["results differ"]);
+}

@@ -111,3 +111,26 @@ fn demo_keeps_running_until_interrupted() {
     assert!(!is_any_node_listening(&shell));
     assert_eq!(fs::read_dir(shell.get_path("")).unwrap().count(), 0);
 }
+
+#[test]
+fn a_host_list_launches_and_checks_a_cluster() {
+    let (mut shell, port) = (Shell::create_offline(), find_free_ports(2));
+    shell.write_file("hosts", "127.0.0.1 east\n");
+    let layout = format!("--hosts hosts --nodes-per-host 2 --port {port}");
+    let launch = format!("cluster launch {layout} --data-dir data --host");
+    assert_contains(&shell.run_failing(&format!("{launch} elsewhere")), &["not listed"]);
+    assert_contains(&shell.run_failing(&format!("{launch} 127.0.0.1 -- --misspelt")), &["rejected its options"]);
+
+    let launcher = Launcher(shell.spawn(&format!("{launch} 127.0.0.1 -- --memory-limit 1GiB")));
+    shell.run(&format!("cluster init --nodes 2 --url 127.0.0.1:{port} --retry-timeout 120s"));
+    assert_contains(&shell.run(&format!("cluster check {layout} --wait 120s")), &["All 2 nodes on 1 hosts"]);
+
+    shell.write_file("hosts", "127.0.0.1 west\nabsent.invalid\n");
+    shell.url = Some(format!("http://127.0.0.1:{port}"));
+    let output = shell.spawn(&format!("cluster check {layout}")).wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let expected_parts = ["two replicas on one host", "is in zone east, expected west", "is not a member"];
+    assert_contains(&String::from_utf8_lossy(&output.stdout), &expected_parts);
+    assert_eq!(launcher.stop(Signal::TERM), Some(0));
+    assert!(!is_any_node_listening(&shell));
+}
