@@ -11,6 +11,9 @@ const DEFAULT_UNFLUSHED_BYTES: u64 = 2 << 30;
 const PENDING_EVENT_BYTES: u64 = 128;
 /// The typical size of an event in a small layer.
 const MERGED_ROW_BYTES: u64 = 24;
+/// The peak memory per row of the block that a load, a flush or a merge is building.
+const BUILD_ROW_BYTES: u64 = 256;
+const MIN_BLOCK_ROWS: u64 = 1 << 16;
 /// The memory for scans on a node without a memory limit.
 const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
 
@@ -44,12 +47,13 @@ impl NodeConfig {
         affordable_count.min(self.settings.max_pending_event_count as u64).clamp(1, u32::MAX.into()) as usize
     }
 
-    /// Returns the options of a store. Its layers that are merged in memory may take an eighth of the node's memory,
-    /// divided by the number of partitions that a node starts with.
+    /// Returns the options of a store. Under a memory limit, building a block takes at most an eighth of it, and so do
+    /// the layers merged in memory by as many stores as a node starts with.
     pub(crate) fn get_store_options(&self) -> StoreOptions {
         let mut options = self.settings.store.clone();
         if let Some(limit) = self.memory_limit {
             let row_count = limit / 8 / self.catalog.initial_partition_count.max(1) as u64 / MERGED_ROW_BYTES;
+            options.block_rows = options.block_rows.min((limit / 8 / BUILD_ROW_BYTES).max(MIN_BLOCK_ROWS) as usize);
             options.max_memory_layer_rows = options.max_memory_layer_rows.min(row_count as usize);
         }
         options
@@ -57,7 +61,9 @@ impl NodeConfig {
 
     /// Returns the number of background jobs of one kind that may run at a time.
     pub(crate) fn get_job_limit(&self) -> usize {
-        self.thread_count.div_ceil(2).max(1)
+        let job_bytes = self.get_store_options().block_rows as u64 * BUILD_ROW_BYTES;
+        let affordable_count = self.memory_limit.map_or(u64::MAX, |limit| limit / 8 / job_bytes.max(1));
+        affordable_count.min(self.thread_count.div_ceil(2) as u64).max(1) as usize
     }
 }
 

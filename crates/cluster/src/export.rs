@@ -104,14 +104,15 @@ fn encode_page(
 
 /// One snapshot of a dataset that is being read. The replicas retain the snapshot until this is dropped.
 pub struct Export {
-    context: Arc<Context>,
-    dataset: Arc<Dataset>,
-    sequence: Sequence,
-    /// `None` after the last page.
-    next_hash: Option<u64>,
+    reader: Arc<PageReader>,
+    /// Reads the next page while the caller consumes this one. `None` after the last page.
+    next_page: Option<(u64, Task<Result<Page>>)>,
     encoded_batches: VecDeque<Vec<u8>>,
     _pin_renewal: Task<()>,
 }
+
+/// The last hash of a page, and its encoded batches.
+type Page = (u64, VecDeque<Vec<u8>>);
 
 impl Export {
     pub(crate) async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
@@ -125,34 +126,51 @@ impl Export {
                 call_storing_nodes(&task_context, request).await;
             }
         });
-        let _pin_renewal = pin_renewal.abort_on_drop();
-        Self { context, dataset, sequence, next_hash: Some(0), encoded_batches: VecDeque::new(), _pin_renewal }
+        let reader = Arc::new(PageReader { context, dataset, sequence });
+        let next_page = Some(reader.start_page(0));
+        Self { reader, next_page, encoded_batches: VecDeque::new(), _pin_renewal: pin_renewal.abort_on_drop() }
     }
 
     /// The sequence of the snapshot.
     pub fn snapshot(&self) -> Sequence {
-        self.sequence
+        self.reader.sequence
     }
 
     /// The schema that the events follow.
     pub fn schema(&self) -> &Schema {
-        &self.dataset.schema
+        &self.reader.dataset.schema
     }
 
-    /// Returns the next events, or `None` at the end. After an error the call can be repeated.
+    /// Returns the next events, or `None` at the end. If no replica returns a page, the call can be repeated.
     pub async fn read_batch(&mut self) -> Result<Option<EventBatch>> {
-        while let (true, Some(first_hash)) = (self.encoded_batches.is_empty(), self.next_hash) {
-            let (last_hash, encoded_batches) = self.read_page(first_hash).await?;
-            (self.next_hash, self.encoded_batches) = (last_hash.checked_add(1), encoded_batches);
+        while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
+            let page = task.await.unwrap_or_else(|_| Err(create_unavailable_error("the node shut down")));
+            let next_hash = page.as_ref().map_or(Some(*first_hash), |(last_hash, _)| last_hash.checked_add(1));
+            self.next_page = next_hash.map(|hash| self.reader.start_page(hash));
+            self.encoded_batches = page?.1;
         }
         let Some(encoded_batch) = self.encoded_batches.pop_front() else { return Ok(None) };
-        let batch = self.context.environment().run_blocking(move || frame::decode(&encoded_batch)).await;
+        let batch = self.reader.context.environment().run_blocking(move || frame::decode(&encoded_batch)).await;
         batch
             .map(Some)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("an exported batch is invalid: {error}")))
     }
+}
 
-    async fn read_page(&self, first_hash: u64) -> Result<(u64, VecDeque<Vec<u8>>)> {
+struct PageReader {
+    context: Arc<Context>,
+    dataset: Arc<Dataset>,
+    sequence: Sequence,
+}
+
+impl PageReader {
+    fn start_page(self: &Arc<Self>, first_hash: u64) -> (u64, Task<Result<Page>>) {
+        let reader = self.clone();
+        let task = self.context.environment().spawn(async move { reader.read_page(first_hash).await });
+        (first_hash, task.abort_on_drop())
+    }
+
+    async fn read_page(&self, first_hash: u64) -> Result<Page> {
         let state = self.context.catalog.get_state();
         let partition = &state.placement.find_partitions(HashRange::new(first_hash, first_hash))[0];
         let range = HashRange::new(first_hash, partition.range.last);
@@ -167,7 +185,7 @@ impl Export {
         Err(failure.with_context(format!("hash range {range} cannot be exported")))
     }
 
-    async fn read_page_from(&self, node_id: NodeId, range: HashRange) -> Result<(u64, VecDeque<Vec<u8>>)> {
+    async fn read_page_from(&self, node_id: NodeId, range: HashRange) -> Result<Page> {
         let request = ReadPage { dataset_id: self.dataset.id, sequence: self.sequence, range };
         let (last_hash, offer) = self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
         let download = Download::new(&self.context, node_id, offer);

@@ -43,7 +43,11 @@ fn abort_on_panic() {
 }
 
 fn run_command(command_line: commands::CommandLine) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Runtime::new()?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(thread_count) = command_line.get_network_thread_count() {
+        builder.worker_threads(thread_count);
+    }
+    let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(command_line.run());
     // Dropping the runtime would wait for blocking tasks, such as a read of standard input, that may never end.
     runtime.shutdown_background();

@@ -92,6 +92,13 @@ enum Command {
 }
 
 impl CommandLine {
+    /// Returns the number of threads for network and protocol work, or `None` for one per core.
+    pub fn get_network_thread_count(&self) -> Option<usize> {
+        let Command::Node(arguments) = &self.command else { return None };
+        // Two, so that decoding one large message never delays a heartbeat.
+        arguments.threads.map(|thread_count| thread_count.get().max(2))
+    }
+
     /// Runs the command.
     pub async fn run(self) -> Result<()> {
         let client = &self.client;

@@ -35,7 +35,7 @@ pub struct NodeArguments {
     zone: String,
     /// The number of threads that scan [default: the number of cores]
     #[arg(long, value_name = "T")]
-    threads: Option<NonZeroUsize>,
+    pub(super) threads: Option<NonZeroUsize>,
     /// The memory that the node may use, such as 512MiB or 64GB
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
     memory_limit: Option<u64>,
