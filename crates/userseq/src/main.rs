@@ -6,6 +6,7 @@ mod directory_lock;
 mod host_list;
 mod inputs;
 mod local_cluster;
+mod memory_limit;
 mod output;
 mod progress;
 mod render;

@@ -11,6 +11,7 @@ use tracing_subscriber::EnvFilter;
 use userseq_server::{NodeConfig, run_node};
 
 use crate::directory_lock::lock_directory;
+use crate::memory_limit::trim_heap_in_background;
 use crate::signals::TerminationSignals;
 
 const DEFAULT_LOG_FILTER: &str = "warn,userseq=info,openraft=off";
@@ -74,6 +75,7 @@ impl NodeArguments {
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
             secret_file: self.secret_file,
         };
+        config.memory_limit.inspect(|limit| trim_heap_in_background(*limit));
         let mut signals = TerminationSignals::install()?;
         Ok(run_node(config, async move { signals.wait().await }).await?)
     }
