@@ -111,6 +111,7 @@ impl Executor {
         let mut round = Round {
             dataset_id: pinned.dataset_id,
             sequence,
+            placement_version: self.context.catalog.get_state().placement.version,
             request: Arc::clone(&pinned.first_request),
             priority: Priority::FirstRound,
             remaining_depth: MAX_TREE_DEPTH,

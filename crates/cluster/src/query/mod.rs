@@ -4,7 +4,7 @@
 //! - All rounds of an answer read one published snapshot, and every user is counted exactly once in each round.
 //! - A node answers nothing until its catalog has done the linearizable read of this boot. From then on its published
 //!   snapshot only grows, and so do the snapshots that it returns.
-//! - A valid query does not call the catalog, so queries continue without a quorum.
+//! - A valid query whose replicas answer does not call the catalog, so queries continue without a quorum.
 
 mod admission;
 mod executor;
@@ -31,9 +31,11 @@ use self::tree::Tree;
 use crate::context::Context;
 use crate::replica::Replicas;
 
-/// The pauses before a query that found a partition unavailable starts again. They outlast a placement change that
-/// this node has not seen yet, and a replica that is a moment behind.
+/// The pauses before a query that found a partition unavailable starts again. They outlast a replica that is a moment
+/// behind.
 const RESTART_DELAYS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(1000)];
+/// Until a query is this old, a restart also waits for the newest placement. It outlasts a change of catalog parent.
+const PLACEMENT_REFRESH_PERIOD: Duration = Duration::from_secs(4);
 
 /// Coordinates the queries that this node receives, and serves its part of those of other nodes.
 pub(crate) struct Coordinator {
@@ -143,7 +145,9 @@ impl Coordinator {
         let mut response = loop {
             match (self.executor.execute_query(&pinned).await, restart_delays.next()) {
                 (Err(error), Some(delay)) if error.code == ErrorCode::PartitionUnavailable => {
-                    tokio::time::sleep(delay).await;
+                    // The ranges may have moved without this node's knowledge. Without a quorum none has.
+                    let refresh = timeout_at(start + PLACEMENT_REFRESH_PERIOD, self.context.refresh_state());
+                    let _ = tokio::join!(biased; tokio::time::sleep(delay), refresh);
                     pinned.snapshot = self.pin_snapshot(pinned.first_request.query()).await?;
                 }
                 (outcome, _) => break outcome?,

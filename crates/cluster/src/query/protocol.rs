@@ -22,6 +22,8 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 pub(super) struct Round {
     pub dataset_id: DatasetId,
     pub sequence: Sequence,
+    /// The coordinator's version. A delegate with an older placement might ask only former replicas.
+    pub placement_version: u64,
     pub request: Arc<ScanRequest>,
     pub priority: Priority,
     /// How many more times the ranges may be delegated. It bounds the tree when nodes disagree on the placement.

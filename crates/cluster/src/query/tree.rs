@@ -65,6 +65,9 @@ impl Tree {
         if !is_delegation {
             return self.scanner.scan(&round, &ranges).await;
         }
+        let is_current = self.catalog.wait_until(|state| state.placement.version >= round.placement_version);
+        let is_current = tokio::time::timeout(FAILOVER_SILENCE, is_current).await;
+        is_current.map_err(|_| Failure::from_unavailable_node("the node's placement is out of date"))?;
         round.remaining_depth = round.remaining_depth.saturating_sub(1);
         self.gather(&round, &ranges, Exclusions::new()).await.map_err(Failure::Final)
     }

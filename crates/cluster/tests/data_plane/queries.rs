@@ -200,3 +200,21 @@ async fn a_query_over_its_memory_budget_is_refused() {
     assert!(error.message.contains("16 bytes"), "the second attempt has a quarter of the limit: {error}");
     cluster.shut_down().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_with_a_stale_placement_finds_a_range_whose_replicas_have_all_moved() {
+    for delay in [0, 700, 1400].map(Duration::from_millis) {
+        let cluster = start_cluster(9).await;
+        let old_replicas = find_first_replicas(&cluster);
+        let mut other_nodes = (0..9).filter(|index| !old_replicas.contains(index));
+        let (operator, coordinator) = (other_nodes.next().unwrap(), other_nodes.next().unwrap());
+        (0..9).for_each(|index| block_link(&cluster, coordinator, index));
+        for index in old_replicas {
+            cluster.node(operator).remove_node(&Cluster::get_address(index)).await.unwrap();
+        }
+        sleep(delay).await;
+        cluster.network.unblock_links();
+        run_query(&cluster, coordinator, COUNT).await.unwrap();
+        cluster.shut_down().await;
+    }
+}
