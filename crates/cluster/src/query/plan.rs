@@ -5,11 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use userseq_catalog::Placement;
 use userseq_model::HashRange;
 use userseq_runtime::{NodeId, Peer};
 
 /// The most nodes that one node asks to scan. Beyond it, the node delegates.
 const FAN_OUT: usize = 16;
+/// The number of nodes of a subtree that a caller considers as its delegate.
+const DELEGATE_CANDIDATE_COUNT: usize = 8;
 
 /// How willing the planner is to use a replica. It uses only the best rank that a range has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,12 +26,20 @@ pub(super) enum Rank {
     Excluded,
 }
 
-/// A set of nodes and the requested ranges that all of them, and only they, replicate.
-#[derive(Clone, Debug)]
-pub(super) struct ReplicaGroup {
-    /// Ordered by node id.
-    pub replicas: Vec<(Peer, Rank)>,
-    pub ranges: Vec<HashRange>,
+/// Some of the requested ranges, and the nodes that may be asked for them.
+#[derive(Debug)]
+struct Branch {
+    /// Either all replicas, ordered by node id, or the candidates for the delegate, best first.
+    node_ids: Vec<NodeId>,
+    ranges: Vec<HashRange>,
+}
+
+/// The part of a plan that depends on the placement alone. Creating it takes time linear in the requested partitions,
+/// and planning calls from it takes constant time.
+#[derive(Debug)]
+pub(super) struct Layout {
+    branches: Vec<Branch>,
+    pub is_delegation: bool,
 }
 
 /// One request to one node.
@@ -53,14 +64,53 @@ pub(super) fn coalesce_ranges(mut ranges: Vec<HashRange>) -> Vec<HashRange> {
     ranges
 }
 
-/// Plans the calls of the node `caller`. The error is a range whose replicas are all excluded.
-pub(super) fn plan_calls(groups: &[ReplicaGroup], caller: NodeId, may_delegate: bool) -> Result<Vec<Call>, HashRange> {
-    let node_ids: BTreeSet<NodeId> = groups.iter().flat_map(|group| &group.replicas).map(|(peer, _)| peer.id).collect();
-    if !may_delegate || node_ids.len() <= FAN_OUT {
-        return plan_scans(groups);
+impl Layout {
+    /// Divides `ranges` for the node `caller`.
+    pub fn new(placement: &Placement, ranges: &[HashRange], caller: NodeId, may_delegate: bool) -> Self {
+        let groups = group_by_replicas(placement, ranges);
+        let node_count = collect_node_ids(&groups).len();
+        if !may_delegate || node_count <= FAN_OUT {
+            return Self { branches: groups, is_delegation: false };
+        }
+        let subtrees = groups.chunks(groups.len().div_ceil(count_subtrees(node_count)));
+        Self { branches: subtrees.map(|groups| create_subtree(groups, caller)).collect(), is_delegation: true }
     }
-    let groups_per_subtree = groups.len().div_ceil(count_subtrees(node_ids.len()));
-    groups.chunks(groups_per_subtree).map(|subtree| plan_delegation(subtree, caller)).collect()
+
+    /// Plans the calls to the nodes that `rank_node` knows. The error is a range whose nodes are all excluded.
+    pub fn plan_calls(&self, rank_node: impl Fn(NodeId) -> Option<(Peer, Rank)>) -> Result<Vec<Call>, HashRange> {
+        let mut assignments: Vec<(Peer, Vec<HashRange>)> = Vec::new();
+        for Branch { node_ids, ranges } in &self.branches {
+            let nodes: Vec<(Peer, Rank)> = node_ids.iter().copied().filter_map(&rank_node).collect();
+            match select_best_nodes(&nodes)[..] {
+                [] => return Err(ranges[0]),
+                [delegate, ..] if self.is_delegation => assignments.push((delegate.clone(), ranges.clone())),
+                ref candidates => assign_shares(&mut assignments, ranges, &nodes, candidates),
+            }
+        }
+        let is_delegation = self.is_delegation;
+        let create_call = |(peer, ranges)| Call { peer, ranges: coalesce_ranges(ranges), is_delegation };
+        Ok(assignments.into_iter().map(create_call).collect())
+    }
+}
+
+/// Groups the parts of `ranges` by the set of nodes that replicate them, in hash order.
+fn group_by_replicas(placement: &Placement, ranges: &[HashRange]) -> Vec<Branch> {
+    let mut ranges_by_replicas: BTreeMap<Vec<NodeId>, Vec<HashRange>> = BTreeMap::new();
+    for &range in ranges {
+        for partition in placement.find_partitions(range) {
+            let mut node_ids = partition.replicas.clone();
+            node_ids.sort_unstable();
+            ranges_by_replicas.entry(node_ids).or_default().extend(partition.range.intersect(range));
+        }
+    }
+    let create_group = |(node_ids, ranges)| Branch { node_ids, ranges: coalesce_ranges(ranges) };
+    let mut groups: Vec<Branch> = ranges_by_replicas.into_iter().map(create_group).collect();
+    groups.sort_by_key(|group| group.ranges[0]);
+    groups
+}
+
+fn collect_node_ids(groups: &[Branch]) -> BTreeSet<NodeId> {
+    groups.iter().flat_map(|group| group.node_ids.iter().copied()).collect()
 }
 
 /// Returns the fan-out that gives the shallowest tree the same width at every level, which spreads the merging.
@@ -70,53 +120,64 @@ fn count_subtrees(node_count: usize) -> usize {
 }
 
 /// Each caller keeps to one delegate, whose connection stays warm, and different callers use different ones.
-fn plan_delegation(groups: &[ReplicaGroup], caller: NodeId) -> Result<Call, HashRange> {
-    let ranges = coalesce_ranges(groups.iter().flat_map(|group| group.ranges.iter().copied()).collect());
-    let candidates = select_best_replicas(groups.iter().flat_map(|group| &group.replicas));
-    let delegate = candidates.into_iter().min_by_key(|peer| (peer.id.0 ^ caller.0).wrapping_sub(1)).ok_or(ranges[0])?;
-    Ok(Call { peer: delegate.clone(), ranges, is_delegation: true })
+fn create_subtree(groups: &[Branch], caller: NodeId) -> Branch {
+    let mut node_ids = Vec::from_iter(collect_node_ids(groups));
+    node_ids.sort_by_key(|node_id| (node_id.0 ^ caller.0).wrapping_sub(1));
+    node_ids.truncate(DELEGATE_CANDIDATE_COUNT);
+    Branch { node_ids, ranges: coalesce_ranges(groups.iter().flat_map(|group| group.ranges.iter().copied()).collect()) }
 }
 
-/// Gives each replica its own share, and divides the share of a worse replica among the best ones.
-fn plan_scans(groups: &[ReplicaGroup]) -> Result<Vec<Call>, HashRange> {
-    let mut assignments: BTreeMap<&Peer, Vec<HashRange>> = BTreeMap::new();
-    for group in groups {
-        let candidates = select_best_replicas(group.replicas.iter());
-        if candidates.is_empty() {
-            return Err(group.ranges[0]);
-        }
-        let shares = group.ranges.iter().flat_map(|range| range.split(group.replicas.len()).zip(&group.replicas));
-        for (share, (owner, _)) in shares {
-            let scanners = if candidates.contains(&owner) { &[owner][..] } else { &candidates };
-            for (part, scanner) in share.split(scanners.len()).zip(scanners) {
-                assignments.entry(scanner).or_default().push(part);
+/// Gives each replica its own share of `ranges`, and divides the share of a worse replica among the `candidates`.
+fn assign_shares(
+    assignments: &mut Vec<(Peer, Vec<HashRange>)>,
+    ranges: &[HashRange],
+    replicas: &[(Peer, Rank)],
+    candidates: &[&Peer],
+) {
+    for (share, (owner, _)) in ranges.iter().flat_map(|range| range.split(replicas.len()).zip(replicas)) {
+        let scanners = if candidates.contains(&owner) { &[owner][..] } else { candidates };
+        for (part, &scanner) in share.split(scanners.len()).zip(scanners) {
+            match assignments.iter_mut().find(|(peer, _)| peer == scanner) {
+                Some((_, ranges)) => ranges.push(part),
+                None => assignments.push((scanner.clone(), vec![part])),
             }
         }
     }
-    let create_call =
-        |(peer, ranges): (&Peer, _)| Call { peer: peer.clone(), ranges: coalesce_ranges(ranges), is_delegation: false };
-    Ok(assignments.into_iter().map(create_call).collect())
 }
 
-fn select_best_replicas<'a>(replicas: impl Iterator<Item = &'a (Peer, Rank)> + Clone) -> Vec<&'a Peer> {
-    let best_rank = replicas.clone().map(|(_, rank)| *rank).min().filter(|rank| *rank != Rank::Excluded);
-    replicas.filter(|(_, rank)| Some(*rank) == best_rank).map(|(peer, _)| peer).collect()
+fn select_best_nodes(nodes: &[(Peer, Rank)]) -> Vec<&Peer> {
+    let best_rank = nodes.iter().map(|(_, rank)| *rank).min().filter(|rank| *rank != Rank::Excluded);
+    nodes.iter().filter(|(_, rank)| Some(*rank) == best_rank).map(|(peer, _)| peer).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use userseq_catalog::Partition;
+
     use super::*;
 
     const CALLER: NodeId = NodeId(0);
 
-    /// Returns groups of three nodes that divide the hash space. Node `i` has rank `get_rank(i)`.
-    fn create_groups(group_count: usize, get_rank: impl Fn(u64) -> Rank) -> Vec<ReplicaGroup> {
-        let create_replica = |id| (Peer { id: NodeId(id), address: format!("node{id}") }, get_rank(id));
-        let create_group = |(range, index): (HashRange, u64)| ReplicaGroup {
-            replicas: (3 * index..3 * index + 3).map(create_replica).collect(),
-            ranges: vec![range],
+    /// Returns groups of three nodes that divide the hash space.
+    fn create_placement(group_count: usize) -> Placement {
+        let create_partition = |(range, index): (HashRange, u64)| Partition {
+            range,
+            replicas: (3 * index..3 * index + 3).map(NodeId).collect(),
+            incoming: Vec::new(),
+            group_index: index as usize,
         };
-        HashRange::FULL.split(group_count).zip(0..).map(create_group).collect()
+        let partitions = HashRange::FULL.split(group_count).zip(0..).map(create_partition).collect();
+        Placement { partitions, ..Placement::default() }
+    }
+
+    fn create_peer(id: NodeId) -> Peer {
+        Peer { id, address: format!("host{}", id.0) }
+    }
+
+    /// Plans a query of all users. Node `i` has rank `get_rank(i)`.
+    fn plan_query(group_count: usize, get_rank: impl Fn(u64) -> Rank) -> Result<Vec<Call>, HashRange> {
+        let layout = Layout::new(&create_placement(group_count), &[HashRange::FULL], CALLER, true);
+        layout.plan_calls(|id| Some((create_peer(id), get_rank(id.0))))
     }
 
     fn assert_tiling(calls: &[Call]) {
@@ -124,8 +185,9 @@ mod tests {
     }
 
     /// Expands every delegation and returns the scans and the depth of the tree.
-    fn expand_tree(groups: &[ReplicaGroup], caller: NodeId) -> (Vec<Call>, usize) {
-        let calls = plan_calls(groups, caller, true).unwrap();
+    fn expand_tree(placement: &Placement, ranges: &[HashRange], caller: NodeId) -> (Vec<Call>, usize) {
+        let layout = Layout::new(placement, ranges, caller, true);
+        let calls = layout.plan_calls(|id| Some((create_peer(id), Rank::Healthy))).unwrap();
         assert!(calls.len() <= FAN_OUT);
         let (mut scans, mut depth) = (Vec::new(), 1);
         for call in calls {
@@ -133,9 +195,7 @@ mod tests {
                 scans.push(call);
                 continue;
             }
-            let is_delegated = |group: &&ReplicaGroup| call.ranges.iter().any(|range| range.covers(group.ranges[0]));
-            let subtree: Vec<ReplicaGroup> = groups.iter().filter(is_delegated).cloned().collect();
-            let (subtree_scans, subtree_depth) = expand_tree(&subtree, call.peer.id);
+            let (subtree_scans, subtree_depth) = expand_tree(placement, &call.ranges, call.peer.id);
             scans.extend(subtree_scans);
             depth = depth.max(subtree_depth + 1);
         }
@@ -144,15 +204,14 @@ mod tests {
 
     #[test]
     fn healthy_replicas_scan_a_third_each() {
-        let calls = plan_calls(&create_groups(1, |_| Rank::Healthy), CALLER, true).unwrap();
+        let calls = plan_query(1, |_| Rank::Healthy).unwrap();
         let ranges: Vec<HashRange> = calls.iter().flat_map(|call| call.ranges.clone()).collect();
         assert_eq!(ranges, HashRange::FULL.split(3).collect::<Vec<_>>());
     }
 
     #[test]
     fn remaining_replicas_keep_their_thirds_and_divide_the_other() {
-        let groups = create_groups(1, |id| if id == 0 { Rank::Down } else { Rank::Healthy });
-        let calls = plan_calls(&groups, CALLER, true).unwrap();
+        let calls = plan_query(1, |id| if id == 0 { Rank::Down } else { Rank::Healthy }).unwrap();
         assert_tiling(&calls);
         assert_eq!(calls.len(), 2);
         for (call, third) in calls.iter().zip(HashRange::FULL.split(3).skip(1)) {
@@ -164,22 +223,21 @@ mod tests {
 
     #[test]
     fn a_replica_believed_down_is_the_last_resort() {
-        let groups = create_groups(1, |id| if id == 2 { Rank::Down } else { Rank::Excluded });
-        let calls = plan_calls(&groups, CALLER, true).unwrap();
+        let calls = plan_query(1, |id| if id == 2 { Rank::Down } else { Rank::Excluded }).unwrap();
         assert_tiling(&calls);
         assert_eq!(calls.iter().map(|call| call.peer.id).collect::<Vec<_>>(), [NodeId(2)]);
     }
 
     #[test]
     fn a_range_without_candidates_is_an_error() {
-        let groups = create_groups(2, |id| if id < 3 { Rank::Healthy } else { Rank::Excluded });
-        assert_eq!(plan_calls(&groups, CALLER, true), Err(groups[1].ranges[0]));
+        let outcome = plan_query(2, |id| if id < 3 { Rank::Healthy } else { Rank::Excluded });
+        assert_eq!(outcome, Err(HashRange::new(1 << 63, u64::MAX)));
     }
 
     #[test]
     fn every_node_of_a_large_cluster_scans_once() {
         for (group_count, expected_depth) in [(5, 1), (8, 2), (70, 2), (1000, 3)] {
-            let (scans, depth) = expand_tree(&create_groups(group_count, |_| Rank::Healthy), CALLER);
+            let (scans, depth) = expand_tree(&create_placement(group_count), &[HashRange::FULL], CALLER);
             assert_tiling(&scans);
             assert_eq!((scans.len(), depth), (3 * group_count, expected_depth));
         }

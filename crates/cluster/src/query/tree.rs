@@ -13,36 +13,43 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
-use userseq_catalog::Catalog;
+use userseq_catalog::{Catalog, Placement};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Peer, Rpc};
 
 use super::admission::Priority;
 use super::health::{ABANDON_SILENCE, FAILOVER_SILENCE, HealthMonitor};
-use super::plan::{Call, Rank, ReplicaGroup, coalesce_ranges, plan_calls};
+use super::plan::{Call, Layout, Rank};
 use super::protocol::{Aggregate, CALL_TIMEOUT, Failure, Gather, Round};
 use super::scanner::Scanner;
 
 /// A call is hedged when it has taken this many times as long as the median of its siblings.
 const HEDGE_DELAY_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MAX_CACHED_LAYOUT_COUNT: usize = 256;
 
 /// The nodes that were already asked for some ranges, and why they did not answer.
 type Exclusions = BTreeMap<NodeId, Error>;
+/// The placement version and the requested ranges.
+type LayoutKey = (u64, Vec<HashRange>);
 
 pub(super) struct Tree {
     rpc: Rpc,
     catalog: Catalog,
     pub scanner: Scanner,
     pub health: HealthMonitor,
+    /// The layouts that delegate.
+    layouts: Mutex<BTreeMap<LayoutKey, Arc<Layout>>>,
 }
 
 impl Tree {
     /// Creates this node's part of the tree and starts to serve other nodes.
     pub fn start(rpc: Rpc, catalog: Catalog, scanner: Scanner) -> Arc<Self> {
-        let tree = Arc::new(Self { health: HealthMonitor::new(rpc.clone()), rpc: rpc.clone(), catalog, scanner });
+        let (health, layouts) = (HealthMonitor::new(rpc.clone()), Mutex::default());
+        let tree = Arc::new(Self { rpc: rpc.clone(), catalog, scanner, health, layouts });
         let server = Arc::clone(&tree);
         rpc.register(move |request: Gather| {
             let tree = Arc::clone(&server);
@@ -79,9 +86,7 @@ impl Tree {
         exclusions: Exclusions,
     ) -> BoxFuture<'a, Result<Aggregate>> {
         Box::pin(async move {
-            let groups = self.find_replica_groups(ranges, &exclusions);
-            let calls = plan_calls(&groups, self.catalog.node_id(), round.remaining_depth > 0)
-                .map_err(|range| describe_exhaustion(range, &exclusions))?;
+            let calls = self.plan_calls(round, ranges, &exclusions)?;
             let (start, hedge_time) = (Instant::now(), SetOnce::new());
             let mut replies: FuturesUnordered<_> =
                 calls.iter().map(|call| self.complete_call(round, call, &exclusions, &hedge_time)).collect();
@@ -100,28 +105,32 @@ impl Tree {
         })
     }
 
-    /// Groups the parts of `ranges` by the set of nodes that replicate them.
-    fn find_replica_groups(&self, ranges: &[HashRange], exclusions: &Exclusions) -> Vec<ReplicaGroup> {
+    fn plan_calls(&self, round: &Round, ranges: &[HashRange], exclusions: &Exclusions) -> Result<Vec<Call>> {
         let state = self.catalog.get_state();
-        let mut ranges_by_replicas: BTreeMap<Vec<NodeId>, Vec<HashRange>> = BTreeMap::new();
-        for &range in ranges {
-            for partition in state.placement.find_partitions(range) {
-                let mut node_ids = partition.replicas.clone();
-                node_ids.sort_unstable();
-                ranges_by_replicas.entry(node_ids).or_default().extend(partition.range.intersect(range));
-            }
-        }
         let rank_peer = |peer: &Peer| match peer.id {
             node_id if exclusions.contains_key(&node_id) => Rank::Excluded,
             node_id if !state.is_up(node_id) => Rank::Down,
             _ => self.health.get_rank(peer),
         };
-        let create_group = |(node_ids, ranges): (Vec<NodeId>, Vec<HashRange>)| {
-            let peers = node_ids.into_iter().filter_map(|node_id| state.get_peer(node_id));
-            let replicas = peers.map(|peer| (peer.clone(), rank_peer(peer))).collect();
-            ReplicaGroup { replicas, ranges: coalesce_ranges(ranges) }
-        };
-        ranges_by_replicas.into_iter().map(create_group).collect()
+        let layout = self.get_layout(&state.placement, ranges, round.remaining_depth > 0);
+        let calls = layout.plan_calls(|node_id| state.get_peer(node_id).map(|peer| (peer.clone(), rank_peer(peer))));
+        calls.map_err(|range| describe_exhaustion(range, exclusions))
+    }
+
+    fn get_layout(&self, placement: &Placement, ranges: &[HashRange], may_delegate: bool) -> Arc<Layout> {
+        let key = (placement.version, ranges.to_vec());
+        if let Some(layout) = self.layouts.lock().get(&key).filter(|_| may_delegate) {
+            return Arc::clone(layout);
+        }
+        let layout = Arc::new(Layout::new(placement, ranges, self.catalog.node_id(), may_delegate));
+        if layout.is_delegation {
+            let mut layouts = self.layouts.lock();
+            if layouts.len() == MAX_CACHED_LAYOUT_COUNT {
+                layouts.pop_first();
+            }
+            layouts.insert(key, Arc::clone(&layout));
+        }
+        layout
     }
 
     /// Returns the first result for the ranges of `call`: from its own node, or from the other replicas once that node
