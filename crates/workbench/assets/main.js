@@ -93,6 +93,7 @@ async function openRoute() {
   }
   if (signal.aborted) return;
   hideTooltip();
+  document.querySelector("dialog")?.close();
   document.title = `${title} · userseq`;
   setChildren(document.body, createNavigation(page, datasets, datasetName), html.main({}, content));
 }

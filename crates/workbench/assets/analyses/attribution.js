@@ -6,6 +6,7 @@ import { createNumberColumn, createTable, createTextColumn } from "../charts/tab
 import { createCard, createSelect, createTiles } from "../controls/widgets.js";
 import {
   describeMatcher,
+  findMax,
   formatAmount,
   formatCompact,
   formatIdentifier,
@@ -21,12 +22,11 @@ export const summary = "Which touches earn the credit for conversions, under sev
 
 export function createQuery(dataset, eventTypes) {
   const findProperty = (type) => Object.keys(dataset.properties).find((name) => dataset.properties[name] === type);
-  const steps = eventTypes.slice(0, 4);
   return {
     type: "attribution",
-    conversion: { event: steps.at(-1) },
+    conversion: { event: eventTypes.at(-1) },
     value: findProperty("decimal"),
-    touches: [{ event: steps[steps.length > 2 ? 1 : 0] }],
+    touches: [{ event: eventTypes[eventTypes.length > 2 ? 1 : 0] }],
     models: ["first_touch", "last_touch", "linear", "time_decay"],
     breakdown: [findProperty("string") ?? "event_type"],
   };
@@ -120,6 +120,7 @@ function createModelTable(report, groups, metric) {
       format: metric === "conversions" && model.endsWith("_touch") ? formatNumber : formatAmount,
       getAction: ({ credits }) => createCreditAction(report, credits.get(model)),
       barRows: groups,
+      getBarScale: ({ credits }) => findMax([...credits.values()].map((credit) => credit[metric])),
       barColor: getColor(index),
     }),
   );

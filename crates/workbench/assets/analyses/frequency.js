@@ -11,10 +11,10 @@ import { createCard, createTiles } from "../controls/widgets.js";
 import { formatAmount, formatCompact, formatGroup, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
 
 export const title = "Frequency";
-export const summary = "How many users an event reaches, how often, and how that relates to conversion";
+export const summary = "How often users see an event, and how often they then convert";
 
 export function createQuery(_, eventTypes) {
-  const conversion = eventTypes.length > 1 ? { event: eventTypes.slice(0, 4).at(-1) } : undefined;
+  const conversion = eventTypes.length > 1 ? { event: eventTypes.at(-1) } : undefined;
   return { type: "frequency", events: { event: eventTypes[0] }, conversion };
 }
 

@@ -19,7 +19,7 @@ export const title = "Funnel";
 export const summary = "Who goes through a sequence of steps, and where the others drop off";
 
 export function createQuery(_, eventTypes) {
-  const steps = eventTypes.slice(0, 4).map((event) => ({ event }));
+  const steps = eventTypes.map((event) => ({ event }));
   return { type: "funnel", steps: [...steps, {}, {}].slice(0, Math.max(steps.length, 2)), window: "7d" };
 }
 
@@ -78,7 +78,9 @@ function createStepChart(report) {
     columns: row.users.map((_, index) => createStepColumn(report, row, index)),
   }));
   const chart = createColumnChart({ label: "Users by step", categories, series, formatTick: formatPercentageTick });
-  return createCard({ title: "Users by step", note: report.describeChartLimit(rows) }, chart);
+  const scope = query.breakdown_step > 1 && `Each group holds only users who reached step ${query.breakdown_step}.`;
+  const note = [scope, report.describeChartLimit(rows)].filter(Boolean).join(" ");
+  return createCard({ title: "Users by step", note }, chart);
 }
 
 function createRateChart(report) {

@@ -40,7 +40,12 @@ export class Report {
         ?.slice(0, MAX_SAMPLED_ROWS)
         .map(({ group, period, cohort, path, model }) => ({ group, period, cohort, path, model }));
       const context = rows?.length === 1 ? this.describeRow(rows[0]) : "";
-      openSample(this, { rows: selectors, cell, minus }, [title, context].filter(Boolean).join(" · "));
+      const description = [title, context].filter(Boolean).join(" · ");
+      openSample(
+        this,
+        { rows: selectors, cell, minus },
+        { description, coversAllRows: selectors?.length === rows?.length },
+      );
     };
   }
 

@@ -113,13 +113,13 @@ function createHeatMap(report, groups) {
       "* The period had not ended at the watermark, so its count can still grow.",
     names.length > MAX_HEAT_MAP_PERIODS && ` The CSV has the periods after the first ${MAX_HEAT_MAP_PERIODS}.`,
   ];
-  const card = { title: "Cohorts", actions: [groupControl, unitControl], note: note.filter(Boolean).join("") || null };
+  const card = { title: "Cohorts", actions: [groupControl, unitControl], note: note.filter(Boolean).join("") };
   return createCard(card, createTable(columns, rows, { className: "heat-map", pageSize: 40 }));
 }
 
 export function createResult(report) {
   const groups = report.listGroups();
-  return [createHeatMap(report, groups), createCurves(report, groups)];
+  return [createCurves(report, groups), createHeatMap(report, groups)];
 }
 
 export function buildCsv(report) {

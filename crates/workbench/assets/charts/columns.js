@@ -11,7 +11,8 @@ const MIN_CAPTION_WIDTH = 40;
 
 function drawColumn(column, color, x, width, getY) {
   const drawSpan = (className, mark, from, to) => {
-    const height = from === to ? 0 : Math.max(Math.abs(getY(from) - getY(to)), 1.5);
+    if (from === to) return null;
+    const height = Math.max(Math.abs(getY(from) - getY(to)), 1.5);
     const y = to > from ? getY(from) - height : getY(from);
     return svg.rect({ class: className, x, width, y, height, rx: Math.min(4, width / 5), ...describeMark(mark) });
   };

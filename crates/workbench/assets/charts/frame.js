@@ -86,6 +86,12 @@ export function showTooltip(event, { title, lines, hint }) {
 /** Returns the attributes of a shape that has a tooltip and, if `onSelect` is given, acts as a button. */
 export function describeMark({ title, lines, onSelect }) {
   const hint = onSelect && "Click to see sample users";
+  const handleKey = (event) => {
+    if (event.key !== "Enter" && event.key !== " ") return;
+    // The key would otherwise also press the button that receives the focus.
+    event.preventDefault();
+    onSelect();
+  };
   return {
     "aria-label": `${title}: ${lines.map(([label, value]) => `${label} ${value}`).join(", ")}`,
     role: onSelect ? "button" : "img",
@@ -93,6 +99,6 @@ export function describeMark({ title, lines, onSelect }) {
     onpointermove: (event) => showTooltip(event, { title, lines, hint }),
     onpointerleave: hideTooltip,
     onclick: onSelect,
-    onkeydown: onSelect && ((event) => event.key === "Enter" && onSelect()),
+    onkeydown: onSelect && handleKey,
   };
 }

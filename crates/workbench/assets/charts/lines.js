@@ -3,7 +3,7 @@
 import { svg } from "../lib/dom.js";
 import { createChart, createLegend, createValueAxis, getColor, hideTooltip, showTooltip } from "./frame.js";
 
-const HEIGHT = 300;
+const HEIGHT = 260;
 const MIN_TICK_SPACING = 72;
 const MAX_MARKED_POINTS = 45;
 

@@ -23,14 +23,14 @@ export function createTextColumn(header, getValue, format = String) {
 
 /**
  * `getAction(row)` returns what a click on the number does, and `getDetail(row)` a text beside it. With `barRows`, each
- * cell has a bar that is scaled to the largest value among those rows.
+ * cell has a bar that is scaled to the largest value, or the largest `getBarScale(row)`, among those rows.
  */
 export function createNumberColumn(
   header,
   getValue,
-  { format = formatNumber, getAction, getDetail, barRows, barColor } = {},
+  { format = formatNumber, getAction, getDetail, barRows, getBarScale = getValue, barColor } = {},
 ) {
-  const maxValue = barRows && findMax(barRows.map((row) => getValue(row) ?? 0));
+  const maxValue = barRows && findMax(barRows.map((row) => getBarScale(row) ?? 0));
   const createBar = (value) => {
     const style = {
       width: `${(100 * Math.max(value, 0)) / (maxValue || 1)}%`,

@@ -1,7 +1,7 @@
 // The controls of `from`, `to` and `timezone`.
 
 import { addPeriods, getLocalTime, isDate } from "../lib/dates.js";
-import { html } from "../lib/dom.js";
+import { html, setChildren } from "../lib/dom.js";
 import { createRow, createSection } from "./form.js";
 import { createPickerButton } from "./picker.js";
 import { createSegments } from "./widgets.js";
@@ -17,14 +17,15 @@ function createDateRow(form, query, name, label, dayOffset) {
   return createRow(label, name, html.input({ ...attributes, value: shiftDate(query[name], dayOffset) }));
 }
 
+/** A preset sets fixed dates, so a link to the query means the same range on any later day. */
 function createPresets(form, query) {
-  const setPreset = (dayCount) => {
-    const today = getLocalTime(Date.now(), query.timezone).date;
+  const getStart = (dayCount) => addPeriods(getLocalTime(Date.now(), query.timezone).date, 1 - dayCount);
+  const options = [[undefined, "All time"], ...PRESET_DAY_COUNTS.map((count) => [getStart(count), `${count} days`])];
+  const setStart = (from) => {
     delete query.to;
-    form.setField(query, "from", dayCount === 0 ? undefined : addPeriods(today, 1 - dayCount));
+    form.setField(query, "from", from);
   };
-  const options = [[0, "All time"], ...PRESET_DAY_COUNTS.map((dayCount) => [dayCount, `${dayCount} days`])];
-  return createSegments(options, undefined, setPreset);
+  return createSegments(options, query.to ? null : query.from, setStart);
 }
 
 function createTimeZonePicker(form, query) {
@@ -39,12 +40,15 @@ function createTimeZonePicker(form, query) {
 }
 
 export function createDateRangeSection(form, query) {
-  return createSection(
+  const presets = html.div({}, createPresets(form, query));
+  const section = createSection(
     "Date range",
     null,
-    createPresets(form, query),
+    presets,
     createDateRow(form, query, "from", "From", 0),
     createDateRow(form, query, "to", query.to == null || isDate(query.to) ? "Through" : "Before", -1),
     createRow("Time zone", "timezone", createTimeZonePicker(form, query)),
   );
+  section.addEventListener("change", () => setChildren(presets, createPresets(form, query)));
+  return section;
 }

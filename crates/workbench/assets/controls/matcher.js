@@ -131,7 +131,7 @@ export function createMatcherList(form, query, name, { minLength = 0, isOrdered 
     const others = matchers.toSpliced(index, 1);
     const moveUp = () => form.setList(query, name, others.toSpliced(index - 1, 0, matcher));
     const actions = [
-      isOrdered && index > 0 && createIconButton("up", "Move up", moveUp),
+      isOrdered && createIconButton("up", "Move up", index > 0 && moveUp),
       matchers.length > minLength && createIconButton("remove", "Remove", () => form.setList(query, name, others)),
     ];
     const badge = isOrdered && String(index + 1);

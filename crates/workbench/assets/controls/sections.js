@@ -63,7 +63,7 @@ function createUserFilterSection(form, query) {
     "Only users who did",
     "user_filters",
     createMatcherList(form, query, "user_filters", { createRows }),
-    form.createAddButton("Add user filter", query, "user_filters", () => ({ min_count: 1 })),
+    form.createAddButton("Add user filter", query, "user_filters", () => ({})),
   );
 }
 

@@ -25,7 +25,7 @@ export function createWarning(message) {
   return html.div({ class: "notice warning" }, message);
 }
 
-export function createStatusLine({ snapshot, watermark, lag_seconds, stats }) {
+export function createStatusLine({ snapshot, watermark, lag_seconds, stats }, hint) {
   const createItem = (label, value, title) => html.span({ title }, `${label} `, html.b({}, value));
   const cost = `${formatSeconds(stats.cpu_seconds)} of CPU on ${formatCount(stats.node_count, "node")}`;
   return html.div(
@@ -39,6 +39,7 @@ export function createStatusLine({ snapshot, watermark, lag_seconds, stats }) {
       `${formatCount(stats.event_count, "event")} in the snapshot`,
     ),
     createItem("Took", formatSeconds(stats.elapsed_seconds), cost),
+    hint && html.span({ class: "hint" }, hint),
   );
 }
 

@@ -13,8 +13,16 @@ export function createButton(label, onclick, { icon, variant, disabled } = {}) {
   );
 }
 
+/** Without `onclick`, the button is disabled. */
 export function createIconButton(icon, label, onclick) {
-  const attributes = { type: "button", class: "icon-button", title: label, "aria-label": label, onclick };
+  const attributes = {
+    type: "button",
+    class: "icon-button",
+    title: label,
+    "aria-label": label,
+    onclick,
+    disabled: !onclick,
+  };
   return html.button(attributes, createIcon(icon));
 }
 
@@ -39,7 +47,7 @@ export function createCard({ title, actions, note }, ...content) {
     { class: "card" },
     title && html.header({}, html.h2({}, title), html.div({ class: "actions" }, actions)),
     content,
-    note && html.p({ class: "note" }, note),
+    Boolean(note) && html.p({ class: "note" }, note),
   );
 }
 

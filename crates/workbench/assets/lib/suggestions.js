@@ -3,6 +3,7 @@
 import { runQuery } from "./api.js";
 
 const SUGGESTION_LIMIT = 200;
+const MAIN_EVENT_TYPE_COUNT = 4;
 const CACHE_MILLISECONDS = 60_000;
 
 /** Promises of responses, by dataset and query. */
@@ -39,8 +40,9 @@ export async function suggestValues(dataset, property, { event, searchText = "" 
   return response.rows.map((row) => ({ value: row.group[0], eventCount: row.events }));
 }
 
-/** Returns frequent event types: those of the dataset's event order first, in that order. */
-export async function listEventTypes(dataset) {
+/** Returns a few event types for a first query: those of the dataset's event order, or else the most frequent. */
+export async function listMainEventTypes(dataset) {
   const names = (await suggestValues(dataset, "event_type")).map(({ value }) => value);
-  return [...new Set([...dataset.event_order.filter((name) => names.includes(name)), ...names])];
+  const orderedNames = dataset.event_order.filter((name) => names.includes(name));
+  return (orderedNames.length > 1 ? orderedNames : names).slice(0, MAIN_EVENT_TYPE_COUNT);
 }

@@ -10,7 +10,7 @@ import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
 import { cloneJson, parseJson } from "../lib/json.js";
 import { formatRoute, replaceRoute } from "../lib/route.js";
-import { listEventTypes } from "../lib/suggestions.js";
+import { listMainEventTypes } from "../lib/suggestions.js";
 import { QueryEditor, parseQuery } from "./query_editor.js";
 import { openSaveDialog } from "./saved.js";
 
@@ -102,7 +102,7 @@ class AnalysisPage {
   #showReport(report) {
     this.#report = report;
     this.#renderReport();
-    setChildren(this.#status, createStatusLine(report.response));
+    setChildren(this.#status, createStatusLine(report.response, "Click a number to see the users behind it"));
     this.editor.markInvalidField();
     this.#setRunning(false);
   }
@@ -179,7 +179,7 @@ export async function createAnalysisPage({ page, dataset, parameters, signal }) 
   } = parameters.query ? parameters : (drafts.get(`${page}/${dataset.name}`) ?? {});
   const query = text
     ? parseQuery(text, [page])
-    : ANALYSES.get(page).createQuery(dataset, await listEventTypes(dataset));
+    : ANALYSES.get(page).createQuery(dataset, await listMainEventTypes(dataset));
   signal.throwIfAborted();
   return new AnalysisPage({ dataset, signal, query, view: { ...parseJson(view) }, name }).element;
 }

@@ -51,7 +51,7 @@ async function loadNodes(signal) {
       tone: upCount < nodes.length && "warning",
     },
     describeReplication(status),
-    { label: "Lag", value: formatSeconds(status.lag_seconds), detail: `watermark ${formatInstant(status.watermark)}` },
+    { label: "Watermark lag", value: formatSeconds(status.lag_seconds), detail: formatInstant(status.watermark) },
     { label: "Snapshot", value: formatNumber(status.snapshot), detail: "newest visible sequence" },
     { label: "Stored", value: formatBytes(sumBy(nodes, (node) => node.disk_bytes)), detail: "in all replicas" },
   ]);
@@ -86,6 +86,7 @@ async function loadBulkLoads(dataset, signal) {
 
 async function loadRunningQueries(signal) {
   const { queries } = await callApi("queries", { signal });
+  const slowQueries = queries.filter((query) => query.elapsed_seconds > 1);
   const cancelQuery = ({ id }) =>
     callApi(`queries/${id}`, { method: "DELETE" }).then(
       () => showToast("Query cancelled"),
@@ -105,7 +106,7 @@ async function loadRunningQueries(signal) {
         ),
     },
   ];
-  return createTableCard("Queries running on this node", columns, queries, "None.");
+  return createTableCard("Slow queries on this node", columns, slowQueries, "None has been running for over a second.");
 }
 
 async function loadHeaviestUsers(dataset, signal) {

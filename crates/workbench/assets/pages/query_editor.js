@@ -53,6 +53,7 @@ export class QueryEditor {
     const [name] = /^\w+(?=[:.[])/.exec(message) ?? [];
     for (const control of this.element.querySelectorAll("[data-field]")) {
       control.classList.toggle("invalid", control.dataset.field === name);
+      if (control.dataset.field === name) control.closest("details")?.setAttribute("open", "");
     }
   }
 

@@ -25,7 +25,7 @@ async function fetchSample({ dataset, query, response }, sample, signal) {
 }
 
 /** `sample` is the query field that selects a number of `report`, and `description` names it. */
-export function openSample(report, sample, description) {
+export function openSample(report, sample, { description, coversAllRows }) {
   hideTooltip();
   const body = html.div({ class: "drawer-body" });
   const header = createPageHeader(
@@ -40,7 +40,7 @@ export function openSample(report, sample, description) {
     const downloadUsers = () =>
       downloadCsv(`${report.dataset.name}-users.csv`, [["user_id"], ...rows.map((row) => [row.user_id])]);
     const heading = [
-      `${truncated ? "A sample of" : "All"} ${formatCount(rows.length, "user")}`,
+      `${truncated || !coversAllRows ? "Sample of" : "Complete:"} ${formatCount(rows.length, "user")}`,
       createButton("CSV", downloadUsers, { icon: "download", variant: "quiet" }),
     ];
     return [

@@ -1,0 +1,48 @@
+"""Starts Chromium, from USERSEQ_CHROMIUM or the PATH, and one node that holds the dataset of `events`."""
+
+import os
+import shutil
+from collections.abc import Iterator
+
+import pytest
+from playwright.sync_api import Browser, Page, expect, sync_playwright
+
+from events import PROPERTIES, create_events
+from harness import TIMEOUT_SECONDS, Workbench, start_node
+
+expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
+
+
+@pytest.fixture(scope="session")
+def browser() -> Iterator[Browser]:
+    executable_path = os.environ.get("USERSEQ_CHROMIUM") or shutil.which("chromium")
+    assert executable_path, "install chromium, or set USERSEQ_CHROMIUM to the path of a Chromium or Chrome binary"
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable_path)
+
+
+@pytest.fixture(scope="session")
+def node_url(browser: Browser, tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    with start_node(tmp_path_factory.mktemp("node")) as address:
+        with browser.new_page() as page:
+            Workbench(page, f"http://{address}").commit_events("ads", PROPERTIES, create_events())
+        yield f"http://{address}"
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """Fails its test on any uncaught exception or violation of the security policy."""
+    errors: list[str] = []
+    # The secured node's certificate comes from the cluster's own authority.
+    with browser.new_context(viewport={"width": 1440, "height": 900}, ignore_https_errors=True) as context:
+        context.set_default_timeout(TIMEOUT_SECONDS * 1000)
+        page = context.new_page()
+        page.on("pageerror", lambda error: errors.append(str(error.stack)))
+        page.on("console", lambda message: errors.append(message.text) if message.type == "error" else None)
+        yield page
+    assert [error for error in errors if not error.startswith("Failed to load resource")] == []
+
+
+@pytest.fixture
+def workbench(page: Page, node_url: str) -> Workbench:
+    return Workbench(page, node_url)

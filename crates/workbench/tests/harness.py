@@ -1,0 +1,106 @@
+"""Drives a real node, from the binary that USERSEQ_BINARY names, and the page that it serves."""
+
+import csv
+import json
+import os
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qs, urlencode
+
+from playwright.sync_api import Locator, Page, expect
+
+BINARY = os.environ.get("USERSEQ_BINARY", str(Path(__file__).parents[3] / "target/debug/userseq"))
+TIMEOUT_SECONDS = 60
+
+
+def run_command(*arguments: str | Path, **environment: str) -> str:
+    return subprocess.check_output([BINARY, *arguments], env={**os.environ, **environment}, text=True).strip()
+
+
+@contextmanager
+def start_node(directory: Path, *arguments: str | Path, token: str | None = None) -> Iterator[str]:
+    """Yields the address of a cluster of one node."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    command = [BINARY, "node", "--threads", "2", "--data-dir", directory / "data", "--listen", address, *arguments]
+    with subprocess.Popen(command, env={**os.environ, "USERSEQ_LOG": "warn"}) as process:
+        try:
+            environment = {"USERSEQ_TOKEN": token} if token else {}
+            run_command("cluster", "init", "--url", address, f"--retry-timeout={TIMEOUT_SECONDS}s", **environment)
+            yield address
+        finally:
+            process.terminate()
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition did not hold within {TIMEOUT_SECONDS} s"
+        time.sleep(0.05)
+
+
+@dataclass
+class Workbench:
+    page: Page
+    url: str
+
+    def open_page(self, name: str, dataset: str = "ads", **parameters: str) -> None:
+        self.page.goto("about:blank")
+        self.page.goto(f"{self.url}/#/{name}?{urlencode({'dataset': dataset, **parameters})}")
+
+    def open_query(self, query: dict[str, Any], dataset: str = "ads") -> None:
+        self.open_page(query["type"], dataset, query=json.dumps(query))
+        self.wait_for_result()
+
+    def wait_for_result(self) -> None:
+        expect(self.find_button("Run")).to_be_visible()
+        expect(self.page.locator(".analysis .status-line")).to_be_visible()
+
+    def read_query(self) -> dict[str, Any]:
+        return json.loads(parse_qs(self.page.evaluate("location.hash").partition("?")[2])["query"][0])
+
+    def find_button(self, name: str) -> Locator:
+        return self.page.get_by_role("button", name=name, exact=True)
+
+    def pick_choice(self, label: str) -> None:
+        self.page.locator(".picker:popover-open").get_by_text(label, exact=True).click()
+
+    def fill_field(self, label: str, text: str) -> None:
+        field = self.page.get_by_label(label, exact=True)
+        field.fill(text)
+        field.blur()
+
+    def select_option(self, label: str, option: str) -> None:
+        self.page.get_by_label(label, exact=True).select_option(label=option)
+
+    def expect_column(self, index: int, expected: list[str]) -> None:
+        expect(self.page.locator(f"tbody td:nth-child({index + 1})")).to_have_text(expected)
+
+    def list_sample(self, number: Locator) -> set[str]:
+        """Activates a number, and returns the users in the drawer."""
+        number.press("Enter")
+        expect(self.page.locator(".drawer .events")).to_be_visible()
+        user_ids = set(self.page.locator(".user-list > div span").all_text_contents())
+        self.find_button("Close").click()
+        expect(self.page.locator(".drawer")).to_have_count(0)
+        return user_ids
+
+    def download_csv(self) -> list[list[str]]:
+        with self.page.expect_download() as download:
+            self.find_button("CSV").click()
+        with download.value.path().open(encoding="utf-8-sig", newline="") as file:
+            return list(csv.reader(file))
+
+    def commit_events(self, dataset: str, properties: dict[str, str], events: list[dict[str, Any]]) -> None:
+        """Creates the dataset if needed, and returns once the events are visible."""
+        url, request = f"{self.url}/v1/datasets/{dataset}", self.page.request
+        wait_until(lambda: request.put(url, data={"properties": properties}).ok)
+        body, headers = "\n".join(map(json.dumps, events)), {"Content-Type": "application/x-ndjson"}
+        commit = request.post(f"{url}/events", data=body, headers=headers).json()
+        assert request.post(f"{url}/query", data={"type": "count", "min_snapshot": commit["sequence"]}).ok
