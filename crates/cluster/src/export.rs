@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use userseq_catalog::{Dataset, DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result, Schema};
 use userseq_runtime::{NodeId, Request, Task, frame};
@@ -166,8 +167,21 @@ struct PageReader {
 impl PageReader {
     fn start_page(self: &Arc<Self>, first_hash: u64) -> (u64, Task<Result<Page>>) {
         let reader = self.clone();
-        let task = self.context.environment().spawn(async move { reader.read_page(first_hash).await });
+        let task = self.context.environment().spawn(async move { reader.read_page_with_retries(first_hash).await });
         (first_hash, task.abort_on_drop())
+    }
+
+    /// Outlasts a move or a restart of the page's replicas, which would otherwise waste a long export.
+    async fn read_page_with_retries(&self, first_hash: u64) -> Result<Page> {
+        let deadline = Instant::now() + self.context.settings().rpc_timeout;
+        loop {
+            match self.read_page(first_hash).await {
+                Err(error) if error.code == ErrorCode::PartitionUnavailable && Instant::now() < deadline => {
+                    self.context.sleep_before_retry().await;
+                }
+                result => return result,
+            }
+        }
     }
 
     async fn read_page(&self, first_hash: u64) -> Result<Page> {

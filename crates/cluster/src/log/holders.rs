@@ -1,15 +1,16 @@
 //! Chooses the holders of a segment and writes it to them.
 //!
 //! Invariant: a segment gets [`REPLICA_COUNT`] copies, in different zones and on different machines as far as these
-//! exist. It gets fewer only if every other node has failed or is overdue, and never fewer than the catalog's minimum.
+//! exist. It gets fewer only if every other node has failed or is overdue, never fewer than the catalog's minimum,
+//! and never in only one zone of three.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use userseq_catalog::{CatalogState, Member, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Lifecycle, Member, REPLICA_COUNT};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
@@ -113,7 +114,7 @@ impl<'a> Replication<'a> {
         if expected_holders.len() >= REPLICA_COUNT || self.remaining_attempt_count == 0 {
             return None;
         }
-        let needs_suspect = self.candidates.is_empty() && expected_holders.len() < self.state.get_min_copy_count();
+        let needs_suspect = !self.are_enough(expected_holders.iter().chain(&self.candidates));
         let nodes = if needs_suspect { &mut self.suspects } else { &mut self.candidates };
         let node_id = take_next_holder(self.state, nodes, &expected_holders)?;
         self.remaining_attempt_count -= 1;
@@ -131,16 +132,27 @@ impl<'a> Replication<'a> {
     }
 
     fn has_enough_copies(&self) -> bool {
-        self.holders.len() >= self.state.get_min_copy_count()
+        self.are_enough(self.holders.iter())
+    }
+
+    /// Returns whether copies on `node_ids` allow a commit. In a cluster of three zones they must span two.
+    fn are_enough<'b>(&self, node_ids: impl Iterator<Item = &'b NodeId> + Clone) -> bool {
+        let members = &self.state.members;
+        let active_members = members.values().filter(|member| member.lifecycle == Lifecycle::Active);
+        node_ids.clone().count() >= self.state.get_min_copy_count()
+            && (has_zones(node_ids.map(|node_id| &members[node_id]), 2) || !has_zones(active_members, REPLICA_COUNT))
     }
 
     fn finish(self) -> Result<Vec<NodeId>> {
         if self.has_enough_copies() {
             return Ok(self.holders);
         }
-        let (copy_count, min_copy_count) = (self.holders.len(), self.state.get_min_copy_count());
-        Err(self
-            .failure
-            .with_context(format!("the batch was stored on {copy_count} of {min_copy_count} required nodes")))
+        let copy_count = self.holders.len();
+        Err(self.failure.with_context(format!("the batch was stored on too few nodes or zones ({copy_count} nodes)")))
     }
+}
+
+fn has_zones<'a>(mut members: impl Iterator<Item = &'a Member>, zone_count: usize) -> bool {
+    let mut zones = BTreeSet::new();
+    members.any(|member| zones.insert(&member.zone) && zones.len() == zone_count)
 }

@@ -49,7 +49,8 @@ impl Writer {
             committer: Committer::start(context),
             write_slots: Arc::new(Semaphore::new(context.config.get_job_limit().max(MIN_CONCURRENT_SEGMENT_COUNT))),
             lease_id: None,
-            next_number: 0,
+            // A quorum override can reissue a lease id, while holders still have the segments of its first use.
+            next_number: context.environment().generate_random() >> 16,
         };
         context.environment().spawn(grouper.run());
         Self { queue }

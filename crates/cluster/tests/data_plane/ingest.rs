@@ -255,3 +255,28 @@ async fn a_silent_holder_does_not_delay_visibility() {
         assert!(cluster.get_state().published.sequence >= sequence, "round {round}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_not_acknowledged_from_a_single_zone() {
+    let mut cluster = Cluster::start(9, create_config()).await;
+    for index in (0..9).filter(|index| index % 3 != 0) {
+        let disk = &cluster.disks[index];
+        disk.set_capacity(Some(disk.used_bytes() + create_config().settings.reserved_disk_bytes / 2));
+    }
+    let error = cluster.node(0).ingest(DATASET, vec![create_batch(0..10, 0)], None).await.unwrap_err();
+    assert!(error.message.contains("too few nodes or zones"), "{error}");
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(None));
+    cluster.ingest(0, 5..15).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_batch_and_an_empty_load_commit() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let batch_sequence = cluster.node(0).ingest(DATASET, Vec::new(), None).await.unwrap().sequence;
+    let load_id = cluster.node(1).begin_load(DATASET, None).await.unwrap().load_id;
+    assert!(cluster.commit_load(1, (load_id, Vec::new())).await > batch_sequence);
+    cluster.ingest(2, 0..0).await;
+    cluster.ingest(2, 0..10).await;
+    cluster.check_events().await;
+}
