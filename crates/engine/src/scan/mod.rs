@@ -12,6 +12,7 @@ mod filter;
 mod grouper;
 mod groups;
 mod key_split;
+mod long_gaps;
 mod merge;
 mod piece;
 mod plan;

@@ -13,6 +13,8 @@ use super::source::Source;
 
 /// Most searches for a match end within this many rows, so they are tested before a full mask is.
 const FIRST_PROBE_ROWS: usize = 16;
+/// The number of probes between two lookups among the long gaps of the source.
+const RECALL_PROBE_COUNT: usize = 4;
 
 pub(crate) struct Piece<'a> {
     pub source: &'a Source<'a>,
@@ -99,8 +101,16 @@ impl<'a> Piece<'a> {
             Ordering::Less => self.seek(event.time + 1),
             Ordering::Greater => self.seek(event.time),
             Ordering::Equal => {
-                let mut rows = self.seek(event.time)..self.end as usize;
-                rows.find(|row| !is_skipped(self.get_event(*row).compare(event))).unwrap_or(self.end as usize)
+                let mut tied_rows = self.find_rows(&(event.time..event.time + 1));
+                while !tied_rows.is_empty() {
+                    let row = tied_rows.start.midpoint(tied_rows.end);
+                    if is_skipped(self.get_event(row).compare(event)) {
+                        tied_rows.start = row + 1;
+                    } else {
+                        tied_rows.end = row;
+                    }
+                }
+                tied_rows.start
             }
         }
     }
@@ -161,7 +171,7 @@ impl<'a> Piece<'a> {
 
     /// Returns the end of the non-matching rows that start at `start`.
     fn skip_gap_forward(&self, start: usize) -> usize {
-        let known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
+        let mut known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
         let candidates = self.source.test.trim_rows(start..self.end as usize);
         let (mut gap, mut probe_rows) =
             (start..if candidates.is_empty() { self.end as usize } else { candidates.start }, FIRST_PROBE_ROWS);
@@ -177,6 +187,7 @@ impl<'a> Piece<'a> {
                 break;
             }
             probe_rows = MASK_ROWS;
+            self.recall_gap(gap.len(), gap.end, &mut known_gap);
         }
         self.remember_gap(&gap);
         gap.end
@@ -184,7 +195,7 @@ impl<'a> Piece<'a> {
 
     /// Returns the start of the non-matching rows that end at `end`.
     fn skip_gap_backward(&self, end: usize) -> usize {
-        let known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
+        let mut known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
         let candidates = self.source.test.trim_rows(self.start as usize..end);
         let (mut gap, mut probe_rows) = (candidates.end.max(self.start as usize)..end, FIRST_PROBE_ROWS);
         while gap.start > self.start as usize {
@@ -199,15 +210,27 @@ impl<'a> Piece<'a> {
                 break;
             }
             probe_rows = MASK_ROWS;
+            self.recall_gap(gap.len(), gap.start.saturating_sub(1), &mut known_gap);
         }
         self.remember_gap(&gap);
         gap.start
     }
 
+    /// Every few probes, sets `known_gap` to the long gap that contains `row`, if there is one.
+    #[inline]
+    fn recall_gap(&self, crossed_row_count: usize, row: usize, known_gap: &mut Range<usize>) {
+        if (crossed_row_count / MASK_ROWS) % RECALL_PROBE_COUNT == RECALL_PROBE_COUNT - 1
+            && let Some(gap) = self.source.long_gaps.find_gap(row)
+        {
+            *known_gap = gap;
+        }
+    }
+
     /// A gap that one probe crosses is not worth displacing a longer one for.
     fn remember_gap(&self, gap: &Range<usize>) {
-        if gap.len() >= FIRST_PROBE_ROWS {
-            self.gap.set((gap.start as u32, gap.end as u32));
+        let bounds = (gap.start as u32, gap.end as u32);
+        if gap.len() >= FIRST_PROBE_ROWS && self.gap.replace(bounds) != bounds {
+            self.source.long_gaps.add_gap(gap);
         }
     }
 

@@ -94,13 +94,23 @@ impl<'a> Series<'a> {
     /// Returns the first event that follows `event` in event order.
     #[inline]
     pub fn find_following(self, event: &EventRef) -> Option<EventRef<'a>> {
-        self.pieces.iter().filter_map(|piece| piece.find_following(event)).min_by(EventRef::compare)
+        self.pieces.iter().fold(None, |first: Option<EventRef>, piece| {
+            if piece.last_time < event.time || first.is_some_and(|first| first.time < piece.first_time) {
+                return first;
+            }
+            first.into_iter().chain(piece.find_following(event)).min_by(EventRef::compare)
+        })
     }
 
     /// Returns the last event that precedes `event` in event order.
     #[inline]
     pub fn find_preceding(self, event: &EventRef) -> Option<EventRef<'a>> {
-        self.pieces.iter().filter_map(|piece| piece.find_preceding(event)).max_by(EventRef::compare)
+        self.pieces.iter().rfold(None, |last: Option<EventRef>, piece| {
+            if piece.first_time > event.time || last.is_some_and(|last| last.time > piece.last_time) {
+                return last;
+            }
+            last.into_iter().chain(piece.find_preceding(event)).max_by(EventRef::compare)
+        })
     }
 
     /// Returns whether `event`, which may come from another selection, is in the series.

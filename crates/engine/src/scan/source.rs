@@ -6,6 +6,7 @@ use std::rc::Rc;
 use userseq_storage::{PackedColumn, Section, StorageError};
 
 use super::filter::RowTest;
+use super::long_gaps::LongGaps;
 use super::plan::{FieldPlan, MatcherPlan, Plan};
 use super::unit::BlockAddress;
 
@@ -18,6 +19,7 @@ pub(crate) struct Source<'a> {
     key_index: usize,
     /// Passes the visible rows that the selection matches.
     pub(super) test: RowTest<'a>,
+    pub(super) long_gaps: LongGaps,
     pub section: Section<'a>,
     /// Identifies the section within the unit.
     pub(super) section_id: u32,
@@ -80,6 +82,7 @@ impl<'a> SectionContext<'a> {
             fields: fields.collect::<Result<_, _>>()?,
             key_index: plan.breakdown.len(),
             test,
+            long_gaps: LongGaps::default(),
             section,
             section_id,
             error,
@@ -118,7 +121,7 @@ impl<'a> SectionContext<'a> {
 impl<'a> Source<'a> {
     /// Returns the source with another test.
     pub(super) fn with_test(&self, test: RowTest<'a>) -> Self {
-        Self { test, fields: self.fields.clone(), ..*self }
+        Self { test, long_gaps: LongGaps::default(), fields: self.fields.clone(), ..*self }
     }
 
     /// Returns the column of [`Plan::key`], which the plan must have.
