@@ -38,6 +38,12 @@ impl FixedCredit {
         Self(scale_rate(rate).map(|scaled| scaled as i128))
     }
 
+    /// Returns the part of `rate` that fixed point holds, and the exact remainder.
+    pub fn split_rate(rate: Rate) -> (Self, Rate) {
+        let scales = scale_rate([1.0; 2]);
+        (Self::from_rate(rate), std::array::from_fn(|index| (rate[index] * scales[index]).fract() / scales[index]))
+    }
+
     pub fn to_counters(self) -> [i128; 2] {
         self.0
     }

@@ -4,6 +4,8 @@
 //! find each conversion's total weight, which gives its *rate*: credit per unit of weight. A second pass slides over
 //! the conversions to sum the rates that apply to each segment, and each touch then receives its credit once.
 
+use std::ops::Range;
+
 use userseq_model::DECIMAL_SCALE;
 use userseq_model::query::{Attribution, AttributionModel};
 
@@ -11,7 +13,7 @@ use super::super::grow_to;
 use super::credit::{FixedCredit, Rate};
 use super::credit_table::CreditTable;
 use super::decay::{Decay, SlidingSum, Weighted};
-use super::tier::Batch;
+use super::tier::{Batch, Conversion};
 use super::touches::{ClassTouches, Segment, Span};
 use crate::control::get_heap_bytes;
 use crate::scan::Grouper;
@@ -29,8 +31,11 @@ pub(super) struct Shares {
     /// Per conversion: its total weight, and then its rate. The time of a rate is negated, as a rate counts for less
     /// the earlier its segment is.
     rates: Vec<Option<Weighted>>,
-    /// Per segment of one class.
-    segment_rates: Vec<Rate>,
+    /// Under the position-based model: the sum, before each conversion, of the fixed-point parts of the rates. `rates`
+    /// then holds only the remainders, so that an end touch can give back the rate of a middle one exactly.
+    fixed_rate_sums: Vec<FixedCredit>,
+    /// Per segment of one class: the later conversions that it serves, and the sum of their `rates`.
+    segment_rates: Vec<(Range<usize>, Rate)>,
     /// Per segment of one class: what each touch receives from the conversions at its own time.
     tied_credits: Vec<FixedCredit>,
     sliding_sum: SlidingSum,
@@ -47,6 +52,7 @@ impl Shares {
             position_weights: attribution.position_weights,
             time_decay: has_model(AttributionModel::TimeDecay).then(|| Decay::from_half_life(attribution.half_life)),
             rates: Vec::new(),
+            fixed_rate_sums: Vec::new(),
             segment_rates: Vec::new(),
             tied_credits: Vec::new(),
             sliding_sum: SlidingSum::default(),
@@ -80,34 +86,51 @@ impl Shares {
         for (conversion, rate) in batch.conversions.iter().zip(&mut self.rates) {
             let Some(Weighted { time, amounts: [weight, _] }) = *rate else { continue };
             attributed += FixedCredit::whole(conversion.value);
-            let get_rate = |share: f64| [share, share * conversion.value as f64];
-            let mut share = 1.0 / weight;
-            if model == AttributionModel::PositionBased && weight > 1.0 {
-                // Every touch receives the share of a middle one, and the two ends the remainder of theirs.
-                let end_shares;
-                (end_shares, share) = get_position_shares(self.position_weights, weight);
-                let ends = [batch.find_first_touch(conversion), batch.find_last_touch(conversion)];
-                for (touch, end_share) in ends.iter().flatten().zip(end_shares) {
-                    let mut credit = FixedCredit::from_rate(get_rate(end_share));
-                    credit += -FixedCredit::from_rate(get_rate(share));
-                    table.add(grouper.get_group(touch), credit);
-                }
+            if model != AttributionModel::PositionBased {
+                *rate = Some(Weighted { time: -time, amounts: get_rate(conversion, 1.0 / weight) });
             }
-            *rate = Some(Weighted { time: -time, amounts: get_rate(share) });
+        }
+        self.fixed_rate_sums.clear();
+        if model == AttributionModel::PositionBased {
+            self.credit_end_touches(batch, grouper, table);
         }
         for class_index in 0..batch.tier.lookbacks.len() {
             self.sum_earlier_rates(decay.unwrap_or(Decay::NONE), class_index);
             self.credit_tied_touches(class_index, batch, grouper, table);
             let ClassTouches { spans, groups, times_or_weights: weights, .. } = &self.classes[class_index];
             for Span { segment, touches } in spans {
-                let (groups, rate) = (&groups[touches.clone()], self.segment_rates[*segment]);
+                let (groups, (served, rate)) = (&groups[touches.clone()], self.segment_rates[*segment].clone());
                 match decay {
                     Some(_) => table.add_weighted(groups, grouper.group_count(), &weights[touches.clone()], rate),
-                    None => table.add_equal(groups, grouper.group_count(), FixedCredit::from_rate(rate)),
+                    None => {
+                        table.add_equal(groups, grouper.group_count(), join_rate(&self.fixed_rate_sums, served, rate))
+                    }
                 }
             }
         }
         attributed
+    }
+
+    /// Sets `rates` to those of middle touches. Every touch receives that rate, so the two ends get the rest here.
+    fn credit_end_touches(&mut self, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) {
+        let mut fixed_rate_sum = FixedCredit::default();
+        for (conversion, rate) in batch.conversions.iter().zip(&mut self.rates) {
+            self.fixed_rate_sums.push(fixed_rate_sum);
+            let Some(Weighted { time, amounts: [touch_count, _] }) = *rate else { continue };
+            let (end_shares, middle_share) = get_position_shares(self.position_weights, touch_count);
+            let (fixed_rate, remainder) = FixedCredit::split_rate(get_rate(conversion, middle_share));
+            fixed_rate_sum += fixed_rate;
+            *rate = Some(Weighted { time: -time, amounts: remainder });
+            if touch_count > 1.0 {
+                let ends = [batch.find_first_touch(conversion), batch.find_last_touch(conversion)];
+                for (touch, end_share) in ends.iter().flatten().zip(end_shares) {
+                    let mut credit = FixedCredit::from_rate(get_rate(conversion, end_share));
+                    credit += -fixed_rate;
+                    table.add(grouper.get_group(touch), credit);
+                }
+            }
+        }
+        self.fixed_rate_sums.push(fixed_rate_sum);
     }
 
     /// Returns the segment at the time of a conversion, and how many of its touches serve that conversion: all but
@@ -154,9 +177,10 @@ impl Shares {
             served.end +=
                 windows[served.end..].iter().take_while(|window| window.earlier_segments.start <= index).count();
             let sum = self.sliding_sum.sum_window(decay, served.clone(), |conversion| self.rates[conversion]);
-            sum.map_or([0.0; 2], |sum| {
+            let rate = sum.map_or([0.0; 2], |sum| {
                 sum.amounts.map(|amount| amount * decay.get_weight(-sum.time - segment.last_time))
-            })
+            });
+            (served.clone(), rate)
         });
         self.segment_rates.splice(.., rates);
     }
@@ -175,7 +199,7 @@ impl Shares {
         for (index, conversion) in batch.conversions.iter().enumerate() {
             let tied = self.find_tied_touches(class_index, batch, index);
             let (Some((segment, touch_count)), Some(rate)) = (tied, self.rates[index]) else { continue };
-            let credit = FixedCredit::from_rate(rate.amounts);
+            let credit = join_rate(&self.fixed_rate_sums, index..index + 1, rate.amounts);
             grow_to(&mut self.tied_credits, segment + 1)[segment] += credit;
             if touch_count < segments[segment].touch_count {
                 table.add(grouper.get_group(&batch.get_event(conversion)), -credit);
@@ -191,17 +215,36 @@ impl Shares {
     pub fn memory_bytes(&self) -> usize {
         self.classes.iter().map(ClassTouches::memory_bytes).sum::<usize>()
             + get_heap_bytes(&self.rates)
+            + get_heap_bytes(&self.fixed_rate_sums)
             + get_heap_bytes(&self.segment_rates)
             + get_heap_bytes(&self.tied_credits)
             + self.sliding_sum.memory_bytes()
     }
 }
 
-/// Returns the shares of the two ends, and of each middle touch, among at least two touches.
+#[inline]
+fn get_rate(conversion: &Conversion, share: f64) -> Rate {
+    [share, share * conversion.value as f64]
+}
+
+/// Returns `rate` plus the fixed-point parts, if there are any, of the rates of `conversions`.
+#[inline]
+fn join_rate(fixed_rate_sums: &[FixedCredit], conversions: Range<usize>, rate: Rate) -> FixedCredit {
+    let mut credit = FixedCredit::from_rate(rate);
+    if !fixed_rate_sums.is_empty() && !conversions.is_empty() {
+        credit += fixed_rate_sums[conversions.end];
+        credit += -fixed_rate_sums[conversions.start];
+    }
+    credit
+}
+
+/// Returns the shares of the two ends and of each middle touch. A sole touch counts as a middle one.
 fn get_position_shares([first, last]: [i64; 2], touch_count: f64) -> ([f64; 2], f64) {
     let divide_ends = |divisor: i64| [first, last].map(|weight| weight as f64 / divisor as f64);
     if touch_count > 2.0 {
         (divide_ends(DECIMAL_SCALE), (DECIMAL_SCALE - first - last) as f64 / DECIMAL_SCALE as f64 / (touch_count - 2.0))
+    } else if touch_count == 1.0 {
+        ([0.0; 2], 1.0)
     } else {
         (if first + last == 0 { [0.5; 2] } else { divide_ends(first + last) }, 0.0)
     }
