@@ -20,13 +20,16 @@ from userseq import (
     Count,
     Event,
     Exclusion,
+    Frequency,
     Funnel,
     HoldConstant,
     Paths,
+    PositionWeights,
     Property,
     Query,
     RequestError,
     Retention,
+    Step,
     Touch,
     UserFilter,
 )
@@ -97,6 +100,53 @@ def test_funnel(client: Client) -> None:
     assert get_columns(client, query, "campaign", "step", "users", "share") == expected
     for query in [Funnel(steps, window=timedelta(hours=1)), Funnel(steps, exclude=[Exclusion(Event("page_view"), 1)])]:
         assert get_columns(client, query, "users") == [(3,), (1,)]
+
+
+def test_funnel_options(client: Client) -> None:
+    click, purchase = Event("click"), Event("purchase")
+    for query in [Funnel([click, Step(purchase, "1h")], attempts="first"), Funnel([click, purchase], order="adjacent")]:
+        assert get_columns(client, query, "users") == [(3,), (1,)]
+    query = Funnel([click, Event()], breakdown=["event_type"], breakdown_step=2, limit=1)
+    assert get_columns(client, query, "event_type", "users") == [("purchase", 2), ("purchase", 2)]
+
+
+def test_time_to_convert(client: Client) -> None:
+    query = Funnel([Event("click"), Event("purchase")], time_to_convert=[timedelta(hours=2)])
+    columns = client.query("ads", query).time_to_convert_to_arrow().to_pydict()
+    assert (columns["below_seconds"], columns["share"]) == ([7200, None], [0.5, 0.5])
+    assert columns["mean_seconds"] == [13 * 3600] * 2
+    with pytest.raises(ValueError, match="time_to_convert"):
+        client.query("ads", Count()).time_to_convert_to_arrow()
+
+
+def test_frequency(client: Client) -> None:
+    query = Frequency(conversion=Event("purchase"), max_frequency=2)
+    assert get_columns(client, query, "frequency", "users", "conversion_rate") == [(1, 2, 0.5), (2, 1, 1.0)]
+    assert get_columns(client, Frequency(max_frequency=1), "reach", "events", "share") == [(3, 6, 1.0)]
+
+
+def test_rolling_retention_and_path_limits(client: Client) -> None:
+    retention = Retention(Event("page_view"), Event("purchase"), periods=1, rolling=True)
+    assert get_columns(client, retention, "users") == [(0,), (1,)]
+    paths = Paths(Event("click"), end=Event("page_view"), idle_gap="59m")
+    assert get_columns(client, paths, "path", "users") == [(["click"], 3)]
+
+
+def test_attribution_options(client: Client) -> None:
+    query = Attribution(
+        Event("purchase"),
+        [Touch(Event(), priority=1)],
+        models=["position_based"],
+        position_weights=PositionWeights(0.25, Decimal("0.75")),
+        breakdown=["event_type"],
+        interval="day",
+    )
+    expected = [
+        ("click", date(2024, 3, 1), 1),
+        ("click", date(2024, 3, 2), 0.25),
+        ("page_view", date(2024, 3, 2), 0.75),
+    ]
+    assert get_columns(client, query, "event_type", "period", "conversions") == expected
 
 
 def test_retention(client: Client) -> None:

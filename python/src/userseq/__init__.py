@@ -2,9 +2,19 @@
 
 from userseq.client import Client, Commit, Dataset
 from userseq.errors import DeliveryError, RequestError, UnavailableError, UserseqError
-from userseq.matchers import Condition, Event, Exclusion, Property, Touch, UserFilter
+from userseq.matchers import Condition, Event, Exclusion, Property, Step, Touch, UserFilter
 from userseq.producer import Producer
-from userseq.queries import Attribution, Count, Funnel, HoldConstant, Paths, Query, Retention
+from userseq.queries import (
+    Attribution,
+    Count,
+    Frequency,
+    Funnel,
+    HoldConstant,
+    Paths,
+    PositionWeights,
+    Query,
+    Retention,
+)
 from userseq.result import Result
 
 __all__ = [
@@ -17,15 +27,18 @@ __all__ = [
     "DeliveryError",
     "Event",
     "Exclusion",
+    "Frequency",
     "Funnel",
     "HoldConstant",
     "Paths",
+    "PositionWeights",
     "Producer",
     "Property",
     "Query",
     "RequestError",
     "Result",
     "Retention",
+    "Step",
     "Touch",
     "UnavailableError",
     "UserFilter",

@@ -93,6 +93,14 @@ class UserFilter:
 
 
 @dataclass(frozen=True)
+class Step:
+    """A step of a funnel that must happen at most `within` after the previous one."""
+
+    event: Event = field(metadata=FLATTENED)
+    within: Duration
+
+
+@dataclass(frozen=True)
 class Exclusion:
     """Forbids matches between step `after_step` of a funnel, counted from 1, and the next step."""
 
@@ -102,7 +110,11 @@ class Exclusion:
 
 @dataclass(frozen=True)
 class Touch:
-    """The events that can receive credit for a conversion at most `lookback` later; by default 30 days."""
+    """The events that can receive credit for a conversion at most `lookback` later; by default 30 days.
+
+    A conversion takes only the touches of the highest `priority` that it has any of.
+    """
 
     event: Event = field(metadata=FLATTENED)
     lookback: Duration | None = None
+    priority: int | None = None

@@ -1,15 +1,16 @@
-"""The five analyses. Each field is the JSON field of the same name; `None` leaves it at the server's default."""
+"""The analyses. Each field is the JSON field of the same name; `None` leaves it at the server's default."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import date
+from decimal import Decimal
 from typing import Any, ClassVar, Literal, TypeAlias
 
 from userseq._json import FLATTENED, convert_to_fields, encode_json
-from userseq.matchers import Duration, Event, Exclusion, Touch, UserFilter
+from userseq.matchers import Duration, Event, Exclusion, Step, Touch, UserFilter
 
 Interval: TypeAlias = Literal["day", "week", "month"]
-Model: TypeAlias = Literal["first_touch", "last_touch", "linear", "time_decay", "position_based"]
+Model: TypeAlias = Literal["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,13 +63,17 @@ class Funnel(Query):
     """Counts the users who reach each of `steps`, in order, within `window` of the first."""
 
     type = "funnel"
-    steps: Sequence[Event]
+    steps: Sequence[Event | Step]
     _: KW_ONLY
     window: Duration | None = None
     breakdown: Sequence[str] | None = None
     interval: Interval | None = None
     exclude: Sequence[Exclusion] | None = None
     hold_constant: HoldConstant | None = None
+    order: Literal["sequential", "adjacent", "any"] | None = None
+    attempts: Literal["all", "first"] | None = None
+    breakdown_step: int | None = None
+    time_to_convert: bool | Sequence[Duration] | None = None
 
 
 @dataclass(frozen=True)
@@ -82,6 +87,7 @@ class Retention(Query):
     interval: Interval | None = None
     periods: int | None = None
     mode: Literal["on", "on_or_after"] | None = None
+    rolling: bool | None = None
     breakdown: Sequence[str] | None = None
 
 
@@ -98,6 +104,16 @@ class Paths(Query):
     depth: int | None = None
     window: Duration | None = None
     collapse_repeats: bool | None = None
+    end: Event | None = None
+    idle_gap: Duration | None = None
+
+
+@dataclass(frozen=True)
+class PositionWeights:
+    """The shares of the first and the last touch under the model `position_based`."""
+
+    first: float | Decimal
+    last: float | Decimal
 
 
 @dataclass(frozen=True)
@@ -113,3 +129,18 @@ class Attribution(Query):
     breakdown: Sequence[str] | None = None
     half_life: Duration | None = None
     reset_on_conversion: bool | None = None
+    match_property: str | None = None
+    position_weights: PositionWeights | None = None
+    interval: Interval | None = None
+
+
+@dataclass(frozen=True)
+class Frequency(Query):
+    """Counts users by their number of `events` before their first `conversion`, and the converters among them."""
+
+    type = "frequency"
+    events: Event | None = None
+    _: KW_ONLY
+    conversion: Event | None = None
+    max_frequency: int | None = None
+    breakdown: Sequence[str] | None = None

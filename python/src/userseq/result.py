@@ -48,9 +48,24 @@ class Result:
         return bool(self.response["truncated"])
 
     def to_arrow(self) -> pa.Table:
-        """Return one row per group and step, period, path or model. The schema's metadata has the watermark."""
-        column_types = _get_column_types(self.query)
+        """Return one row per group and step, period, path, model or frequency. The metadata has the watermark."""
         records = [record for row in self.rows for record in _expand_row(self.query["type"], row)]
+        return self._build_table(_get_column_types(self.query), records)
+
+    def time_to_convert_to_arrow(self) -> pa.Table:
+        """Return one row per group, period and bucket of a funnel's `time_to_convert`."""
+        if self.query.get("time_to_convert") in (None, False):
+            raise ValueError("the query has no time_to_convert")
+        records = [
+            {**row, **row["time_to_convert"], **bucket, "share": _divide(bucket["users"], row["users"][-1])}
+            for row in self.rows
+            for bucket in row["time_to_convert"]["buckets"]
+        ]
+        bucket_types = {"below_seconds": pa.float64(), "users": pa.int64(), "share": pa.float64()}
+        column_types = {**_get_period_type(self.query), **bucket_types, "mean_seconds": pa.float64()}
+        return self._build_table(column_types, records)
+
+    def _build_table(self, column_types: dict[str, pa.DataType], records: list[dict[str, Any]]) -> pa.Table:
         breakdown = self.query.get("breakdown") or []
         columns = {}
         for index, name in enumerate([breakdown] if isinstance(breakdown, str) else breakdown):
@@ -76,8 +91,12 @@ class Result:
         return polars.DataFrame(self.to_arrow())
 
 
+def _get_period_type(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
+    return {"period": pa.date32()} if query.get("interval") else {}
+
+
 def _get_column_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
-    period = {"period": pa.date32()} if query.get("interval") else {}
+    period = _get_period_type(query)
     match query["type"]:
         case "count":
             total = {"sum": DECIMAL_TYPE} if query.get("sum") else {}
@@ -90,7 +109,11 @@ def _get_column_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
         case "paths":
             return {"path": pa.list_(pa.string()), "users": pa.int64()}
         case "attribution":
-            return {"model": pa.string(), "conversions": pa.float64(), "value": pa.float64()}
+            return {"model": pa.string(), **period, "conversions": pa.float64(), "value": pa.float64()}
+        case "frequency":
+            counts = {"reach": pa.int64(), "events": pa.int64(), "frequency": pa.int64(), "users": pa.int64()}
+            converters = {"converters": pa.int64(), "conversion_rate": pa.float64()}
+            return {**counts, "share": pa.float64(), **(converters if query.get("conversion") is not None else {})}
     raise ValueError(f"query type {query['type']!r} has no table form; use Result.rows")
 
 
@@ -102,6 +125,13 @@ def _expand_row(query_type: str, row: dict[str, Any]) -> Iterator[dict[str, Any]
         for period, users in enumerate(row["users"]):
             share, is_complete = _divide(users, row["cohort_size"]), period < row["complete_periods"]
             yield {**row, "period": period, "users": users, "share": share, "is_complete": is_complete}
+    elif query_type == "frequency":
+        for index, users in enumerate(row["users"]):
+            record = {**row, "frequency": index + 1, "users": users, "share": _divide(users, row["reach"])}
+            if "converters" in row:
+                converters = row["converters"][index]
+                record |= {"converters": converters, "conversion_rate": _divide(converters, users)}
+            yield record
     else:
         yield row
 

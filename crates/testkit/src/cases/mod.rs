@@ -3,11 +3,14 @@
 //! [`define_case_tests`](crate::define_case_tests) makes each of them a test of some [`TestDataset`]. The cases that
 //! need a crash, a lost reply or a file are tests of the `userseq` binary.
 
+mod options;
+
 use anyhow::{Context, Result};
 use serde_json::{Value as Json, json};
 use userseq_model::{Event, MICROS_PER_SECOND, OwnedId, PropertyType, Query, QueryResult, Schema, Value};
 use userseq_reference::CommitKind::{Bulk, Live};
 
+pub use self::options::*;
 use crate::{TestDataset, check_result};
 
 /// 2025-06-01T00:00:00Z, in seconds.
@@ -22,7 +25,14 @@ macro_rules! define_case_tests {
             a_breakdown_does_not_split_a_user a_tie_matches_when_loaded_in_step_order
             a_tie_matches_when_loaded_in_reverse_order retention_days_follow_the_time_zone
             totals_ignore_the_truncation a_touch_serves_repeat_purchases decay_weights_are_normalised
-            a_late_live_event_survives_the_swap one_id_on_two_types_is_two_events);
+            a_late_live_event_survives_the_swap one_id_on_two_types_is_two_events
+            a_step_limit_picks_a_later_event only_the_first_attempt_counts a_later_step_gives_the_group
+            adjacent_steps_allow_no_event_between any_order_needs_distinct_events the_earliest_chain_gives_the_time
+            rolling_periods_start_at_the_start_event a_path_stops_at_its_end_or_an_idle_gap
+            a_higher_priority_hides_other_touches a_touch_must_share_the_match_property
+            a_zero_position_weight_gives_no_credit credit_falls_in_the_period_of_the_conversion
+            shapley_ignores_repeated_groups markov_shares_follow_the_removal_effects markov_refuses_too_many_groups
+            frequency_stops_at_the_conversion);
     };
     ($create_dataset:expr; $($case:ident)*) => {
         $(

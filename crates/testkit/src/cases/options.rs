@@ -1,0 +1,155 @@
+//! One small case for each further option of the analyses, with its expected result derived in its description.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value as Json, json};
+use userseq_model::query::MAX_MARKOV_GROUPS;
+
+use super::{create_attribution, create_funnel, create_schema, expect_funnel, expect_result, load_users};
+use crate::TestDataset;
+
+fn set_field(mut query: Json, name: &str, value: Json) -> Json {
+    query[name] = value;
+    query
+}
+
+/// Checks the campaign, conversions and value of each row of `query`, whose conversions all have touches.
+fn expect_credit(dataset: &mut dyn TestDataset, query: Json, credits: &[(&str, f64, f64)]) -> Result<()> {
+    let rows = credits.iter().map(|(campaign, conversions, value)| {
+        json!({"model": query["models"][0], "group": [campaign], "conversions": conversions, "value": value})
+    });
+    let (conversions, value) = credits.iter().fold((0.0, 0.0), |sum, row| (sum.0 + row.1, sum.1 + row.2));
+    let expected = json!({"rows": rows.collect::<Json>(), "total": {"conversions": conversions, "value": value}});
+    expect_result(dataset, query, expected)
+}
+
+/// The first click is too early for the purchase, but the second is exactly at the limit. The other user has none.
+pub fn a_step_limit_picks_a_later_event(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["I@0 C@1 C@40 P@50", "I@0 C@1 C@39 P@50"])?;
+    let mut query = create_funnel(&["impression", "click", "purchase"]);
+    query["steps"][2]["within"] = "10s".into();
+    expect_funnel(dataset, query, &[2, 2, 1])
+}
+
+/// The purchase is within the window of the second click alone.
+pub fn only_the_first_attempt_counts(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@0 C@150 P@200"])?;
+    expect_funnel(dataset, create_funnel(&["click", "purchase"]), &[1, 1])?;
+    expect_funnel(dataset, set_field(create_funnel(&["click", "purchase"]), "attempts", "first".into()), &[1, 0])
+}
+
+/// The click on y follows the purchase, that on z follows no impression, and the last user has no click.
+pub fn a_later_step_gives_the_group(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(z)@0 I@1 C(x)@2 P@3 C(y)@4", "I@1 C(x)@2", "I@1"])?;
+    let query = set_field(create_funnel(&["impression", "click", "purchase"]), "breakdown", "campaign".into());
+    let rows = json!([{"group": ["x"], "users": [2, 2, 1]}, {"group": ["y"], "users": [1, 1, 0]}]);
+    expect_result(dataset, set_field(query, "breakdown_step", 2.into()), json!({"rows": rows}))
+}
+
+/// A page view lies between the steps, also where only the event order puts it there.
+pub fn adjacent_steps_allow_no_event_between(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@1 P@2", "C@1 V@2 P@3", "V@1 C@1 P@1"])?;
+    expect_funnel(dataset, set_field(create_funnel(&["click", "purchase"]), "order", "adjacent".into()), &[3, 1])
+}
+
+/// One click fills one of the two click steps, and the last user's events do not fit one window.
+pub fn any_order_needs_distinct_events(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["P@1 C@2 C@101", "P@1 C@2", "P@1 C@102 C@203"])?;
+    let query = set_field(create_funnel(&["click", "click", "purchase"]), "order", "any".into());
+    expect_funnel(dataset, query, &[3, 2, 1])
+}
+
+/// The durations are 60 s (from the first click that converts, not the nearest), 1 s and 1 s.
+pub fn the_earliest_chain_gives_the_time(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@0 C@140 C@190 P@200 P@210", "C@0 P@1", "C@0 P@1", "C@0"])?;
+    let query = set_field(create_funnel(&["click", "purchase"]), "time_to_convert", json!(["1m"]));
+    let buckets = json!([{"below_seconds": 60, "users": 2}, {"below_seconds": null, "users": 1}]);
+    let times = json!({"mean_seconds": 20.666666667, "buckets": buckets});
+    expect_result(dataset, query, json!({"rows": [{"group": [], "users": [4, 3], "time_to_convert": times}]}))
+}
+
+/// A return on the next date is in period 0 until 24 hours have passed.
+pub fn rolling_periods_start_at_the_start_event(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@80000 V@90000", "C@80000 V@166399", "C@80000 V@166400"])?;
+    let query = json!({"type": "retention", "start": {"event": "click"}, "return": {"event": "page_view"},
+                       "periods": 1, "rolling": true});
+    let row = json!({"group": [], "cohort": "2025-06-01", "cohort_size": 3, "users": [2, 1], "complete_periods": 2});
+    expect_result(dataset, query, json!({"rows": [row]}))
+}
+
+/// The purchase ends the first path although it is no `events` match, and a collapsed repeat bridges its gap. The
+/// second user is idle for 11 s.
+pub fn a_path_stops_at_its_end_or_an_idle_gap(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@0 V@10 V@20 P@30 V@31", "C@0 V@10 P@21"])?;
+    let query = json!({"type": "paths", "anchor": {"event": "click"}, "events": {"event": "page_view"},
+                       "end": {"event": "purchase"}, "idle_gap": "10s"});
+    let rows =
+        json!([{"path": ["click", "page_view"], "users": 1}, {"path": ["click", "page_view", "purchase"], "users": 1}]);
+    expect_result(dataset, query, json!({"rows": rows, "total_users": 2}))
+}
+
+/// The click takes the first purchase from a later impression, but is too old for the second.
+pub fn a_higher_priority_hides_other_touches(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@0 I(y)@5 P$10@10 P$20@11"])?;
+    let touches = json!([{"event": "impression"}, {"event": "click", "lookback": "10s", "priority": 1}]);
+    let query = set_field(create_attribution("linear", Json::Null), "touches", touches);
+    expect_credit(dataset, query, &[("x", 1.0, 10.0), ("y", 1.0, 20.0)])
+}
+
+/// The later click is on another campaign than the purchase.
+pub fn a_touch_must_share_the_match_property(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@0 C(y)@1 P(x)@2"])?;
+    let query = create_attribution("last_touch", json!({"event": "click"}));
+    expect_credit(dataset, set_field(query, "match_property", "campaign".into()), &[("x", 1.0, 0.0)])
+}
+
+/// The first touch of two purchases of very different sizes gets exactly nothing; the last gets half.
+pub fn a_zero_position_weight_gives_no_credit(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(a)@0 C(b)@1 C(b)@2 C(b)@3 C(c)@4 P$9000000000001@5 P$0.5@6"])?;
+    let query = create_attribution("position_based", json!({"event": "click"}));
+    let query = set_field(query, "position_weights", json!({"first": 0, "last": 0.5}));
+    expect_credit(dataset, query, &[("b", 1.0, 4_500_000_000_000.75), ("c", 1.0, 4_500_000_000_000.75)])
+}
+
+/// One click serves purchases on two dates.
+pub fn credit_falls_in_the_period_of_the_conversion(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@0 P$10@86399 P$20@86400"])?;
+    let query = set_field(create_attribution("linear", json!({"event": "click"})), "interval", "day".into());
+    let rows = [("2025-06-01", 10), ("2025-06-02", 20)].map(|(period, value)| {
+        json!({"model": "linear", "group": ["x"], "period": period, "conversions": 1, "value": value})
+    });
+    expect_result(dataset, query, json!({"rows": rows, "total": {"conversions": 2, "value": 30}}))
+}
+
+/// The coalitions are worth {x}: 10, {y}: 0 and {x, y}: 70, so x adds 10 or 70 and y adds 0 or 60.
+pub fn shapley_ignores_repeated_groups(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@0 C(y)@1 C(y)@2 P$60@3", "C(x)@0 P$10@1"])?;
+    let query = create_attribution("shapley", json!({"event": "click"}));
+    expect_credit(dataset, query, &[("x", 1.5, 40.0), ("y", 0.5, 30.0)])
+}
+
+/// The chain converts with probability 2/3: through a, b and c with 1/3, and through b and c with 1/3. Without a it is
+/// 1/3, and without b or c it is 0, so the removal effects are 1/2, 1 and 1.
+pub fn markov_shares_follow_the_removal_effects(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(a)@0 C(b)@1 C(c)@2 P$60@3", "C(a)@0", "C(b)@0 C(c)@1 P$40@2"])?;
+    let query = create_attribution("markov", json!({"event": "click"}));
+    expect_credit(dataset, query, &[("b", 0.8, 40.0), ("c", 0.8, 40.0), ("a", 0.4, 20.0)])
+}
+
+/// The groups of lost journeys count towards the limit too.
+pub fn markov_refuses_too_many_groups(dataset: &mut dyn TestDataset) -> Result<()> {
+    let clicks: String = (0..=MAX_MARKOV_GROUPS).map(|index| format!("C({index})@{index} ")).collect();
+    load_users(dataset, &[&clicks])?;
+    let query = create_attribution("markov", json!({"event": "click"})).to_string();
+    let error = dataset.run_query(&create_schema(), &query, 0).err().context("the query was answered")?;
+    ensure!(format!("{error:#}").contains("at most 200 groups"), "unexpected error: {error:#}");
+    Ok(())
+}
+
+/// The users have 1, 3 and 0 impressions before their first purchase, if any.
+pub fn frequency_stops_at_the_conversion(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["I@1 P@1 I@2 P@3", "I@1 I@2 I@3", "P@1 I@2"])?;
+    let query = json!({"type": "frequency", "events": {"event": "impression"}, "conversion": {"event": "purchase"},
+                       "max_frequency": 2});
+    let row = json!({"group": [], "reach": 2, "events": 4, "users": [1, 1], "converters": [1, 0]});
+    expect_result(dataset, query, json!({"rows": [row]}))
+}
