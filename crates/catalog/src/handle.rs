@@ -113,6 +113,12 @@ impl Catalog {
         self.0.out_of_service_reason.get().cloned()
     }
 
+    /// Returns whether this node's Raft files may hold entries up to [`CatalogState::redacted_index`].
+    pub fn has_redacted_entries(&self) -> bool {
+        let purged_index = self.0.voter.get_running().map_or(0, |voter| voter.get_purged_index());
+        self.0.identity.get().voter.is_some() && purged_index < self.get_state().redacted_index
+    }
+
     /// Restores a quorum from the most advanced reachable voter, unless there is one. The unreachable voters must be
     /// switched off; commits known only to them are lost.
     pub async fn override_quorum(&self) -> Result<(), CatalogError> {

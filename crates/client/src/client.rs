@@ -196,7 +196,7 @@ impl Client {
         Ok(Export { snapshot, response })
     }
 
-    async fn fetch<T: DeserializeOwned>(
+    pub(crate) async fn fetch<T: DeserializeOwned>(
         &self,
         route: Route<'_>,
         customize: impl Fn(RequestBuilder) -> RequestBuilder,

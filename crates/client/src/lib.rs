@@ -5,6 +5,7 @@
 
 mod client;
 mod connection;
+pub mod deletions;
 mod error;
 pub mod token;
 pub mod wire;

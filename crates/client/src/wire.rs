@@ -65,12 +65,20 @@ pub struct Dataset {
     pub properties: IndexMap<String, PropertyType>,
     /// The event types that come first among events with one timestamp.
     pub event_order: Vec<String>,
+    /// The age at which events are deleted. Absent if they are kept forever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_to_live_seconds: Option<u64>,
 }
 
 impl Dataset {
-    /// Describes the dataset `name`.
+    /// Describes the dataset `name`, without a time to live.
     pub fn from_schema(name: &str, schema: &Schema) -> Self {
-        Self { name: name.to_owned(), properties: index_properties(schema), event_order: schema.event_order.clone() }
+        Self {
+            name: name.to_owned(),
+            properties: index_properties(schema),
+            event_order: schema.event_order.clone(),
+            time_to_live_seconds: None,
+        }
     }
 
     /// Returns the dataset's schema.

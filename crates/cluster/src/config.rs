@@ -101,6 +101,9 @@ pub struct Settings {
     pub flush_interval: Duration,
     /// The mean time between two verifications of all checksums of a replica.
     pub scrub_interval: Duration,
+    /// A replica waits a second for every this many events of the dataset on its node, and at most 12 hours, before it
+    /// rewrites its files without the deleted events.
+    pub purge_events_per_second: u64,
     /// The rate at which this node copies replicas and segments from its peers.
     pub repair_bytes_per_second: u64,
     /// The size of the requests that copy a file.
@@ -135,6 +138,7 @@ impl Default for Settings {
             straggler_timeout: Duration::from_secs(30),
             flush_interval: Duration::from_secs(45),
             scrub_interval: Duration::from_secs(12 * 3600),
+            purge_events_per_second: 100_000,
             repair_bytes_per_second: 1_000_000_000,
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,

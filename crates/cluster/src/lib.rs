@@ -15,6 +15,7 @@
 
 mod config;
 mod context;
+mod deletion;
 mod download;
 mod export;
 mod load;
@@ -28,6 +29,7 @@ mod space;
 mod status;
 
 pub use config::{NodeConfig, Settings};
+pub use deletion::UnpurgedNode;
 pub use export::Export;
 pub use load::{LoadHandle, SliceAddress};
 pub use node::{CommitReceipt, Node};

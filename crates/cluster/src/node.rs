@@ -35,9 +35,9 @@ pub struct CommitReceipt {
 /// A running node. Cheap to clone. It runs until its environment shuts down.
 #[derive(Clone)]
 pub struct Node {
-    context: Arc<Context>,
-    files: Arc<SliceFiles>,
-    replicas: Arc<Replicas>,
+    pub(crate) context: Arc<Context>,
+    pub(crate) files: Arc<SliceFiles>,
+    pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
     coordinator: Arc<Coordinator>,
 }
@@ -56,7 +56,9 @@ impl Node {
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        Ok(Self { context, files, replicas, log, coordinator })
+        let node = Self { context, files, replicas, log, coordinator };
+        node.context.register(&Arc::new(node.clone()), Self::serve_purge_check);
+        Ok(node)
     }
 
     /// The node's catalog, which founds the cluster, describes it and knows whether the node is out of service.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use userseq_model::{Event, EventBatch, Id, Query, QueryResult, Result, Schema, Timestamp};
+use userseq_model::{DeletionFilter, Event, EventBatch, Id, Query, QueryResult, Result, Schema, Timestamp};
 
 use crate::Accumulator;
 use crate::event::EventRef;
@@ -11,12 +11,14 @@ use crate::event::EventRef;
 pub const LATEST_SNAPSHOT: u64 = u64::MAX;
 
 /// How a commit treats events that the dataset already holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CommitKind {
     /// A live batch keeps the earlier copy.
     Live,
     /// A bulk load replaces the earlier copy.
     Bulk,
+    /// An erasure or an expiry removes those that match. It has no rows.
+    Deletion(DeletionFilter),
 }
 
 /// One atomic write.
@@ -24,7 +26,7 @@ pub enum CommitKind {
 pub struct Commit {
     /// The position in commit order; distinct for each commit.
     pub sequence: u64,
-    /// Whether it is a live batch or a bulk load.
+    /// Whether it is a live batch, a bulk load or a deletion.
     pub kind: CommitKind,
     /// The rows in input order. Their occurrence numbers are ignored: identical rows are counted per commit.
     pub batches: Vec<EventBatch>,
@@ -41,12 +43,13 @@ struct CommittedRow<'a> {
 struct Version<'a> {
     event: EventRef<'a>,
     committed_at: u64,
-    replaced_at: Option<u64>,
+    /// The commit that replaced or deleted it.
+    removed_at: Option<u64>,
 }
 
 impl Version<'_> {
     fn is_visible(&self, snapshot: u64) -> bool {
-        self.committed_at <= snapshot && self.replaced_at.is_none_or(|sequence| snapshot < sequence)
+        self.committed_at <= snapshot && self.removed_at.is_none_or(|sequence| snapshot < sequence)
     }
 }
 
@@ -62,7 +65,11 @@ impl<'a> Dataset<'a> {
         let mut commits: Vec<&Commit> = commits.into_iter().collect();
         commits.sort_by_key(|commit| commit.sequence);
         let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::new();
+        let mut deletions = Vec::new();
         for commit in commits {
+            if let CommitKind::Deletion(filter) = &commit.kind {
+                deletions.push((commit.sequence, filter));
+            }
             for batch in &commit.batches {
                 for row in 0..batch.len() {
                     let rows = rows_by_user.entry(batch.user_ids.get(row)).or_default();
@@ -70,7 +77,7 @@ impl<'a> Dataset<'a> {
                 }
             }
         }
-        Self { users: rows_by_user.into_values().map(|rows| resolve_user(schema, rows)).collect() }
+        Self { users: rows_by_user.into_values().map(|rows| resolve_user(schema, rows, &deletions)).collect() }
     }
 
     /// Answers `query` over the commits whose sequence is at most `snapshot`.
@@ -91,7 +98,7 @@ impl<'a> Dataset<'a> {
         for version in self.users.iter().flatten() {
             *counts.entry(version.committed_at).or_default() += 1;
         }
-        for sequence in self.users.iter().flatten().filter_map(|version| version.replaced_at) {
+        for sequence in self.users.iter().flatten().filter_map(|version| version.removed_at) {
             counts.entry(sequence).and_modify(|count| *count -= 1);
         }
         counts
@@ -120,7 +127,11 @@ impl<'a> Dataset<'a> {
 }
 
 /// Turns the rows of one user, given in commit and input order, into versions in event order.
-fn resolve_user<'a>(schema: &Schema, mut rows: Vec<CommittedRow<'a>>) -> Vec<Version<'a>> {
+fn resolve_user<'a>(
+    schema: &Schema,
+    mut rows: Vec<CommittedRow<'a>>,
+    deletions: &[(u64, &DeletionFilter)],
+) -> Vec<Version<'a>> {
     // The sort is stable, so the copies of an event stay in commit and input order.
     rows.sort_by(|left, right| left.event.compare(right.event, schema));
     let mut versions = Vec::with_capacity(rows.len());
@@ -128,17 +139,22 @@ fn resolve_user<'a>(schema: &Schema, mut rows: Vec<CommittedRow<'a>>) -> Vec<Ver
         let first_index = versions.len();
         for copies_in_commit in copies.chunk_by(|left, right| left.commit.sequence == right.commit.sequence) {
             let CommittedRow { event, commit } = copies_in_commit[0];
-            let create_version = |event| Version { event, committed_at: commit.sequence, replaced_at: None };
+            let mut later_deletions = deletions.iter().filter(|(sequence, _)| *sequence > commit.sequence);
+            let deletion = later_deletions.find(|(_, filter)| filter.matches(&event.to_event()));
+            let removed_at = deletion.map(|(sequence, _)| *sequence);
+            let create_version = |event| Version { event, committed_at: commit.sequence, removed_at };
             let earlier_versions: &mut [Version] = &mut versions[first_index..];
+            let removed_count = earlier_versions.partition_point(|version| !version.is_visible(commit.sequence));
+            let earlier_versions = &mut earlier_versions[removed_count..];
             if event.event_id().is_none() {
                 // Identical rows are distinct occurrences, and those of earlier commits are already present.
                 let new_occurrences = copies_in_commit.iter().skip(earlier_versions.len());
                 versions.extend(new_occurrences.map(|row| create_version(row.event)));
                 continue;
             }
-            match (earlier_versions.last_mut(), commit.kind) {
-                (Some(_), CommitKind::Live) => continue,
-                (Some(earlier), CommitKind::Bulk) => earlier.replaced_at = Some(commit.sequence),
+            match (earlier_versions.last_mut(), &commit.kind) {
+                (Some(earlier), CommitKind::Bulk) => earlier.removed_at = Some(commit.sequence),
+                (Some(_), _) => continue,
                 (None, _) => {}
             }
             versions.push(create_version(event));

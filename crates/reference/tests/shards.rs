@@ -8,7 +8,7 @@ fn list_commits(scenario: &Scenario, is_selected: impl Fn(&Event) -> bool) -> Ve
     let commits = scenario.operations.iter().zip(1..).filter_map(|(operation, sequence)| {
         let Operation::Commit(kind, events) = operation else { return None };
         let events: Vec<Event> = events.iter().filter(|event| is_selected(event)).cloned().collect();
-        Some(Commit { sequence, kind: *kind, batches: vec![EventBatch::from_events(&scenario.schema, &events)] })
+        Some(Commit { sequence, kind: kind.clone(), batches: vec![EventBatch::from_events(&scenario.schema, &events)] })
     });
     commits.collect()
 }

@@ -78,3 +78,11 @@ pub(crate) fn check_garbage_collected(cluster: &Cluster) -> Result<()> {
     }
     Ok(())
 }
+
+/// Checks that every member confirms that the bytes of all deleted events have left its disk.
+pub(crate) async fn check_purged(cluster: &Cluster) -> Result<()> {
+    let (index, sequence) = (cluster.list_machines()[0], cluster.get_state().last_sequence);
+    let nodes = cluster.call(index, move |node| async move { node.list_unpurged_nodes(sequence).await }).await?;
+    ensure!(nodes.is_empty(), "sequence {sequence} is not purged on {nodes:?}");
+    Ok(())
+}

@@ -12,7 +12,7 @@ use userseq_catalog::CatalogState;
 use userseq_model::MICROS_PER_SECOND;
 use userseq_storage::MemoryDisk;
 
-use crate::progress::{PROGRESS_TIMEOUT, check_converged, check_garbage_collected};
+use crate::progress::{PROGRESS_TIMEOUT, check_converged, check_garbage_collected, check_purged};
 use crate::{Client, Cluster, wait_until};
 
 /// The workload pauses while this many writes of a dataset are unacknowledged.
@@ -61,7 +61,7 @@ impl Simulation {
         self.cluster.scheduler.spawn(async move { drop(future.await) });
     }
 
-    /// Starts random live batches, loads, compactions and queries, `mean_interval` apart, until the scenario ends.
+    /// Starts random live batches, loads, deletions, compactions and queries, `mean_interval` apart, until the scenario ends.
     pub fn start_workload(&self, mean_interval: Duration) {
         self.is_workload_running.store(true, Ordering::Relaxed);
         let simulation = self.clone();
@@ -160,7 +160,8 @@ impl Simulation {
             }
             client.check_history()?;
         }
-        wait_until("garbage collection", async || check_garbage_collected(&self.cluster)).await
+        wait_until("garbage collection", async || check_garbage_collected(&self.cluster)).await?;
+        wait_until("the purge", async || check_purged(&self.cluster).await).await
     }
 
     pub(crate) fn collect_counters(&self) -> BTreeMap<&'static str, u64> {
@@ -196,7 +197,9 @@ impl Simulation {
             50..52 => self.spawn(async move { client.abandon_load(load_row_count).await }),
             52..55 => self.spawn(async move { client.compact().await }),
             55 => self.spawn(async move { client.export(client.choose_machine()).await }),
-            56.. => self.spawn(async move { client.send_random_query().await }),
+            56..58 if can_write => self.spawn(async move { client.delete_events().await }),
+            58 => self.spawn(async move { client.use_temporary_dataset().await }),
+            59.. => self.spawn(async move { client.send_random_query().await }),
             _ => {}
         }
     }

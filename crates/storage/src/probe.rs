@@ -15,7 +15,7 @@ use crate::{Block, PackedColumn, Result, Run, RunView, Section, compare_event_id
 /// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
 const TARGET_PREFERENCE: usize = 4;
 
-/// Returns the rows of `target` whose identity is also in one of `others`. Existing masks are ignored.
+/// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
 pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
     let mut mask = Mask::default();
     for other in others.iter().filter(|other| overlaps(other.run.time_range(), target.run.time_range())) {
@@ -26,8 +26,13 @@ pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> 
         visit_section_pairs(&outer.run, &inner.run, range, |pair| {
             matches.clear();
             pair.find_matches(&mut matches)?;
-            let side = if is_target_outer { &pair.outer } else { &pair.inner };
-            let rows = matches.iter().map(|rows| if is_target_outer { rows.0 } else { rows.1 });
+            let (side, other_side) =
+                if is_target_outer { (&pair.outer, &pair.inner) } else { (&pair.inner, &pair.outer) };
+            let hidden = other.hidden_rows(other_side.block.index(), other_side.section.type_code());
+            let rows =
+                matches.iter().map(|&(outer, inner)| if is_target_outer { (outer, inner) } else { (inner, outer) });
+            let rows = rows.filter(|&(_, other_row)| hidden.is_none_or(|hidden| hidden.get_raw(other_row) == 0));
+            let rows = rows.map(|(row, _)| row);
             mask.hide_rows(side.block.index(), side.section, rows);
             Ok(())
         })?;

@@ -56,7 +56,7 @@ impl ScenarioSize {
 /// One step of a scenario.
 #[derive(Clone, Debug)]
 pub enum Operation {
-    /// A live batch or a bulk load.
+    /// A live batch, a bulk load or a deletion.
     Commit(CommitKind, Vec<Event>),
     /// A full compaction.
     Compact,
@@ -106,6 +106,8 @@ impl Scenario {
             match random.random_range(0..6) {
                 0 => operations.push(Operation::Compact),
                 1 => operations.push(generate_query(random)),
+                2 => operations
+                    .push(Operation::Commit(CommitKind::Deletion(domain.generate_deletion(random)), Vec::new())),
                 _ => {}
             }
         }
@@ -123,8 +125,8 @@ impl Scenario {
             }
             match operation {
                 Operation::Commit(kind, events) => {
-                    reference.commit(&schema, *kind, events)?;
-                    dataset.commit(&schema, *kind, events).context("commit failed")?;
+                    reference.commit(&schema, kind.clone(), events)?;
+                    dataset.commit(&schema, kind.clone(), events).context("commit failed")?;
                 }
                 Operation::Compact => dataset.compact(&schema).context("compaction failed")?,
                 Operation::Query(json, watermark) => {

@@ -58,7 +58,8 @@ impl<F: Fn(&Scenario) -> Option<Error>> Shrinker<F> {
         while chunk_length > 0 && Instant::now() < self.deadline {
             for start in (0..events.len()).step_by(chunk_length).rev() {
                 let remainder = [&events[..start], &events[events.len().min(start + chunk_length)..]].concat();
-                if self.try_change(|operations| operations[index] = Operation::Commit(kind, remainder.clone())) {
+                if self.try_change(|operations| operations[index] = Operation::Commit(kind.clone(), remainder.clone()))
+                {
                     events = remainder;
                 }
             }

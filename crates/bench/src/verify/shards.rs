@@ -95,7 +95,7 @@ fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &Range<u
             let commits = &mut commits_by_shard[shard - shards.start];
             match commits.last_mut() {
                 Some(commit) if commit.sequence == sequence => commit.batches.push(batch),
-                _ => commits.push(Commit { sequence, kind, batches: vec![batch] }),
+                _ => commits.push(Commit { sequence, kind: kind.clone(), batches: vec![batch] }),
             }
         }
     }

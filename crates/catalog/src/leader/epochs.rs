@@ -29,7 +29,7 @@ impl Leader<'_> {
     }
 
     /// Returns the latest time that the clocks of a majority of the voters have reached, so one wrong clock has no effect.
-    fn read_majority_clock(&self, state: &CatalogState) -> Option<Timestamp> {
+    pub(super) fn read_majority_clock(&self, state: &CatalogState) -> Option<Timestamp> {
         let voter_ids = state.voters.nodes.iter().filter(|(_, voter)| !voter.is_learner).map(|(id, _)| *id);
         let read_clock = |id| {
             if id == self.voter.id {

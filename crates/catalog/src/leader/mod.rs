@@ -21,7 +21,7 @@ pub(crate) use failure_detector::register_services;
 use self::retirement::Retirements;
 use crate::context::Context;
 use crate::raft::RunningVoter;
-use crate::{CatalogState, Command, ExpireLoads, RetireMember};
+use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RetireMember};
 
 struct Leader<'a> {
     context: &'a Arc<Context>,
@@ -103,7 +103,18 @@ impl Leader<'_> {
                 self.propose(command).await;
             }
             self.collect_garbage(&mut retirements).await;
+            self.expire_events().await;
             sleep(config.epoch_interval.min(config.failure_timeout) / 4).await;
+        }
+    }
+
+    async fn expire_events(&self) {
+        let state = self.get_state();
+        let Some(wall_time) = self.read_majority_clock(&state) else { return };
+        for dataset in state.datasets.values() {
+            if dataset.expiry.find_due_cutoff(state.clock, wall_time).is_some() {
+                self.propose(ExpireEvents { dataset_id: dataset.id, wall_time }).await;
+            }
         }
     }
 

@@ -236,6 +236,7 @@ async fn run_voter(
     let voter = Arc::new(RunningVoter::start(context, environment, id, (log.clone(), machine), min_log_id).await?);
     context.voter.update(|local| local.running = Some(voter.clone()));
     environment.spawn(enable_elections(context.clone(), voter.clone(), log));
+    environment.spawn(super::redaction::purge_redacted_entries(context.clone(), voter.clone()));
     Err(leader::lead_when_elected(context, &voter).await)
 }
 

@@ -11,6 +11,7 @@ mod machine;
 mod network;
 mod quorum_override;
 mod recovery;
+mod redaction;
 mod runtime;
 #[cfg(test)]
 mod tests;

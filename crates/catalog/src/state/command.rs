@@ -85,4 +85,8 @@ define_commands![
     AdvanceLogFloor,
     ChangePlacement,
     SkipLostHistory,
+    DeleteEvents,
+    DropDataset,
+    SetTimeToLive,
+    ExpireEvents,
 ];

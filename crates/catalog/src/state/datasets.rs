@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode, Property, Schema};
 
-use super::{CatalogState, Proposal, Sequence, define_id};
+use super::{CatalogState, ExpiryPolicy, Proposal, Sequence, define_id};
 use crate::Rejection;
 
 const MAX_NAME_LENGTH: usize = 128;
@@ -28,6 +28,10 @@ pub struct Dataset {
     pub schema: Schema,
     /// The newest commit at its creation. All of its own commits have higher sequences.
     pub created_sequence: Sequence,
+    /// The sequence of its last deletion, or 0.
+    pub deleted_sequence: Sequence,
+    /// When its events expire.
+    pub expiry: ExpiryPolicy,
 }
 
 impl CatalogState {
@@ -93,6 +97,7 @@ impl PutDataset {
             schema.event_order = event_order.clone();
         }
         let id = DatasetId(state.allocate_id());
-        Ok(Dataset { id, name: name.clone(), schema, created_sequence: state.last_sequence })
+        let (created_sequence, expiry) = (state.last_sequence, ExpiryPolicy::default());
+        Ok(Dataset { id, name: name.clone(), schema, created_sequence, deleted_sequence: 0, expiry })
     }
 }

@@ -76,6 +76,7 @@ impl CatalogState {
                 let encoded = match commit {
                     Commit::Segment(segment) => frame::encode(&(sequence, segment.id, &segment.batches)),
                     Commit::Load(load) => frame::encode(&(sequence, load.id, load.dataset_id, &load.parts)),
+                    Commit::Deletion(deletion) => frame::encode(&(sequence, deletion.dataset_id, &deletion.filter)),
                 };
                 xxh3_64_with_seed(&encoded, hash)
             },
@@ -113,6 +114,7 @@ impl Proposal for CloseEpoch {
         }
         let cutoff = state.clock.saturating_sub(self.snapshot_retention);
         remove_where(&mut state.retired_snapshots, |snapshot| snapshot.retired_at < cutoff);
+        state.remove_old_deletions();
         Ok(())
     }
 }
@@ -157,8 +159,10 @@ impl Proposal for AdvanceLogFloor {
         state.log_floor = epoch.sequence;
         remove_through(&mut state.epochs, epoch.sequence);
         for record in remove_through(&mut state.log, epoch.sequence) {
-            if let LogRecord::Segment(id) = record {
-                state.segments.remove(&id);
+            match record {
+                LogRecord::Segment(id) => drop(state.segments.remove(&id)),
+                LogRecord::Deletion(sequence) => state.redact_deletion(sequence),
+                LogRecord::Load(_) => {}
             }
         }
         Ok(())

@@ -9,10 +9,10 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_runtime::NodeId;
+use userseq_runtime::{NodeId, frame};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{BootId, CatalogState, DatasetId, Lifecycle, Load, LoadId, Proposal, Sequence, define_id};
+use super::{BootId, CatalogState, DatasetId, Deletion, Lifecycle, Load, LoadId, Proposal, Sequence, define_id};
 use crate::Rejection;
 
 define_id! {
@@ -28,6 +28,11 @@ impl IdempotencyKey {
     /// Hashes `key`. The same text in two datasets gives two keys.
     pub fn new(dataset_id: DatasetId, key: &str) -> Self {
         Self(xxh3_128_with_seed(key.as_bytes(), dataset_id.0).to_le_bytes())
+    }
+
+    /// Hashes a whole request, which includes the client's key.
+    pub fn hash_request(request: &impl Serialize) -> Self {
+        Self(xxh3_128_with_seed(&frame::encode(request), 0).to_le_bytes())
     }
 }
 
@@ -81,6 +86,7 @@ pub struct Batch {
 pub(super) enum LogRecord {
     Segment(SegmentId),
     Load(LoadId),
+    Deletion(Sequence),
 }
 
 /// An element of the commit log. It never spans two epochs.
@@ -90,6 +96,8 @@ pub enum Commit<'a> {
     Segment(&'a Arc<Segment>),
     /// A bulk load.
     Load(&'a Arc<Load>),
+    /// An erasure, an expiry or the removal of a dataset.
+    Deletion(&'a Deletion),
 }
 
 impl CatalogState {
@@ -100,6 +108,7 @@ impl CatalogState {
         records.take_while(move |(sequence, _)| **sequence <= through).map(|(sequence, record)| match record {
             LogRecord::Segment(id) => (*sequence, Commit::Segment(&self.segments[id])),
             LogRecord::Load(id) => (*sequence, Commit::Load(&self.loads[id])),
+            LogRecord::Deletion(id) => (*sequence, Commit::Deletion(&self.deletions[id])),
         })
     }
 
@@ -249,7 +258,8 @@ impl NewSegment {
         state.check_holders(&self.holders)?;
         let (mut batches, mut sequences) = (Vec::new(), Vec::new());
         for &NewBatch { dataset_id, event_count, key, first_sequence } in &self.batches {
-            state.get_dataset_by_id(dataset_id)?;
+            // The command may hold batches of other datasets, whose clients must retry.
+            state.get_dataset_by_id(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             let first_sequence = first_sequence.or_else(|| new_keys.get(&key?).copied());
             let sequence = first_sequence.unwrap_or_else(|| state.allocate_sequence());
             new_keys.extend(key.map(|key| (key, sequence)));

@@ -9,6 +9,7 @@
 
 mod command;
 mod datasets;
+mod deletions;
 mod epochs;
 mod loads;
 mod log;
@@ -26,6 +27,7 @@ use userseq_runtime::NodeId;
 
 pub use command::{Command, Proposal};
 pub use datasets::*;
+pub use deletions::*;
 pub use epochs::*;
 pub use loads::*;
 pub use log::*;
@@ -89,6 +91,10 @@ pub struct CatalogState {
     pub log_floor: Sequence,
     /// The highest dataset, lease or load id issued so far.
     pub last_id: u64,
+    /// The deletions that are above the log floor or less than a day old, by sequence.
+    pub deletions: OrdMap<Sequence, Deletion>,
+    /// The Raft entries up to this index may name erased users or dropped datasets, and the state no longer does.
+    pub redacted_index: u64,
 }
 
 impl CatalogState {

@@ -206,3 +206,28 @@ fn aborted_load_cannot_commit_and_frees_its_key() {
     assert!(state.is_load_garbage(load_id) && state.apply(&CommitLoad { load_id, placement_version: 0 }).is_err());
     assert_ne!(state.apply(&begin).unwrap().id, load_id);
 }
+
+#[test]
+fn wall_clock_that_jumps_ahead_advances_the_expiry_at_most_twice_as_fast() {
+    let mut fixture = Fixture::new();
+    let dataset_id = fixture.dataset_id;
+    let time_to_live = Some(Duration::from_secs(600));
+    fixture.state.apply(&SetTimeToLive { dataset_id, version: 0, time_to_live }).unwrap();
+    for wall_time in [1_000_000_000, i64::MAX, i64::MAX, i64::MAX, i64::MAX] {
+        fixture.state.apply(&ExpireEvents { dataset_id, wall_time }).unwrap();
+        fixture.close_epoch(0);
+    }
+    let kinds: Vec<_> = fixture.state.deletions.values().map(|deletion| deletion.kind).collect();
+    assert_eq!(kinds, [400_000_000, 440_000_000, 480_000_000].map(DeletionKind::Expiry));
+}
+
+#[test]
+fn delayed_commands_delete_nothing_after_the_time_to_live_is_removed() {
+    let Fixture { mut state, dataset_id, .. } = Fixture::new();
+    let first_command = SetTimeToLive { dataset_id, version: 0, time_to_live: Some(Duration::from_secs(600)) };
+    state.apply(&first_command).unwrap();
+    state.apply(&SetTimeToLive { dataset_id, version: 1, time_to_live: None }).unwrap();
+    assert!(matches!(state.apply(&first_command), Err(Rejection::Stale(_))));
+    state.apply(&ExpireEvents { dataset_id, wall_time: i64::MAX }).unwrap();
+    assert!(state.deletions.is_empty());
+}

@@ -98,7 +98,7 @@ pub(super) fn open_store(context: &Context, directory: Arc<Directory>) -> Result
     Ok(OpenStore::new(store, directory))
 }
 
-fn list_directories(context: &Context) -> Result<Vec<(String, ReplicaKey)>, StorageError> {
+pub(super) fn list_directories(context: &Context) -> Result<Vec<(String, ReplicaKey)>, StorageError> {
     let names = context.disk.list(ROOT).map_err(with_path(ROOT))?;
     Ok(names.into_iter().filter_map(|name| Some((format!("{ROOT}/{name}"), parse_name(&name)?))).collect())
 }

@@ -7,8 +7,8 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Commit, Dataset, LoadId, Segment, Sequence};
-use userseq_model::{Error, HashRange, Result};
+use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Segment, Sequence};
+use userseq_model::{DeletionFilter, Error, HashRange, Result};
 use userseq_storage::{Slice, StorageError};
 
 use super::Replicas;
@@ -29,6 +29,10 @@ enum Step {
         sequence: Sequence,
         load_id: LoadId,
     },
+    Deletion {
+        sequence: Sequence,
+        filter: Arc<DeletionFilter>,
+    },
 }
 
 impl Replicas {
@@ -40,7 +44,10 @@ impl Replicas {
         loop {
             let change = self.context.watch_next_change();
             let state = self.context.catalog.get_state();
-            let dataset = state.get_dataset_by_id(replica.key.dataset_id).expect("datasets are never removed").clone();
+            let Ok(dataset) = state.get_dataset_by_id(replica.key.dataset_id).cloned() else {
+                // The dataset was dropped, so the replica is about to be released.
+                return std::future::pending().await;
+            };
             store.check_history(&state)?;
             let step = plan_step(&state, &dataset, replica.key.range, store.applied_sequence())?;
             match step {
@@ -48,6 +55,9 @@ impl Replicas {
                     self.apply_segments(state, dataset, store, sequence, segments).await?
                 }
                 Some(Step::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
+                Some(Step::Deletion { sequence, filter }) => {
+                    self.apply_deletion(state, store, sequence, filter).await?
+                }
                 None => {
                     drop(state);
                     change.await;
@@ -123,6 +133,22 @@ impl Replicas {
         store.flush_request.notify_one();
         Ok(())
     }
+
+    async fn apply_deletion(
+        &self,
+        state: Arc<CatalogState>,
+        store: &Arc<OpenStore>,
+        sequence: Sequence,
+        filter: Arc<DeletionFilter>,
+    ) -> Result<(), StorageError> {
+        let epoch = state.epochs.get(&sequence).copied();
+        let apply =
+            move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_deletion(sequence, &filter));
+        let _permit = self.limits.applications.acquire().await;
+        store.run_job(&self.context, apply).await?;
+        self.notify_change();
+        Ok(())
+    }
 }
 
 /// Returns the step after `applied_sequence`, or `None` if every closed epoch is applied.
@@ -148,11 +174,17 @@ fn plan_step(
                 }
                 break;
             }
+            Commit::Deletion(Deletion { dataset_id, filter: Some(filter), .. }) if *dataset_id == dataset.id => {
+                if last_sequence == applied_sequence {
+                    return Ok(Some(Step::Deletion { sequence, filter: filter.clone() }));
+                }
+                break;
+            }
             Commit::Segment(segment) if segment.batches.iter().any(|batch| batch.dataset_id == dataset.id) => {
                 byte_count += ((u128::from(segment.byte_count) * range.width()) >> u64::BITS) as u64;
                 segments.push(segment.clone());
             }
-            Commit::Load(_) | Commit::Segment(_) => {}
+            Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) => {}
         }
         last_sequence = sequence;
         if byte_count >= MAX_STEP_BYTES {

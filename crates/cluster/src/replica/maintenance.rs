@@ -50,6 +50,7 @@ impl Replicas {
             result = self.flush_periodically(store) => result,
             result = self.merge_in_memory(store) => result,
             result = self.merge_on_disk(store) => result,
+            result = self.purge_when_due(store) => result,
             result = self.scrub_periodically(store) => result,
         };
         Err(error.into())
@@ -154,7 +155,11 @@ impl Replicas {
     async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
         let _permit = self.limits.disk_merges.acquire().await;
         let _reservation = self.context.reserve_disk_space(store.statistics().disk_bytes).await?;
-        let result = store.run_job(&self.context, |store| store.compact()).await;
+        let compact_and_purge = async {
+            store.run_job(&self.context, |store| store.compact()).await?;
+            self.purge_store(store).await
+        };
+        let result = compact_and_purge.await;
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             replica.report_damage(store, error.to_string());
         }

@@ -14,6 +14,7 @@ mod follower;
 mod maintenance;
 mod placement;
 mod preparation;
+mod purge;
 mod recovery;
 mod report;
 mod state;

@@ -27,7 +27,9 @@ impl Replicas {
     }
 
     async fn reconcile_forever(self: &Arc<Self>) -> Result<Infallible, StorageError> {
-        let get_key = |state: &CatalogState| (state.placement.version, state.datasets.len());
+        let get_key = |state: &CatalogState| {
+            (state.placement.version, state.datasets.len(), state.datasets.values().map(|dataset| dataset.id).max())
+        };
         let (mut tasks, mut boot_stores) = (Tasks::new(), self.open_stores().await?);
         loop {
             let state = self.context.catalog.get_state();

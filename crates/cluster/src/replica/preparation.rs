@@ -86,7 +86,10 @@ impl Replicas {
             Err(error) => return Ok(Preparation::Failed(error)),
         };
         let state = self.context.catalog.get_state();
-        let dataset = state.get_dataset_by_id(load.dataset_id).expect("datasets are never removed").clone();
+        let dataset = match state.get_dataset_by_id(load.dataset_id) {
+            Ok(dataset) => dataset.clone(),
+            Err(error) => return Ok(Preparation::Failed(error.into())),
+        };
         drop(state);
         match store.run_job(&self.context, move |store| store.prepare_load(&dataset.schema, &slices)).await {
             Ok(load) => Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes }),

@@ -132,6 +132,10 @@ impl OpenStore {
         self.directory.key
     }
 
+    pub fn path(&self) -> &str {
+        &self.directory.path
+    }
+
     /// Runs `job` on the blocking pool, keeping the directory in use until it returns.
     pub async fn run_job<T: Send + 'static>(
         self: &Arc<Self>,

@@ -149,6 +149,14 @@ impl SliceFiles {
         self.index.lock().files.get(&key).into_iter().flatten().any(|file| !file.is_damaged.load(Ordering::Relaxed))
     }
 
+    /// Returns whether the disk has a file that nobody needs any more.
+    pub async fn has_garbage(&self) -> Result<bool> {
+        let state = self.context.catalog.get_state();
+        let list_names = |context: &Context| context.disk.list(DIRECTORY).map_err(with_path(DIRECTORY));
+        let names = self.context.run_storage_job(list_names).await?;
+        Ok(names.iter().filter_map(|name| parse_file_name(name)).any(|key| key.is_garbage(&state)))
+    }
+
     /// Durably adds a file on `node_id`, which may be this node.
     pub async fn write_on(self: &Arc<Self>, node_id: NodeId, request: &WriteFile, timeout: Duration) -> Result<()> {
         if node_id != self.context.node_id() {
@@ -255,6 +263,10 @@ impl SliceFiles {
     }
 }
 
+fn parse_file_name(name: &str) -> Option<FileKey> {
+    name.split_once('.').and_then(|(key, _nonce)| FileKey::parse(key))
+}
+
 /// Lists the files on disk and removes those whose write was interrupted.
 fn read_index(context: &Context) -> Result<Index, StorageError> {
     let disk = &context.disk;
@@ -266,7 +278,7 @@ fn read_index(context: &Context) -> Result<Index, StorageError> {
         let path = format!("{DIRECTORY}/{name}");
         if name.ends_with(".tmp") {
             disk.remove_file(&path).map_err(with_path(&path))?;
-        } else if let Some(key) = name.split_once('.').and_then(|(key, _nonce)| FileKey::parse(key)) {
+        } else if let Some(key) = parse_file_name(&name) {
             index.files.entry(key).or_default().push(StoredFile::new(path));
         }
     }

@@ -3,6 +3,7 @@
 //! Set `USERSEQ_LOG=debug` to see the nodes' logs.
 
 mod crashes;
+mod deletions;
 mod harness;
 mod ingest;
 mod loads;

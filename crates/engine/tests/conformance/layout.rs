@@ -61,12 +61,15 @@ impl Layout {
         &self.user_hashes
     }
 
-    pub fn commit(&mut self, sequence: u64, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
+    pub fn commit(&mut self, sequence: u64, schema: &Schema, kind: &CommitKind, events: &[Event]) -> Result<()> {
         self.user_hashes.extend(events.iter().map(|event| event.user_id.as_id().hash_user()));
         let batch_rows = events.len() / self.random.random_range(1..=3) + 1;
         let mut batches: Vec<EventBatch> =
             events.chunks(batch_rows).map(|rows| EventBatch::from_events(schema, rows)).collect();
-        if kind == CommitKind::Live {
+        if let CommitKind::Deletion(filter) = kind {
+            self.apply_pending_commits()?;
+            self.stores.iter().try_for_each(|store| store.apply_deletion(sequence, &Arc::new(filter.clone())))?;
+        } else if *kind == CommitKind::Live {
             let mut occurrences = OccurrenceCounter::default();
             batches.iter_mut().for_each(|batch| occurrences.assign(batch));
             self.pending_slices.push(Slice::from_batches(&batches)?);

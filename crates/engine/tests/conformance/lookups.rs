@@ -97,7 +97,7 @@ fn has_exact_group(row: &Value) -> bool {
 
 impl TestDataset for LookupDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
-        self.reference.commit(schema, kind, events)?;
+        self.reference.commit(schema, kind.clone(), events)?;
         self.stored.commit(schema, kind, events)
     }
 

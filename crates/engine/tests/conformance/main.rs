@@ -20,6 +20,7 @@ struct StoredDataset {
     random: Random,
     layouts: Vec<Layout>,
     sequence: u64,
+    has_deletions: bool,
     /// The last answer at each snapshot that was queried.
     earlier_answers: Vec<(Question, Answer)>,
 }
@@ -32,7 +33,13 @@ impl StoredDataset {
     fn with_min_block_rows(seed: u64, min_block_rows: usize) -> Result<Self> {
         let [second, third] = [seed, !seed].map(|seed| Layout::create_random(seed, min_block_rows));
         let layouts = vec![Layout::create_plain()?, second?, third?];
-        Ok(Self { random: create_random(seed), layouts, sequence: 0, earlier_answers: Vec::new() })
+        Ok(Self {
+            random: create_random(seed),
+            layouts,
+            sequence: 0,
+            has_deletions: false,
+            earlier_answers: Vec::new(),
+        })
     }
 
     /// Returns the answer that every layout gives.
@@ -44,6 +51,8 @@ impl StoredDataset {
             let mut answer = answer.with_context(|| format!("layout {layout}"))?;
             // Warnings are about the dataset, which a later commit may have given the event type.
             answer.warnings.retain(|_| question.sequence == self.sequence);
+            // A type whose events are all deleted counts as known until a merge drops them.
+            answer.warnings.retain(|warning| !self.has_deletions || warning.contains("never_seen"));
             answers.push(answer);
             let (first, last) = (&answers[0], &answers[answers.len() - 1]);
             ensure!(first == last, "the plain layout gives\n{first:?}\nbut layout {layout} gives\n{last:?}");
@@ -55,7 +64,8 @@ impl StoredDataset {
 impl TestDataset for StoredDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
         self.sequence += 2;
-        self.layouts.iter_mut().try_for_each(|layout| layout.commit(self.sequence, schema, kind, events))
+        self.has_deletions |= matches!(kind, CommitKind::Deletion(_));
+        self.layouts.iter_mut().try_for_each(|layout| layout.commit(self.sequence, schema, &kind, events))
     }
 
     fn compact(&mut self, _schema: &Schema) -> Result<()> {

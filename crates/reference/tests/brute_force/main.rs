@@ -30,6 +30,9 @@ fn get_identity(event: &Event) -> Event {
 
 impl TestDataset for BruteForce {
     fn commit(&mut self, _schema: &Schema, kind: CommitKind, rows: &[Event]) -> Result<()> {
+        if let CommitKind::Deletion(filter) = &kind {
+            self.events.retain(|event| !filter.matches(event));
+        }
         let mut identities_in_commit = HashSet::new();
         for (index, row) in rows.iter().enumerate() {
             let mut event = row.clone();

@@ -16,7 +16,7 @@ use crate::security::Role;
 pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<DatasetList>> {
     let datasets = api.node.list_datasets().await?;
     let readable = datasets.iter().filter(|dataset| claims.authorize_dataset(Role::Read, &dataset.name).is_ok());
-    let datasets = readable.map(|dataset| Dataset::from_schema(&dataset.name, &dataset.schema)).collect();
+    let datasets = readable.map(|dataset| describe_dataset(dataset)).collect();
     Ok(Json(DatasetList { datasets }))
 }
 
@@ -28,7 +28,7 @@ pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> 
         Err(error) if error.code == ErrorCode::NoQuorum => api.node.get_dataset(name).await?,
         outcome => outcome?,
     };
-    Ok(Json(Dataset::from_schema(name, &dataset.schema)))
+    Ok(Json(describe_dataset(&dataset)))
 }
 
 /// Creates a dataset or adds properties to it.
@@ -46,7 +46,7 @@ pub(super) async fn put_dataset(
     let name = access.authorize(Role::Write)?;
     let properties = properties.into_iter().map(|(name, property_type)| Property { name, property_type }).collect();
     let dataset = api.node.put_dataset(name, properties, event_order).await?;
-    Ok(Json(Dataset::from_schema(name, &dataset.schema)))
+    Ok(Json(describe_dataset(&dataset)))
 }
 
 /// Folds the delta into the base on every live replica.
@@ -54,4 +54,9 @@ pub(super) async fn put_dataset(
 pub(super) async fn compact_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
     api.node.compact(access.authorize(Role::Admin)?).await?;
     Ok(Json(Empty {}))
+}
+
+pub(super) fn describe_dataset(dataset: &userseq_catalog::Dataset) -> Dataset {
+    let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());
+    Dataset { time_to_live_seconds, ..Dataset::from_schema(&dataset.name, &dataset.schema) }
 }

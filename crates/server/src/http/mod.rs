@@ -7,6 +7,7 @@ mod audit;
 mod body;
 mod cluster;
 mod datasets;
+mod deletions;
 mod error;
 mod events;
 mod export;
@@ -116,6 +117,11 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(datasets::get_dataset))
         .routes(routes!(datasets::put_dataset))
         .routes(routes!(datasets::compact_dataset))
+        .routes(routes!(deletions::delete_events))
+        .routes(routes!(deletions::list_deletions))
+        .routes(routes!(deletions::drop_dataset))
+        .routes(routes!(deletions::set_time_to_live))
+        .routes(routes!(deletions::get_purge_status))
         .routes(routes!(events::commit_events))
         .routes(routes!(loads::list_loads))
         .routes(routes!(loads::begin_load))

@@ -94,6 +94,35 @@ impl Client {
         }
     }
 
+    /// Sends a random erasure or expiry until it is acknowledged, and returns its sequence.
+    pub async fn delete_events(&self) -> u64 {
+        let filter = self.cluster.random.with_generator(|random| self.domain.generate_deletion(random));
+        let (dataset, write_index) = (self.dataset, self.begin_write(CommitKind::Deletion(filter.clone()), Vec::new()));
+        let delete_events = |node: Node| {
+            let filter = filter.clone();
+            async move { node.delete_events(dataset, filter, Some(&write_index.to_string())).await }
+        };
+        loop {
+            let sequence = self.retry_until_success(delete_events).await;
+            self.record_receipt(write_index, CommitReceipt { sequence, event_count: 0 });
+            if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) {
+                return sequence;
+            }
+        }
+    }
+
+    /// Creates a dataset, writes to it and drops it while another batch is in flight. This must not affect any other.
+    pub async fn use_temporary_dataset(&self) -> Result<()> {
+        let (schema, batches) = (self.domain.schema.clone(), self.generate_batches(1, 5));
+        let name = format!("temporary{}", self.cluster.random.draw(0..2));
+        let run = |node: Node| async move {
+            node.put_dataset(&name, schema.properties, None).await?;
+            node.ingest(&name, batches.clone(), None).await?;
+            futures::future::try_join(node.ingest(&name, batches, None), node.drop_dataset(&name, None)).await
+        };
+        self.cluster.call(self.choose_machine(), run).await.map(drop)
+    }
+
     /// Sends `query_json` to machine `index`, once.
     pub async fn query(&self, index: usize, query_json: String) -> Result<QueryResponse> {
         let (dataset, json, sent_at) = (self.dataset, query_json.clone(), self.cluster.clock.get_time());

@@ -8,7 +8,7 @@ use super::large_user::UserRows;
 use super::table::Table;
 use super::users::User;
 use crate::format::{Container, Dictionaries, RowColumns, TextsDescriptor};
-use crate::{Block, PackedColumn, Result, RunView, Slice, StorageError, StoredIds};
+use crate::{Block, PackedColumn, Result, RunView, Section, Slice, StorageError, StoredIds};
 
 /// The dictionary of a slice is interned whole if this many of its rows are read for each entry.
 const EAGER_ROWS_PER_ENTRY: usize = 3;
@@ -182,23 +182,39 @@ impl<'a> SourceReader<'a> {
                 continue;
             }
             let (offsets, first_table_row) = (section.user_offsets()?, table.timestamps.len());
-            let first_section_row = offsets.get(entries.start) as usize;
-            let hidden = view.hidden_rows(block.index(), section.type_code());
-            let rows = visit_entries(offsets, entries, section.row_count(), first_table_row, |entry, table_rows| {
-                let user = table_users.get((user_indexes.get(entry) as usize).wrapping_sub(users.start));
-                match (user, hidden) {
-                    (Some(&user), Some(hidden)) => table.users.push_filtered(user, table_rows, |row| {
-                        hidden.get_raw(row - first_table_row + first_section_row) != 0
-                    }),
-                    (Some(&user), None) => table.users.push(user, table_rows),
-                    (None, _) => {}
-                }
+            let find_user = |entry| table_users.get((user_indexes.get(entry) as usize).wrapping_sub(users.start));
+            let Some(hidden) = view.hidden_rows(block.index(), section.type_code()) else {
+                let rows =
+                    visit_entries(offsets, entries, section.row_count(), first_table_row, |entry, table_rows| {
+                        find_user(entry).inspect(|&&user| table.users.push(user, table_rows));
+                    });
+                self.read_section_rows(section, rows, table)?;
+                continue;
+            };
+            // Hidden rows are not decoded, so that their strings do not reach the table's dictionaries.
+            let (first_section_row, mut rows) = (offsets.get(entries.start) as usize, Vec::new());
+            visit_entries(offsets, entries, section.row_count(), first_section_row, |entry, section_rows| {
+                let start = first_table_row + rows.len();
+                rows.extend(section_rows.filter(|&row| hidden.get_raw(row) == 0));
+                find_user(entry).inspect(|&&user| table.users.push(user, start..first_table_row + rows.len()));
             });
-            let type_code = self.translate_type(section.type_code(), &mut table.event_types);
-            table.type_codes.resize(first_table_row + rows.len(), type_code);
-            self.read_rows(&section.descriptor.rows, rows, table)?;
+            self.read_section_rows(section, rows.iter().copied(), table)?;
         }
         Ok(())
+    }
+
+    fn read_section_rows(
+        &mut self,
+        section: Section,
+        rows: impl ExactSizeIterator<Item = usize> + Clone,
+        table: &mut Table,
+    ) -> Result<()> {
+        if rows.len() == 0 {
+            return Ok(());
+        }
+        let type_code = self.translate_type(section.type_code(), &mut table.event_types);
+        table.type_codes.resize(table.timestamps.len() + rows.len(), type_code);
+        self.read_rows(&section.descriptor.rows, rows, table)
     }
 
     /// Appends `rows`, which are some of those of `part`.

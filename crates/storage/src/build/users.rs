@@ -72,7 +72,7 @@ impl UserSpans {
     }
 
     /// Assigns those of `rows` to `user` for which `is_excluded` fails.
-    pub fn push_filtered(&mut self, user: User, rows: Range<usize>, is_excluded: impl Fn(usize) -> bool) {
+    fn push_filtered(&mut self, user: User, rows: Range<usize>, is_excluded: impl Fn(usize) -> bool) {
         let mut start = rows.start;
         for row in rows.clone().filter(|&row| is_excluded(row)) {
             self.push(user, start..row);

@@ -6,7 +6,7 @@ use userseq_model::Schema;
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
-use super::state::State;
+use super::state::{MissedCommit, State};
 use crate::build::{BuildPlan, DuplicatePolicy};
 use crate::mask::Mask;
 use crate::{Result, RunView, Slice, StorageError};
@@ -28,10 +28,6 @@ impl PreparedLoad {
 
     fn list_views(&self) -> Vec<RunView> {
         self.runs.iter().map(|run| run.get_view(0)).collect()
-    }
-
-    fn list_unprobed_layers(&self, state: &State) -> Vec<Layer> {
-        state.iter_current_layers().filter(|layer| !self.replaced_rows.contains_key(&layer.id)).cloned().collect()
     }
 
     fn probe_layers(&mut self, layers: Vec<Layer>, parallelism: usize) -> Result<()> {
@@ -89,7 +85,7 @@ impl Store {
     /// Finds the rows that `load`, prepared by this store, replaces in the layers that have appeared since.
     /// Calling it after flushes and merges keeps [`Self::apply_load`] short however long the commit takes to come.
     pub fn update_load(&self, load: &mut PreparedLoad) -> Result<()> {
-        let layers = load.list_unprobed_layers(&self.state.lock());
+        let layers = self.state.lock().list_layers_without(&load.replaced_rows);
         load.probe_layers(layers, self.options.parallelism)
     }
 
@@ -109,7 +105,7 @@ impl Store {
         }
         loop {
             let mut state = self.state.lock();
-            let layers = load.list_unprobed_layers(&state);
+            let layers = state.list_layers_without(&load.replaced_rows);
             if layers.is_empty() {
                 commit_load(&mut state, sequence, load);
                 return Ok(());
@@ -126,12 +122,8 @@ fn commit_load(state: &mut State, sequence: u64, load: PreparedLoad) {
     if load.runs.is_empty() {
         return;
     }
-    state.missed_loads.values_mut().for_each(|loads| loads.push((sequence, load.list_views())));
-    for (layer_id, masks) in load.replaced_rows {
-        if let Some(layer) = state.find_layer(layer_id).filter(|layer| layer.is_current()) {
-            layer.hide_rows(sequence, masks);
-        }
-    }
+    let commit = MissedCommit::Load(load.list_views());
+    state.hide_rows(sequence, load.replaced_rows, &commit);
     let layer = Layer::new(state.allocate_layer_id(), vec![sequence], load.runs);
     state.layers.push(layer);
 }

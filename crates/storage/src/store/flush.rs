@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
+use super::deletion::find_purged_sequence;
 use super::directory::MANIFEST_NAME;
 use super::layer::Layer;
 use super::manifest::Manifest;
@@ -63,6 +64,7 @@ impl Store {
             }
             *checkpoint = next;
             self.durable_sequence.store(applied_sequence, Ordering::Release);
+            self.purged_sequence.store(find_purged_sequence(&layers, applied_sequence), Ordering::Release);
         }
         Ok(checkpoint.clone())
     }

@@ -8,7 +8,7 @@
 use super::Store;
 use super::layer::{Layer, LayerRun};
 use super::policy::{MergeChoice, choose_disk_merge, choose_memory_merge};
-use super::state::State;
+use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
 use crate::{Result, RunView, StoreOptions};
 
@@ -30,6 +30,8 @@ pub(super) struct Merge<'a> {
     inputs: Vec<Layer>,
     output_id: u64,
     floor: u64,
+    /// For a purge: the output is built in any case, and is visible from no earlier sequence than this one.
+    purge_sequence: Option<u64>,
 }
 
 impl Drop for Merge<'_> {
@@ -40,7 +42,7 @@ impl Drop for Merge<'_> {
                 layer.is_claimed = false;
             }
         }
-        state.missed_loads.remove(&self.output_id);
+        state.missed_commits.remove(&self.output_id);
         self.store.merge_ended.notify_all();
     }
 }
@@ -55,8 +57,8 @@ impl<'a> Merge<'a> {
             inputs.push(layer.clone());
         }
         let output_id = state.allocate_layer_id();
-        state.missed_loads.insert(output_id, Vec::new());
-        Self { store, inputs, output_id, floor: state.sequences.floor() }
+        state.missed_commits.insert(output_id, Vec::new());
+        Self { store, inputs, output_id, floor: state.sequences.floor(), purge_sequence: None }
     }
 
     /// Builds and publishes the output, unless it would only repeat the input.
@@ -64,8 +66,9 @@ impl<'a> Merge<'a> {
         if self.is_redundant() {
             return Ok(());
         }
+        let is_replaceable = |layer: &Layer| !layer.is_flushed() && layer.has_static_masks(self.floor);
         let keeps_history = destination == Destination::Cache
-            || self.inputs.iter().all(|layer| !layer.is_flushed() && layer.has_static_masks(self.floor));
+            || (self.purge_sequence.is_none() && self.inputs.iter().all(is_replaceable));
         let mut output = self.build_output(keeps_history, destination == Destination::Disk)?;
         if destination == Destination::Cache {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
@@ -79,12 +82,16 @@ impl<'a> Merge<'a> {
     fn is_redundant(&self) -> bool {
         let is_compact =
             |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
-        self.inputs.len() <= 1
-            && self.inputs.iter().all(|layer| !layer.is_cached() && layer.runs.iter().all(is_compact))
+        match &self.inputs[..] {
+            [] => true,
+            [layer] => self.purge_sequence.is_none() && !layer.is_cached() && layer.runs.iter().all(is_compact),
+            _ => false,
+        }
     }
 
     fn build_output(&self, keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
-        let mut sequences = vec![self.inputs.iter().map(Layer::last_change).fold(0, u64::max)];
+        let mut sequences =
+            vec![self.inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(0, u64::max)];
         let mut origin_maps = vec![Vec::new(); self.inputs.len()];
         if keeps_history {
             // No snapshot is older than the floor, so all earlier sequences share one origin.
@@ -105,17 +112,22 @@ impl<'a> Merge<'a> {
         Ok(Layer::new(self.output_id, sequences, runs.into_iter().map(LayerRun::new).collect()))
     }
 
-    /// Hides the rows that loads replaced during the merge, then swaps the inputs for `output`.
+    /// Hides the rows that were replaced or deleted during the merge, then swaps the inputs for `output`.
     fn publish(&self, mut output: Layer, keeps_history: bool) -> Result<()> {
         let mut state = loop {
             let mut state = self.store.state.lock();
-            let loads = state.missed_loads.get_mut(&self.output_id).map(std::mem::take).unwrap_or_default();
-            if loads.is_empty() {
+            let commits = state.missed_commits.get_mut(&self.output_id).map(std::mem::take).unwrap_or_default();
+            if commits.is_empty() {
                 break state;
             }
             drop(state);
-            for (sequence, runs) in loads {
-                output.hide_rows(sequence, output.find_copies(&runs, self.store.options.parallelism)?);
+            for (sequence, commit) in commits {
+                let parallelism = self.store.options.parallelism;
+                let masks = match commit {
+                    MissedCommit::Load(runs) => output.find_copies(&runs, parallelism)?,
+                    MissedCommit::Deletion(filter) => output.find_deleted_rows(&filter, parallelism)?,
+                };
+                output.hide_rows(sequence, masks);
             }
         };
         let is_input = |layer: &Layer| self.inputs.iter().any(|input| input.id == layer.id);
@@ -163,11 +175,17 @@ impl Store {
 
     /// Merges everything that was applied before the call into one base layer, then flushes.
     pub fn compact(&self) -> Result<()> {
+        self.rewrite_layers(None, |_| true)
+    }
+
+    /// Waits for the running merges, merges the layers that satisfy `is_input` into one on disk, then flushes.
+    pub(super) fn rewrite_layers(&self, purge_sequence: Option<u64>, is_input: impl Fn(&Layer) -> bool) -> Result<()> {
         let mut state = self.state.lock();
         state.waiting_compaction_count += 1;
-        self.merge_ended.wait_while(&mut state, |state| !state.missed_loads.is_empty());
+        self.merge_ended.wait_while(&mut state, |state| !state.missed_commits.is_empty());
         state.waiting_compaction_count -= 1;
-        let merge = Merge::claim(self, &mut state, |_| true);
+        let mut merge = Merge::claim(self, &mut state, is_input);
+        merge.purge_sequence = purge_sequence;
         drop(state);
         merge.run(Destination::Disk)?;
         self.flush().map(drop)

@@ -3,13 +3,14 @@
 //! Invariants:
 //! - For every retained sequence, the rows that are visible in the layers are exactly the events of the commits up to
 //!   it, each identity once. Merges, flushes, splits and installs never change that.
-//! - A hidden row is a copy of a visible row, so a probe for duplicates may ignore masks.
+//! - A hidden row was deleted or is a copy of a visible row. It is never shown again.
 //! - The applied sequence, the durable sequence and the floor only grow.
 //! - The manifest lists only synced files, and reproduces every retained snapshot up to the durable sequence. Later
 //!   commits are lost in a crash, and the caller applies them again.
 //! - The state lock is never held during I/O, encoding or probing, so maintenance does not delay commits or scans.
 
 mod apply;
+mod deletion;
 mod directory;
 mod flush;
 mod layer;
@@ -26,6 +27,7 @@ use parking_lot::{Condvar, Mutex};
 use userseq_model::HashRange;
 
 pub use apply::PreparedLoad;
+use deletion::find_purged_sequence;
 use directory::MANIFEST_NAME;
 pub(crate) use directory::{Directory, RunFile, RunFileWriter};
 use flush::Checkpoint;
@@ -70,6 +72,7 @@ pub struct Store {
     /// What the manifest on disk lists. The lock serializes flushes.
     checkpoint: Mutex<Checkpoint>,
     durable_sequence: AtomicU64,
+    purged_sequence: AtomicU64,
 }
 
 impl Store {
@@ -90,6 +93,7 @@ impl Store {
             hash_range: manifest.hash_range,
             options,
             durable_sequence: state.sequences.applied().into(),
+            purged_sequence: find_purged_sequence(&state.layers, state.sequences.applied()).into(),
             state: Mutex::new(state),
             merge_ended: Condvar::new(),
             apply_lock: Mutex::new(()),

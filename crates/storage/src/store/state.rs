@@ -1,8 +1,10 @@
 //! The mutable state of a store. Every method is quick, because it runs under the store's lock.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use userseq_model::DeletionFilter;
 
 use super::layer::Layer;
 use crate::RunView;
@@ -62,16 +64,21 @@ impl RetainedSequences {
     }
 }
 
-/// The sequence and the runs of a bulk load.
-pub(super) type CommittedLoad = (u64, Vec<RunView>);
+/// A commit that hid rows of a running merge's inputs.
+#[derive(Clone, Debug)]
+pub(super) enum MissedCommit {
+    /// The runs of a bulk load.
+    Load(Vec<RunView>),
+    Deletion(Arc<DeletionFilter>),
+}
 
 #[derive(Debug, Default)]
 pub(super) struct State {
     pub sequences: RetainedSequences,
     /// Current and retired layers, those of older commits first.
     pub layers: Vec<Layer>,
-    /// For each running merge, by the id of its output: the loads that were committed since it read its inputs.
-    pub missed_loads: BTreeMap<u64, Vec<CommittedLoad>>,
+    /// For each running merge, by the id of its output: the commits since it read its inputs, with their sequences.
+    pub missed_commits: BTreeMap<u64, Vec<(u64, MissedCommit)>>,
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,

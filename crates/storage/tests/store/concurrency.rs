@@ -81,7 +81,10 @@ fn check_interrupted(maintain: fn(&Store) -> userseq_storage::Result<()>, interr
         let store = Arc::new(Store::open(disk.clone(), DIRECTORY, HashRange::FULL, create_small_options())?);
         (0..3).try_for_each(|_| model.commit_random(&mut rng, false).apply(&store))?;
 
-        let commits = [false, true, false, true].map(|is_bulk| model.commit_random(&mut rng, is_bulk).clone());
+        let commits = [Some(false), Some(true), None, Some(false), Some(true)].map(|is_bulk| match is_bulk {
+            Some(is_bulk) => model.commit_random(&mut rng, is_bulk).clone(),
+            None => model.commit_deletion(&mut rng).clone(),
+        });
         let interrupted_store = store.clone();
         *disk.interruption.lock() = Some(Box::new(move || {
             commits.iter().for_each(|commit| commit.apply(&interrupted_store).unwrap());
@@ -102,6 +105,11 @@ fn merge_all(store: &Store) {
 #[test]
 fn loads_during_a_base_swap_hide_rows_of_the_new_base() -> Result<()> {
     check_interrupted(Store::compact, merge_all)
+}
+
+#[test]
+fn commits_during_a_purge_hide_rows_of_its_output() -> Result<()> {
+    check_interrupted(|store| store.purge(store.applied_sequence()), merge_all)
 }
 
 #[test]

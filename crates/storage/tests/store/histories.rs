@@ -38,7 +38,7 @@ struct History {
 impl History {
     fn run_step(&mut self, step: usize) -> Result<()> {
         self.store.set_history_tag(self.store.applied_sequence(), step as u64);
-        match self.rng.random_range(0..27) {
+        match self.rng.random_range(0..31) {
             0..10 => self.model.commit_random(&mut self.rng, false).apply(&self.store)?,
             10..13 => self.advance_load()?,
             13..17 => while self.store.merge_deltas()? && self.rng.random() {},
@@ -46,6 +46,8 @@ impl History {
             18 => self.store.compact()?,
             19 | 20 => self.store.set_floor(self.model.last_sequence().saturating_sub(self.rng.random_range(0..12))),
             21 => self.crash()?,
+            27..30 => self.model.commit_deletion(&mut self.rng).apply(&self.store)?,
+            30 => self.store.purge(self.rng.random_range(0..=self.model.last_sequence()))?,
             22 => self.split_and_join(step)?,
             _ => {
                 let directory = format!("stores/{step}");

@@ -4,6 +4,7 @@ mod compatibility;
 mod concurrency;
 mod corruption;
 mod crashes;
+mod deletions;
 mod histories;
 mod maintenance;
 mod model;

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
+use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
 use userseq_storage::{MemoryDisk, Result, Slice, Snapshot, Store, StoreOptions};
 
 use crate::scan::scan_snapshot;
@@ -88,13 +88,14 @@ pub fn get_identity(event: &Event) -> Identity {
     (user_id.as_id().hash_user(), user_id, event_type, timestamp, !is_derived, values, event_id)
 }
 
-/// One bulk load, or the live commits of one epoch.
+/// One bulk load, one deletion, or the live commits of one epoch.
 #[derive(Clone)]
 pub struct Commit {
     pub sequence: u64,
     pub is_bulk: bool,
     pub schema: Schema,
     pub batches: Vec<Vec<Event>>,
+    pub deletion: Option<Arc<DeletionFilter>>,
 }
 
 impl Commit {
@@ -104,7 +105,9 @@ impl Commit {
     }
 
     pub fn apply(&self, store: &Store) -> Result<()> {
-        if self.is_bulk {
+        if let Some(filter) = &self.deletion {
+            store.apply_deletion(self.sequence, filter)
+        } else if self.is_bulk {
             store.apply_load(self.sequence, store.prepare_load(&self.schema, &self.encode_slices())?)
         } else {
             store.apply_live(self.sequence, &self.schema, &self.encode_slices())
@@ -142,7 +145,7 @@ impl Model {
                 batches[index].push(repeated.unwrap_or_else(|| generate_event(rng, &schema)));
             }
         }
-        Commit { sequence: 0, is_bulk, schema, batches }
+        Commit { sequence: 0, is_bulk, schema, batches, deletion: None }
     }
 
     /// Appends `commit` to the log under the next even sequence.
@@ -159,6 +162,7 @@ impl Model {
         }
         committed.retain(|identity, _| commit.is_bulk || !events.contains_key(identity));
         events.extend(committed);
+        events.retain(|_, event| !commit.deletion.as_ref().is_some_and(|filter| filter.matches(event)));
         commit.sequence = self.last_sequence() + 2;
         self.snapshots.insert(commit.sequence, events);
         self.commits.push(commit);
@@ -167,6 +171,19 @@ impl Model {
 
     pub fn commit_random(&mut self, rng: &mut impl Rng, is_bulk: bool) -> &Commit {
         self.commit(self.generate_commit(rng, is_bulk))
+    }
+
+    /// Commits the erasure of one or two users, or an expiry.
+    pub fn commit_deletion(&mut self, rng: &mut impl Rng) -> &Commit {
+        let schema = Schema::default();
+        let events = [generate_event(rng, &schema), generate_event(rng, &schema)];
+        let filter = if rng.random() {
+            DeletionFilter::Users(events.iter().map(|event| event.user_id.as_id().to_string()).collect())
+        } else {
+            DeletionFilter::Before(events[0].timestamp.min(events[1].timestamp))
+        };
+        let deletion = Some(Arc::new(filter));
+        self.commit(Commit { sequence: 0, is_bulk: false, schema, batches: vec![Vec::new()], deletion })
     }
 
     /// Applies the commits that `store` lacks.

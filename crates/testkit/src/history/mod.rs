@@ -11,10 +11,10 @@ use rayon::prelude::*;
 use userseq_model::{EventBatch, QueryResponse, Schema, Timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
-/// A live batch or a bulk load, with all its retries.
+/// A live batch, a bulk load or a deletion, with all its retries.
 #[derive(Clone, Debug)]
 pub struct Write {
-    /// Whether it is a live batch or a bulk load.
+    /// What it does to earlier events.
     pub kind: CommitKind,
     /// The rows in input order.
     pub batches: Vec<EventBatch>,
@@ -99,7 +99,7 @@ impl History {
     pub fn list_commits(&self) -> Vec<Commit> {
         let commits = self.iter_acknowledged().map(|(write, acknowledgement)| Commit {
             sequence: acknowledgement.sequence,
-            kind: write.kind,
+            kind: write.kind.clone(),
             batches: write.batches.clone(),
         });
         commits.collect()

@@ -3,11 +3,21 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use userseq_model::{Event, OwnedId, Value};
+use userseq_model::{DeletionFilter, Event, OwnedId, Value};
 
 use super::{AWKWARD_IDS, Domain, Random, pick, pick_skewed};
 
 impl Domain {
+    /// Draws the erasure of one or two users, or an expiry at an early timestamp that events have.
+    pub fn generate_deletion(&self, random: &mut Random) -> DeletionFilter {
+        let events = [self.generate_event(random), self.generate_event(random)];
+        if random.random() {
+            DeletionFilter::Users(events.iter().map(|event| event.user_id.as_id().to_string()).collect())
+        } else {
+            DeletionFilter::Before(events[0].timestamp.min(events[1].timestamp))
+        }
+    }
+
     /// Draws the rows of one commit. Some repeat or correct one of `earlier_events` or an earlier row.
     pub fn generate_rows(&self, random: &mut Random, row_count: usize, earlier_events: &[Event]) -> Vec<Event> {
         let repeat_share = pick(random, &[0.0, 0.15, 0.15, 0.6]);

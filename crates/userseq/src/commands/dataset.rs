@@ -5,6 +5,7 @@ use clap::Subcommand;
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList};
 use userseq_model::PropertyType;
 
+use super::deletion::{DropArguments, TimeToLiveArguments};
 use crate::connection::ClientArguments;
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
@@ -30,6 +31,10 @@ pub enum DatasetCommand {
         /// The name of the dataset
         dataset: String,
     },
+    /// Delete events once they reach an age, or stop doing so
+    TimeToLive(TimeToLiveArguments),
+    /// Delete a dataset with all its events
+    Drop(DropArguments),
 }
 
 fn parse_property(text: &str) -> Result<(String, PropertyType)> {
@@ -55,6 +60,8 @@ impl DatasetCommand {
                     OutputFormat::Table => print_text(build_property_table(&[dataset])),
                 }
             }
+            Self::TimeToLive(command) => command.run(arguments).await,
+            Self::Drop(command) => command.run(arguments).await,
             Self::Compact { dataset } => {
                 let _spinner = start_spinner("Compacting");
                 Ok(arguments.create_writer()?.compact(&dataset).await?)

@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod dataset;
+mod deletion;
 mod demo;
 mod export;
 mod generate;
@@ -51,7 +52,7 @@ enum Command {
     Node(node::NodeArguments),
     /// Show the nodes, replication and lag of the cluster
     Status,
-    /// List, declare or compact datasets
+    /// List, declare, compact or drop datasets, or set their time to live
     #[command(subcommand)]
     Dataset(dataset::DatasetCommand),
     /// Load files in one atomic commit, creating the dataset if it is missing
@@ -72,6 +73,10 @@ enum Command {
     Reference(reference::ReferenceArguments),
     /// Write one snapshot of a dataset as Parquet
     Export(export::ExportArguments),
+    /// Delete the events of listed users, or all events before a time
+    Erase(deletion::EraseArguments),
+    /// Show whether the bytes of deleted events have left every node's disk
+    PurgeStatus(deletion::PurgeStatusArguments),
     /// Write seeded test data
     Generate(generate::GenerateArguments),
     /// Benchmark a cluster with generated data, and check its answers
@@ -117,6 +122,8 @@ impl CommandLine {
             Command::Query(arguments) => arguments.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
             Command::Export(arguments) => arguments.run(client).await,
+            Command::Erase(arguments) => arguments.run(client).await,
+            Command::PurgeStatus(arguments) => arguments.run(client).await,
             Command::Generate(arguments) => arguments.run(),
             Command::Bench(arguments) => arguments.run(client).await,
             Command::BenchVerify(arguments) => arguments.run(client).await,

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
+use userseq_client::deletions::DeletionRequest;
 use userseq_client::wire::DatasetDefinition;
 use userseq_formats::Input;
 use userseq_model::{Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
@@ -18,7 +19,8 @@ use crate::progress::start_spinner;
 use crate::render::render_response;
 
 const COMMITS_HELP: &str = r#"The file of --commits lists commits in order; paths are relative to it, and sequences default to 1, 2, ...:
-  [{"kind": "bulk", "files": ["monday.parquet"]}, {"kind": "live", "files": ["batch.ndjson"], "sequence": 7}]
+  [{"kind": "bulk", "files": ["monday.parquet"]}, {"kind": "live", "files": ["batch.ndjson"], "sequence": 7},
+   {"kind": "deletion", "deletion": {"user_ids": ["42"]}}]
 A query's "snapshot" then selects the commits up to that sequence."#;
 
 #[derive(Args)]
@@ -50,15 +52,19 @@ pub struct ReferenceArguments {
 #[serde(deny_unknown_fields)]
 struct CommitEntry {
     kind: EntryKind,
+    #[serde(default)]
     files: Vec<PathBuf>,
+    /// What an entry of the kind `deletion` removes.
+    deletion: Option<DeletionRequest>,
     sequence: Option<u64>,
 }
 
-#[derive(Deserialize, PartialEq)]
+#[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum EntryKind {
     Live,
     Bulk,
+    Deletion,
 }
 
 impl ReferenceArguments {
@@ -66,7 +72,7 @@ impl ReferenceArguments {
         let query_json = read_query(&self.query_file)?;
         let entries = match &self.commits {
             Some(path) => read_commit_entries(path)?,
-            None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, sequence: None }],
+            None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, deletion: None, sequence: None }],
         };
         let options = self.input.create_read_options()?;
         let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>>>()?;
@@ -111,7 +117,12 @@ fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schem
         let sequence = entry.sequence.unwrap_or(previous_sequence.saturating_add(1));
         ensure!(sequence > previous_sequence, "sequences must increase, but {sequence} follows {previous_sequence}");
         let batches = parse_inputs(entry_inputs, schema.clone(), count_cores(), progress.clone());
-        let kind = if entry.kind == EntryKind::Live { CommitKind::Live } else { CommitKind::Bulk };
+        let kind = match (&entry.kind, entry.deletion.clone(), entry.files.is_empty()) {
+            (EntryKind::Live, None, _) => CommitKind::Live,
+            (EntryKind::Bulk, None, _) => CommitKind::Bulk,
+            (EntryKind::Deletion, Some(request), true) => CommitKind::Deletion(request.try_into()?),
+            _ => bail!("commit {sequence}: the kind \"deletion\" takes the field deletion, and the others take files"),
+        };
         commits.push(Commit { sequence, kind, batches: batches.collect::<Result<_>>()? });
     }
     progress.finish_and_clear();

@@ -105,6 +105,9 @@ pub fn encode_events(schema: &Schema, events: &[Event], format: Format) -> Resul
 impl TestDataset for ClusterDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
         self.put_schema(schema)?;
+        if let CommitKind::Deletion(filter) = &kind {
+            self.last_sequence = self.runtime.block_on(self.client.delete_events(&self.name, filter))?.sequence;
+        }
         if events.is_empty() {
             return Ok(());
         }

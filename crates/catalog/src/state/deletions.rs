@@ -1,0 +1,229 @@
+//! Commits that delete events: erasure of users, expiry, and dropping a dataset.
+//!
+//! Invariants:
+//! - A deletion affects only the events of earlier commits, and a repeated command commits no second deletion.
+//! - The state holds erased user ids only while their commit is above the log floor. Voters then discard the Raft
+//!   entries up to [`CatalogState::redacted_index`], which include the command.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{DeletionFilter, Error, Timestamp};
+
+use super::{
+    CatalogState, Dataset, DatasetId, IdempotencyKey, LoadStatus, LogRecord, Proposal, Sequence, remove_where,
+};
+use crate::Rejection;
+
+/// How long a deletion is listed, and answers retries with its idempotency key.
+pub const DELETION_RETENTION: Duration = Duration::from_secs(24 * 3600);
+const MIN_TIME_TO_LIVE: Duration = Duration::from_secs(60);
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// The number of expiry commits in one time to live. Each makes the replicas rewrite the dataset.
+const EXPIRIES_PER_TIME_TO_LIVE: u32 = 30;
+
+/// What a deletion removed, without any user id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeletionKind {
+    /// The events of this many users.
+    Erasure(u64),
+    /// The events before this time.
+    Expiry(Timestamp),
+    /// The dataset.
+    Drop,
+}
+
+/// A committed deletion.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The dataset of the events.
+    pub dataset_id: DatasetId,
+    /// What it removed.
+    pub kind: DeletionKind,
+    /// The events to hide. `None` for a dropped dataset, and at or below the log floor.
+    pub filter: Option<Arc<DeletionFilter>>,
+    /// The catalog's clock at the commit.
+    pub committed_at: Duration,
+    key: Option<IdempotencyKey>,
+}
+
+/// The expiry setting of a dataset.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiryPolicy {
+    /// The age at which events are deleted. `None` keeps them forever.
+    pub time_to_live: Option<Duration>,
+    /// Grows with every change of `time_to_live`.
+    pub version: u64,
+    /// The catalog's clock at the last expiry of this version, and its cutoff.
+    last_expiry: Option<(Duration, Timestamp)>,
+}
+
+impl ExpiryPolicy {
+    /// Returns the cutoff of the expiry that is due at the catalog's `clock` and at `wall_time`.
+    ///
+    /// After the first expiry the cutoff advances at most twice as fast as `clock`, so wall clocks that jump ahead
+    /// cannot empty the dataset.
+    pub(crate) fn find_due_cutoff(&self, clock: Duration, wall_time: Timestamp) -> Option<Timestamp> {
+        let to_micros = |duration: Duration| i64::try_from(duration.as_micros()).unwrap_or(i64::MAX);
+        let time_to_live = self.time_to_live?;
+        let cutoff = wall_time.saturating_sub(to_micros(time_to_live));
+        let Some((last_clock, last_cutoff)) = self.last_expiry else { return Some(cutoff) };
+        let interval = (time_to_live / EXPIRIES_PER_TIME_TO_LIVE).min(MAX_EXPIRY_INTERVAL);
+        (clock >= last_clock + interval).then(|| cutoff.min(last_cutoff.saturating_add(2 * to_micros(interval))))
+    }
+}
+
+impl CatalogState {
+    fn find_deletion(&self, key: IdempotencyKey) -> Option<Sequence> {
+        self.deletions.iter().find(|(_, deletion)| deletion.key == Some(key)).map(|(sequence, _)| *sequence)
+    }
+
+    /// Commits the deletion of the events that match `filter` or, without one, of all events of the dataset.
+    fn commit_deletion(
+        &mut self,
+        mut dataset: Dataset,
+        filter: Option<Arc<DeletionFilter>>,
+        key: Option<IdempotencyKey>,
+    ) -> Sequence {
+        let (sequence, dataset_id) = (self.allocate_sequence(), dataset.id);
+        let kind = match filter.as_deref() {
+            Some(DeletionFilter::Users(user_ids)) => DeletionKind::Erasure(user_ids.len() as u64),
+            Some(DeletionFilter::Before(cutoff)) => DeletionKind::Expiry(*cutoff),
+            None => DeletionKind::Drop,
+        };
+        dataset.deleted_sequence = sequence;
+        self.datasets.insert(dataset.name.clone(), Arc::new(dataset));
+        self.deletions.insert(sequence, Deletion { dataset_id, kind, filter, committed_at: self.clock, key });
+        self.log.insert(sequence, LogRecord::Deletion(sequence));
+        sequence
+    }
+
+    /// Forgets the filter of the deletion `sequence`, which the log floor has passed.
+    pub(super) fn redact_deletion(&mut self, sequence: Sequence) {
+        let deletion = &mut self.deletions[&sequence];
+        deletion.filter = None;
+        if !matches!(deletion.kind, DeletionKind::Expiry(_)) {
+            self.redacted_index = self.position.index;
+        }
+    }
+
+    /// Forgets the deletions at or below the log floor that are older than [`DELETION_RETENTION`].
+    pub(super) fn remove_old_deletions(&mut self) {
+        while let Some(&(sequence, Deletion { committed_at, .. })) = self.deletions.get_min()
+            && sequence <= self.log_floor
+            && self.clock > committed_at + DELETION_RETENTION
+        {
+            self.deletions.remove(&sequence);
+        }
+    }
+}
+
+/// Deletes the matching events of all earlier commits. Repeating it returns the same sequence.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DeleteEvents {
+    /// The dataset of the events.
+    pub dataset_id: DatasetId,
+    /// The events.
+    pub filter: Arc<DeletionFilter>,
+    /// Identifies the request.
+    pub key: IdempotencyKey,
+}
+
+impl Proposal for DeleteEvents {
+    type Reply = Sequence;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
+        if let Some(sequence) = state.find_deletion(self.key) {
+            return Ok(sequence);
+        }
+        let dataset = Dataset::clone(state.get_dataset_by_id(self.dataset_id)?);
+        Ok(state.commit_deletion(dataset, Some(self.filter.clone()), Some(self.key)))
+    }
+}
+
+/// Removes a dataset and aborts its uncommitted loads. Repeating it returns the same sequence, and spares a dataset
+/// that has taken the name since.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DropDataset {
+    /// The name of the dataset.
+    pub name: String,
+    /// The id that the name must have. `None` only repeats an earlier command.
+    pub dataset_id: Option<DatasetId>,
+    /// Identifies the request.
+    pub key: IdempotencyKey,
+}
+
+impl Proposal for DropDataset {
+    type Reply = Sequence;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
+        if let Some(sequence) = state.find_deletion(self.key) {
+            return Ok(sequence);
+        }
+        let dataset = Dataset::clone(state.get_dataset(&self.name)?);
+        if Some(dataset.id) != self.dataset_id {
+            let message = format!("dataset {:?} was created after the request to drop it", self.name);
+            return Err(Error::invalid_request(message).into());
+        }
+        remove_where(&mut state.loads, |load| {
+            load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
+        });
+        let sequence = state.commit_deletion(dataset, None, Some(self.key));
+        state.datasets.remove(&self.name);
+        Ok(sequence)
+    }
+}
+
+/// Sets or removes the time to live of a dataset. A delayed repetition cannot undo a later change.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SetTimeToLive {
+    /// The dataset.
+    pub dataset_id: DatasetId,
+    /// The [`ExpiryPolicy::version`] that the command replaces.
+    pub version: u64,
+    /// The new value.
+    pub time_to_live: Option<Duration>,
+}
+
+impl Proposal for SetTimeToLive {
+    type Reply = Arc<Dataset>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
+        let &Self { dataset_id, version, time_to_live } = self;
+        let mut dataset = state.get_dataset_by_id(dataset_id)?.clone();
+        if let Some(duration) = time_to_live.filter(|duration| *duration < MIN_TIME_TO_LIVE) {
+            let message = format!("time_to_live must be at least {MIN_TIME_TO_LIVE:?}, not {duration:?}");
+            return Err(Error::invalid_request(message).into());
+        }
+        if dataset.expiry.time_to_live != time_to_live {
+            if dataset.expiry.version != version {
+                return Err(Rejection::Stale(format!("time_to_live is past version {version}")));
+            }
+            Arc::make_mut(&mut dataset).expiry = ExpiryPolicy { time_to_live, version: version + 1, last_expiry: None };
+            state.datasets.insert(dataset.name.clone(), dataset.clone());
+        }
+        Ok(dataset)
+    }
+}
+
+/// Commits the expiry that is due under the dataset's present policy, if any.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExpireEvents {
+    pub(crate) dataset_id: DatasetId,
+    /// A time that the clocks of a majority of the voters have reached.
+    pub(crate) wall_time: Timestamp,
+}
+
+impl Proposal for ExpireEvents {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let mut dataset = Dataset::clone(state.get_dataset_by_id(self.dataset_id)?);
+        if let Some(cutoff) = dataset.expiry.find_due_cutoff(state.clock, self.wall_time) {
+            dataset.expiry.last_expiry = Some((state.clock, cutoff));
+            state.commit_deletion(dataset, Some(Arc::new(DeletionFilter::Before(cutoff))), None);
+        }
+        Ok(())
+    }
+}

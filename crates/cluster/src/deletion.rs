@@ -1,0 +1,126 @@
+//! Commits deletions, and reports which nodes still have the deleted bytes.
+//!
+//! | Copy of a deleted event | Removed |
+//! |---|---|
+//! | Log segments and staged slices | When the log floor passes the deletion |
+//! | Runs and their dictionaries | By a purge (`replica::purge`), once no retained snapshot reads them |
+//! | User ids in the catalog | From the state with the log floor, then from each voter's log and checkpoint |
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{
+    Dataset, DatasetId, DeleteEvents, DropDataset, IdempotencyKey, Lifecycle, Member, Sequence, SetTimeToLive,
+};
+use userseq_model::{DeletionFilter, Error, Result};
+use userseq_runtime::Request;
+
+use crate::Node;
+
+/// The number of members that one report queries at a time.
+const CONCURRENT_CHECK_COUNT: usize = 64;
+
+/// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckPurge {
+    sequence: Sequence,
+}
+
+impl Request for CheckPurge {
+    const SERVICE: &'static str = "deletion.check_purge";
+    /// What remains, if anything.
+    type Response = Result<Option<String>>;
+}
+
+/// A member that has not confirmed a purge.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnpurgedNode {
+    /// Its advertised address.
+    pub address: String,
+    /// What it still has, or why it did not answer.
+    pub reason: String,
+}
+
+impl Node {
+    /// Commits the deletion of the matching events of all earlier commits, and returns its sequence.
+    ///
+    /// Repeating the call with the same `filter` and `idempotency_key` within a day returns the same sequence.
+    pub async fn delete_events(
+        &self,
+        dataset_name: &str,
+        filter: DeletionFilter,
+        idempotency_key: Option<&str>,
+    ) -> Result<Sequence> {
+        filter.validate()?;
+        let dataset_id = self.refresh_dataset(dataset_name).await?.id;
+        let key = self.create_deletion_key(idempotency_key, &(dataset_name, &filter));
+        Ok(self.catalog().propose(DeleteEvents { dataset_id, filter: Arc::new(filter), key }).await?)
+    }
+
+    /// Commits the removal of a dataset, and returns its sequence.
+    ///
+    /// Repeating the call with the same `idempotency_key` within a day returns the same sequence, and spares a dataset
+    /// that has taken the name since.
+    pub async fn drop_dataset(&self, name: &str, idempotency_key: Option<&str>) -> Result<Sequence> {
+        self.catalog().check_ready()?;
+        let dataset_id = self.context.refresh_state().await?.datasets.get(name).map(|dataset| dataset.id);
+        let key = self.create_deletion_key(idempotency_key, &name);
+        Ok(self.catalog().propose(DropDataset { name: name.to_owned(), dataset_id, key }).await?)
+    }
+
+    /// Sets the age at which the events of a dataset are deleted. `None` keeps them forever.
+    pub async fn set_time_to_live(&self, dataset_name: &str, time_to_live: Option<Duration>) -> Result<Arc<Dataset>> {
+        let dataset = self.refresh_dataset(dataset_name).await?;
+        let command = SetTimeToLive { dataset_id: dataset.id, version: dataset.expiry.version, time_to_live };
+        Ok(self.catalog().propose(command).await?)
+    }
+
+    /// Returns the members that may still have bytes of events deleted up to `sequence`. One that is down counts
+    /// until it returns or is removed.
+    pub async fn list_unpurged_nodes(&self, sequence: Sequence) -> Result<Vec<UnpurgedNode>> {
+        self.catalog().check_ready()?;
+        let state = self.context.refresh_state().await?;
+        if sequence > state.last_sequence {
+            let message = format!("sequence {sequence} is not committed; the newest is {}", state.last_sequence);
+            return Err(Error::invalid_request(message));
+        }
+        let check_member = async |member: &Member| {
+            let (request, timeout) = (CheckPurge { sequence }, self.context.settings().rpc_timeout);
+            let outcome = self.context.call(member.peer.id, &request, timeout).await;
+            let reason = outcome.unwrap_or_else(|error| Some(error.message))?;
+            Some(UnpurgedNode { address: member.peer.address.clone(), reason })
+        };
+        let is_present = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
+        let checks: Vec<_> = state.members.values().filter(is_present).map(check_member).collect();
+        let outcomes: Vec<_> = stream::iter(checks).buffered(CONCURRENT_CHECK_COUNT).collect().await;
+        Ok(outcomes.into_iter().flatten().collect())
+    }
+
+    pub(crate) async fn serve_purge_check(
+        self: Arc<Self>,
+        CheckPurge { sequence }: CheckPurge,
+    ) -> Result<Option<String>> {
+        self.check_ready()?;
+        let log_floor = self.catalog().get_state().log_floor;
+        if log_floor < sequence {
+            return Ok(Some(format!("the log is truncated only through sequence {log_floor}")));
+        }
+        if self.files.has_garbage().await? {
+            return Ok(Some("truncated log segments or staged slices are being deleted".to_owned()));
+        }
+        if self.catalog().has_redacted_entries() {
+            return Ok(Some("the catalog's log is being truncated".to_owned()));
+        }
+        Ok(self.replicas.find_unpurged_files(sequence).await?)
+    }
+
+    /// Covers `request` too, so that a key that is reused for another request does not skip its deletion.
+    fn create_deletion_key(&self, idempotency_key: Option<&str>, request: &impl Serialize) -> IdempotencyKey {
+        match idempotency_key {
+            Some(key) => IdempotencyKey::hash_request(&(key, request)),
+            None => self.context.generate_idempotency_key(DatasetId(0)),
+        }
+    }
+}

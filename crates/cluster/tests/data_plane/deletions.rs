@@ -1,0 +1,201 @@
+//! Erasure, expiry and dropping a dataset: what snapshots contain, and what remains in the nodes' files.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use userseq_catalog::DeletionKind;
+use userseq_model::{DeletionFilter, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, OwnedId, PropertyType, Schema};
+use userseq_reference::{Commit, CommitKind};
+use userseq_storage::Disk;
+
+use crate::harness::*;
+
+const ERASED_USER: &str = "secret-user";
+
+/// Returns events of `user_id` in which every string contains it.
+fn create_user_batch(user_id: &str, timestamps: impl Iterator<Item = i64>) -> EventBatch {
+    let create_event = |timestamp| Event {
+        user_id: OwnedId::parse(user_id),
+        timestamp,
+        event_type: format!("type-{user_id}"),
+        event_id: OwnedId::parse(&format!("id-{user_id}-{timestamp}")),
+        properties: [("page".to_owned(), format!("page-{user_id}").as_str().into())].into(),
+    };
+    EventBatch::from_events(&create_page_schema(), &timestamps.map(create_event).collect::<Vec<_>>())
+}
+
+fn create_page_schema() -> Schema {
+    Schema::with_properties([("page", PropertyType::String)]).unwrap()
+}
+
+impl Cluster {
+    async fn ingest_batches(&mut self, batches: Vec<EventBatch>) {
+        let key = format!("commit {}", self.commits.len());
+        let receipt = retry(async || self.node(0).ingest(DATASET, batches.clone(), Some(&key)).await).await;
+        self.commits.push(Commit { sequence: receipt.sequence, kind: CommitKind::Live, batches });
+    }
+
+    /// Starts a cluster that has the erased user in runs and, most recently, in the log and in staged slices.
+    async fn start_with_secrets(node_count: usize) -> Self {
+        let mut cluster = Self::start(node_count, create_config()).await;
+        retry(async || cluster.node(0).put_dataset(DATASET, create_page_schema().properties, None).await).await;
+        for round in 0..2 {
+            cluster.wait_until_log_is_truncated().await;
+            let create_batches =
+                |first| vec![create_batch(0..200, round), create_user_batch(ERASED_USER, first..first + 5)];
+            cluster.ingest_batches(create_batches(10 * round)).await;
+            let load_id = retry(async || cluster.node(0).begin_load(DATASET, None).await).await.load_id;
+            cluster.stage_part(0, load_id, 0, 1, &create_batches(10 * round + 3)).await;
+            cluster.commit_load(0, (load_id, create_batches(10 * round + 3))).await;
+        }
+        cluster
+    }
+
+    async fn erase_user(&mut self, key: &str) -> u64 {
+        let filter = DeletionFilter::Users([ERASED_USER.to_owned(), "5".to_owned()].into());
+        let sequence = retry(async || self.node(0).delete_events(DATASET, filter.clone(), Some(key)).await).await;
+        if self.commits.iter().all(|commit| commit.sequence != sequence) {
+            self.commits.push(Commit { sequence, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+        }
+        sequence
+    }
+
+    /// Returns the paths of the files, on any disk, that contain `text`.
+    fn search_files(&self, text: &str) -> Vec<String> {
+        let files = self.disks.iter().flat_map(|disk| disk.list_all_files().into_iter().map(move |path| (disk, path)));
+        let contains_text = |bytes: &[u8]| bytes.windows(text.len()).any(|window| window == text.as_bytes());
+        files.filter(|(disk, path)| contains_text(&disk.read(path).unwrap())).map(|(_, path)| path).collect()
+    }
+
+    async fn wait_until_purged(&self, sequence: u64) {
+        let is_purged = async || self.node(0).list_unpurged_nodes(sequence).await.is_ok_and(|nodes| nodes.is_empty());
+        wait_until("every node confirms the purge", is_purged).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erased_user_leaves_every_file() {
+    for node_count in [1, 4] {
+        let mut cluster = Cluster::start_with_secrets(node_count).await;
+        let older_snapshot = cluster.ingest(0, 200..300).await;
+        cluster.check_events().await;
+        let sequence = cluster.erase_user("key").await;
+        let paths = cluster.search_files("secret");
+        for prefix in ["replicas/", "slices/segment", "slices/load", "catalog/raft/log"] {
+            assert!(paths.iter().any(|path| path.starts_with(prefix)), "no match in {prefix}, only in {paths:?}");
+        }
+        cluster.check_events().await;
+        let export = cluster.node(0).export(DATASET, Some(older_snapshot)).await.unwrap();
+        cluster.compare_events(&read_events(export).await.unwrap(), older_snapshot);
+
+        cluster.wait_until_purged(sequence).await;
+        assert_eq!(cluster.search_files("secret"), [""; 0]);
+        cluster.check_events().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_disk_does_not_bring_an_erased_user_back() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    let disk_before_erasure = cluster.disks[1].fork();
+    let sequence = cluster.erase_user("key").await;
+    cluster.wait_until_log_is_truncated().await;
+    let disk_before_purge = cluster.disks[1].fork();
+    for disk in [disk_before_erasure, disk_before_purge] {
+        cluster.wait_until_purged(sequence).await;
+        cluster.restart_on_disk(1, disk).await;
+        assert!(!cluster.search_files("secret").is_empty());
+        cluster.check_events().await;
+        cluster.wait_until_purged(sequence).await;
+        assert_eq!(cluster.search_files("secret"), [""; 0]);
+        cluster.wait_until_healthy().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purge_is_not_confirmed_while_a_member_is_down() {
+    let mut cluster = Cluster::start_with_secrets(4).await;
+    cluster.cut_power(2).await;
+    let sequence = cluster.erase_user("key").await;
+    let list_addresses = async || {
+        let nodes = retry(async || cluster.node(0).list_unpurged_nodes(sequence).await).await;
+        Vec::from_iter(nodes.into_iter().map(|node| node.address))
+    };
+    wait_until("only one node is pending", async || list_addresses().await == [Cluster::get_address(2)]).await;
+    cluster.start_node(2).await;
+    cluster.wait_until_purged(sequence).await;
+    assert_eq!(cluster.search_files("secret"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_erasure_spares_later_commits() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    let open_load = cluster.stage_load(0, 0..100).await;
+    let sequence = cluster.erase_user("key").await;
+    cluster.ingest_batches(vec![create_user_batch(ERASED_USER, 0..3)]).await;
+    cluster.commit_load(0, open_load).await;
+    assert_eq!(cluster.erase_user("key").await, sequence);
+    cluster.wait_until_purged(sequence).await;
+    assert_eq!(cluster.erase_user("key").await, sequence);
+    cluster.check_events().await;
+    let other_filter = DeletionFilter::Users(["other".to_owned()].into());
+    assert!(cluster.node(0).delete_events(DATASET, other_filter, Some("key")).await.unwrap() > sequence);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_dataset_leaves_every_file_and_spares_the_others() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let (name, batches) = ("secret-dataset", vec![create_user_batch(ERASED_USER, 0..50)]);
+    let node = cluster.node(0).clone();
+    node.put_dataset(name, create_page_schema().properties, None).await.unwrap();
+    node.ingest(name, batches.clone(), None).await.unwrap();
+    cluster.ingest(0, 0..100).await;
+    cluster.wait_until_log_is_truncated().await;
+    let load_id = node.begin_load(name, None).await.unwrap().load_id;
+    cluster.stage_part(0, load_id, 0, 1, &batches).await;
+    let old_disk = cluster.disks[1].fork();
+
+    let (sequence, ..) = tokio::join!(
+        node.drop_dataset(name, Some("key")),
+        node.ingest(name, batches, None),
+        cluster.ingest(0, 100..200)
+    );
+    let sequence = sequence.unwrap();
+    assert_eq!(node.commit_load(load_id).await.unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!(node.query(name, r#"{"type": "count"}"#).await.unwrap_err().code, ErrorCode::NotFound);
+    cluster.wait_until_purged(sequence).await;
+    cluster.restart_on_disk(1, old_disk).await;
+    cluster.wait_until_purged(sequence).await;
+    assert_eq!(cluster.search_files("secret"), [""; 0]);
+
+    node.put_dataset(name, Vec::new(), None).await.unwrap();
+    assert_eq!(node.drop_dataset(name, Some("key")).await, Ok(sequence));
+    assert_eq!(retry(async || read_events(node.export(name, None).await?).await).await, []);
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn events_expire_only_while_a_time_to_live_is_set() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    let now = cluster.get_state().published.watermark;
+    let batch = create_user_batch("public-user", (-200..200).map(|seconds| now + seconds * MICROS_PER_SECOND));
+    cluster.ingest_batches(vec![batch]).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(cluster.get_state().deletions.is_empty());
+
+    cluster.node(1).set_time_to_live(DATASET, Some(Duration::from_secs(120))).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    cluster.node(1).set_time_to_live(DATASET, None).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    let mut ages = Vec::new();
+    for (&sequence, deletion) in &cluster.get_state().deletions {
+        let DeletionKind::Expiry(cutoff) = deletion.kind else { panic!("expected an expiry, found {deletion:?}") };
+        ages.push((now - cutoff) / MICROS_PER_SECOND);
+        let kind = CommitKind::Deletion(DeletionFilter::Before(cutoff));
+        cluster.commits.push(Commit { sequence, kind, batches: Vec::new() });
+    }
+    assert!((4..=6).contains(&ages.len()) && ages.iter().all(|age| (85..=110).contains(age)), "{ages:?}");
+    cluster.check_events().await;
+    cluster.wait_until_purged(cluster.get_state().last_sequence).await;
+    assert_eq!(cluster.search_files("secret"), [""; 0]);
+}

@@ -1,0 +1,135 @@
+//! Applies deletions, and later removes the bytes of the deleted events.
+//!
+//! A deletion hides rows with masks, so older snapshots stay exact. A *purge* then rewrites every layer that predates
+//! it, not only those with a match: a run may also hold rows outside its valid range, and strings of other stores' rows.
+//!
+//! Invariant: a layer whose first sequence is at least that of a deletion has no byte of the deleted events. It was
+//! built either from later commits or by a merge that skipped the hidden rows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use userseq_model::{DeletionFilter, HashRange, Id, Timestamp};
+
+use super::Store;
+use super::layer::Layer;
+use super::state::{MissedCommit, State};
+use crate::mask::Mask;
+use crate::parallel::map_in_parallel;
+use crate::{Result, RunView};
+
+impl Store {
+    /// Hides, from the snapshot `sequence` on, the applied events that match `filter`. An event that a later commit
+    /// repeats is new. Nothing happens if `sequence` was already applied. The deletion is durable after the next flush.
+    pub fn apply_deletion(&self, sequence: u64, filter: &Arc<DeletionFilter>) -> Result<()> {
+        let _apply_guard = self.apply_lock.lock();
+        if sequence <= self.applied_sequence() {
+            return Ok(());
+        }
+        let mut masks_by_layer = BTreeMap::new();
+        loop {
+            let mut state = self.state.lock();
+            let layers = state.list_layers_without(&masks_by_layer);
+            if layers.is_empty() {
+                state.sequences.advance(sequence, true);
+                state.hide_rows(sequence, masks_by_layer, &MissedCommit::Deletion(filter.clone()));
+                return Ok(());
+            }
+            drop(state);
+            for layer in layers {
+                masks_by_layer.insert(layer.id, layer.find_deleted_rows(filter, self.options.parallelism)?);
+            }
+        }
+    }
+
+    /// Returns whether [`Self::purge`] has a layer to rewrite for the deletions up to `sequence`.
+    pub fn needs_purge(&self, sequence: u64) -> bool {
+        self.state.lock().iter_current_layers().any(|layer| layer.predates(sequence))
+    }
+
+    /// Rewrites the layers that predate `sequence`, or the applied sequence if that is lower, then flushes. Their
+    /// files are deleted by the first flush after the floor has passed them.
+    pub fn purge(&self, sequence: u64) -> Result<()> {
+        let sequence = sequence.min(self.applied_sequence());
+        self.rewrite_layers(Some(sequence), |layer| layer.predates(sequence))
+    }
+
+    /// Returns a sequence such that no file in the manifest has a byte of the events deleted up to it.
+    pub fn purged_sequence(&self) -> u64 {
+        self.purged_sequence.load(Ordering::Acquire)
+    }
+}
+
+/// Returns [`Store::purged_sequence`] for a manifest of `layers` at `durable_sequence`.
+pub(super) fn find_purged_sequence(layers: &[Layer], durable_sequence: u64) -> u64 {
+    layers.iter().map(|layer| layer.sequences[0]).fold(durable_sequence, u64::min)
+}
+
+impl State {
+    /// Returns the current layers whose id is not a key of `masks_by_layer`.
+    pub fn list_layers_without(&self, masks_by_layer: &BTreeMap<u64, Vec<Mask>>) -> Vec<Layer> {
+        self.iter_current_layers().filter(|layer| !masks_by_layer.contains_key(&layer.id)).cloned().collect()
+    }
+
+    /// Hides rows of the current layers from `sequence` on, and makes the running merges hide them in their outputs.
+    pub fn hide_rows(&mut self, sequence: u64, masks_by_layer: BTreeMap<u64, Vec<Mask>>, commit: &MissedCommit) {
+        self.missed_commits.values_mut().for_each(|commits| commits.push((sequence, commit.clone())));
+        for (layer_id, masks) in masks_by_layer {
+            if let Some(layer) = self.find_layer(layer_id).filter(|layer| layer.is_current()) {
+                layer.hide_rows(sequence, masks);
+            }
+        }
+    }
+}
+
+impl Layer {
+    fn predates(&self, sequence: u64) -> bool {
+        self.list_durable_layers().iter().any(|layer| layer.sequences[0] < sequence)
+    }
+
+    /// Returns, for each run, its rows that match `filter`.
+    pub fn find_deleted_rows(&self, filter: &DeletionFilter, parallelism: usize) -> Result<Vec<Mask>> {
+        map_in_parallel(parallelism, &self.runs, |run| match filter {
+            DeletionFilter::Users(user_ids) => {
+                find_user_rows(&run.get_view(0), user_ids.iter().map(|id| Id::parse(id)))
+            }
+            DeletionFilter::Before(cutoff) => find_expired_rows(&run.get_view(0), *cutoff),
+        })
+    }
+}
+
+fn find_user_rows<'a>(view: &RunView, user_ids: impl Iterator<Item = Id<'a>>) -> Result<Mask> {
+    let mut mask = Mask::default();
+    for user_id in user_ids {
+        let hash = user_id.hash_user();
+        let Some(range) = view.hash_range.intersect(HashRange::new(hash, hash)) else { continue };
+        for block in view.run.find_blocks(range) {
+            let stored_ids = block.user_ids()?;
+            // Another user may have the same hash.
+            let Some(user) = block.find_users(range)?.find(|&user| stored_ids.get(user) == user_id) else { continue };
+            for section in block.sections() {
+                let rows = section.user_offsets()?.get_offset_range(section.find_entries(user..user + 1)?);
+                mask.hide_rows(block.index(), section, rows);
+            }
+        }
+    }
+    Ok(mask)
+}
+
+fn find_expired_rows(view: &RunView, cutoff: Timestamp) -> Result<Mask> {
+    let mut mask = Mask::default();
+    for block in view.run.find_blocks(view.hash_range) {
+        let users = block.find_users(view.hash_range)?;
+        for section in block.sections().filter(|section| section.time_range().0 < cutoff) {
+            let (first_timestamps, timestamps) = (section.first_timestamps()?, section.timestamps()?);
+            let offsets = section.user_offsets()?;
+            let entries = section.find_entries(users.clone())?.filter(|&entry| first_timestamps.get(entry) < cutoff);
+            let rows = entries.flat_map(|entry| {
+                offsets.get_offset_range(entry..entry + 1).take_while(|&row| timestamps.get(row) < cutoff)
+            });
+            mask.hide_rows(block.index(), section, rows);
+        }
+    }
+    Ok(mask)
+}

@@ -1,0 +1,187 @@
+//! `userseq erase`, `userseq purge-status`, and the subcommands of `userseq dataset` that delete events.
+
+use std::collections::BTreeSet;
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
+use serde_json::json;
+use userseq_client::Client;
+use userseq_client::deletions::DeletionCommit;
+use userseq_model::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, Timestamp, parse_timestamp};
+
+use super::query::read_json_text;
+use crate::connection::{ClientArguments, wait_until_visible};
+use crate::output::print_json;
+use crate::progress::start_spinner;
+use crate::render::escape_text;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Leaves room in a request body for JSON escapes, which take up to six bytes for one.
+const MAX_COMMIT_BYTES: usize = MAX_ERASED_USER_ID_BYTES / 8;
+
+#[derive(Args)]
+pub struct Confirmation {
+    /// Do not ask for confirmation. Required if standard input is not a terminal
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Confirmation {
+    /// Fails unless the user agrees to delete `description` of `dataset`.
+    fn confirm(&self, description: &str, dataset: &str) -> Result<()> {
+        if self.yes {
+            return Ok(());
+        }
+        let warning = format!("this permanently deletes {description} of dataset {dataset:?}");
+        ensure!(std::io::stdin().is_terminal(), "{warning}; add --yes to confirm");
+        eprint!("warning: {warning}\nType the name of the dataset to confirm: ");
+        let mut answer = String::new();
+        std::io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == dataset, "the name does not match; nothing was deleted");
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("events").required(true).args(["user_ids", "users_file", "before"]))]
+pub struct EraseArguments {
+    /// The name of the dataset
+    dataset: String,
+    /// The users whose events are deleted
+    #[arg(value_name = "USER_ID")]
+    user_ids: Vec<String>,
+    /// A file with one user id on each line, or - for standard input
+    #[arg(long, value_name = "FILE")]
+    users_file: Option<PathBuf>,
+    /// Delete the events of all users before this time, in RFC 3339
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    before: Option<Timestamp>,
+    #[command(flatten)]
+    confirmation: Confirmation,
+}
+
+impl EraseArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let mut user_ids = BTreeSet::from_iter(self.user_ids);
+        if let Some(path) = &self.users_file {
+            let text = read_json_text(path)?;
+            user_ids.extend(text.lines().filter(|line| !line.is_empty()).map(str::to_owned));
+            ensure!(!user_ids.is_empty(), "{} lists no user", path.display());
+        }
+        let filter = self.before.map_or_else(|| DeletionFilter::Users(user_ids), DeletionFilter::Before);
+        self.confirmation.confirm(&format!("{filter:?}"), &self.dataset)?;
+        let (client, mut sequence) = (arguments.create_writer()?, 0);
+        for part in split_filter(filter) {
+            let commit = client.delete_events(&self.dataset, &part).await;
+            sequence = commit.context("some events may not be deleted yet; repeat the command")?.sequence;
+        }
+        wait_until_visible(&client, sequence).await;
+        print_json(&DeletionCommit { sequence })
+    }
+}
+
+/// Returns filters that each fit one commit and together match the events of `filter`.
+fn split_filter(filter: DeletionFilter) -> Vec<DeletionFilter> {
+    let DeletionFilter::Users(user_ids) = filter else { return vec![filter] };
+    let (mut parts, mut byte_count) = (Vec::<BTreeSet<String>>::new(), 0);
+    for user_id in user_ids {
+        byte_count += user_id.len();
+        match parts.last_mut().filter(|part| part.len() < MAX_ERASED_USER_COUNT && byte_count <= MAX_COMMIT_BYTES) {
+            Some(part) => drop(part.insert(user_id)),
+            None => {
+                byte_count = user_id.len();
+                parts.push([user_id].into());
+            }
+        }
+    }
+    parts.into_iter().map(DeletionFilter::Users).collect()
+}
+
+#[derive(Args)]
+pub struct DropArguments {
+    /// The name of the dataset
+    dataset: String,
+    #[command(flatten)]
+    confirmation: Confirmation,
+}
+
+impl DropArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        self.confirmation.confirm("the schema and all events", &self.dataset)?;
+        let client = arguments.create_writer()?;
+        let commit = client.drop_dataset(&self.dataset).await?;
+        wait_until_visible(&client, commit.sequence).await;
+        print_json(&commit)
+    }
+}
+
+#[derive(Args)]
+pub struct TimeToLiveArguments {
+    /// The name of the dataset
+    dataset: String,
+    /// The age at which events are deleted, such as 90d, or `off`
+    duration: String,
+    #[command(flatten)]
+    confirmation: Confirmation,
+}
+
+impl TimeToLiveArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let time_to_live = Some(self.duration.as_str()).filter(|duration| *duration != "off");
+        if let Some(duration) = time_to_live {
+            self.confirmation.confirm(&format!("all events older than {duration}"), &self.dataset)?;
+        }
+        let dataset = arguments.create_writer()?.set_time_to_live(&self.dataset, time_to_live).await?;
+        print_json(&json!({"time_to_live_seconds": dataset.time_to_live_seconds}))
+    }
+}
+
+#[derive(Args)]
+pub struct PurgeStatusArguments {
+    /// The sequence that `erase` or `dataset drop` printed
+    sequence: u64,
+    /// Wait until every node has confirmed
+    #[arg(long)]
+    wait: bool,
+}
+
+impl PurgeStatusArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let client = arguments.create_writer()?;
+        if self.wait {
+            wait_until_purged(&client, self.sequence).await?;
+        }
+        print_json(&client.get_purge_status(self.sequence).await?)
+    }
+}
+
+async fn wait_until_purged(client: &Client, sequence: u64) -> Result<()> {
+    let spinner = start_spinner("Purging");
+    while let [node, ..] = &client.get_purge_status(sequence).await?.pending_nodes[..] {
+        spinner.set_message(escape_text(&format!("{}: {}", node.address, node.reason)));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_lists_are_split_into_valid_commits_without_loss() {
+        for id_length in [1, 100] {
+            let user_ids: BTreeSet<String> = (0..25_000).map(|number| format!("{number:0id_length$}")).collect();
+            let mut found_ids = Vec::new();
+            for part in split_filter(DeletionFilter::Users(user_ids.clone())) {
+                part.validate().unwrap();
+                let DeletionFilter::Users(part_ids) = part else { panic!("expected users, found {part:?}") };
+                found_ids.extend(part_ids);
+            }
+            assert_eq!(found_ids, Vec::from_iter(user_ids));
+        }
+    }
+}
