@@ -14,7 +14,7 @@ use crate::analyses::paths::{PathCache, PathPartial, PathScanner};
 use crate::analyses::retention::RetentionScanner;
 use crate::analyses::{attribution, count, frequency, funnel, paths, retention};
 use crate::dictionary::DictionaryCache;
-use crate::lookups::sample::sample_users;
+use crate::lookups::sample::{keep_selected_groups, sample_users};
 use crate::lookups::{self, heaviest, timeline};
 use crate::pool::Pool;
 use crate::request::list_event_types;
@@ -85,7 +85,7 @@ impl Engine {
             Analysis::Attribution(analysis) => scan.scan_groups(AttributionScanner::new(&plan, analysis))?,
             Analysis::Paths(analysis) if let Some(sample) = &query.sample => {
                 let into_partial =
-                    |counts, _: &Plan| Partial { paths: PathPartial::from_counts(counts), ..Partial::default() };
+                    |counts, _: &Plan, _: &_| Partial { paths: PathPartial::from_counts(counts), ..Partial::default() };
                 sample_users(&scan, sample, PathScanner::new(&plan, analysis), into_partial)?
             }
             Analysis::Paths(analysis) => {
@@ -111,7 +111,7 @@ pub(crate) struct Scan<'a> {
 impl Scan<'_> {
     fn scan_groups(&self, scanner: impl Scanner<Output = GroupSums>) -> Result<Partial, ScanError> {
         match &self.request.query().sample {
-            Some(sample) => sample_users(self, sample, scanner, GroupSums::into_partial),
+            Some(sample) => sample_users(self, sample, scanner, keep_selected_groups),
             None => Ok(scan_users(self.pool, self.plan, self.control, scanner)?.into_partial(self.plan)),
         }
     }

@@ -14,11 +14,19 @@ use userseq_model::query::Sample;
 use super::LookupPartial;
 use super::ranking::UserRanking;
 use crate::engine::Scan;
-use crate::scan::{IdentifiedUser, OpenUnit, Plan, Scanner, visit_units};
+use crate::scan::{GroupSums, IdentifiedUser, OpenUnit, Plan, Scanner, visit_units};
 use crate::{Outcome, Partial, ScanControl, ScanError, ScanRequest};
 
 /// Turns the output of a scanner into a partial aggregate that needs no further round.
-pub(crate) type IntoPartial<S> = fn(<S as Scanner>::Output, &Plan) -> Partial;
+pub(crate) type IntoPartial<S> = fn(<S as Scanner>::Output, &Plan, &Sample) -> Partial;
+
+/// The [`IntoPartial`] of grouped analyses. Building the rows of the other groups would cost far more than the scan.
+pub(crate) fn keep_selected_groups(mut sums: GroupSums, plan: &Plan, sample: &Sample) -> Partial {
+    if let Some(groups) = sample.list_groups() {
+        sums.retain_groups(plan, &groups);
+    }
+    sums.into_partial(plan)
+}
 
 struct Sampler<S: Scanner> {
     request: ScanRequest,
@@ -87,7 +95,7 @@ impl<S: Scanner> Sampler<S> {
         let memory_bytes = scanner.memory_bytes();
         scanner.finish(&mut output);
         // No count of users, events or conversions depends on the watermark.
-        match self.request.finish_analysis((self.into_partial)(output, &self.plan), 0)? {
+        match self.request.finish_analysis((self.into_partial)(output, &self.plan, &self.sample), 0)? {
             Outcome::Done { result, .. } => Ok((result, memory_bytes)),
             Outcome::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
         }

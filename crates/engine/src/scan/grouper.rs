@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hashbrown::HashTable;
-use userseq_model::Timestamp;
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
+use userseq_model::{Timestamp, Value};
 
+use super::plan::FieldPlan;
 use super::source::{FieldColumn, Source};
 use super::{Chunk, ChunkBuffer, EventRef, Groups, Plan};
 use crate::Partial;
 use crate::control::get_heap_bytes;
-use crate::group_key::{GroupValue, encode_period, encode_value};
+use crate::group_key::{GroupValue, encode_period, encode_value, to_value};
 use crate::group_table::add_counters;
 
 /// The most memory that one thread spends on counters for groups that may never occur.
@@ -244,6 +245,31 @@ pub(crate) struct GroupSums {
 }
 
 impl GroupSums {
+    /// Drops the counters of every group but `groups`, each of which lists the values of the breakdown.
+    pub fn retain_groups(&mut self, plan: &Plan, groups: &[&[Value]]) {
+        let has_value =
+            |key: &LocalKey, index: usize, field: &FieldPlan, value: &Value| match (value, field.dictionary()) {
+                _ if key.validity & (1 << index) == 0 => *value == Value::Null,
+                (Value::String(text), Some(dictionary)) => {
+                    dictionary.read().entries().get(key.values[index] as usize - 1) == text
+                }
+                (_, Some(_)) => false,
+                // A whole decimal is parsed as an integer.
+                (_, None) => {
+                    let number = to_value(key.values[index], field.property_type);
+                    number == *value || (number.to_amount().is_some() && number.to_amount() == value.to_amount())
+                }
+            };
+        let is_group = |key: &LocalKey, values: &[Value]| {
+            plan.breakdown
+                .iter()
+                .zip(values)
+                .enumerate()
+                .all(|(index, (field, value))| has_value(key, index, field, value))
+        };
+        self.groups.retain(|key, _| groups.iter().any(|values| is_group(key, values)));
+    }
+
     /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
     pub fn into_partial(self, plan: &Plan) -> Partial {
         let groups = self.groups.into_iter().map(|(key, counters)| (encode_keys(plan, &[key]), counters));

@@ -70,6 +70,11 @@ impl RowKey {
 }
 
 impl Sample {
+    /// Returns the groups of the selected rows, unless they can have any group.
+    pub fn list_groups(&self) -> Option<Vec<&[Value]>> {
+        self.rows.as_ref()?.iter().map(|selector| selector.group.as_deref()).collect()
+    }
+
     /// Returns whether the number is above zero in `result`, the analysis of some set of users.
     ///
     /// It reads the JSON form of the result, so that it applies to every analysis in the terms that clients see.
