@@ -1,4 +1,4 @@
-//! Runs the examples of `docs/queries.md`: one CSV block, then pairs of JSON blocks with a query and its result.
+//! Runs the examples of the query documentation: one CSV block, then pairs of JSON blocks with a query and its result.
 
 use anyhow::{Context, Result};
 use userseq_formats::Format;
@@ -8,7 +8,8 @@ use userseq_testkit::cases::create_schema;
 
 use crate::dataset::{ClusterDataset, get_shared_cluster};
 
-const PAGE: &str = include_str!("../../../../docs/queries.md");
+const PAGE: &str =
+    concat!(include_str!("../../../../docs/queries.md"), include_str!("../../../../docs/user-lookups.md"));
 
 fn list_code_blocks(language: &str) -> Vec<&'static str> {
     PAGE.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix(language)).map(str::trim_start).collect()

@@ -44,20 +44,12 @@ function describeReach(row) {
 }
 
 function createHistogram(report, rows, labels) {
-  const createColumn = (row, count, index) => {
-    const target = { title: `Frequency ${labels[index]}`, count, rows: [row], cell: `/users/${index}` };
-    const lines = [
-      ["Users", formatNumber(count)],
-      ["Of the reach", formatPercentage(count / row.reach)],
-    ];
-    return {
-      title: target.title,
-      value: count,
-      caption: formatCompact(count),
-      lines,
-      onSelect: report.createSampleAction(target),
-    };
-  };
+  const createColumn = (row, count, index) =>
+    report.createHistogramColumn(
+      { title: `Frequency ${labels[index]}`, count, rows: [row], cell: `/users/${index}` },
+      "Of the reach",
+      row.reach,
+    );
   const series = rows.map((row) => ({
     name: formatGroup(row.group),
     columns: row.users.map((count, index) => createColumn(row, count, index)),

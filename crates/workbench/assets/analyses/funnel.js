@@ -116,17 +116,7 @@ function createDurationChart(report) {
       rows: [row],
       cell: `/time_to_convert/buckets/${index}/users`,
     };
-    const lines = [
-      ["Users", formatNumber(count)],
-      ["Of those who converted", formatPercentage(count / row.users.at(-1))],
-    ];
-    return {
-      title: target.title,
-      value: count,
-      caption: formatCompact(count),
-      lines,
-      onSelect: report.createSampleAction(target),
-    };
+    return report.createHistogramColumn(target, "Of those who converted", row.users.at(-1));
   };
   const series = rows.map((row) => ({
     name: formatGroup(row.group),

@@ -5,7 +5,15 @@ import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
 import { createSegments } from "../controls/widgets.js";
 import { addPeriods, formatPeriod, getLocalTime, listPeriods } from "../lib/dates.js";
-import { formatGroup, formatIdentifier, formatNumber, formatValue, toList } from "../lib/format.js";
+import {
+  formatCompact,
+  formatGroup,
+  formatIdentifier,
+  formatNumber,
+  formatPercentage,
+  formatValue,
+  toList,
+} from "../lib/format.js";
 import { openSample } from "../users/sample.js";
 
 const MAX_CHARTED_PERIODS = 1000;
@@ -52,6 +60,16 @@ export class Report {
   /** A number that lists its users when clicked; `target` is as for `createSampleAction`. */
   createSampleLink(target) {
     return createNumberLink(formatNumber(target.count), this.createSampleAction(target));
+  }
+
+  /** A column of `createColumnChart` for a count of users, whose tooltip shows its share of `total`. */
+  createHistogramColumn(target, shareLabel, total) {
+    const { title, count } = target;
+    const lines = [
+      ["Users", formatNumber(count)],
+      [shareLabel, formatPercentage(count / total)],
+    ];
+    return { title, value: count, caption: formatCompact(count), lines, onSelect: this.createSampleAction(target) };
   }
 
   describeRow({ group = [], period, cohort }) {
