@@ -101,7 +101,7 @@ function createCondition(form, matcher, condition, index) {
 }
 
 /** `badge` precedes the event types, `actions` follow them, and `rows` come after the conditions. */
-export function createMatcherEditor(form, matcher, { badge, actions, rows } = {}) {
+function createMatcherEditor(form, matcher, { badge, actions, rows } = {}) {
   const addButton = createIconButton("filter", "Add condition", () => addCondition(form, matcher, addButton));
   return html.div(
     { class: "matcher" },

@@ -5,7 +5,7 @@ import { parseJson } from "./json.js";
 const TOKEN_KEY = "userseq.token";
 
 /** An error response, or with the code `unreachable` the lack of a response. */
-export class ApiError extends Error {
+class ApiError extends Error {
   constructor(code, message) {
     super(message);
     this.code = code;
