@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use userseq_model::Timestamp;
+
 use super::filter::RowTest;
 use super::source::Source;
 use super::{Piece, User};
@@ -17,12 +19,17 @@ pub(crate) struct KeySplit {
 }
 
 impl KeySplit {
-    /// Indexes the events of `selections` whose key is accepted by `is_needed`.
-    pub fn index_user(&mut self, user: User, selections: Range<usize>, is_needed: impl Fn(i64) -> bool) {
+    /// Indexes the events of `selections`, each given by its index and a range of times, whose key is accepted by `is_needed`.
+    pub fn index_user(
+        &mut self,
+        user: User,
+        selections: impl Iterator<Item = (usize, Range<Timestamp>)>,
+        is_needed: impl Fn(i64) -> bool,
+    ) {
         self.entries.clear();
-        for selection_index in selections {
+        for (selection_index, times) in selections {
             for (piece, piece_index) in user.get_series(selection_index).pieces.iter().zip(0..) {
-                piece.for_each_chunk(piece.rows(), |chunk| {
+                piece.for_each_chunk(piece.find_rows(&times), |chunk| {
                     let keyed_rows =
                         chunk.iter_rows().filter_map(|row| Some((piece.source.get_key().get(row)?, row as u32)));
                     let entries = keyed_rows.map(|(key, row)| (key, selection_index as u32, piece_index, row));

@@ -126,13 +126,15 @@ impl AttributionScanner {
         let Self { plan, tiers, conversions, key_split, models, .. } = self;
         let conversion_series = user.get_series(CONVERSION);
         let get_key = |conversion: &Conversion| conversion.event.resolve(conversion_series).get_key();
+        let (first, last) = (conversions[0], conversions[conversions.len() - 1]);
         conversions.sort_by_cached_key(get_key);
         let parts: Vec<(i64, &[Conversion])> = conversions
             .chunk_by(|left, right| get_key(left) == get_key(right))
             .filter_map(|part| Some((get_key(&part[0])?, part)))
             .collect();
-        let class_count: usize = tiers.iter().map(|tier| tier.lookbacks.len()).sum();
-        key_split.index_user(user, CONVERSION + 1..CONVERSION + 1 + class_count, |key| {
+        let lookbacks = tiers.iter().flat_map(|tier| &tier.lookbacks);
+        let times = lookbacks.map(|lookback| first.get_window(*lookback).start..last.time() + 1);
+        key_split.index_user(user, (CONVERSION + 1..).zip(times), |key| {
             parts.binary_search_by_key(&key, |part| part.0).is_ok()
         });
         for (key, conversions) in parts {
