@@ -13,9 +13,11 @@ powers of two.
   touch, a weight becomes an integer before any sum.
 - **Each sum carries its own reference time.** One epoch for all weights overflows or underflows. A prefix sum with
   subtraction cancels when old touches outweigh new ones. A two-stack sliding sum needs neither.
-- **128-bit accumulators.** Two 64-bit sums are twice as fast (0.55 against 1.14 ns per touch), but no fixed unit is both
-  fine enough for a bot's 1e-7 per touch and wide enough for prices in any currency. Not built.
-- **A polynomial `exp2` without fused multiply-add,** so that every instruction set rounds alike.
+- **128-bit accumulators, with a 64-bit fast path.** Two 64-bit sums are twice as fast (0.55 against 1.14 ns per touch),
+  but no fixed unit is both fine enough for a bot's 1e-7 per touch and wide enough for prices in any currency. So a
+  segment whose rate has 30 to 50 bits uses narrow sums, which move exactly into the wide ones before they can overflow.
+- **A polynomial `exp2` from operations that IEEE 754 defines exactly,** fused multiply-add included, so that every
+  instruction set rounds alike.
 
 ## Failures
 

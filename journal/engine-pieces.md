@@ -32,9 +32,24 @@ compilers on all cores throughout (load average 30 to 110), so each figure is in
 | Skip pieces by their time span; cache constant labels | `paths_after_click` | 171 | 147 |
 | One vector pass per group when there are at most ten | count by device | 283 | 135 |
 | Filter masks per 1,024 rows instead of per 64, and prefetching for user filters | count with user filters | 212 | 164 |
+| Count step 1 inside the held join; prefetch 2 KB ahead of a stream | `funnel_by_campaign` | 1,274 | 1,019 |
+| 64-bit sums for credit of ordinary size; weights in place of their timestamps | `attribution_time_decay` | 1,113 | 837 |
+| Prefetch the touches of the conversion four ahead | `attribution_last_touch` | 213 | 184 |
 
 The first row holds three changes that were not timed apart. The profile before them put a third of the time in the
 non-null filter and the row list that it forced.
+
+Changes that gained nothing:
+
+| attempt | result |
+|---|---|
+| Events and users in one 64-bit counter, with the user stamp in a second array | Reach went from 379 to 1,079 ms. The stand-alone loop swings between 1.2 and 3.7 ns with unrolling, which suggests mispredicted store forwarding on hot codes. |
+| Translating the codes of touches inside the credit loop | Within noise; kept, as it is no more code. |
+| One codegen unit; compiling the whole engine for x86-64-v3 | 2% and 4% in total, within noise. |
+| A prefetch margin that grows with the piece | Within noise on uniform timestamps; kept for bursty ones, where it was not timed alone. |
+
+Forcing AVX2 on the same processor cost about a fifth in total, most of it in time decay and retention, where 64-bit
+integers were converted to floats one by one. That conversion is now written so that AVX2 can vectorise it.
 
 ## The roofline of grouped queries
 

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use hashbrown::HashTable;
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 use userseq_model::{Timestamp, Value};
+use userseq_storage::PackedColumn;
 
 use super::plan::FieldPlan;
 use super::source::{FieldColumn, Source};
@@ -116,15 +117,33 @@ impl Grouper {
     /// Returns the group of each event of `chunk`.
     #[inline]
     pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {
-        if let Numbering::Direct { radixes } = &self.numbering
-            && let (&[group_count], [FieldColumn::Text { codes, ids }]) =
-                (&radixes[..], &chunk.source.fields[self.fields.clone()])
-        {
-            return Groups::from_codes(chunk.read_codes(codes, &mut self.groups), ids, group_count as usize);
+        if let Some((codes, ids)) = self.find_single_field(chunk.source) {
+            let group_count = self.group_count();
+            return Groups::from_codes(chunk.read_codes(codes, &mut self.groups), ids, group_count);
         }
         self.combine_fields(chunk);
         let group_count = self.group_count();
         Groups::new(self.groups.get_slice(chunk), group_count)
+    }
+
+    /// Returns the groups whose codes were read from `source` earlier.
+    #[inline]
+    pub fn restore_groups<'a>(&self, source: &'a Source, codes: &'a [u32]) -> Groups<'a> {
+        match self.find_single_field(source) {
+            Some((_, ids)) => Groups::from_codes(codes, ids, self.group_count()),
+            None => Groups::new(codes, self.group_count()),
+        }
+    }
+
+    /// Returns the codes and code map of the one text field whose id is the group, if there is one.
+    #[inline]
+    fn find_single_field<'a>(&self, source: &'a Source) -> Option<(&'a PackedColumn<'a>, &'a [u32])> {
+        match (&self.numbering, &source.fields[self.fields.clone()]) {
+            (Numbering::Direct { radixes }, [FieldColumn::Text { codes, ids }]) if radixes.len() == 1 => {
+                Some((codes, ids))
+            }
+            _ => None,
+        }
     }
 
     fn combine_fields(&mut self, chunk: &Chunk) {

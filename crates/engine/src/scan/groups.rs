@@ -42,7 +42,7 @@ impl<'a> Groups<'a> {
     }
 
     #[inline(always)]
-    fn for_each(self, mut visit: impl FnMut(usize)) {
+    pub fn for_each(self, mut visit: impl FnMut(usize)) {
         self.for_each_with(0..self.codes.len(), |group, _| visit(group));
     }
 
@@ -101,11 +101,9 @@ impl<'a> Groups<'a> {
         }
     }
 
+    /// Returns the untranslated codes, which [`Grouper::restore_groups`](super::Grouper::restore_groups) takes back.
     #[inline]
-    pub fn append_to(self, groups: &mut Vec<u32>) {
-        match self.code_map {
-            Some(code_map) => groups.extend(self.codes.iter().map(|code| code_map[*code as usize])),
-            None => groups.extend_from_slice(self.codes),
-        }
+    pub fn get_codes(self) -> &'a [u32] {
+        self.codes
     }
 }

@@ -13,7 +13,10 @@ use super::source::FieldColumn;
 use super::{Piece, Series};
 
 /// The rows to load on each side of the guessed result of a search.
-const SEARCH_MARGIN_ROWS: usize = 40;
+const MIN_SEARCH_MARGIN_ROWS: usize = 20;
+const MAX_SEARCH_MARGIN_ROWS: usize = 96;
+/// The guess is less exact in a longer piece.
+const ROWS_PER_MARGIN_ROW: usize = 64;
 /// The rows to load at the start of a stream. The processor's own prefetcher follows longer ones.
 const STREAM_ROWS: usize = 256;
 
@@ -24,7 +27,11 @@ impl Series<'_> {
         for piece in self.pieces {
             let (rows, row) = (piece.rows(), piece.guess_row(time));
             let is_at_end = row == rows.start || row == rows.end;
-            let margin = if is_at_end { 1 } else { SEARCH_MARGIN_ROWS };
+            let margin = if is_at_end {
+                1
+            } else {
+                (MIN_SEARCH_MARGIN_ROWS + rows.len() / ROWS_PER_MARGIN_ROW).min(MAX_SEARCH_MARGIN_ROWS)
+            };
             let rows = row.saturating_sub(margin).max(rows.start)..(row + margin).min(rows.end);
             if !is_at_end || !piece.is_unfiltered() {
                 prefetch_rows(&piece.source.timestamps, rows.clone());

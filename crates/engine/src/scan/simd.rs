@@ -15,6 +15,8 @@ const MAX_NARROW_WIDTH: u32 = 25;
 const MAX_WIDE_WIDTH: u32 = 57;
 /// With more periods of a month, floats could misplace a time that is next to a boundary.
 pub(crate) const MAX_EQUAL_PERIODS: usize = 128;
+/// Adding it to a float below 2^51 in magnitude leaves no fraction bits.
+pub(crate) const ROUNDING_OFFSET: f64 = (3u64 << 51) as f64;
 const STREAM_PREFETCH_BYTES: usize = 2048;
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -271,12 +273,20 @@ pub(crate) fn find_occupied_periods(timestamps: &[i64], start: i64, length: i64)
 pub(crate) fn build_period_finder(start: i64, length: i64) -> impl Fn(&i64) -> u32 {
     let frequency = 1.0 / length as f64;
     // The half keeps the quotient far enough from a whole number for the rounding of the product not to matter.
-    move |time| round_to_integer(((time - start) as f64 + 0.5) * frequency - 0.5) as u32
+    move |time| round_to_integer((to_float((time - start) as u64) + 0.5) * frequency - 0.5) as u32
 }
 
 /// Rounds a float below 2^51 in magnitude to the nearest integer, with operations that vectorise everywhere.
 #[inline(always)]
 pub(crate) fn round_to_integer(value: f64) -> i64 {
-    const OFFSET: f64 = (3u64 << 51) as f64;
-    (value + OFFSET).to_bits().wrapping_sub(OFFSET.to_bits()) as i64
+    (value + ROUNDING_OFFSET).to_bits().wrapping_sub(ROUNDING_OFFSET.to_bits()) as i64
+}
+
+/// Equals `value as f64`, which only AVX-512 can vectorise.
+#[inline(always)]
+pub(crate) fn to_float(value: u64) -> f64 {
+    const LOW_OFFSET: f64 = (1u64 << 52) as f64;
+    const HIGH_OFFSET: f64 = (1u128 << 84) as f64;
+    let high = f64::from_bits(value >> 32 | HIGH_OFFSET.to_bits()) - (HIGH_OFFSET + LOW_OFFSET);
+    high + f64::from_bits(value & u64::from(u32::MAX) | LOW_OFFSET.to_bits())
 }

@@ -5,6 +5,7 @@ use userseq_model::PropertyType;
 use super::super::grow_to;
 use super::credit::{FixedCredit, Rate, scale_rate};
 use crate::control::get_heap_bytes;
+use crate::scan::Groups;
 use crate::scan::simd::round_to_integer;
 
 /// A narrow rate must have this many bits, so that rounding stays far below the tolerance of a result.
@@ -15,7 +16,7 @@ const NARROW_CAPACITY: f64 = (1u64 << 62) as f64;
 /// The narrow sums take at least this many additions.
 const NARROW_BATCH_LEN: usize = 2048;
 
-/// Weighted credit of ordinary size is summed in 64 bits, which is three times faster than in 128. Whether a credit
+/// Weighted credit of ordinary size is summed in 64 bits, which is twice as fast as in 128. Whether a credit
 /// is narrow depends only on its rate, and narrow sums move exactly into the wide ones, so the total is the same
 /// whatever the order of the credits.
 #[derive(Clone)]
@@ -48,50 +49,51 @@ impl CreditTable {
         grow_to(&mut self.wide, group + 1)[group] += credit;
     }
 
-    /// Adds `credit` to each of `groups`, which are below `group_count`.
+    /// Adds `credit` to each of `groups`.
     #[inline]
-    pub fn add_equal(&mut self, groups: &[u32], group_count: usize, credit: FixedCredit) {
-        let credits = grow_to(&mut self.wide, group_count);
-        groups.iter().for_each(|group| credits[*group as usize] += credit);
+    pub fn add_equal(&mut self, groups: Groups, credit: FixedCredit) {
+        let credits = grow_to(&mut self.wide, groups.group_count);
+        groups.for_each(|group| credits[group] += credit);
     }
 
     /// Adds `rate` times its weight to each of `groups`. `weights` holds the bits of floats from 0 to 1.
     #[inline]
-    pub fn add_weighted(&mut self, groups: &[u32], group_count: usize, weights: &[i64], rate: Rate) {
+    pub fn add_weighted(&mut self, groups: Groups, weights: &[i64], rate: Rate) {
         let scaled = scale_rate(rate);
         let narrow_rate = [0, 1].map(|index| scaled[index] / (1u64 << self.dropped_bits[index]) as f64);
         if !narrow_rate.iter().all(|rate| *rate == 0.0 || (MIN_NARROW_RATE..MAX_NARROW_RATE).contains(&rate.abs())) {
-            return self.add_wide_weighted(groups, group_count, weights, scaled);
+            return self.add_wide_weighted(groups, weights, scaled);
         }
-        for (groups, weights) in groups.chunks(NARROW_BATCH_LEN).zip(weights.chunks(NARROW_BATCH_LEN)) {
-            let bound = narrow_rate[0].max(narrow_rate[1].abs()) * groups.len() as f64;
+        for (index, weights) in weights.chunks(NARROW_BATCH_LEN).enumerate() {
+            let groups = groups.slice(index * NARROW_BATCH_LEN..index * NARROW_BATCH_LEN + weights.len());
+            let bound = narrow_rate[0].max(narrow_rate[1].abs()) * weights.len() as f64;
             if self.narrow_bound + bound > NARROW_CAPACITY {
-                self.wide = (0..group_count).map(|group| self.get(group)).collect();
+                self.wide = (0..groups.group_count).map(|group| self.get(group)).collect();
                 self.narrow.fill([0; 2]);
                 self.narrow_bound = 0.0;
             }
             self.narrow_bound += bound;
-            let sums = grow_to(&mut self.narrow, group_count);
-            for (group, weight) in groups.iter().zip(weights) {
-                let sum = &mut sums[*group as usize];
+            let sums = grow_to(&mut self.narrow, groups.group_count);
+            groups.for_each_with(weights, |group, weight| {
+                let sum = &mut sums[group];
                 *sum = [0, 1]
                     .map(|index| sum[index] + round_to_integer(narrow_rate[index] * f64::from_bits(*weight as u64)));
-            }
+            });
         }
     }
 
-    fn add_wide_weighted(&mut self, groups: &[u32], group_count: usize, weights: &[i64], scaled_rate: Rate) {
+    fn add_wide_weighted(&mut self, groups: Groups, weights: &[i64], scaled_rate: Rate) {
         // Converting a float to 128 bits is slow. A 64-bit conversion and a shift do the same.
         let shifts =
             scaled_rate.map(|rate| ((rate.abs() / MAX_NARROW_RATE) as u128).checked_ilog2().map_or(0, |bits| bits + 1));
         let mantissas = [0, 1].map(|index| scaled_rate[index] / (1u128 << shifts[index]) as f64);
-        let credits = grow_to(&mut self.wide, group_count);
-        for (group, weight) in groups.iter().zip(weights) {
+        let credits = grow_to(&mut self.wide, groups.group_count);
+        groups.for_each_with(weights, |group, weight| {
             let counters = [0, 1].map(|index| {
                 i128::from(round_to_integer(mantissas[index] * f64::from_bits(*weight as u64))) << shifts[index]
             });
-            credits[*group as usize] += FixedCredit::from_counters(&counters);
-        }
+            credits[group] += FixedCredit::from_counters(&counters);
+        });
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -6,16 +6,17 @@ use userseq_model::Timestamp;
 
 use super::credit::Rate;
 use crate::control::get_heap_bytes;
-use crate::scan::simd::round_to_integer;
+use crate::scan::simd::{ROUNDING_OFFSET, to_float};
 
 /// Smaller weights are indistinguishable from 0 in any result.
 const MIN_EXPONENT: f64 = -1000.0;
-/// `ln(2)^n / n!`, highest degree first. On [-0.5, 0.5] the relative error is below 3e-13.
-const EXP2_COEFFICIENTS: [f64; 11] = {
-    let mut coefficients = [1.0; 11];
+const EXP2_DEGREE: usize = 9;
+/// `ln(2)^n / n!`, by degree. On [-0.5, 0.5] the relative error is below 1e-11.
+const EXP2_COEFFICIENTS: [f64; EXP2_DEGREE + 1] = {
+    let mut coefficients = [1.0; EXP2_DEGREE + 1];
     let mut degree = 1;
-    while degree <= 10 {
-        coefficients[10 - degree] = coefficients[11 - degree] * std::f64::consts::LN_2 / degree as f64;
+    while degree <= EXP2_DEGREE {
+        coefficients[degree] = coefficients[degree - 1] * std::f64::consts::LN_2 / degree as f64;
         degree += 1;
     }
     coefficients
@@ -25,11 +26,13 @@ const EXP2_COEFFICIENTS: [f64; 11] = {
 #[inline(always)]
 fn exp2(exponent: f64) -> f64 {
     let exponent = if exponent > MIN_EXPONENT { exponent } else { MIN_EXPONENT };
-    let whole = round_to_integer(exponent);
-    let fraction = exponent - whole as f64;
+    // The low bits of the sum hold the nearest whole number.
+    let rounded = exponent + ROUNDING_OFFSET;
+    let fraction = exponent - (rounded - ROUNDING_OFFSET);
+    let coefficients = EXP2_COEFFICIENTS[..EXP2_DEGREE].iter();
     let power =
-        EXP2_COEFFICIENTS[1..].iter().fold(EXP2_COEFFICIENTS[0], |sum, coefficient| sum * fraction + coefficient);
-    f64::from_bits(power.to_bits().wrapping_add((whole as u64) << 52))
+        coefficients.rfold(EXP2_COEFFICIENTS[EXP2_DEGREE], |sum, coefficient| sum.mul_add(fraction, *coefficient));
+    f64::from_bits(power.to_bits().wrapping_add(rounded.to_bits() << 52))
 }
 
 /// How fast weights fall with age.
@@ -56,7 +59,7 @@ impl Decay {
     /// Returns the weight of a non-negative `age`.
     #[inline(always)]
     pub fn get_weight(self, age: i64) -> f64 {
-        exp2(age as f64 * -self.halvings_per_micro)
+        exp2(to_float(age as u64) * -self.halvings_per_micro)
     }
 
     /// Returns the sum, as it weighs at the later of the two times. `None` is an empty sum.
@@ -126,7 +129,7 @@ mod tests {
     #[test]
     fn exp2_is_accurate_and_exact_at_whole_numbers() {
         for exponent in (0..100_000).map(|step| f64::from(step) * -0.00997) {
-            assert!((exp2(exponent) / exponent.exp2() - 1.0).abs() < 1e-12, "{exponent}");
+            assert!((exp2(exponent) / exponent.exp2() - 1.0).abs() < 1e-11, "{exponent}");
         }
         assert_eq!([0.0, -0.0, -3.0].map(exp2), [1.0, 1.0, 0.125]);
         assert!(exp2(-1e18) > 0.0);

@@ -31,8 +31,8 @@ use crate::scan::{
 };
 
 const CONVERSION: usize = 0;
-/// The most conversions of one piece whose touches are prefetched.
-const PREFETCHED_CONVERSION_COUNT: usize = 8;
+/// How many conversions ahead touches are prefetched.
+const PREFETCHED_CONVERSION_COUNT: usize = 4;
 
 /// Selects the conversions, then the classes of each [`Tier`].
 pub(crate) fn describe_reads(query: &Query, attribution: &Attribution) -> Reads {
@@ -180,14 +180,11 @@ impl Models {
         let mut attributed = FixedCredit::default();
         for (model, table) in tables {
             attributed = match model {
-                AttributionModel::FirstTouch => credit_one_touch(batch, Batch::find_first_touch, |touch, credit| {
-                    table.add(grouper.get_group(touch), credit)
-                }),
-                AttributionModel::LastTouch => credit_one_touch(batch, Batch::find_last_touch, |touch, credit| {
-                    table.add(grouper.get_group(touch), credit)
-                }),
+                AttributionModel::FirstTouch | AttributionModel::LastTouch => {
+                    credit_one_touch(batch, *model, |touch, credit| table.add(grouper.get_group(touch), credit))
+                }
                 // Its shares are known only once all journeys are counted.
-                AttributionModel::Markov => credit_one_touch(batch, Batch::find_last_touch, |_, _| ()),
+                AttributionModel::Markov => credit_one_touch(batch, AttributionModel::LastTouch, |_, _| ()),
                 AttributionModel::Shapley => shapley.share_credit(batch, grouper, table),
                 _ => shares.share_credit(*model, batch, grouper, table),
             };
@@ -196,16 +193,24 @@ impl Models {
     }
 }
 
-/// Gives each conversion to the touch that `find_touch` picks, and returns the credit given.
+/// Gives each conversion to its first or last touch, as `model` says, and returns the credit given.
 #[inline]
-fn credit_one_touch<'a>(
-    batch: Batch<'a>,
-    find_touch: impl Fn(Batch<'a>, &Conversion) -> Option<EventRef<'a>>,
+fn credit_one_touch(
+    batch: Batch,
+    model: AttributionModel,
     mut add_credit: impl FnMut(&EventRef, FixedCredit),
 ) -> FixedCredit {
     let mut attributed = FixedCredit::default();
-    for conversion in batch.conversions {
-        if let Some(touch) = find_touch(batch, conversion) {
+    for (index, conversion) in batch.conversions.iter().enumerate() {
+        if let Some(later) = batch.conversions.get(index + PREFETCHED_CONVERSION_COUNT) {
+            batch.prefetch_touch(model, later.time());
+        }
+        let touch = if model == AttributionModel::FirstTouch {
+            batch.find_first_touch(conversion)
+        } else {
+            batch.find_last_touch(conversion)
+        };
+        if let Some(touch) = touch {
             add_credit(&touch, FixedCredit::whole(conversion.value));
             attributed += FixedCredit::whole(conversion.value);
         }
@@ -229,15 +234,7 @@ impl Scanner for AttributionScanner {
             }
             let times = piece.rows().take(PREFETCHED_CONVERSION_COUNT).map(|row| piece.get_event(row).time);
             for time in times.filter(|time| range.contains(time)) {
-                for (series, lookback) in batch.iter_classes() {
-                    for (model, _) in &self.models.tables {
-                        series.prefetch_search(if *model == AttributionModel::FirstTouch {
-                            time - lookback
-                        } else {
-                            time
-                        });
-                    }
-                }
+                self.models.tables.iter().for_each(|(model, _)| batch.prefetch_touch(*model, time));
             }
         }
     }

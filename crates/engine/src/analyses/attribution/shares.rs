@@ -14,7 +14,7 @@ use super::credit::{FixedCredit, Rate};
 use super::credit_table::CreditTable;
 use super::decay::{Decay, SlidingSum, Weighted};
 use super::tier::{Batch, Conversion};
-use super::touches::{ClassTouches, Segment, Span};
+use super::touches::{ClassTouches, Segment};
 use crate::control::get_heap_bytes;
 use crate::scan::Grouper;
 
@@ -96,15 +96,19 @@ impl Shares {
         }
         for class_index in 0..batch.tier.lookbacks.len() {
             self.sum_earlier_rates(decay.unwrap_or(Decay::NONE), class_index);
-            self.credit_tied_touches(class_index, batch, grouper, table);
-            let ClassTouches { spans, groups, times_or_weights: weights, .. } = &self.classes[class_index];
-            for Span { segment, touches } in spans {
-                let (groups, (served, rate)) = (&groups[touches.clone()], self.segment_rates[*segment].clone());
+            self.sum_tied_credits(class_index, batch, grouper, table);
+            let (class, series) = (&self.classes[class_index], batch.get_touches(class_index..class_index + 1));
+            for span in &class.spans {
+                let (groups, (served, rate)) =
+                    (class.get_groups(span, series, grouper), self.segment_rates[span.segment].clone());
                 match decay {
-                    Some(_) => table.add_weighted(groups, grouper.group_count(), &weights[touches.clone()], rate),
-                    None => {
-                        table.add_equal(groups, grouper.group_count(), join_rate(&self.fixed_rate_sums, served, rate))
-                    }
+                    Some(_) => table.add_weighted(groups, &class.times_or_weights[span.touches.clone()], rate),
+                    None => table.add_equal(groups, join_rate(&self.fixed_rate_sums, served, rate)),
+                }
+                if let Some(credit) =
+                    self.tied_credits.get(span.segment).filter(|credit| **credit != FixedCredit::default())
+                {
+                    table.add_equal(groups, *credit);
                 }
             }
         }
@@ -185,16 +189,10 @@ impl Shares {
         self.segment_rates.splice(.., rates);
     }
 
-    /// Credits the touches at each conversion's own time, which all weigh 1. Fixed point lets the share of a
-    /// conversion that is among them be taken back exactly.
-    fn credit_tied_touches(
-        &mut self,
-        class_index: usize,
-        batch: Batch,
-        grouper: &mut Grouper,
-        table: &mut CreditTable,
-    ) {
-        let ClassTouches { segments, spans, groups, .. } = &self.classes[class_index];
+    /// Sets `tied_credits` for the touches at each conversion's own time, which all weigh 1. Fixed point lets the
+    /// share of a conversion that is among them be taken back exactly.
+    fn sum_tied_credits(&mut self, class_index: usize, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) {
+        let segments = &self.classes[class_index].segments;
         self.tied_credits.clear();
         for (index, conversion) in batch.conversions.iter().enumerate() {
             let tied = self.find_tied_touches(class_index, batch, index);
@@ -203,11 +201,6 @@ impl Shares {
             grow_to(&mut self.tied_credits, segment + 1)[segment] += credit;
             if touch_count < segments[segment].touch_count {
                 table.add(grouper.get_group(&batch.get_event(conversion)), -credit);
-            }
-        }
-        for Span { segment, touches } in spans.iter().take_while(|_| !self.tied_credits.is_empty()) {
-            if let Some(credit) = self.tied_credits.get(*segment).filter(|credit| **credit != FixedCredit::default()) {
-                table.add_equal(&groups[touches.clone()], grouper.group_count(), *credit);
             }
         }
     }

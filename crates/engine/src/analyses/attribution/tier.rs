@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
-use userseq_model::query::{Attribution, Touch};
+use userseq_model::query::{Attribution, AttributionModel, Touch};
 
 use super::CONVERSION;
 use crate::scan::{EventRef, ListedEvent, Series, User};
@@ -93,6 +93,14 @@ impl<'a> Batch<'a> {
             .iter()
             .enumerate()
             .map(move |(class, lookback)| (self.get_touches(class..class + 1), *lookback))
+    }
+
+    /// Prepares for finding the first or last touch, as `model` says, of a conversion at `time`.
+    #[inline]
+    pub fn prefetch_touch(self, model: AttributionModel, time: Timestamp) {
+        for (series, lookback) in self.iter_classes() {
+            series.prefetch_search(if model == AttributionModel::FirstTouch { time - lookback } else { time });
+        }
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use userseq_model::Timestamp;
 use super::decay::Decay;
 use super::tier::Conversion;
 use crate::control::get_heap_bytes;
-use crate::scan::{ChunkBuffer, Grouper, Piece, Series, SortedRuns, simd};
+use crate::scan::{ChunkBuffer, Grouper, Groups, Piece, Series, SortedRuns, simd};
 
 /// Weights are summed as integers with this many fraction bits.
 const WEIGHT_BITS: u32 = 50;
@@ -39,6 +39,7 @@ impl Segment {
 /// Consecutive touches of one piece in one segment.
 #[derive(Clone)]
 pub(super) struct Span {
+    piece_index: usize,
     pub segment: usize,
     pub touches: Range<usize>,
 }
@@ -59,8 +60,8 @@ pub(super) struct ClassTouches {
     /// Per conversion.
     pub windows: Vec<Window>,
     pub spans: Vec<Span>,
-    /// Per touch.
-    pub groups: Vec<u32>,
+    /// Per touch: the code of its group.
+    codes: Vec<u32>,
     /// Per touch: its time, which [`Self::compute_weights`] replaces by the bits of its weight.
     pub times_or_weights: Vec<i64>,
     boundary_runs: SortedRuns<Timestamp>,
@@ -78,13 +79,19 @@ impl ClassTouches {
         self.segments
             .splice(.., self.boundaries.iter().map(|time| Segment { touch_count: 0, last_time: *time, weight_sum: 0 }));
         self.spans.clear();
-        self.groups.clear();
+        self.codes.clear();
         self.times_or_weights.clear();
-        self.groups.reserve(series.count_rows());
+        self.codes.reserve(series.count_rows());
         self.times_or_weights.reserve(series.count_rows() + WEIGHT_LANES);
-        series.pieces.iter().for_each(|piece| self.read_piece(piece, grouper));
+        series.pieces.iter().enumerate().for_each(|(index, piece)| self.read_piece(index, piece, grouper));
         self.drop_empty_segments();
         self.find_windows(conversions, lookback);
+    }
+
+    /// Returns the groups of the touches of `span`, given the `series` that was read.
+    #[inline]
+    pub fn get_groups<'a>(&'a self, span: &Span, series: Series<'a>, grouper: &Grouper) -> Groups<'a> {
+        grouper.restore_groups(series.pieces[span.piece_index].source, &self.codes[span.touches.clone()])
     }
 
     fn find_boundaries(&mut self, conversions: &[Conversion], lookback: i64) {
@@ -106,14 +113,14 @@ impl ClassTouches {
         }
     }
 
-    fn read_piece(&mut self, piece: &Piece, grouper: &mut Grouper) {
+    fn read_piece(&mut self, piece_index: usize, piece: &Piece, grouper: &mut Grouper) {
         let mut index = self.times_or_weights.len();
         let covered_times =
             &self.covered_times[self.covered_times.partition_point(|times| times.end <= piece.first_time)..];
         for times in covered_times.iter().take_while(|times| times.start <= piece.last_time) {
             piece.for_each_chunk(piece.find_rows(times), |chunk| {
                 self.times_or_weights.extend_from_slice(chunk.read_timestamps(&mut self.chunk_times));
-                grouper.read_groups(chunk).append_to(&mut self.groups);
+                self.codes.extend_from_slice(grouper.read_groups(chunk).get_codes());
             });
         }
         let mut segment = self.boundaries.partition_point(|time| *time <= piece.first_time).saturating_sub(1);
@@ -123,7 +130,7 @@ impl ClassTouches {
             let Segment { touch_count, last_time, .. } = &mut self.segments[segment];
             *touch_count += end - index;
             *last_time = self.times_or_weights[end - 1].max(*last_time);
-            self.spans.push(Span { segment, touches: index..end });
+            self.spans.push(Span { piece_index, segment, touches: index..end });
             index = end;
         }
     }
@@ -162,7 +169,7 @@ impl ClassTouches {
         simd::vectorize(
             #[inline(always)]
             || {
-                for Span { segment, touches } in spans.iter() {
+                for Span { segment, touches, .. } in spans.iter() {
                     let Segment { last_time, weight_sum, .. } = &mut segments[*segment];
                     for start in touches.clone().step_by(WEIGHTS_PER_SUM) {
                         let len = WEIGHTS_PER_SUM.min(touches.end - start);
@@ -178,7 +185,7 @@ impl ClassTouches {
         get_heap_bytes(&self.segments)
             + get_heap_bytes(&self.windows)
             + get_heap_bytes(&self.spans)
-            + get_heap_bytes(&self.groups)
+            + get_heap_bytes(&self.codes)
             + get_heap_bytes(&self.times_or_weights)
             + get_heap_bytes(&self.boundaries)
             + get_heap_bytes(&self.segment_ranks)
