@@ -56,13 +56,17 @@ impl Session {
         Ok(())
     }
 
-    /// With no write in flight, checks that the watermark of every node passes the present, so that its answer covers
-    /// every acknowledged write, and that an export holds exactly the expected events.
-    pub async fn audit_dataset(&self, dataset_index: usize) -> Result<()> {
-        let idle_since = get_wall_time();
+    /// With no write in flight, checks that the watermark of every node passes the present, so that its answers cover
+    /// every acknowledged write.
+    pub async fn audit_nodes(&self) -> Result<()> {
         for node in self.list_nodes() {
-            self.wait_for_response(dataset_index, &node, |response| response.watermark > idle_since).await?;
+            self.wait_until_current(&node).await?;
         }
+        Ok(())
+    }
+
+    /// Checks that an export holds exactly the expected events.
+    pub async fn audit_export(&self, dataset_index: usize) -> Result<()> {
         let dataset = &self.datasets[dataset_index];
         let (snapshot, bytes) =
             self.retry_request(Operation::Export, |client| download_export(client, &dataset.name)).await?;

@@ -1,6 +1,6 @@
 //! Checks the guarantees from the outside, on real processes.
 //!
-//! A [`Workload`] sends live batches, bulk loads, compactions and random queries to every node, and records every
+//! A [`Workload`] sends live batches, bulk loads, deletions, compactions and random queries to every node, and records every
 //! request and reply. Meanwhile [`check_local_cluster`], or anything else, makes nodes fail. The [`Report`] compares each answer
 //! with the reference over exactly its snapshot, and says how long each fault interrupted writes and queries.
 

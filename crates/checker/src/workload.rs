@@ -32,7 +32,7 @@ pub struct WorkloadOptions {
     /// The most rows of a live batch. A slice of a bulk load has up to ten times as many.
     #[arg(long, default_value_t = 40)]
     pub max_batch_rows: usize,
-    /// Bulk loads per second. About half are followed by a compaction.
+    /// Bulk loads and deletions per second. About half of the loads are followed by a compaction.
     #[arg(long, default_value_t = 0.3)]
     pub load_rate: f64,
     /// Queries per second.
@@ -115,8 +115,9 @@ impl Workload {
             Ok(())
         };
         let outcome = self.wait_for("every write is acknowledged", join_loops).and_then(|()| {
+            self.wait_for("every node shows every write", self.session.audit_nodes())?;
             (0..self.session.datasets.len())
-                .try_for_each(|index| self.wait_for("the final audit ends", self.session.audit_dataset(index)))
+                .try_for_each(|index| self.wait_for("the export is checked", self.session.audit_export(index)))
         });
         outcome.unwrap_or_else(|error| self.session.report_violation(format!("{error:#}")));
         drop(self.runtime);
@@ -141,6 +142,9 @@ async fn create_datasets(session: &Session) -> Result<()> {
 
 async fn run_random_load(session: Arc<Session>) -> Result<()> {
     let (dataset_index, mut random) = (session.pick_dataset(), session.fork_random());
+    if random.random_bool(0.15) {
+        return session.delete_events(dataset_index).await;
+    }
     if random.random_bool(0.15) {
         return session.abort_bulk_load(dataset_index).await;
     }

@@ -1,12 +1,12 @@
-//! Live batches and bulk loads, with the retries, lost replies and abandoned attempts of real clients.
+//! Live batches, bulk loads and deletions, with the retries, lost replies and abandoned attempts of real clients.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use rand::Rng;
 use userseq_client::wire::{Commit, FinishedPart, SliceAddress};
-use userseq_client::{Client, generate_idempotency_key};
+use userseq_client::{Client, ClientOptions, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
 use userseq_model::{EventBatch, Timestamp};
 use userseq_testkit::CommitKind;
@@ -110,6 +110,21 @@ impl Session {
         let (load_id, batches) = self.stage_load(dataset_index).await?;
         self.record_write(dataset_index, CommitKind::Bulk, batches, get_wall_time());
         self.retry_request(Operation::BulkLoad, |client| async move { client.abort_load(name, load_id).await }).await
+    }
+
+    /// Erases some users or expires old events, through a client that fails over and retries by itself.
+    pub async fn delete_events(&self, dataset_index: usize) -> Result<()> {
+        let dataset = &self.datasets[dataset_index];
+        let filter = dataset.domain.generate_deletion(&mut self.fork_random());
+        let urls: Vec<String> = self.list_nodes().into_iter().map(|node| node.url).collect();
+        let options = ClientOptions { token: self.options.token.clone(), retry_timeout: Duration::from_secs(3_600) };
+        let index = self.record_write(dataset_index, CommitKind::Deletion(filter.clone()), Vec::new(), get_wall_time());
+        let commit = Client::new(&urls, &options)?.delete_events(&dataset.name, &filter).await;
+        self.record_acknowledgement(
+            index,
+            Commit { sequence: commit.context("a deletion failed")?.sequence, event_count: 0 },
+        );
+        Ok(())
     }
 
     /// Stages the parts of a new load, last part first. Returns its id and its rows in input order.
