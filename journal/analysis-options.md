@@ -18,8 +18,8 @@ it in turn, so each option has three implementations:
 
 The two Shapley computations outside the exhaustive search use the same idea, so only the coalitions check it.
 
-The reference equals the exhaustive search on 60,000 scenarios. The engine equals the reference on 20,000 tiny, 12,000
-short, 1,500 tied, 800 long, 300 wide, 100 bot and 25 crowd scenarios of about 13 queries each, and on 150 seeds of samples.
+The reference equals the exhaustive search on 60,000 scenarios. The engine equals the reference on 20,000 tiny, 30,000
+short, 1,500 tied, 3,000 long, 300 wide, 300 bot and 25 crowd scenarios of about 13 queries each, and on 150 seeds of samples.
 The random queries take an attribution `interval` only when the data spans at most 400 days.
 
 ## Differences found
@@ -31,7 +31,10 @@ The random queries take an attribution `interval` only when the data spans at mo
    kept −51. The default weights hide this, as an end then gets more than it gives back. Summing all rates in fixed point
    was rejected on paper: 2^−48 of truncation per conversion is 3.5·10⁻⁸ of a value of 1 shared among 10⁷ touches. Each
    rate is now split into a fixed-point part, which cancels exactly, and a float remainder.
-3. **Samples of `markov` rows** had no meaning, because its credit is no sum over users. They are refused.
+3. **A tiny `time_decay` weight lost the digits of a large value** (long seed 618, once the scenarios had changed). Credit
+   was rounded to 50 bits of what the weight 1 would get, so 2^63 times 2^−35 was off by 1. Such weights now take the slow
+   conversion to 128 bits; ordinary values never reach it.
+4. **Samples of `markov` rows** had no meaning, because its credit is no sum over users. They are refused.
 
 ## Two quadratic cases, which no ordinary query showed
 

@@ -30,6 +30,7 @@ macro_rules! define_case_tests {
             adjacent_steps_allow_no_event_between any_order_needs_distinct_events the_earliest_chain_gives_the_time
             rolling_periods_start_at_the_start_event a_path_stops_at_its_end_or_an_idle_gap
             a_higher_priority_hides_other_touches a_touch_must_share_the_match_property
+            a_tiny_weight_keeps_the_precision_of_a_large_value
             a_zero_position_weight_gives_no_credit credit_falls_in_the_period_of_the_conversion
             shapley_ignores_repeated_groups markov_shares_follow_the_removal_effects markov_refuses_too_many_groups
             frequency_stops_at_the_conversion);

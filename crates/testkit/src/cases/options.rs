@@ -110,6 +110,13 @@ pub fn a_zero_position_weight_gives_no_credit(dataset: &mut dyn TestDataset) -> 
     expect_credit(dataset, query, &[("b", 1.0, 4_500_000_000_000.75), ("c", 1.0, 4_500_000_000_000.75)])
 }
 
+/// A touch that is 40 half-lives older than the other gets 9·10¹² / (2⁴⁰ + 1).
+pub fn a_tiny_weight_keeps_the_precision_of_a_large_value(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(a)@0 C(b)@40 P$9000000000000@41"])?;
+    let query = set_field(create_attribution("time_decay", json!({"event": "click"})), "half_life", "1s".into());
+    expect_credit(dataset, query, &[("b", 1.0, 9e12 - 8.185452316), ("a", 0.0, 8.185452316)])
+}
+
 /// One click serves purchases on two dates.
 pub fn credit_falls_in_the_period_of_the_conversion(dataset: &mut dyn TestDataset) -> Result<()> {
     load_users(dataset, &["C(x)@0 P$10@86399 P$20@86400"])?;

@@ -12,6 +12,8 @@ use crate::scan::simd::round_to_integer;
 const MIN_NARROW_RATE: f64 = (1u64 << 30) as f64;
 /// The limit of [`round_to_integer`].
 const MAX_NARROW_RATE: f64 = (1u64 << 50) as f64;
+/// A smaller weight would leave too few bits of a large value that is rounded and then shifted.
+const MIN_SHIFTED_WEIGHT: f64 = 1.0 / (1 << 16) as f64;
 const NARROW_CAPACITY: f64 = (1u64 << 62) as f64;
 /// The narrow sums take at least this many additions.
 const NARROW_BATCH_LEN: usize = 2048;
@@ -89,9 +91,12 @@ impl CreditTable {
         let mantissas = [0, 1].map(|index| scaled_rate[index] / (1u128 << shifts[index]) as f64);
         let credits = grow_to(&mut self.wide, groups.group_count);
         groups.for_each_with(weights, |group, weight| {
-            let counters = [0, 1].map(|index| {
-                i128::from(round_to_integer(mantissas[index] * f64::from_bits(*weight as u64))) << shifts[index]
-            });
+            let weight = f64::from_bits(*weight as u64);
+            let mut counters =
+                [0, 1].map(|index| i128::from(round_to_integer(mantissas[index] * weight)) << shifts[index]);
+            if shifts[1] > self.dropped_bits[1] && weight < MIN_SHIFTED_WEIGHT {
+                counters[1] = (scaled_rate[1] * weight) as i128;
+            }
             credits[group] += FixedCredit::from_counters(&counters);
         });
     }
