@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
 
 use crate::ClientError;
-use crate::connection::{Connection, Json, Route, parse_header};
+use crate::connection::{Connection, Json, Route};
 use crate::wire::{
     ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
-    InitRequest, InitResponse, Load, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery, SNAPSHOT_HEADER,
-    SliceAddress, SnapshotStatus, StagedSlice,
+    InitRequest, InitResponse, Load, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery, SliceAddress,
+    SnapshotStatus, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -42,7 +42,7 @@ pub fn generate_idempotency_key() -> String {
 /// A client of one cluster. Clones share their connections. Dropping the future of a query cancels the query.
 #[derive(Clone)]
 pub struct Client {
-    connection: Arc<Connection>,
+    pub(crate) connection: Arc<Connection>,
 }
 
 impl Client {
@@ -185,17 +185,6 @@ impl Client {
         self.execute((Method::DELETE, &["datasets", dataset, "loads", &load_id.to_string()]), identity).await
     }
 
-    /// Starts to download `snapshot`, or the newest one, as a Parquet file.
-    pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export> {
-        let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]);
-        let response = self.connection.send((Method::GET, &["datasets", dataset, "export"]), customize).await?;
-        let snapshot = parse_header(&response, SNAPSHOT_HEADER).ok_or_else(|| ClientError::InvalidResponse {
-            url: response.url().to_string(),
-            reason: format!("header {SNAPSHOT_HEADER} is missing"),
-        })?;
-        Ok(Export { snapshot, response })
-    }
-
     pub(crate) async fn fetch<T: DeserializeOwned>(
         &self,
         route: Route<'_>,
@@ -206,19 +195,5 @@ impl Client {
 
     async fn execute(&self, route: Route<'_>, customize: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<()> {
         self.fetch(route, customize).await.map(|Empty {}| ())
-    }
-}
-
-/// An export in progress.
-pub struct Export {
-    /// The snapshot that the file holds.
-    pub snapshot: u64,
-    response: Response,
-}
-
-impl Export {
-    /// Returns the next bytes of the file, or `None` once it is complete. After an error, the file is incomplete.
-    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>> {
-        Ok(self.response.chunk().await?)
     }
 }

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
@@ -52,6 +53,12 @@ impl ResponseBody for String {
     }
 }
 
+impl ResponseBody for Bytes {
+    async fn read(response: Response) -> Result<Self, ClientError> {
+        Ok(response.bytes().await?)
+    }
+}
+
 /// A body that the caller streams.
 impl ResponseBody for Response {
     async fn read(response: Response) -> Result<Self, ClientError> {
@@ -79,6 +86,21 @@ impl Connection {
         }
         let http = build_http_client(token.as_ref()).map_err(|error| ClientError::Configuration(error.to_string()))?;
         Ok(Self { http, urls, preferred_index: AtomicUsize::new(0), token, retry_timeout: options.retry_timeout })
+    }
+
+    /// Returns a connection with the same pool that starts at the URL `index`, modulo their number.
+    pub fn prefer_url(&self, index: usize) -> Self {
+        let (http, urls, token) = (self.http.clone(), self.urls.clone(), self.token.clone());
+        Self { preferred_index: AtomicUsize::new(index % urls.len()), http, urls, token, ..*self }
+    }
+
+    /// Returns the next bytes of a streamed response. Fails if its node stops answering health probes meanwhile.
+    pub async fn read_chunk(&self, response: &mut Response) -> Result<Option<Bytes>, ClientError> {
+        let url = self.urls.iter().find(|url| url.origin() == response.url().origin());
+        tokio::select! {
+            chunk = response.chunk() => Ok(chunk?),
+            error = self.wait_until_unresponsive(url.expect("redirects are not followed")) => Err(error),
+        }
     }
 
     /// Tries every URL in turn, and repeats with backoff until `retry_timeout` has passed since the first failure.

@@ -7,8 +7,9 @@ mod client;
 mod connection;
 pub mod deletions;
 mod error;
+pub mod export;
 pub mod token;
 pub mod wire;
 
-pub use client::{Client, ClientOptions, Export, generate_idempotency_key};
+pub use client::{Client, ClientOptions, generate_idempotency_key};
 pub use error::ClientError;

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -18,29 +17,9 @@ use userseq_storage::{Snapshot, StorageError};
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Download, Offer, Offers};
-use crate::multicast::{Multicast, call_storing_nodes, register_relay};
+use crate::multicast::call_storing_nodes;
+use crate::pins::PinSnapshot;
 use crate::replica::{Refusal, Replicas};
-
-/// Keeps a snapshot readable beyond the catalog's retention, for a bulk RPC timeout.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct PinSnapshot {
-    dataset_id: DatasetId,
-    sequence: Sequence,
-}
-
-impl Request for PinSnapshot {
-    const SERVICE: &'static str = "export.pin_snapshot";
-    type Response = Result<()>;
-}
-
-impl Multicast for PinSnapshot {
-    const RELAY_SERVICE: &'static str = "export.pin_snapshot.relay";
-    type Output = ();
-
-    fn get_timeout(context: &Context, _: NodeId) -> Duration {
-        context.settings().rpc_timeout
-    }
-}
 
 /// Encodes the events of a prefix of `range`, one file per batch.
 #[derive(Serialize, Deserialize)]
@@ -67,11 +46,6 @@ impl ExportService {
     pub fn register(self) {
         let service = Arc::new(self);
         service.context.register(&service, Self::read_page);
-        register_relay::<PinSnapshot>(&service.context);
-        service.context.register(&service, |service, PinSnapshot { dataset_id, sequence }| async move {
-            service.replicas.pin_snapshot(dataset_id, sequence, service.context.settings().bulk_rpc_timeout);
-            Ok(())
-        });
     }
 
     async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(u64, Offer)> {
@@ -103,22 +77,23 @@ fn encode_page(
     Ok((page.last, files.collect::<Result<_, StorageError>>()?))
 }
 
-/// One snapshot of a dataset that is being read. The replicas retain the snapshot until this is dropped.
+/// One snapshot of a dataset that is being read.
 pub struct Export {
     reader: Arc<PageReader>,
     /// Reads the next page while the caller consumes this one. `None` after the last page.
     next_page: Option<(u64, Task<Result<Page>>)>,
     encoded_batches: VecDeque<Vec<u8>>,
-    _pin_renewal: Task<()>,
+    _pin_renewal: Option<Task<()>>,
 }
 
 /// The last hash of a page, and its encoded batches.
 type Page = (u64, VecDeque<Vec<u8>>);
 
 impl Export {
+    /// Starts to read a snapshot, which the replicas retain until the result is dropped.
     pub(crate) async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
-        let request = PinSnapshot { dataset_id: dataset.id, sequence };
-        // A replica that misses the pin refuses its pages later.
+        let (pin_id, duration) = (context.environment().generate_random(), context.settings().bulk_rpc_timeout);
+        let request = PinSnapshot { dataset_id: dataset.id, pin_id, sequence: Some(sequence), duration };
         call_storing_nodes(&context, request).await;
         let task_context = context.clone();
         let pin_renewal = context.environment().spawn(async move {
@@ -127,9 +102,20 @@ impl Export {
                 call_storing_nodes(&task_context, request).await;
             }
         });
-        let reader = Arc::new(PageReader { context, dataset, sequence });
-        let next_page = Some(reader.start_page(0));
-        Self { reader, next_page, encoded_batches: VecDeque::new(), _pin_renewal: pin_renewal.abort_on_drop() }
+        let export = Self::start_unpinned(context, dataset, sequence, HashRange::FULL);
+        Self { _pin_renewal: Some(pin_renewal.abort_on_drop()), ..export }
+    }
+
+    /// Starts to read the users in `range` of a snapshot that the caller keeps readable.
+    pub(crate) fn start_unpinned(
+        context: Arc<Context>,
+        dataset: Arc<Dataset>,
+        sequence: Sequence,
+        range: HashRange,
+    ) -> Self {
+        let reader = Arc::new(PageReader { context, dataset, sequence, last_hash: range.last });
+        let next_page = Some(reader.start_page(range.first));
+        Self { reader, next_page, encoded_batches: VecDeque::new(), _pin_renewal: None }
     }
 
     /// The sequence of the snapshot.
@@ -142,14 +128,21 @@ impl Export {
         &self.reader.dataset.schema
     }
 
-    /// Returns the next events, or `None` at the end. If no replica returns a page, the call can be repeated.
-    pub async fn read_batch(&mut self) -> Result<Option<EventBatch>> {
+    /// Waits until a batch is buffered or the last page is read.
+    pub(crate) async fn fill_buffer(&mut self) -> Result<()> {
         while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
             let page = task.await.unwrap_or_else(|_| Err(create_unavailable_error("the node shut down")));
             let next_hash = page.as_ref().map_or(Some(*first_hash), |(last_hash, _)| last_hash.checked_add(1));
-            self.next_page = next_hash.map(|hash| self.reader.start_page(hash));
+            self.next_page =
+                next_hash.filter(|hash| *hash <= self.reader.last_hash).map(|hash| self.reader.start_page(hash));
             self.encoded_batches = page?.1;
         }
+        Ok(())
+    }
+
+    /// Returns the next events, or `None` at the end. If no replica returns a page, the call can be repeated.
+    pub async fn read_batch(&mut self) -> Result<Option<EventBatch>> {
+        self.fill_buffer().await?;
         let Some(encoded_batch) = self.encoded_batches.pop_front() else { return Ok(None) };
         let batch = self.reader.context.environment().run_blocking(move || frame::decode(&encoded_batch)).await;
         batch
@@ -162,6 +155,7 @@ struct PageReader {
     context: Arc<Context>,
     dataset: Arc<Dataset>,
     sequence: Sequence,
+    last_hash: u64,
 }
 
 impl PageReader {
@@ -187,7 +181,7 @@ impl PageReader {
     async fn read_page(&self, first_hash: u64) -> Result<Page> {
         let state = self.context.catalog.get_state();
         let partition = &state.placement.find_partitions(HashRange::new(first_hash, first_hash))[0];
-        let range = HashRange::new(first_hash, partition.range.last);
+        let range = HashRange::new(first_hash, partition.range.last.min(self.last_hash));
         let own_id = Some(self.context.node_id()).filter(|own_id| partition.replicas.contains(own_id));
         let mut failure = create_unavailable_error("it has no replica");
         for node_id in own_id.into_iter().chain(self.context.order_peers(&state, partition.replicas.iter().copied())) {

@@ -22,6 +22,7 @@ mod load;
 mod log;
 mod multicast;
 mod node;
+mod pins;
 mod query;
 mod replica;
 mod slices;

@@ -54,6 +54,7 @@ impl Node {
         let replicas = Replicas::start(&context, files.clone(), offers.clone(), throttle.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
+        crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
         let node = Self { context, files, replicas, log, coordinator };
@@ -237,13 +238,30 @@ impl Node {
     /// Starts to read the snapshot `sequence`, or the newest, of a dataset.
     pub async fn export(&self, dataset_name: &str, sequence: Option<Sequence>) -> Result<Export> {
         self.get_dataset(dataset_name).await?;
-        let snapshot = match sequence {
-            Some(sequence) => self.coordinator.find_requested_snapshot(sequence).await?,
-            None => self.catalog().get_state().published,
-        };
+        let sequence = self.find_exported_snapshot(sequence).await?;
         // Read after the snapshot, so that the schema has every property of its events.
         let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
-        Ok(Export::start(self.context.clone(), dataset, snapshot.sequence).await)
+        Ok(Export::start(self.context.clone(), dataset, sequence).await)
+    }
+
+    /// Starts to read the users in `range` of the snapshot `sequence`, which must be recent or pinned.
+    pub async fn export_range(&self, dataset_name: &str, sequence: Sequence, range: HashRange) -> Result<Export> {
+        self.get_dataset(dataset_name).await?;
+        match self.find_exported_snapshot(Some(sequence)).await {
+            // Only the replicas know whether it is pinned.
+            Err(error) if error.code != ErrorCode::SnapshotExpired => return Err(error),
+            _ => {}
+        }
+        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
+        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range);
+        export.fill_buffer().await.map(|()| export)
+    }
+
+    pub(crate) async fn find_exported_snapshot(&self, sequence: Option<Sequence>) -> Result<Sequence> {
+        match sequence {
+            Some(sequence) => Ok(self.coordinator.find_requested_snapshot(sequence).await?.sequence),
+            None => Ok(self.catalog().get_state().published.sequence),
+        }
     }
 }
 

@@ -47,8 +47,13 @@ impl HashRange {
     /// Cuts the range into `part_count` parts of equal width, or into single hashes if it is narrower.
     pub fn split(self, part_count: usize) -> impl Iterator<Item = Self> {
         let part_count = (part_count as u128).clamp(1, self.width());
-        let get_bound = move |index: u128| u128::from(self.first) + self.width() * index / part_count;
-        (0..part_count).map(move |index| Self::new(get_bound(index) as u64, (get_bound(index + 1) - 1) as u64))
+        (0..part_count).map(move |index| self.get_part(index, part_count))
+    }
+
+    /// Returns the part `index` of [`Self::split`]. Requires `index < part_count <= width`.
+    pub fn get_part(self, index: u128, part_count: u128) -> Self {
+        let get_bound = |index: u128| u128::from(self.first) + self.width() * index / part_count;
+        Self::new(get_bound(index) as u64, (get_bound(index + 1) - 1) as u64)
     }
 
     /// Returns whether `parts`, in any order, contain every hash of the range exactly once and no other.

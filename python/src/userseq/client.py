@@ -6,7 +6,7 @@ import re
 import secrets
 import uuid
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from typing import Any, Self
@@ -42,6 +42,7 @@ class Dataset:
     name: str
     properties: dict[str, PropertyType]
     event_order: list[str]
+    time_to_live: timedelta | None = None
 
 
 class Client:
@@ -69,7 +70,7 @@ class Client:
             retry_timeout,
         )
         self._request_timeout = request_timeout
-        # The sequence of this client's last `load` or `ingest`, per dataset.
+        # The sequence of this client's last `load`, `ingest` or `erase_users`, per dataset.
         self._written_sequences: dict[str, int] = {}
 
     def __enter__(self) -> Self:
@@ -98,7 +99,7 @@ class Client:
         return _parse_dataset(self._request("PUT", _get_path(dataset), encode_json(body).encode()))
 
     def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:
-        """Run `query`. Unless it names a snapshot, it sees every `load` and `ingest` of this client."""
+        """Run `query`. Unless it names a snapshot, it sees every commit that this client has waited for."""
         fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
         if dataset in self._written_sequences and not fields.keys() & {"snapshot", "min_snapshot"}:
             fields["min_snapshot"] = self._written_sequences[dataset]
@@ -143,6 +144,27 @@ class Client:
         return Producer(
             lambda body: self._send_batch(dataset, body, "application/x-ndjson")["sequence"], batch_size, linger_seconds
         )
+
+    def erase_users(self, dataset: str, user_ids: Iterable[str | int]) -> int:
+        """Delete the events of up to 10,000 users in one commit, and return its sequence. Later events are kept."""
+        if isinstance(user_ids, str | bytes):
+            raise TypeError(f"user_ids must be a collection of ids, not {type(user_ids).__name__}")
+        body = encode_json({"user_ids": list(user_ids)}).encode()
+        commit = self._request("POST", f"{_get_path(dataset)}/deletions", body, headers=_build_key_header(None))
+        return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
+
+    def set_time_to_live(self, dataset: str, time_to_live: timedelta | str | None) -> Dataset:
+        """Delete events once they reach an age such as `"90d"`, starting now. `None` keeps them forever."""
+        body = encode_json({"time_to_live": time_to_live}).encode()
+        return _parse_dataset(self._request("PUT", f"{_get_path(dataset)}/time-to-live", body))
+
+    def drop_dataset(self, dataset: str) -> int:
+        """Delete the dataset with all its events, and return the sequence of that commit."""
+        return int(self._request("DELETE", _get_path(dataset), headers=_build_key_header(None))["sequence"])
+
+    def is_purged(self, sequence: int) -> bool:
+        """Return whether the bytes of the events that were deleted up to `sequence` have left every node's disk."""
+        return bool(self._request("GET", f"/v1/cluster/purges/{sequence}")["is_complete"])
 
     def _create_missing_dataset(self, dataset: str, schema: pa.Schema) -> None:
         try:
@@ -195,7 +217,9 @@ def _build_key_header(idempotency_key: str | None) -> dict[str, str]:
 
 
 def _parse_dataset(body: Mapping[str, Any]) -> Dataset:
-    return Dataset(body["name"], body["properties"], body["event_order"])
+    seconds = body.get("time_to_live_seconds")
+    time_to_live = None if seconds is None else timedelta(seconds=seconds)
+    return Dataset(body["name"], body["properties"], body["event_order"], time_to_live)
 
 
 def _renumber_row(error: RequestError, first_row: int) -> RequestError:

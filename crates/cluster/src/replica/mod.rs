@@ -39,6 +39,7 @@ use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::context::{Context, wait_for};
 use crate::download::{Offers, Throttle};
 use crate::multicast::register_relay;
+use crate::pins::PinSnapshot;
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
 
@@ -92,8 +93,8 @@ pub(crate) struct Replicas {
     table: Mutex<Arc<Table>>,
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
-    /// The snapshots that exports are reading, and when each pin expires.
-    pins: Mutex<BTreeMap<(DatasetId, Sequence), Instant>>,
+    /// The snapshot and the expiry time of each pin, by dataset and pin id.
+    pins: Mutex<BTreeMap<(DatasetId, u64), (Sequence, Instant)>>,
 }
 
 impl Replicas {
@@ -199,16 +200,22 @@ impl Replicas {
         stores.for_each(|store| store.scrub_request.notify_one());
     }
 
-    /// Retains the snapshot `sequence` for `duration`, in every store that still has it.
-    pub fn pin_snapshot(&self, dataset_id: DatasetId, sequence: Sequence, duration: Duration) {
-        self.pins.lock().insert((dataset_id, sequence), Instant::now() + duration);
+    /// Creates or renews a pin, and returns the snapshot that it retains in every store that still has it.
+    pub fn pin_snapshot(
+        &self,
+        PinSnapshot { dataset_id, pin_id, sequence, duration }: PinSnapshot,
+    ) -> Option<Sequence> {
+        let mut pins = self.pins.lock();
+        let sequence = sequence.or_else(|| Some(pins.get(&(dataset_id, pin_id))?.0))?;
+        pins.insert((dataset_id, pin_id), (sequence, Instant::now() + duration));
+        Some(sequence)
     }
 
     /// Returns the oldest snapshot that the stores of a dataset must retain.
     fn get_snapshot_floor(&self, state: &CatalogState, dataset_id: DatasetId) -> Sequence {
         let mut pins = self.pins.lock();
-        pins.retain(|_, expiry_time| *expiry_time > Instant::now());
-        let pinned_sequences = pins.keys().filter(|(id, _)| *id == dataset_id).map(|(_, sequence)| *sequence);
+        pins.retain(|_, (_, expiry_time)| *expiry_time > Instant::now());
+        let pinned_sequences = pins.range((dataset_id, 0)..=(dataset_id, u64::MAX)).map(|(_, (sequence, _))| *sequence);
         pinned_sequences.fold(state.get_snapshot_floor(), Sequence::min)
     }
 

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use userseq_catalog::DeletionKind;
-use userseq_model::{DeletionFilter, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, OwnedId, PropertyType, Schema};
+use userseq_model::{
+    DeletionFilter, ErrorCode, Event, EventBatch, HashRange, MICROS_PER_SECOND, OwnedId, PropertyType, Schema,
+};
 use userseq_reference::{Commit, CommitKind};
 use userseq_storage::Disk;
 
@@ -198,4 +200,28 @@ async fn events_expire_only_while_a_time_to_live_is_set() {
     cluster.check_events().await;
     cluster.wait_until_purged(cluster.get_state().last_sequence).await;
     assert_eq!(cluster.search_files("secret"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pinned_snapshot_stays_exact_and_delays_the_purge_until_it_is_released() {
+    let mut cluster = Cluster::start_with_secrets(3).await;
+    cluster.check_events().await;
+    let (node, duration) = (cluster.node(0).clone(), Duration::from_secs(600));
+    let snapshot = node.create_pin(DATASET, 1, None, duration).await.unwrap();
+    let sequence = cluster.erase_user("key").await;
+    sleep(duration / 2).await;
+    assert_eq!(node.list_unpurged_nodes(sequence).await.unwrap().len(), 3);
+    let mut events = Vec::new();
+    for range in HashRange::FULL.split(7) {
+        events.extend(read_events(node.export_range(DATASET, snapshot, range).await.unwrap()).await.unwrap());
+    }
+    cluster.compare_events(&events, snapshot);
+
+    assert_eq!(node.renew_pin(DATASET, 1, Duration::ZERO).await, Ok(snapshot));
+    cluster.wait_until_purged(sequence).await;
+    let errors = [
+        node.renew_pin(DATASET, 1, duration).await.err(),
+        node.export_range(DATASET, snapshot, HashRange::FULL).await.err(),
+    ];
+    assert_eq!(errors.map(|error| error.map(|error| error.code)), [Some(ErrorCode::SnapshotExpired); 2]);
 }

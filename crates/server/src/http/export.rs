@@ -1,10 +1,12 @@
-//! Streams one snapshot of a dataset as a file.
+//! Streams one snapshot of a dataset as a file, and pins snapshots for exports in parts.
 //!
 //! An error after the response has begun aborts the connection, so a client never mistakes a part for the whole.
 
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
+use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -13,16 +15,18 @@ use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use serde::Deserialize;
+use userseq_client::export::{Pin, PinRenewal, PinRequest};
 use userseq_client::wire::SNAPSHOT_HEADER;
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, WriteOptions};
-use userseq_model::{Error, Result};
+use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::Environment;
 use utoipa::IntoParams;
 
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
+use super::extract::{JsonBody, Path};
 use crate::security::Role;
 
 #[derive(Deserialize, IntoParams)]
@@ -33,6 +37,10 @@ pub(super) struct ExportParameters {
     snapshot: Option<u64>,
     /// `parquet` (default), `arrow`, `csv` or `ndjson`.
     format: Option<String>,
+    /// Selects one of `part_count` disjoint sets of users, counted from 0. It requires `snapshot`.
+    part: Option<u32>,
+    /// See `part`.
+    part_count: Option<u32>,
 }
 
 /// The bytes that the writer has produced and the response has not yet taken.
@@ -79,9 +87,15 @@ pub(super) async fn export_dataset(
     parameters: std::result::Result<Query<ExportParameters>, QueryRejection>,
 ) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?;
-    let Query(ExportParameters { snapshot, format }) = parameters?;
+    let Query(ExportParameters { snapshot, format, part, part_count }) = parameters?;
     let format = format.map_or(Ok(Format::Parquet), |name| name.parse()).map_err(Error::invalid_request)?;
-    let export = api.node.export(dataset, snapshot).await?;
+    let export = match (snapshot, part, part_count) {
+        (_, None, None) => api.node.export(dataset, snapshot).await?,
+        (Some(snapshot), Some(part), Some(part_count)) if part < part_count => {
+            api.node.export_range(dataset, snapshot, HashRange::FULL.get_part(part.into(), part_count.into())).await?
+        }
+        _ => return Err(Error::invalid_request("part requires snapshot and a greater part_count").into()),
+    };
     let output = PendingOutput::default();
     let writer =
         EventWriter::new(output.clone(), format, export.schema(), WriteOptions::default()).map_err(Error::from)?;
@@ -91,4 +105,43 @@ pub(super) async fn export_dataset(
     let chunks = futures::stream::try_unfold(download, Download::encode_next_chunk)
         .inspect_err(|error| tracing::warn!(%error, "an export failed after its response began"));
     Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+#[derive(Deserialize)]
+pub(super) struct PinPath {
+    pin_id: u64,
+}
+
+/// Keeps a snapshot readable by exports of its parts. The client chooses a random `pin_id`.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{dataset}/pins/{pin_id}",
+    request_body = PinRequest,
+    responses((status = OK, body = Pin))
+)]
+pub(super) async fn create_pin(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(PinPath { pin_id }): Path<PinPath>,
+    JsonBody(PinRequest { snapshot, seconds }): JsonBody<PinRequest>,
+) -> ApiResult<Json<Pin>> {
+    let (dataset, duration) = (access.authorize(Role::Read)?, Duration::from_secs(seconds));
+    Ok(Json(Pin { snapshot: api.node.create_pin(dataset, pin_id, snapshot, duration).await? }))
+}
+
+/// Renews or releases a pin.
+#[utoipa::path(
+    patch,
+    path = "/v1/datasets/{dataset}/pins/{pin_id}",
+    request_body = PinRenewal,
+    responses((status = OK, body = Pin))
+)]
+pub(super) async fn renew_pin(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(PinPath { pin_id }): Path<PinPath>,
+    JsonBody(PinRenewal { seconds }): JsonBody<PinRenewal>,
+) -> ApiResult<Json<Pin>> {
+    let (dataset, duration) = (access.authorize(Role::Read)?, Duration::from_secs(seconds));
+    Ok(Json(Pin { snapshot: api.node.renew_pin(dataset, pin_id, duration).await? }))
 }

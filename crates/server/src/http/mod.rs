@@ -133,5 +133,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))
         .routes(routes!(export::export_dataset))
+        .routes(routes!(export::create_pin))
+        .routes(routes!(export::renew_pin))
         .routes(routes!(metrics::get_metrics))
 }

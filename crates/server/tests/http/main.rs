@@ -1,6 +1,7 @@
 //! The HTTP interface, against nodes that run in this process on loopback ports and temporary directories.
 
 mod cluster;
+mod deletions;
 mod events;
 mod harness;
 mod loads;

@@ -1,56 +1,100 @@
-//! `userseq export`.
+//! `userseq export`, `userseq backup` and `userseq restore`.
 
-use std::fs;
-use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::num::{NonZeroU64, NonZeroUsize};
 
 use anyhow::{Context, Result};
-use bytesize::ByteSize;
 use clap::Args;
+use indicatif::ProgressBar;
 use serde_json::json;
-use userseq_client::Export;
+use userseq_backup::{Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, save_backup};
 
-use crate::connection::ClientArguments;
+use crate::connection::{ClientArguments, wait_until_visible};
 use crate::output::print_json;
-use crate::progress::start_spinner;
+use crate::progress::start_bar;
 use crate::signals::TerminationSignals;
 
 #[derive(Args)]
 pub struct ExportArguments {
     /// The name of the dataset
     dataset: String,
-    /// The directory that receives DATASET-snapshot-S.parquet; created if it is missing
+    /// A directory, created if it is missing, or s3://BUCKET/PREFIX
     #[arg(value_name = "DIR")]
-    output_directory: PathBuf,
+    location: String,
     /// The snapshot of a recent query [default: the newest]
     #[arg(long, value_name = "S")]
     snapshot: Option<u64>,
+    /// The mean number of events in one file
+    #[arg(long, value_name = "N", default_value = "4000000")]
+    file_events: NonZeroU64,
+    /// The number of files downloaded at a time; each keeps up to two cores of the cluster busy
+    #[arg(long, value_name = "T", default_value = "8")]
+    threads: NonZeroUsize,
 }
 
 impl ExportArguments {
-    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let export = arguments.create_reader()?.export(&self.dataset, self.snapshot).await?;
-        let snapshot = export.snapshot;
-        let path = self.output_directory.join(format!("{}-snapshot-{snapshot}.parquet", self.dataset));
-        let outcome = TerminationSignals::install()?.run_interruptibly(save_export(export, &path)).await;
-        let byte_count = outcome.with_context(|| format!("cannot export snapshot {snapshot} to {}", path.display()))?;
-        print_json(&json!({"snapshot": snapshot, "files": [path], "byte_count": byte_count}))
+    pub async fn run_export(self, arguments: &ClientArguments) -> Result<()> {
+        let (client, location) = (arguments.create_reader()?, Location::open(&self.location)?);
+        let report_progress = create_reporter(start_bar("Exporting", 1));
+        let export = export_snapshot(&client, &self.dataset, &location, self.get_options(), &report_progress);
+        let export = async { export.await.with_context(|| format!("cannot export to {location}")) };
+        let (plan, files) = TerminationSignals::install()?.run_interruptibly(export).await?;
+        drop(report_progress);
+        let paths: Vec<String> = files.keys().map(|name| format!("{location}/{name}")).collect();
+        print_json(&json!({"snapshot": plan.snapshot, "files": paths, "byte_count": files.values().sum::<u64>()}))
+    }
+
+    pub async fn run_backup(self, arguments: &ClientArguments) -> Result<()> {
+        let (client, location) = (arguments.create_writer()?, Location::open(&self.location)?);
+        let report_progress = create_reporter(start_bar("Backing up", 1));
+        let plan = save_backup(&client, &self.dataset, &location, self.get_options(), &report_progress).await?.plan;
+        drop(report_progress);
+        print_json(&json!({"snapshot": plan.snapshot, "event_count": plan.event_count, "file_count": plan.part_count}))
+    }
+
+    fn get_options(&self) -> SnapshotOptions {
+        let (part_event_count, concurrency) = (self.file_events.get(), self.threads.get());
+        SnapshotOptions { snapshot: self.snapshot, part_event_count, concurrency }
     }
 }
 
-/// Downloads `export` and returns its size. `path` appears only once the file is complete and durable.
-async fn save_export(mut export: Export, path: &Path) -> Result<u64> {
-    let spinner = start_spinner("Exporting");
-    let directory = path.parent().context("the path has no directory")?;
-    fs::create_dir_all(directory)?;
-    let mut file = tempfile::Builder::new().make_in(directory, |path| fs::File::create_new(path))?;
-    let mut byte_count = 0;
-    while let Some(chunk) = export.read_chunk().await? {
-        file.write_all(&chunk)?;
-        byte_count += chunk.len() as u64;
-        spinner.set_message(ByteSize(byte_count).to_string());
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The name of the dataset to create, or of an empty one
+    dataset: String,
+    /// The directory or s3://BUCKET/PREFIX of a backup
+    #[arg(value_name = "DIR")]
+    location: String,
+    /// Also restore the time to live, which at once deletes the events that have reached it since the backup
+    #[arg(long)]
+    with_time_to_live: bool,
+    /// The number of files read at a time; each takes about 500 MB
+    #[arg(long, value_name = "T", default_value = "4")]
+    threads: NonZeroUsize,
+}
+
+impl RestoreArguments {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let (client, location) = (arguments.create_writer()?, Location::open(&self.location)?);
+        let (manifest, concurrency) = (Manifest::read(&location).await?, self.threads.get());
+        let report_progress = create_reporter(start_bar("Restoring", 1));
+        let commit =
+            restore_backup(&client, &self.dataset, (&location, &manifest), concurrency, &report_progress).await?;
+        drop(report_progress);
+        if let Some(duration) = manifest.plan.dataset.time_to_live_seconds.map(|seconds| format!("{seconds}s")) {
+            if self.with_time_to_live {
+                client.set_time_to_live(&self.dataset, Some(&duration)).await?;
+            } else {
+                eprintln!("warning: the backup's time to live of {duration} is not set; --with-time-to-live sets it");
+            }
+        }
+        wait_until_visible(&client, commit.sequence).await;
+        print_json(&commit)
     }
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(byte_count)
+}
+
+fn create_reporter(progress: ProgressBar) -> impl Fn(u64, u64) + Sync {
+    move |finished_count, part_count| {
+        progress.set_length(part_count);
+        progress.set_position(finished_count);
+    }
 }

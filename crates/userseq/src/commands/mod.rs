@@ -73,6 +73,10 @@ enum Command {
     Reference(reference::ReferenceArguments),
     /// Write one snapshot of a dataset as Parquet
     Export(export::ExportArguments),
+    /// Write a restorable copy of one snapshot, or resume an interrupted one
+    Backup(export::ExportArguments),
+    /// Create a dataset from a backup, in one atomic commit
+    Restore(export::RestoreArguments),
     /// Delete the events of listed users, or all events before a time
     Erase(deletion::EraseArguments),
     /// Show whether the bytes of deleted events have left every node's disk
@@ -121,7 +125,9 @@ impl CommandLine {
             Command::Ingest(arguments) => arguments.run(client).await,
             Command::Query(arguments) => arguments.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
-            Command::Export(arguments) => arguments.run(client).await,
+            Command::Export(arguments) => arguments.run_export(client).await,
+            Command::Backup(arguments) => arguments.run_backup(client).await,
+            Command::Restore(arguments) => arguments.run(client).await,
             Command::Erase(arguments) => arguments.run(client).await,
             Command::PurgeStatus(arguments) => arguments.run(client).await,
             Command::Generate(arguments) => arguments.run(),

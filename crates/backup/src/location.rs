@@ -1,0 +1,73 @@
+//! A directory, or a prefix in an S3 bucket.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::{BackupError, Result};
+
+/// Where the files of one backup or export are. A file appears whole and durable, or not at all.
+pub struct Location {
+    name: String,
+    store: Arc<dyn ObjectStore>,
+}
+
+impl Location {
+    /// Opens `s3://BUCKET/PREFIX`, which the `AWS_*` environment variables configure, or a directory. A missing
+    /// directory is created by the first write.
+    pub fn open(name: &str) -> Result<Self> {
+        let refuse = |reason: &dyn fmt::Display| BackupError::Refused(format!("invalid location {name:?}: {reason}"));
+        let store: Arc<dyn ObjectStore> = match name.split_once("://") {
+            Some(("s3", address)) => {
+                let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
+                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
+                Arc::new(PrefixStore::new(store, Path::parse(prefix).map_err(|error| refuse(&error))?))
+            }
+            Some(_) => return Err(refuse(&"expected a directory or s3://BUCKET/PREFIX")),
+            None => {
+                let prefix = resolve_directory(name.as_ref()).map_err(|error| refuse(&error))?;
+                let prefix = Path::from_absolute_path(prefix).map_err(|error| refuse(&error))?;
+                Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
+            }
+        };
+        Ok(Self { name: name.trim_end_matches('/').to_owned(), store })
+    }
+
+    pub(crate) async fn list_files(&self) -> Result<Vec<String>> {
+        let objects = self.store.list_with_delimiter(None).await?.objects;
+        Ok(objects.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
+    }
+
+    pub(crate) async fn read_file(&self, name: &str) -> Result<Bytes> {
+        Ok(self.store.get(&name.into()).await?.bytes().await?)
+    }
+
+    pub(crate) async fn write_file(&self, name: &str, content: Bytes) -> Result<()> {
+        Ok(self.store.put(&name.into(), content.into()).await.map(drop)?)
+    }
+
+    pub(crate) async fn remove_file(&self, name: &str) -> Result<()> {
+        Ok(self.store.delete(&name.into()).await?)
+    }
+}
+
+/// Returns the absolute form of `path`, without `..`, even if its last components do not exist.
+fn resolve_directory(path: &std::path::Path) -> std::io::Result<std::path::PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.canonicalize(), path.parent().zip(path.file_name())) {
+        (Err(_), Some((parent, name))) => Ok(resolve_directory(parent)?.join(name)),
+        (result, _) => result,
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name)
+    }
+}

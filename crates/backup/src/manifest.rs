@@ -1,0 +1,100 @@
+//! The JSON files of a backup, and the names of its parts.
+//!
+//! A JSON file is `{"version": 1, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::{BackupError, Location, Result, SnapshotPlan};
+
+/// Written last. A location without it holds no usable backup.
+pub(crate) const MANIFEST_NAME: &str = "manifest.json";
+/// Written first, and removed once the manifest exists.
+pub(crate) const PLAN_NAME: &str = "in-progress.json";
+const VERSION: u32 = 1;
+
+/// A complete backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The dataset, its settings and the snapshot.
+    pub plan: SnapshotPlan,
+    /// One file for each part, in order.
+    pub files: Vec<PartFile>,
+}
+
+impl Manifest {
+    /// Reads and verifies the manifest of the backup in `location`.
+    pub async fn read(location: &Location) -> Result<Self> {
+        let names = location.list_files().await?;
+        if !names.iter().any(|name| name == MANIFEST_NAME) {
+            let is_unfinished = names.iter().any(|name| name == PLAN_NAME);
+            let problem = if is_unfinished { "holds an unfinished backup" } else { "holds no backup" };
+            return Err(BackupError::Refused(format!("{location} {problem}: {MANIFEST_NAME} is missing")));
+        }
+        read_document(location, MANIFEST_NAME).await
+    }
+}
+
+/// The Parquet file of one part. Its name holds all its fields, so a listing is enough to resume a backup.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartFile {
+    /// The number of the part.
+    pub part: u32,
+    /// The number of its rows.
+    pub event_count: u64,
+    /// The checksum of the file, in hexadecimal.
+    pub sha256: String,
+}
+
+impl PartFile {
+    pub(crate) fn format_name(&self) -> String {
+        format!("part-{:06}-{}-{}.parquet", self.part, self.event_count, self.sha256)
+    }
+
+    pub(crate) fn parse_name(name: &str) -> Option<Self> {
+        let ["part", part, event_count, sha256] = name.strip_suffix(".parquet")?.split('-').collect::<Vec<_>>()[..]
+        else {
+            return None;
+        };
+        Some(Self { part: part.parse().ok()?, event_count: event_count.parse().ok()?, sha256: sha256.to_owned() })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Document {
+    version: u32,
+    sha256: String,
+    content: Box<RawValue>,
+}
+
+pub(crate) fn compute_sha256(bytes: &[u8]) -> String {
+    digest(&SHA256, bytes).as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub(crate) fn verify_sha256(name: &str, bytes: &[u8], expected: &str) -> Result<()> {
+    match compute_sha256(bytes) {
+        actual if actual == expected => Ok(()),
+        actual => Err(BackupError::corrupt(name, format!("its SHA-256 is {actual}, expected {expected}"))),
+    }
+}
+
+pub(crate) async fn write_document(location: &Location, name: &str, content: &impl Serialize) -> Result<()> {
+    let content = serde_json::value::to_raw_value(content).expect("the content has only string keys");
+    let document = Document { version: VERSION, sha256: compute_sha256(content.get().as_bytes()), content };
+    location.write_file(name, serde_json::to_vec(&document).expect("the content is valid JSON").into()).await
+}
+
+pub(crate) async fn read_document<T: DeserializeOwned>(location: &Location, name: &str) -> Result<T> {
+    let describe = |error| BackupError::corrupt(name, error);
+    let Document { version, sha256, content } =
+        serde_json::from_slice(&location.read_file(name).await?).map_err(describe)?;
+    if version != VERSION {
+        return Err(BackupError::Refused(format!(
+            "{name} has version {version}; this release reads version {VERSION}"
+        )));
+    }
+    verify_sha256(name, content.get().as_bytes(), &sha256)?;
+    serde_json::from_str(content.get()).map_err(describe)
+}

@@ -1,0 +1,79 @@
+//! Restores a backup as one bulk load, so that the dataset gets all its events or none.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use userseq_client::Client;
+use userseq_client::wire::{Commit, DatasetDefinition};
+use userseq_formats::{Format, Input, ReadOptions};
+use userseq_loader::{LoadError, Loader, group_into_slices};
+use userseq_model::{ErrorCode, Schema};
+
+use crate::manifest::verify_sha256;
+use crate::snapshot::count_events;
+use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result};
+
+/// One slice of a part is sent while the next is decoded.
+const SLICE_CONCURRENCY: usize = 2;
+
+/// Loads the backup into `dataset`, which must be missing or empty, reading `concurrency` files at a time.
+///
+/// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored.
+pub async fn restore_backup(
+    client: &Client,
+    dataset: &str,
+    (location, manifest): (&Location, &Manifest),
+    concurrency: usize,
+    report_progress: ReportProgress<'_>,
+) -> Result<Commit> {
+    let schema = manifest.plan.dataset.to_schema();
+    let has_events = match count_events(client, dataset, None).await {
+        Err(BackupError::Request(error)) if error.code() == Some(ErrorCode::NotFound) => false,
+        outcome => outcome?.1 > 0,
+    };
+    if !has_events {
+        let event_order = Some(schema.event_order.clone());
+        client
+            .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
+            .await?;
+    }
+    let load = client.begin_load(dataset, Some(&format!("restore-{}", manifest.plan.pin_id))).await?;
+    let loader = Loader { client, dataset, load_id: load.load_id };
+    match load.committed {
+        Some(commit) if has_events || commit.event_count == 0 => return Ok(commit),
+        Some(Commit { sequence, .. }) => {
+            return Err(BackupError::Refused(format!(
+                "dataset {dataset:?} has no events, but commit {sequence} restored this backup into it; \
+                 wait until that is visible, or drop the dataset"
+            )));
+        }
+        None if has_events && load.finished_parts.is_empty() => {
+            loader.abort().await?;
+            return Err(BackupError::Refused(format!("dataset {dataset:?} has events; restore into a new dataset")));
+        }
+        None => {}
+    }
+    let files = manifest.files.iter().filter(|file| load.finished_parts.binary_search(&file.part).is_err());
+    let mut uploads =
+        stream::iter(files).map(|file| restore_part(&loader, location, &schema, file)).buffer_unordered(concurrency);
+    let mut finished_count = load.finished_parts.len() as u64;
+    while uploads.try_next().await?.is_some() {
+        finished_count += 1;
+        report_progress(finished_count, manifest.files.len() as u64);
+    }
+    Ok(loader.commit().await?)
+}
+
+async fn restore_part(loader: &Loader<'_>, location: &Location, schema: &Schema, file: &PartFile) -> Result<()> {
+    let (name, sha256, schema) = (file.format_name(), file.sha256.clone(), schema.clone());
+    let content = location.read_file(&name).await?;
+    let open_batches = move || -> Result<_> {
+        verify_sha256(&name, &content, &sha256)?;
+        Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &ReadOptions::default())?.read_batches(&schema)?)
+    };
+    let batches = tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)??;
+    let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));
+    let totals = loader.stage_part(file.part, groups, SLICE_CONCURRENCY, |_| {}).await?;
+    if totals.event_count != file.event_count {
+        return Err(BackupError::corrupt(&file.format_name(), format!("it has {} events", totals.event_count)));
+    }
+    Ok(loader.finish_part(file.part, totals).await?)
+}

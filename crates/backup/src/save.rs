@@ -1,0 +1,101 @@
+//! Writes a snapshot as plain Parquet files, or as a backup that can be resumed and restored.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use userseq_client::Client;
+use userseq_loader::LoadError;
+use userseq_model::ErrorCode;
+
+use crate::manifest::{MANIFEST_NAME, PLAN_NAME, compute_sha256, read_document, write_document};
+use crate::snapshot::Downloader;
+use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, SnapshotOptions, SnapshotPlan};
+
+const EXPORT_PIN_DURATION: Duration = Duration::from_secs(120);
+/// The time within which an interrupted backup can be resumed.
+const BACKUP_PIN_DURATION: Duration = Duration::from_secs(3600);
+
+/// Writes a snapshot of `dataset` to `location`, and returns its plan and the name and size of each file.
+pub async fn export_snapshot(
+    client: &Client,
+    dataset: &str,
+    location: &Location,
+    options: SnapshotOptions,
+    report_progress: ReportProgress<'_>,
+) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
+    let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
+    let plan = SnapshotPlan::create(client, dataset, options, pin_duration).await?;
+    let SnapshotPlan { snapshot, part_count, .. } = plan;
+    let save_part = async |part, event_count, content: Bytes| {
+        let suffix = if part_count == 1 { String::new() } else { format!("-part-{part:06}-of-{part_count:06}") };
+        let (name, byte_count) = (format!("{dataset}-snapshot-{snapshot}{suffix}.parquet"), content.len() as u64);
+        location.write_file(&name, content).await.map(|()| (event_count, (name, byte_count)))
+    };
+    let downloader = Downloader { client, plan: &plan, pin_duration, concurrency, report_progress };
+    let parts = downloader.download_parts((0..part_count).collect(), save_part).await?;
+    downloader.release_pin().await;
+    downloader.check_event_count(parts.iter().map(|(event_count, _)| event_count).sum())?;
+    Ok((plan, parts.into_iter().map(|(_, file)| file).collect()))
+}
+
+/// Writes a backup of `dataset` to `location`, which must be empty or hold an unfinished backup of it to resume.
+pub async fn save_backup(
+    client: &Client,
+    dataset: &str,
+    location: &Location,
+    options: SnapshotOptions,
+    report_progress: ReportProgress<'_>,
+) -> Result<Manifest> {
+    let names = location.list_files().await?;
+    let plan = open_plan(client, dataset, location, &names, options).await?;
+    let saved_files = names.iter().filter_map(|name| PartFile::parse_name(name));
+    let mut files: BTreeMap<u32, PartFile> = saved_files.map(|file| (file.part, file)).collect();
+    let missing_parts = (0..plan.part_count).filter(|part| !files.contains_key(part)).collect();
+    let save_part = async |part, event_count, content: Bytes| {
+        let hashing = tokio::task::spawn_blocking(|| (compute_sha256(&content), content));
+        let (sha256, content) = hashing.await.map_err(LoadError::from)?;
+        let file = PartFile { part, event_count, sha256 };
+        location.write_file(&file.format_name(), content).await.map(|()| (part, file))
+    };
+    let (pin_duration, concurrency) = (BACKUP_PIN_DURATION, options.concurrency);
+    let downloader = Downloader { client, plan: &plan, pin_duration, concurrency, report_progress };
+    files.extend(downloader.download_parts(missing_parts, save_part).await.map_err(|error| match error {
+        BackupError::Request(error) if error.code() == Some(ErrorCode::SnapshotExpired) => BackupError::Refused(
+            format!("the backup in {location} cannot be finished; start another in an empty location: {error}"),
+        ),
+        error => error,
+    })?);
+    downloader.check_event_count(files.values().map(|file| file.event_count).sum())?;
+    let manifest = Manifest { plan: plan.clone(), files: files.into_values().collect() };
+    write_document(location, MANIFEST_NAME, &manifest).await?;
+    downloader.release_pin().await;
+    location.remove_file(PLAN_NAME).await?;
+    Ok(manifest)
+}
+
+/// Reads the plan of the unfinished backup in `location`, whose files are `names`, or writes a new one.
+async fn open_plan(
+    client: &Client,
+    dataset: &str,
+    location: &Location,
+    names: &[String],
+    options: SnapshotOptions,
+) -> Result<SnapshotPlan> {
+    if names.is_empty() {
+        let plan = SnapshotPlan::create(client, dataset, options, BACKUP_PIN_DURATION).await?;
+        return write_document(location, PLAN_NAME, &plan).await.map(|()| plan);
+    }
+    let refuse = |problem: &str| Err(BackupError::Refused(format!("{location} {problem}; choose an empty location")));
+    if names.iter().any(|name| name == MANIFEST_NAME) {
+        return refuse("already holds a complete backup");
+    }
+    if !names.iter().any(|name| name == PLAN_NAME) {
+        return refuse(&format!("holds other files, such as {:?}", names[0]));
+    }
+    let plan: SnapshotPlan = read_document(location, PLAN_NAME).await?;
+    if plan.dataset.name != dataset || options.snapshot.is_some_and(|snapshot| snapshot != plan.snapshot) {
+        return refuse(&format!("holds an unfinished backup of {:?} at snapshot {}", plan.dataset.name, plan.snapshot));
+    }
+    Ok(plan)
+}

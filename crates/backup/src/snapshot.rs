@@ -1,0 +1,134 @@
+//! Pins a snapshot and downloads its parts in parallel.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parquet::file::metadata::ParquetMetaDataReader;
+use serde::{Deserialize, Serialize};
+use userseq_client::Client;
+use userseq_client::wire::Dataset;
+use userseq_model::{QueryResponse, query::QueryType};
+
+use crate::{BackupError, ReportProgress, Result};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Which snapshot to read, and how.
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotOptions {
+    /// `None` selects the newest.
+    pub snapshot: Option<u64>,
+    /// The mean number of events in a part. A part is held in memory, and a user is never split.
+    pub part_event_count: u64,
+    /// The number of parts that are downloaded at a time.
+    pub concurrency: usize,
+}
+
+/// A pinned snapshot and its division into parts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotPlan {
+    /// The name, schema and settings of the dataset.
+    pub dataset: Dataset,
+    /// The sequence of the snapshot.
+    pub snapshot: u64,
+    /// The number of its events.
+    pub event_count: u64,
+    /// The number of parts.
+    pub part_count: u32,
+    /// The random id of the pin, which also identifies the backup.
+    pub pin_id: u64,
+}
+
+/// Returns the snapshot that a query with `snapshot` reads, and its event count.
+pub(crate) async fn count_events(client: &Client, dataset: &str, snapshot: Option<u64>) -> Result<(u64, u64)> {
+    let mut query = serde_json::json!({"type": "count", "timeout": "1h"});
+    snapshot.inspect(|&snapshot| query["snapshot"] = snapshot.into());
+    let response = QueryResponse::from_json(QueryType::Count, &client.query(dataset, &query.to_string()).await?);
+    let response = response.map_err(|error| BackupError::corrupt("the response to a count", error))?;
+    Ok((response.snapshot, response.stats.event_count))
+}
+
+impl SnapshotPlan {
+    /// Pins a snapshot of `dataset` for `pin_duration`.
+    pub(crate) async fn create(
+        client: &Client,
+        dataset: &str,
+        options: SnapshotOptions,
+        pin_duration: Duration,
+    ) -> Result<Self> {
+        let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
+        let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
+        let (_, event_count) = count_events(client, dataset, Some(snapshot)).await?;
+        let part_count = event_count.div_ceil(options.part_event_count.max(1)).clamp(1, u32::MAX.into()) as u32;
+        // Read after the snapshot, so that the schema has every property of its events.
+        Ok(Self { dataset: client.get_dataset(dataset).await?, snapshot, event_count, part_count, pin_id })
+    }
+}
+
+/// Downloads the parts of one plan.
+pub(crate) struct Downloader<'a> {
+    pub client: &'a Client,
+    pub plan: &'a SnapshotPlan,
+    /// How long the pin outlasts this process.
+    pub pin_duration: Duration,
+    pub concurrency: usize,
+    pub report_progress: ReportProgress<'a>,
+}
+
+impl Downloader<'_> {
+    /// Calls `save` with the number, the row count and the content of each of `parts`, and returns the results in any
+    /// order.
+    pub async fn download_parts<T>(
+        &self,
+        parts: Vec<u32>,
+        save: impl AsyncFn(u32, u64, Bytes) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let SnapshotPlan { dataset, snapshot, part_count, .. } = self.plan;
+        let download_part = async |part| {
+            let content = self.client.export_part(&dataset.name, *snapshot, part, *part_count).await?;
+            let metadata = ParquetMetaDataReader::new().parse_and_finish(&content);
+            let metadata = metadata.map_err(|error| BackupError::corrupt(&format!("part {part}"), error))?;
+            save(part, metadata.file_metadata().num_rows().unsigned_abs(), content).await
+        };
+        let mut finished_count = u64::from(*part_count) - parts.len() as u64;
+        let downloads = stream::iter(parts).map(download_part).buffer_unordered(self.concurrency).inspect(|_| {
+            finished_count += 1;
+            (self.report_progress)(finished_count, (*part_count).into());
+        });
+        self.renew_pin().await?;
+        let results = tokio::select! {
+            results = downloads.try_collect() => results?,
+            Err(error) = self.keep_pinned() => return Err(error),
+        };
+        // A pin does not survive its dataset, so every part came from the same one.
+        self.renew_pin().await.map(|()| results)
+    }
+
+    /// Fails unless the parts have, together, `event_count` of the plan, which a query has counted independently.
+    pub fn check_event_count(&self, found_count: u64) -> Result<()> {
+        let SnapshotPlan { snapshot, event_count, .. } = self.plan;
+        if found_count != *event_count {
+            let reason = format!("its parts have {found_count} events, expected {event_count}");
+            return Err(BackupError::corrupt(&format!("the copy of snapshot {snapshot}"), reason));
+        }
+        Ok(())
+    }
+
+    pub async fn release_pin(&self) {
+        // After a failure the pin expires by itself.
+        let _ = self.client.renew_pin(&self.plan.dataset.name, self.plan.pin_id, Duration::ZERO).await;
+    }
+
+    async fn keep_pinned(&self) -> Result<Infallible> {
+        loop {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            self.renew_pin().await?;
+        }
+    }
+
+    async fn renew_pin(&self) -> Result<()> {
+        Ok(self.client.renew_pin(&self.plan.dataset.name, self.plan.pin_id, self.pin_duration).await.map(drop)?)
+    }
+}

@@ -1,0 +1,98 @@
+//! The endpoints that pin a snapshot and download it, and their JSON bodies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::connection::{Connection, parse_header};
+use crate::wire::SNAPSHOT_HEADER;
+use crate::{Client, ClientError};
+
+/// Keeps a snapshot readable by exports of its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PinRequest {
+    /// The default is the newest.
+    pub snapshot: Option<u64>,
+    /// The time until the pin expires, at most 3600.
+    pub seconds: u64,
+}
+
+/// Changes when a pin expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PinRenewal {
+    /// The time until the pin expires, at most 3600. Zero releases it.
+    pub seconds: u64,
+}
+
+/// A pin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Pin {
+    /// The snapshot that it keeps.
+    pub snapshot: u64,
+}
+
+/// An export in progress.
+pub struct Export {
+    /// The snapshot that the file holds.
+    pub snapshot: u64,
+    connection: Arc<Connection>,
+    response: Response,
+}
+
+impl Export {
+    /// Returns the next bytes of the file, or `None` once it is complete. After an error, the file is incomplete.
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
+        self.connection.read_chunk(&mut self.response).await
+    }
+}
+
+impl Client {
+    /// Starts to download `snapshot`, or the newest one, as a Parquet file.
+    pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export, ClientError> {
+        let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]);
+        let response = self.connection.send((Method::GET, &["datasets", dataset, "export"]), customize).await?;
+        let snapshot = parse_header(&response, SNAPSHOT_HEADER).ok_or_else(|| ClientError::InvalidResponse {
+            url: response.url().to_string(),
+            reason: format!("header {SNAPSHOT_HEADER} is missing"),
+        })?;
+        Ok(Export { snapshot, connection: self.connection.clone(), response })
+    }
+
+    /// Downloads one of `part_count` disjoint sets of users of a pinned snapshot as a Parquet file. Consecutive parts
+    /// go to different URLs, and a download that fails midway is repeated.
+    pub async fn export_part(
+        &self,
+        dataset: &str,
+        snapshot: u64,
+        part: u32,
+        part_count: u32,
+    ) -> Result<Bytes, ClientError> {
+        let parameters = [("snapshot", snapshot), ("part", part.into()), ("part_count", part_count.into())];
+        let connection = self.connection.prefer_url(part as usize);
+        connection.send((Method::GET, &["datasets", dataset, "export"]), |request| request.query(&parameters)).await
+    }
+
+    /// Keeps `snapshot`, or the newest one, readable by [`Self::export_part`] for `duration`. `pin_id` is random.
+    pub async fn create_pin(
+        &self,
+        dataset: &str,
+        pin_id: u64,
+        snapshot: Option<u64>,
+        duration: Duration,
+    ) -> Result<Pin, ClientError> {
+        let (path, seconds) = (["datasets", dataset, "pins", &pin_id.to_string()], duration.as_secs());
+        self.fetch((Method::PUT, &path), |request| request.json(&PinRequest { snapshot, seconds })).await
+    }
+
+    /// Makes a pin expire `duration` from now. Fails with `snapshot_expired` if it has expired already.
+    pub async fn renew_pin(&self, dataset: &str, pin_id: u64, duration: Duration) -> Result<Pin, ClientError> {
+        let (path, seconds) = (["datasets", dataset, "pins", &pin_id.to_string()], duration.as_secs());
+        self.fetch((Method::PATCH, &path), |request| request.json(&PinRenewal { seconds })).await
+    }
+}

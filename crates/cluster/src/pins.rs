@@ -1,0 +1,86 @@
+//! Pins keep a snapshot readable beyond the catalog's retention, for exports and backups.
+//!
+//! A pin lives in the memory of the replicas and expires unless it is renewed. A replica that has missed or lost one
+//! refuses to read the snapshot, and another is asked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{DatasetId, Sequence};
+use userseq_model::{Error, ErrorCode, Result};
+use userseq_runtime::{NodeId, Request};
+
+use crate::Node;
+use crate::context::{Context, create_unavailable_error};
+use crate::multicast::{Multicast, call_storing_nodes, register_relay};
+use crate::replica::Replicas;
+
+/// A pin delays the removal of deleted events, and a base swap needs twice the space until it expires.
+const MAX_PIN_DURATION: Duration = Duration::from_secs(3600);
+
+/// Makes a pin expire `duration` from now.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PinSnapshot {
+    pub dataset_id: DatasetId,
+    pub pin_id: u64,
+    /// The snapshot of a new pin. `None` changes only an existing one.
+    pub sequence: Option<Sequence>,
+    pub duration: Duration,
+}
+
+impl Request for PinSnapshot {
+    const SERVICE: &'static str = "export.pin_snapshot";
+    /// The snapshot of the pin, if the recipient has it.
+    type Response = Result<Option<Sequence>>;
+}
+
+impl Multicast for PinSnapshot {
+    const RELAY_SERVICE: &'static str = "export.pin_snapshot.relay";
+    type Output = Option<Sequence>;
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().rpc_timeout
+    }
+}
+
+pub(crate) fn register_services(context: &Arc<Context>, replicas: &Arc<Replicas>) {
+    register_relay::<PinSnapshot>(context);
+    context.register(replicas, |replicas, request: PinSnapshot| async move { Ok(replicas.pin_snapshot(request)) });
+}
+
+impl Node {
+    /// Keeps the snapshot `sequence`, or the newest, readable by [`Self::export_range`] for `duration`, and returns
+    /// its sequence. The caller chooses a random `pin_id`.
+    pub async fn create_pin(
+        &self,
+        dataset_name: &str,
+        pin_id: u64,
+        sequence: Option<Sequence>,
+        duration: Duration,
+    ) -> Result<Sequence> {
+        let dataset_id = self.get_dataset(dataset_name).await?.id;
+        let sequence = Some(self.find_exported_snapshot(sequence).await?);
+        self.send_pin(PinSnapshot { dataset_id, pin_id, sequence, duration }).await
+    }
+
+    /// Makes a pin expire `duration` from now, and returns its snapshot. Zero releases it.
+    pub async fn renew_pin(&self, dataset_name: &str, pin_id: u64, duration: Duration) -> Result<Sequence> {
+        let dataset_id = self.get_dataset(dataset_name).await?.id;
+        self.send_pin(PinSnapshot { dataset_id, pin_id, sequence: None, duration }).await
+    }
+
+    async fn send_pin(&self, request: PinSnapshot) -> Result<Sequence> {
+        let PinSnapshot { pin_id, duration, .. } = request;
+        if duration > MAX_PIN_DURATION {
+            return Err(Error::invalid_request(format!("a pin lasts at most {MAX_PIN_DURATION:?}, not {duration:?}")));
+        }
+        let outcomes = call_storing_nodes(&self.context, request).await;
+        outcomes.values().flatten().flatten().copied().next().ok_or_else(|| {
+            if outcomes.is_empty() || outcomes.values().any(Result::is_err) {
+                return create_unavailable_error(format!("no reachable node has pin {pin_id}"));
+            }
+            Error::new(ErrorCode::SnapshotExpired, format!("pin {pin_id} has expired, or its nodes have restarted"))
+        })
+    }
+}
