@@ -78,3 +78,36 @@ With 11% more events in four delta layers, the ten queries took 1.62 times the C
 times after the piece lists were built without an intermediate copy and paths skipped pieces. The cost is per user and
 layer, about 45 ns, not per event. Cheap queries suffer most: `funnel_basic` went from 39 to 103 ms. The other lever was
 the number of layers; see `delta-merging.md`.
+
+## Other shapes of data
+
+62 million generated events with bots, 3% of them in one delta layer; CPU milliseconds, least of two runs, on the busy
+machine. ClickHouse was not run on these.
+
+| query | standard | 200 types | a million pages | 10 events per user | UUIDs, seconds, 60 days |
+|---|---|---|---|---|---|
+| `funnel_basic` | 10 | 12 | 10 | 345 | 14 |
+| `funnel_filtered` | 34 | 35 | 33 | 543 | 27 |
+| `funnel_by_campaign` | 203 | 186 | 185 | 905 | 180 |
+| `retention_daily` | 17 | 17 | 17 | 229 | 17 |
+| `paths_after_click` | 40 | 99 | 41 | 387 | 39 |
+| `paths_before_purchase` | 17 | 16 | 22 | 185 | 17 |
+| `attribution_last_touch` | 53 | 55 | 51 | 269 | 50 |
+| `attribution_first_touch` | 23 | 24 | 22 | 236 | 28 |
+| `attribution_time_decay` | 108 | 113 | 118 | 311 | 126 |
+| `reach_by_campaign` | 64 | 65 | 62 | 540 | 69 |
+| three page views by page | 429 | 352 | 908 | 988 | 326 |
+| count of everything | 9 | 48 | 9 | 392 | 12 |
+| count by page with a regex | 18 | 18 | 50 | 278 | 17 |
+| count by type and day | 89 | 182 | 82 | 829 | 66 |
+| retention of any event by campaign | 114 | 164 | 77 | 1,401 | 92 |
+| paths of nine pages | 97 | 113 | 123 | 879 | 93 |
+| paths over campaigns | 71 | 146 | 77 | 583 | 54 |
+| count by page | 77 | 161 | 701 | 951 | 69 |
+
+- With 10 events per user, the fixed cost of a user, about 55 ns, is the whole cost. Dividing units at 4,096 users and
+  merging user lists instead of hashing them gained 7% there together, and nothing on the standard shape.
+- Counting by a million pages took 1,886 ms with hashed groups and 588 ms with an array, which a single field now gets
+  up to 64 MB per thread.
+- A wrong lead: the first measurements showed a large cost per unit. The harness had reopened a store without running
+  its merges, which left 34 small layers.

@@ -70,7 +70,10 @@ impl Grouper {
         let field_plans = plan.iter_fields().skip(fields.start).take(fields.len());
         let period_count = plan.calendar.iter().filter(|_| has_period).map(|calendar| Some(calendar.period_count()));
         let radixes: Option<Vec<usize>> = field_plans.map(|field| field.id_count()).chain(period_count).collect();
-        let max_group_count = (MAX_DIRECT_BYTES / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
+        // Every value of a single field occurs in some run, so hashing could save little memory.
+        let max_bytes =
+            if fields.len() + usize::from(has_period) == 1 { 4 * MAX_DIRECT_BYTES } else { MAX_DIRECT_BYTES };
+        let max_group_count = (max_bytes / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
         let numbering = match radixes {
             Some(radixes) if radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count => {
                 Numbering::Direct { radixes: radixes.into_iter().map(|radix| radix as u32).collect() }

@@ -14,6 +14,7 @@ mod groups;
 mod key_split;
 mod long_gaps;
 mod merge;
+mod numbering;
 mod piece;
 mod plan;
 mod prefetch;

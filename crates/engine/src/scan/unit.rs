@@ -9,6 +9,8 @@ use super::Plan;
 
 /// A unit ends at the first block boundary after this many events.
 const UNIT_EVENT_COUNT: u64 = 400_000;
+/// A unit with more users is divided, so that the lists of their pieces stay in the second-level cache.
+const UNIT_USER_COUNT: usize = 4096;
 
 /// The users of a hash range, and the blocks that may hold their events.
 pub(super) struct Unit {
@@ -16,6 +18,8 @@ pub(super) struct Unit {
     /// The largest block comes first.
     pub blocks: Vec<BlockAddress>,
     event_count: u64,
+    /// Counts a user once per block.
+    user_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +54,7 @@ struct ScannedBlock {
     /// The part of the block to read.
     hash_range: HashRange,
     event_count: u64,
+    user_count: usize,
     /// Events per hash, scaled up; the base's blocks have the most.
     density: u128,
 }
@@ -66,6 +71,7 @@ fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
                     address: BlockAddress { run_index, block_index },
                     hash_range,
                     event_count,
+                    user_count: (info.user_count as u128 * hash_range.width() / block_range.width()) as usize,
                     density,
                 });
             }
@@ -83,6 +89,7 @@ fn cut_units(input_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
             Some(unit) if unit.event_count < UNIT_EVENT_COUNT || unit.hash_range.last == last => {
                 unit.hash_range.last = last;
                 unit.event_count += block.event_count;
+                unit.user_count += block.user_count;
             }
             previous => {
                 let first = previous.map_or(input_range.first, |unit| unit.hash_range.last + 1);
@@ -90,9 +97,20 @@ fn cut_units(input_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
                     hash_range: HashRange::new(first, last),
                     blocks: Vec::new(),
                     event_count: block.event_count,
+                    user_count: block.user_count,
                 });
             }
         }
     }
-    units
+    let divide_unit = |unit: Unit| {
+        let part_count = unit.user_count.div_ceil(UNIT_USER_COUNT).max(1);
+        let (event_count, user_count) = (unit.event_count / part_count as u64, unit.user_count / part_count);
+        unit.hash_range.split(part_count).map(move |hash_range| Unit {
+            hash_range,
+            blocks: Vec::new(),
+            event_count,
+            user_count,
+        })
+    };
+    units.into_iter().flat_map(divide_unit).collect()
 }

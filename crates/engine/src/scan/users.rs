@@ -3,11 +3,10 @@
 use std::cell::OnceCell;
 use std::ops::Range;
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use userseq_model::{Id, Timestamp};
 use userseq_storage::{Block, StorageError};
 
+use super::numbering::UserNumbering;
 use super::source::{SectionContext, Source};
 use super::unit::Unit;
 use super::{Piece, Plan, Series, simd};
@@ -93,7 +92,7 @@ impl<'a> UnitSources<'a> {
                 }
             }
             let indexes = if sources.len() > source_count { users } else { 0..0 };
-            let user_numbers = numbering.assign_numbers(&block, indexes.clone(), unit.blocks.len() == 1)?;
+            let user_numbers = numbering.assign_numbers(&block, indexes.clone())?;
             blocks.push(BlockUsers { block, indexes, user_numbers });
         }
         Ok(Self { plan, blocks, sources, user_count: numbering.user_count as usize })
@@ -204,42 +203,6 @@ impl<'a> EntryTable<'a> {
     fn build_piece(&self, index: usize) -> Piece<'a> {
         let rows = self.row_offsets[index] as usize..self.row_offsets[index + 1] as usize;
         Piece::new(self.sources[index], rows, self.first_times[index], self.last_times[index])
-    }
-}
-
-/// Gives a user the same number in every block. Users are equal only if their ids are: hashes can collide.
-#[derive(Default)]
-struct UserNumbering<'a> {
-    users: HashTable<(u64, Id<'a>, u32)>,
-    user_count: u32,
-}
-
-impl<'a> UserNumbering<'a> {
-    fn assign_numbers(
-        &mut self,
-        block: &Block<'a>,
-        indexes: Range<usize>,
-        is_only_block: bool,
-    ) -> Result<Vec<u32>, StorageError> {
-        if is_only_block || indexes.is_empty() {
-            self.user_count += indexes.len() as u32;
-            return Ok((0..indexes.len() as u32).collect());
-        }
-        // The hashes of a unit share their high bits, which the table relies on.
-        let spread = |hash: u64| hash.rotate_right(7);
-        let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
-        self.users.reserve(indexes.len().saturating_sub(self.users.len()), |user| spread(user.0));
-        let numbers = indexes.map(|index| {
-            let (hash, id) = (hashes.get(index) as u64, ids.get(index));
-            match self.users.entry(spread(hash), |user| user.0 == hash && user.1 == id, |user| spread(user.0)) {
-                Entry::Occupied(entry) => entry.get().2,
-                Entry::Vacant(entry) => {
-                    self.user_count += 1;
-                    entry.insert((hash, id, self.user_count - 1)).get().2
-                }
-            }
-        });
-        Ok(numbers.collect())
     }
 }
 

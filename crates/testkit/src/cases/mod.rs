@@ -33,7 +33,7 @@ macro_rules! define_case_tests {
             a_tiny_weight_keeps_the_precision_of_a_large_value
             a_zero_position_weight_gives_no_credit credit_falls_in_the_period_of_the_conversion
             shapley_ignores_repeated_groups markov_shares_follow_the_removal_effects markov_refuses_too_many_groups
-            frequency_stops_at_the_conversion);
+            frequency_stops_at_the_conversion colliding_hashes_stay_two_users);
     };
     ($create_dataset:expr; $($case:ident)*) => {
         $(
@@ -226,4 +226,17 @@ pub fn one_id_on_two_types_is_two_events(dataset: &mut dyn TestDataset) -> Resul
         "total": {"conversions": 1, "value": 10},
     });
     expect_result(dataset, create_attribution("last_touch", json!({"event": ["impression", "click"]})), expected)
+}
+
+/// Two ids with one hash are two users, also where their events lie in different runs.
+pub fn colliding_hashes_stay_two_users(dataset: &mut dyn TestDataset) -> Result<()> {
+    // The integer was found by inverting the hash function.
+    let (clicks, purchases) = (parse_events("alice", "C@1 C@2"), parse_events("4692743259783084177", "P@3 C@4"));
+    assert_eq!(clicks[0].user_id.as_id().hash_user(), purchases[0].user_id.as_id().hash_user());
+    dataset.commit(&create_schema(), Bulk, &clicks)?;
+    dataset.commit(&create_schema(), Live, &purchases)?;
+    let expected = json!({"rows": [{"group": [], "users": [2, 0]}]});
+    expect_result(dataset, create_funnel(&["click", "purchase"]), expected.clone())?;
+    dataset.compact(&create_schema())?;
+    expect_result(dataset, create_funnel(&["click", "purchase"]), expected)
 }
