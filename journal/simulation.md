@@ -1,0 +1,44 @@
+# Deterministic simulation
+
+**Problem.** The protocol was reviewed on paper only, and its worst failures (an event counted twice or lost) need
+several faults within milliseconds of each other. Real processes reach a few hundred such moments in an hour and cannot
+repeat one.
+
+## Design
+
+| choice | alternative | why |
+|---|---|---|
+| Real `Node`s on the `Host`, `Transport` and `Disk` traits | turmoil, madsim (not tried) | The traits existed; turmoil has no memory maps and madsim replaces tokio. |
+| An own executor that picks the next ready task by seed | tokio's single-threaded scheduler | Tokio polls in wake order, which explores one interleaving, and its seed needs `tokio_unstable`. |
+| Settings drawn per seed, scaled down | production settings | A few thousand events then reach splits, disk merges, checkpoints, throttles and 429s. |
+| Rounds that end in full convergence | faults throughout | A second lost disk is only survivable after the first is repaired, so this keeps every failure a real one. |
+| Half of the faults wait for a placement, voter, member or term change | uniform times | Reconfigurations last milliseconds. |
+
+A request is carried by a task of its own, so it can arrive after its caller has timed out or crashed. Blocking jobs
+start after a random delay but are atomic: two of them never interleave, which is the main gap.
+
+A seed costs about 0.65 CPU seconds for 70 simulated seconds (`opt-level` 2, assertions on, shared machine). The profile
+is flat; openraft's debug validation is the largest item, at about 15%.
+
+## Bugs found
+
+None was a wrong answer or a lost acknowledged event.
+
+| found by | bug | fix |
+|---|---|---|
+| 1 of the first 500 seeds | With overlapping replica groups ({5,3,1}, {6,5,1}, {2,4,0}) the fifth voter came from a third group. Losing 3, 4 and 6, one replica per partition, stopped commits. | Five voters only from two groups that have five nodes. |
+| 2 of 500 | A new cluster was ready about a second before its voters were in one group, with the same effect. | The first placement waits for the voters. After later membership changes the window remains, and is documented. |
+| 3 of 500 | Segments that failed to commit stayed on every holder for good if their writer got no further batch. | An idle writer closes a lease whose last segment failed. |
+| 2 of 500 | A node cut off from the catalog answered 404, which clients do not retry, for a dataset that exists. | An error that cannot be confirmed is `no_quorum`. |
+| 1 of 500 | A three-way breakdown over a thousand events exceeded a 16 MB budget: counters were sized by the product of the dictionaries. | Dense group ids are also bounded by the row count. |
+| script: 30 nodes shrink to 1 | A move does not copy staged slices, so a drained node was removed with the only slices of an open load. Its commit then returned 503 for good, because removed members counted as unreachable. By the same route a committed load that was not yet applied could have been lost (by reasoning; not observed). | A drained node stays until the loads that began before it left the placement are garbage. Removed members are not asked. |
+| 2 of 4,000 | A draining voter was dropped while its replacement was down, which left two voters. One lost disk then stopped the catalog until an override. | It keeps its vote until there are three without it. |
+| determinism test, 1 seed in 60 | `tokio::sync::watch` wakes its receivers in random order. The executor is immune to that between tasks, but not a `FuturesUnordered` inside one task, such as a query's calls. | The data plane's change signals use `Notify`, which is first in, first out. Afterwards 400 seeds run twice gave identical message counts. |
+
+Failures that were the simulation's own:
+
+- The export check compared occurrence numbers, which the reference does not assign. It now compares how many identical rows there are.
+- Clients chose a random node for every step of a load, so with two of four nodes paused a load almost never finished. They now fail over like the real client.
+- An outage could begin while the voters were still moving. A round now starts only when they have been stable for a second.
+- A restored disk kept the capacity limit of a full-disk fault, and a late job of a dead boot invalidated the next boot's disk handle.
+- The simulated operator looked only at readiness, and missed a voter that awaited a dead one on a node that was ready.
