@@ -46,7 +46,9 @@ pub(in crate::leader) fn choose_voters(
     // Two voters survive no failure, so a draining one stays while the node that should replace it is down.
     let missing_count = members.len().min(REPLICA_COUNT).saturating_sub(chosen.len());
     let is_draining_voter = |member: &&Member| member.lifecycle == Lifecycle::Draining && is_current(member);
-    chosen.extend(state.members.values().filter(is_draining_voter).filter(|member| member.is_up()).take(missing_count));
+    let mut draining_voters: Vec<&Member> = state.members.values().filter(is_draining_voter).collect();
+    draining_voters.sort_by_key(|member| !member.is_up());
+    chosen.extend(draining_voters.into_iter().take(missing_count));
     chosen.iter().map(|member| member.peer.id).collect()
 }
 
