@@ -27,6 +27,16 @@ pub(crate) struct Identity {
     pub voter: Option<VoterRole>,
 }
 
+impl Identity {
+    /// Records the committed membership `voters`, unless a newer one is known.
+    pub fn adopt_voters(&mut self, voters: &Arc<Voters>) {
+        if voters.position > self.voters.position {
+            self.initial_node_count = self.initial_node_count.filter(|_| voters.iterate_peers().count() < 2);
+            self.voters = voters.clone();
+        }
+    }
+}
+
 /// The Raft log that this node holds.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VoterRole {

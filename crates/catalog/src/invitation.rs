@@ -1,4 +1,5 @@
-//! Brings back a node whose disk was emptied and whose join list no longer leads to the cluster.
+//! Brings back a node whose join list no longer leads to the cluster, and whose disk was emptied or names only voters
+//! that have left.
 //!
 //! Invariant: a node is invited only at the address of a member that is down, and not if its join list shows that it
 //! looks for another cluster.
@@ -8,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use userseq_runtime::{Request, RpcError};
 
-use crate::CatalogState;
 use crate::context::Context;
 use crate::join::{Discovery, adopt_cluster, describe_cluster};
+use crate::{CatalogState, Voters};
 
 #[derive(Serialize, Deserialize)]
 struct ListSeeds;
@@ -31,7 +32,23 @@ impl Request for Invite {
     type Response = ();
 }
 
+/// A committed membership.
+#[derive(Serialize, Deserialize)]
+struct AnnounceVoters(Arc<Voters>);
+
+impl Request for AnnounceVoters {
+    const SERVICE: &'static str = "catalog.announce_voters";
+    type Response = ();
+}
+
 pub(crate) fn register_services(context: &Arc<Context>) {
+    context.serve(|context, AnnounceVoters(voters)| async move {
+        if context.out_of_service_reason.get().is_none()
+            && let Err(error) = context.identity.update(|identity| identity.adopt_voters(&voters)).await
+        {
+            context.take_out_of_service(&error.to_string());
+        }
+    });
     context.serve(|context, _: ListSeeds| async move {
         context.identity.get().cluster_id.is_none().then(|| context.iterate_seeds().cloned().collect())
     });
@@ -43,10 +60,13 @@ pub(crate) fn register_services(context: &Arc<Context>) {
 }
 
 /// Invites the node at `address` if it has no cluster, and its join list is empty or names a present or removed member.
-pub(crate) async fn invite_empty_node(context: &Context, state: &CatalogState, address: &str) -> Result<(), RpcError> {
+/// If it has a cluster, tells it the voters.
+pub(crate) async fn invite_node(context: &Context, state: &CatalogState, address: &str) -> Result<(), RpcError> {
     let timeout = context.config.failure_timeout;
-    if let Some(seeds) = context.rpc.call_address(address, &ListSeeds, timeout).await?
-        && (seeds.is_empty() || state.members.values().any(|member| seeds.contains(&member.peer.address)))
+    let Some(seeds) = context.rpc.call_address(address, &ListSeeds, timeout).await? else {
+        return context.rpc.call_address(address, &AnnounceVoters(state.voters.clone()), timeout).await;
+    };
+    if (seeds.is_empty() || state.members.values().any(|member| seeds.contains(&member.peer.address)))
         && let Some(discovery) = describe_cluster(context)
     {
         context.rpc.call_address(address, &Invite(discovery), timeout).await?;

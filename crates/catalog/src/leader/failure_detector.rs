@@ -69,8 +69,7 @@ impl Leader<'_> {
             let members: Vec<&Member> = state.members.values().filter(is_down).collect();
             let round_count = members.len().div_ceil(INVITATIONS_PER_ROUND).max(1);
             let members = members.iter().skip(round % round_count).step_by(round_count);
-            join_all(members.map(|member| invitation::invite_empty_node(self.context, &state, &member.peer.address)))
-                .await;
+            join_all(members.map(|member| invitation::invite_node(self.context, &state, &member.peer.address))).await;
         }
     }
 

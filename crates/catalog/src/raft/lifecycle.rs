@@ -153,14 +153,7 @@ async fn follow_membership(context: &Arc<Context>) -> io::Result<Infallible> {
         let voters = context.feed.wait_until(|state| state.voters.position > position).await.voters.clone();
         position = voters.position;
         let _guard = context.voter.transition_lock.lock().await;
-        let update = context.identity.update(|identity| {
-            if position > identity.voters.position {
-                identity.initial_node_count =
-                    identity.initial_node_count.filter(|_| voters.iterate_peers().count() < 2);
-                identity.voters = voters.clone();
-            }
-        });
-        update.await?;
+        context.identity.update(|identity| identity.adopt_voters(&voters)).await?;
         let role = context.identity.get().voter;
         if role.is_some_and(|role| position > role.since && !voters.nodes.contains_key(&role.id)) {
             delete_log(context).await?;

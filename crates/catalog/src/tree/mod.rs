@@ -60,5 +60,8 @@ fn choose_parent(context: &Context, state: &CatalogState) -> Option<String> {
 
 fn avoid_parent(context: &Context, address: String) {
     let deadline = Instant::now() + context.config.failure_timeout * AVOIDANCE_FACTOR;
-    context.tree.avoided_until.lock().insert(address, deadline);
+    let mut avoided_until = context.tree.avoided_until.lock();
+    // Earlier failures are renewed, or a few silent parents would expire in turn and hide the rest of the list.
+    avoided_until.values_mut().for_each(|earlier_deadline| *earlier_deadline = deadline);
+    avoided_until.insert(address, deadline);
 }

@@ -106,6 +106,23 @@ fn a_draining_voter_keeps_its_vote_while_its_replacement_is_down() {
 }
 
 #[test]
+fn a_node_rejoins_after_every_voter_that_it_knew_has_left() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.repair_delay = Duration::from_secs(5));
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        client.ingest(20).await;
+        let fault = Fault::create_isolation((1..6).collect());
+        fault.begin(cluster, 0);
+        for _ in 0..3 {
+            cluster.add_machine();
+        }
+        futures::try_join!(simulation.remove_machine(1), simulation.remove_machine(2))?;
+        fault.end(cluster, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_slow_move_holds_the_log_floor_and_a_dead_target_releases_it() {
     check_script(async |simulation| {
         simulation.cluster.configure(|config| config.catalog.repair_delay = Duration::from_secs(10));
