@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Plants one bug at a time in a temporary copy of the sources and requires the simulation to fail on it.
-# Usage: plant_bugs.sh [PATTERN], where PATTERN selects bugs by name. Each bug costs one incremental build.
+# Plants one bug at a time in a temporary copy of the sources and requires the simulation's tests to fail on it.
+# Usage: plant_bugs.sh [PATTERN], where PATTERN selects bugs by name. Each bug costs a build and a test run.
 set -euo pipefail
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 pattern=${1:-}
 copy=$root/target/planted-bugs
-seed_count=200
+export RUSTFLAGS=-Awarnings
 missed_count=0
 
 rm -rf "$copy/crates"
@@ -21,15 +21,16 @@ plant_bug() {
   source=$(<"$file")
   [[ $source == *"$3"* ]] || { echo "$name: $file no longer contains: $3" >&2; exit 2; }
   printf '%s\n' "${source/"$3"/"$4"}" >"$file"
-  RUSTFLAGS=-Awarnings cargo build --quiet --profile simulation --package userseq-simulation --example simulate
-  cp "$root/$file" "$file"
-  if report=$(target/simulation/examples/simulate 0 "$seed_count" 2>/dev/null); then
+  local test_command=(cargo test --quiet --profile simulation --package userseq-simulation --test simulation)
+  "${test_command[@]}" --no-run
+  if report=$("${test_command[@]}" -- --skip under_random_faults 2>&1 && "${test_command[@]}" under_random_faults 2>&1); then
     echo "MISSED $name"
     missed_count=$((missed_count + 1))
   else
-    echo "caught $name: ${report##*$'\n'}"
-    echo "  ${report%%$'\n'*}" | cut -c1-200
+    echo "caught $name, by:"
+    sed -n 's/^\(.*\) --- FAILED$/  \1/p' <<<"$report"
   fi
+  cp "$root/$file" "$file"
 }
 
 plant_bug "skipped fsync of segments and staged slices" cluster/src/slices/mod.rs \
@@ -49,5 +50,6 @@ plant_bug "watermark from the fastest clock" catalog/src/leader/epochs.rs \
 plant_bug "restarted voter trusts its disk" catalog/src/raft/lifecycle.rs \
   'launch(context, role.id, Origin::EarlierBoot)' 'launch(context, role.id, Origin::ThisBoot)'
 plant_bug "one copy acknowledged" catalog/src/state/members.rs '.take(2).count().max(1)' '.take(1).count().max(1)'
+plant_bug "voters not announced" catalog/src/invitation.rs 'identity.adopt_voters(&voters)' '()'
 
 exit $((missed_count > 0))

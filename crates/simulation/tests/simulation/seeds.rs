@@ -1,5 +1,7 @@
 //! The random scenario, and tests of the simulation itself.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use userseq_simulation::{Crash, Fault, Simulation, inject_fault, run_random_faults, run_scenario, run_seeds};
 
@@ -17,7 +19,9 @@ fn a_seed_determines_every_message() {
     for (first_report, second_report) in first_reports.iter().zip(&second_reports) {
         assert_eq!(first_report, second_report);
     }
-    assert_ne!(first_reports[0].digest, first_reports[1].digest);
+    // A cluster of one node sends no message, so such runs share a digest.
+    let digests: BTreeSet<u64> = first_reports.iter().map(|report| report.digest).collect();
+    assert!(digests.len() >= 18, "only {} of 24 seeds have a digest of their own", digests.len());
 }
 
 async fn lose_power_after_commit(simulation: Simulation, is_sync_skipped: bool) -> Result<()> {
