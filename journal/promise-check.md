@@ -1,0 +1,73 @@
+# The promise check
+
+## Problem
+
+The simulation leaves out sockets, TLS, the file system and real concurrency, and it was written with knowledge of the
+protocol. The promise check uses only the public interface on real processes. `docs/checking.md` lists each promise and its check.
+
+## Design
+
+- **Unknown outcomes.** A write whose reply is lost may or may not have committed, and a search over both cases is exponential.
+  Every write is retried with its key until it is acknowledged instead, so the commit order is known and each answer has exactly
+  one expected value.
+- **Open loop.** With a few sequential writers, all of them soon wait on a paused node, and the write gap measures the client.
+- **Availability is a condition, not a time limit.** While a fault is held, a new batch and a new load must commit and appear
+  everywhere. Times are reported, not asserted, so the short form is safe on a loaded machine: the binary's whole conformance
+  suite passed in 79 s on two cores.
+
+## Bugs found
+
+| bug | how it showed | fix |
+|---|---|---|
+| Queries failed with `partition_unavailable` although no node was down. After a partition had moved, a coordinator with an older placement asked only its former replicas. | 18 of about 25,000 queries in three runs that grew or shrank the cluster. | A restarted query refreshes the placement (3dadded). None in 7,709 answers of a similar run afterwards. |
+| An emptied node could not rejoin if every node of its `--join` list had been removed, and its error advised `cluster init`. | Grow from one node, remove it, empty another. | The leader invites it (ceda94f). |
+| With a zone paused, writes took up to 12 s to become visible (2.4 s if killed). Log reads waited out a timeout on the paused holder. | The visibility column; no promise was broken. | Hedged log reads (537dd7b): 3.1 s. |
+
+No run found a wrong answer, a lost or doubled event, or an overstated watermark.
+
+## False alarms
+
+- Visibility of 33 s with a zone paused: the checker's 256 query slots were all waiting on paused nodes, so nothing looked.
+- A paused node ended without a message: the shell that had started the run sent SIGHUP to stopped processes when it exited.
+  This was reproduced with `sleep`. The checker now reports the exit status.
+- A new node answered 404 for every dataset: it had joined the cluster of a concurrent run, through the reused port of a removed
+  node in its `--join` list. The fixture now reserves ports. The hazard is real for clusters without a secret: keep join lists current.
+
+## Planted bugs
+
+Each was patched into the binary and run for about 30 s on three nodes.
+
+| bug | violations | first reported as |
+|---|---|---|
+| A replica drops the delta of one epoch in 100 | 46 | wrong answers, and 630 events wrong in the export |
+| A bulk load does not hide the copies that it replaces | 246 | wrong answers, and 192 events wrong in the export |
+| Idempotency keys are ignored | 185 | one write with two sequences |
+| The watermark is 0.2 s ahead | 629 | an acknowledged write missing from the snapshot |
+| A replica scans a range twice at one snapshot in 5 | 18 | failed queries: the coordinator's own tiling check refused the replies |
+
+At one snapshot in 50 the last bug gave no violation; the run had only about 30 snapshots, so it probably never fired. A
+skipped fsync was not planted here, because a killed process keeps its page cache; the simulation plants it.
+
+## Nine machines, 31 minutes
+
+Commit 3d788ac, release build, TLS. Nine one-core machines in three zones and a six-core client; 40 batches, 0.3 loads and 15
+queries per second over six datasets. Deletions and the later analysis options did not exist yet. The 43 faults:
+
+| fault | count |
+|---|---|
+| Power loss that drops unsynced writes: one machine / a zone / all nine | 5 / 7 / 5 |
+| Partitions: a zone cut off, one-way, three ways, two zones from each other, a whole replica group cut off | 13 |
+| Disks capped at 10 to 100 operations per second: one machine, a zone, all | 5 |
+| Pauses | 4 |
+| Packet loss, delay, duplication and reordering in a zone | 1 |
+| Machines destroyed and replaced by empty ones: two single machines, and a whole zone | 3 |
+
+**No violation** in 73,336 commits of 1,727,011 rows and 25,387 answers. Acknowledged to visible: median 1.1 s, p99 6.0 s.
+
+- The longest write gap was 25 s, for the 25 s three-way partition; after a power loss of all machines it was 5 to 10 s, of which
+  1 to 5 s were without power. In every other minute it was at most 5.5 s.
+- All 188 `partition_unavailable` errors came while a whole replica group was cut off (163) or in the seconds after a power loss
+  of all machines (25). All 19 timeouts waited for a requested snapshot during a partition.
+- The slowest answers took 10 to 12 s, in minutes with a paused node or a one-way partition. This mode cannot tell a victim
+  from the other nodes, and a query to a paused node waits until it wakes.
+- The data was small (20 MB per node), so this run says nothing about the re-replication rate. `replica-recovery.md` measures that.
