@@ -1,0 +1,76 @@
+"""Measure what bots, ten times the data and a day of live events cost queries, on one node with generated data.
+
+Each line gives the total CPU and wall time of the queries, then each query's CPU time in the order of the file.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from local_cluster import DATASET, Cluster, run_cluster
+from measure_queries import measure_query
+
+# A day of the live feed at its peak rate, relative to the history.
+DELTA_SHARE = 0.108
+MERGE_DELAY_SECONDS = 10
+
+
+@contextmanager
+def load_cluster(arguments: argparse.Namespace, event_count: int, *data_options: str) -> Iterator[Cluster]:
+    directory = arguments.directory / "cluster"
+    directory.mkdir(parents=True)
+    try:
+        thread_count = len(os.sched_getaffinity(0))
+        with run_cluster(arguments.binary, directory, arguments.port, thread_count, node_count=1) as cluster:
+            live_rate = max(1, round(event_count * DELTA_SHARE / 86_400))
+            options = [f"--dataset={DATASET}", f"--events={event_count}", f"--live-rate={live_rate}", *data_options]
+            cluster.run_command("bench", "load", *options)
+            yield cluster
+    finally:
+        shutil.rmtree(directory)
+
+
+def print_costs(title: str, cluster: Cluster, arguments: argparse.Namespace) -> None:
+    queries = json.loads(arguments.queries.read_text()).values()
+    results = [measure_query(query, cluster, arguments.repeats) for query in queries]
+    cpu_seconds, wall_seconds = (sum(result[key] for result in results) for key in ("cpu_seconds", "wall_seconds"))
+    query_seconds = " ".join(f"{result['cpu_seconds']:.3f}" for result in results)
+    size = f"{cluster.count_stored_bytes() / 1e9:.2f} GB"
+    print(f"{title} ({size}): {cpu_seconds:.2f} s CPU, {wall_seconds:.2f} s wall; {query_seconds}", flush=True)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="for the node's data, which is deleted afterwards")
+    parser.add_argument("--queries", type=Path, default=Path(__file__).with_name("queries.json"))
+    parser.add_argument("--binary", default="target/release/userseq")
+    parser.add_argument("--port", type=int, default=7700)
+    parser.add_argument("--events", type=float, default=1e9, help="the size of the history")
+    parser.add_argument("--repeats", type=int, default=3)
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    event_count = int(arguments.events)
+    with load_cluster(arguments, event_count // 10) as cluster:
+        print_costs("a tenth of the events", cluster, arguments)
+    with load_cluster(arguments, event_count, "--bots=0") as cluster:
+        print_costs("without bots", cluster, arguments)
+    with load_cluster(arguments, event_count) as cluster:
+        print_costs("with bots", cluster, arguments)
+        options = [f"--ingest-events={int(event_count * DELTA_SHARE)}", "--feed-formats=arrow", "--rate=0"]
+        cluster.run_command("bench", "ingest", f"--dataset={DATASET}", "--no-verify", *options)
+        time.sleep(MERGE_DELAY_SECONDS)
+        print_costs("with a day of delta", cluster, arguments)
+        cluster.run_command("dataset", "compact", DATASET)
+        print_costs("the same, compacted", cluster, arguments)
+
+
+if __name__ == "__main__":
+    main()
