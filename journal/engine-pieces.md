@@ -45,6 +45,8 @@ Changes that gained nothing:
 |---|---|
 | Events and users in one 64-bit counter, with the user stamp in a second array | Reach went from 379 to 1,079 ms. The stand-alone loop swings between 1.2 and 3.7 ns with unrolling, which suggests mispredicted store forwarding on hot codes. |
 | Translating the codes of touches inside the credit loop | Within noise; kept, as it is no more code. |
+| In the held join, a plain store per start and one vector pass over all groups per heavy user | 973 against 1,002 ms: the stores were not the limit. Reverted. |
+| In the held join, finding all pauses of a chunk before the loops | 1,005 against 1,000 ms. Reverted. |
 | One codegen unit; compiling the whole engine for x86-64-v3 | 2% and 4% in total, within noise. |
 | A prefetch margin that grows with the piece | Within noise on uniform timestamps; kept for bursty ones, where it was not timed alone. |
 
