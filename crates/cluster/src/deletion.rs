@@ -9,22 +9,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
     Dataset, DatasetId, DeleteEvents, DropDataset, IdempotencyKey, Lifecycle, Member, Sequence, SetTimeToLive,
 };
 use userseq_model::{DeletionFilter, Error, Result};
-use userseq_runtime::Request;
+use userseq_runtime::{NodeId, Peer, Request};
 
 use crate::Node;
-
-/// The number of members that one report queries at a time.
-const CONCURRENT_CHECK_COUNT: usize = 64;
+use crate::context::{Context, create_unavailable_error};
+use crate::multicast::{Multicast, call_nodes, register_relay};
 
 /// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct CheckPurge {
+struct CheckPurge {
     sequence: Sequence,
 }
 
@@ -32,6 +30,15 @@ impl Request for CheckPurge {
     const SERVICE: &'static str = "deletion.check_purge";
     /// What remains, if anything.
     type Response = Result<Option<String>>;
+}
+
+impl Multicast for CheckPurge {
+    const RELAY_SERVICE: &'static str = "deletion.check_purge.relay";
+    type Output = Option<String>;
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().rpc_timeout
+    }
 }
 
 /// A member that has not confirmed a purge.
@@ -86,22 +93,25 @@ impl Node {
             let message = format!("sequence {sequence} is not committed; the newest is {}", state.last_sequence);
             return Err(Error::invalid_request(message));
         }
-        let check_member = async |member: &Member| {
-            let (request, timeout) = (CheckPurge { sequence }, self.context.settings().rpc_timeout);
-            let outcome = self.context.call(member.peer.id, &request, timeout).await;
-            let reason = outcome.unwrap_or_else(|error| Some(error.message))?;
-            Some(UnpurgedNode { address: member.peer.address.clone(), reason })
-        };
         let is_present = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
-        let checks: Vec<_> = state.members.values().filter(is_present).map(check_member).collect();
-        let outcomes: Vec<_> = stream::iter(checks).buffered(CONCURRENT_CHECK_COUNT).collect().await;
-        Ok(outcomes.into_iter().flatten().collect())
+        let members = || state.members.values().filter(is_present).map(|member| &member.peer);
+        let mut outcomes =
+            call_nodes(&self.context, members().map(|peer| peer.id).collect(), CheckPurge { sequence }).await;
+        let describe_node = |peer: &Peer| {
+            let outcome =
+                outcomes.remove(&peer.id).unwrap_or_else(|| Err(create_unavailable_error("it was not asked")));
+            let reason = outcome.unwrap_or_else(|error| Some(error.message))?;
+            Some(UnpurgedNode { address: peer.address.clone(), reason })
+        };
+        Ok(members().filter_map(describe_node).collect())
     }
 
-    pub(crate) async fn serve_purge_check(
-        self: Arc<Self>,
-        CheckPurge { sequence }: CheckPurge,
-    ) -> Result<Option<String>> {
+    pub(crate) fn register_purge_check(&self) {
+        register_relay::<CheckPurge>(&self.context);
+        self.context.register(&Arc::new(self.clone()), Self::serve_purge_check);
+    }
+
+    async fn serve_purge_check(self: Arc<Self>, CheckPurge { sequence }: CheckPurge) -> Result<Option<String>> {
         self.check_ready()?;
         let log_floor = self.catalog().get_state().log_floor;
         if log_floor < sequence {

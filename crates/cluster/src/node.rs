@@ -58,7 +58,7 @@ impl Node {
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
         let node = Self { context, files, replicas, log, coordinator };
-        node.context.register(&Arc::new(node.clone()), Self::serve_purge_check);
+        node.register_purge_check();
         Ok(node)
     }
 
