@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use userseq_catalog::{
     AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
-    LoadPart, Member, Progress, PutDataset, Sequence,
+    LoadPart, Member, OFFSET_CONFLICT, Progress, PutDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Property, QueryResponse, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, HashRange, OffsetUpdate, Property, QueryResponse, Result, Schema};
 use userseq_runtime::Rpc;
 use userseq_storage::Disk;
 
@@ -162,6 +162,19 @@ impl Node {
         batches: Vec<EventBatch>,
         idempotency_key: Option<&str>,
     ) -> Result<CommitReceipt> {
+        self.ingest_with_offsets(dataset_name, batches, idempotency_key, None).await
+    }
+
+    /// Like [`Self::ingest`], and commits `offsets` atomically with the batch. If the stored offsets are not those
+    /// that `offsets` starts from, nothing commits and the error is `conflict`.
+    pub async fn ingest_with_offsets(
+        &self,
+        dataset_name: &str,
+        batches: Vec<EventBatch>,
+        idempotency_key: Option<&str>,
+        offsets: Option<OffsetUpdate>,
+    ) -> Result<CommitReceipt> {
+        offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
         let mut dataset = self.get_dataset(dataset_name).await?;
         self.context.check_in_service()?;
         if check_properties(&dataset.schema, &batches).is_err() {
@@ -170,7 +183,11 @@ impl Node {
         }
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
-        let sequence = self.log.append(AppendBatch { dataset_id: dataset.id, inputs: batches, key }).await?;
+        let sequence = self.log.append(AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets }).await?;
+        if sequence == OFFSET_CONFLICT {
+            let message = "the stored offsets differ from the batch's `from` offsets; read them again";
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         Ok(CommitReceipt { sequence, event_count })
     }
 

@@ -35,6 +35,8 @@ pub enum ErrorCode {
     Timeout,
     /// A defect or an I/O failure in the node.
     Internal,
+    /// Another consumer has committed the batch's offsets; read them again.
+    Conflict,
 }
 
 impl ErrorCode {
@@ -46,7 +48,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::Cancelled => 409,
+            Self::Cancelled | Self::Conflict => 409,
             Self::SnapshotExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,

@@ -10,6 +10,7 @@ mod event;
 mod hash_range;
 mod id;
 mod occurrence;
+mod offsets;
 mod panic_guard;
 pub mod query;
 mod result;
@@ -27,6 +28,7 @@ pub use event::Event;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
 pub use occurrence::OccurrenceCounter;
+pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use query::Query;
 pub use result::{

@@ -169,6 +169,7 @@ impl Proposal for DropDataset {
         remove_where(&mut state.loads, |load| {
             load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
         });
+        state.offsets.remove(&dataset.id);
         let sequence = state.commit_deletion(dataset, None, Some(self.key));
         state.datasets.remove(&self.name);
         Ok(sequence)

@@ -9,10 +9,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use userseq_model::OffsetUpdate;
 use userseq_runtime::{NodeId, frame};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{BootId, CatalogState, DatasetId, Deletion, Lifecycle, Load, LoadId, Proposal, Sequence, define_id};
+use super::{
+    BootId, CatalogState, DatasetId, Deletion, Lifecycle, Load, LoadId, OFFSET_CONFLICT, Proposal, Sequence, define_id,
+};
 use crate::Rejection;
 
 define_id! {
@@ -78,7 +81,7 @@ pub struct Batch {
     pub dataset_id: DatasetId,
     /// The number of its events.
     pub event_count: u64,
-    /// `None` if the batch is void because it repeats an idempotency key.
+    /// `None` if the batch is void because it repeats an idempotency key or its offsets conflict.
     pub sequence: Option<Sequence>,
 }
 
@@ -214,17 +217,24 @@ pub struct NewBatch {
     pub(crate) key: Option<IdempotencyKey>,
     /// Set by the voters, which alone store the keys, if an earlier command used `key`.
     pub(crate) first_sequence: Option<Sequence>,
+    offsets: Option<OffsetUpdate>,
 }
 
 impl NewBatch {
     /// Describes a batch. It is voided if `key` was used within the last hour.
     pub fn new(dataset_id: DatasetId, event_count: u64, key: Option<IdempotencyKey>) -> Self {
-        Self { dataset_id, event_count, key, first_sequence: None }
+        Self { dataset_id, event_count, key, first_sequence: None, offsets: None }
+    }
+
+    /// Commits `offsets` with the batch, which is voided if they conflict with the stored ones.
+    pub fn with_offsets(self, offsets: Option<OffsetUpdate>) -> Self {
+        Self { offsets, ..self }
     }
 }
 
 impl Proposal for CommitSegments {
-    /// The sequence to acknowledge, per segment and batch. For a repeated key it is that of the first use.
+    /// The sequence to acknowledge, per segment and batch. For a repeated key it is the reply to the first use.
+    /// It may be [`OFFSET_CONFLICT`].
     type Reply = Vec<Vec<Sequence>>;
     const WAITS_FOR_LOCAL_STATE: bool = false;
 
@@ -257,13 +267,15 @@ impl NewSegment {
     ) -> Result<Vec<Sequence>, Rejection> {
         state.check_holders(&self.holders)?;
         let (mut batches, mut sequences) = (Vec::new(), Vec::new());
-        for &NewBatch { dataset_id, event_count, key, first_sequence } in &self.batches {
+        for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets } in &self.batches {
             // The command may hold batches of other datasets, whose clients must retry.
             state.get_dataset_by_id(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             let first_sequence = first_sequence.or_else(|| new_keys.get(&key?).copied());
-            let sequence = first_sequence.unwrap_or_else(|| state.allocate_sequence());
+            let is_new = first_sequence.is_none()
+                && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));
+            let sequence = if is_new { state.allocate_sequence() } else { first_sequence.unwrap_or(OFFSET_CONFLICT) };
             new_keys.extend(key.map(|key| (key, sequence)));
-            batches.push(Batch { dataset_id, event_count, sequence: first_sequence.is_none().then_some(sequence) });
+            batches.push(Batch { dataset_id, event_count, sequence: is_new.then_some(sequence) });
             sequences.push(sequence);
         }
         if batches.iter().any(|batch| batch.sequence.is_some()) {

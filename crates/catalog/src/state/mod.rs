@@ -14,6 +14,7 @@ mod epochs;
 mod loads;
 mod log;
 mod members;
+mod offsets;
 mod placement;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -32,6 +33,7 @@ pub use epochs::*;
 pub use loads::*;
 pub use log::*;
 pub use members::*;
+pub use offsets::*;
 pub use placement::*;
 
 /// The position of a commit in the commit order. The first commit has sequence 1; snapshot 0 is empty.
@@ -95,6 +97,8 @@ pub struct CatalogState {
     pub deletions: OrdMap<Sequence, Deletion>,
     /// The Raft entries up to this index may name erased users or dropped datasets, and the state no longer does.
     pub redacted_index: u64,
+    /// How far each dataset has consumed its streams. Read them with [`Self::get_offsets`].
+    offsets: OrdMap<DatasetId, SourceOffsets>,
 }
 
 impl CatalogState {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, DatasetId, IdempotencyKey, Sequence};
-use userseq_model::{ErrorCode, EventBatch, Result};
+use userseq_model::{ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
 use super::admission::Admission;
@@ -26,6 +26,7 @@ pub(crate) struct AppendBatch {
     pub dataset_id: DatasetId,
     pub inputs: Vec<EventBatch>,
     pub key: Option<IdempotencyKey>,
+    pub offsets: Option<OffsetUpdate>,
 }
 
 impl Request for AppendBatch {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use userseq_catalog::{
     CloseLease, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
 };
-use userseq_model::{EventBatch, Result};
+use userseq_model::{EventBatch, OffsetUpdate, Result};
 use userseq_storage::{Slice, StorageError};
 
 use super::AppendBatch;
@@ -30,6 +30,7 @@ struct QueuedBatch {
     inputs: Vec<EventBatch>,
     event_count: usize,
     key: Option<IdempotencyKey>,
+    offsets: Option<OffsetUpdate>,
     reply: Reply,
     permit: OwnedSemaphorePermit,
 }
@@ -58,10 +59,10 @@ impl Writer {
 
     /// Commits `batch` and returns its sequence. `permit` is held until then, even if the caller stops waiting.
     pub async fn append(&self, batch: AppendBatch, permit: OwnedSemaphorePermit) -> Result<Sequence> {
-        let (event_count, AppendBatch { dataset_id, inputs, key }) = (batch.count_events(), batch);
+        let (event_count, AppendBatch { dataset_id, inputs, key, offsets }) = (batch.count_events(), batch);
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
-        let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, reply, permit });
+        let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, offsets, reply, permit });
         receiver.await.map_err(|_| create_unavailable_error("the node shut down"))?
     }
 }
@@ -151,7 +152,8 @@ impl Grouper {
         let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for batch in group {
             inputs.extend(batch.inputs);
-            batches.push(NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key));
+            batches
+                .push(NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key).with_offsets(batch.offsets));
             replies.push(batch.reply);
             permits.push(batch.permit);
         }

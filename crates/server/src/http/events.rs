@@ -17,6 +17,7 @@ use userseq_model::{Error, EventBatch, OccurrenceCounter, Result};
 use super::access::DatasetAccess;
 use super::error::ApiResult;
 use super::extract::IdempotencyKey;
+use super::offsets::parse_offsets_header;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -24,7 +25,7 @@ use crate::security::Role;
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/events",
-    params(("Idempotency-Key" = Option<String>, Header)),
+    params(("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
     request_body(content_type = "*/*"),
     responses((status = OK, body = Commit))
 )]
@@ -37,9 +38,10 @@ pub(super) async fn commit_events(
 ) -> ApiResult<Json<Commit>> {
     let dataset = api.node.get_dataset(access.authorize(Role::Write)?).await?;
     let format = parse_format(get_content_type(&headers))?;
+    let offsets = parse_offsets_header(&headers)?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
     let batches = parse_events(&api, &dataset, format, bytes).await?;
-    let receipt = api.node.ingest(&dataset.name, batches, key.as_deref()).await?;
+    let receipt = api.node.ingest_with_offsets(&dataset.name, batches, key.as_deref(), offsets).await?;
     api.metrics.record_live_events(receipt.event_count);
     Ok(Json(convert_receipt(receipt)))
 }

@@ -14,6 +14,7 @@ mod export;
 mod extract;
 mod loads;
 mod metrics;
+mod offsets;
 mod openapi;
 mod queries;
 
@@ -123,6 +124,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(deletions::set_time_to_live))
         .routes(routes!(deletions::get_purge_status))
         .routes(routes!(events::commit_events))
+        .routes(routes!(offsets::get_offsets))
         .routes(routes!(loads::list_loads))
         .routes(routes!(loads::begin_load))
         .routes(routes!(loads::add_slice))

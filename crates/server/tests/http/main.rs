@@ -5,6 +5,7 @@ mod deletions;
 mod events;
 mod harness;
 mod loads;
+mod offsets;
 mod queries;
 mod requests;
 mod security;

@@ -1,0 +1,57 @@
+//! The position of a consumer in a partitioned stream, such as a Kafka topic.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const MAX_SOURCE_NAME_BYTES: usize = 256;
+
+/// A compare-and-set of a dataset's offsets, which commits atomically with a live batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OffsetUpdate {
+    /// The name of the stream.
+    pub source: String,
+    /// The partitions from which the batch was read.
+    pub partitions: Vec<OffsetRange>,
+}
+
+/// The messages of one partition that a batch covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OffsetRange {
+    /// The number of the partition.
+    pub partition: u32,
+    /// The offset that must be stored for the batch to commit, or `None` if none must be.
+    pub from: Option<u64>,
+    /// The offset to store: that of the next message to read.
+    pub to: u64,
+}
+
+impl OffsetUpdate {
+    /// The most partitions in one update, which keeps it within the size of an HTTP header.
+    pub const MAX_PARTITION_COUNT: usize = 128;
+
+    /// Checks the limits, and that each partition occurs once and advances.
+    pub fn validate(&self) -> Result<()> {
+        let refuse = |message: String| Err(Error::invalid_request(message));
+        if !(1..=MAX_SOURCE_NAME_BYTES).contains(&self.source.len()) {
+            return refuse(format!("source must be 1 to {MAX_SOURCE_NAME_BYTES} bytes"));
+        }
+        if !(1..=Self::MAX_PARTITION_COUNT).contains(&self.partitions.len()) {
+            return refuse(format!("partitions must have 1 to {} entries", Self::MAX_PARTITION_COUNT));
+        }
+        let mut seen_partitions = BTreeSet::new();
+        for &OffsetRange { partition, from, to } in &self.partitions {
+            if !seen_partitions.insert(partition) {
+                return refuse(format!("partition {partition} is listed twice"));
+            }
+            if let Some(from) = from.filter(|from| to <= *from) {
+                return refuse(format!("partition {partition} has to = {to}, which must be above from = {from}"));
+            }
+        }
+        Ok(())
+    }
+}
