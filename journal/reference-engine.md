@@ -52,5 +52,8 @@ touches at the conversion's timestamp (1), and periods by civil date where a clo
 - One false alarm: at an old snapshot, layouts differ on the warning about an event type that only a later commit added. The
   dataset has seen that type, so both are right, and the test compares warnings only at the newest snapshot.
 
+One crowd in 500 summed more than 2^78 of such values, which the engine refuses with a clear error; huge values are now drawn only
+where the total stays below that limit.
+
 Known limit: the reference computes fractional credit in 64-bit floats, so it cannot judge values above about 10^9 of both
 signs that cancel within a group. The scenarios use huge values of one sign only.

@@ -17,6 +17,9 @@ use crate::random::{Domain, DomainSize, EXTREME_PROPERTY, Random, create_random,
 use crate::shrink::shrink_scenario;
 use crate::{ReferenceDataset, TestDataset, check_result};
 
+/// With this many conversions worth 2^63, the total reaches the limit at which attribution is refused.
+const MAX_EXTREME_CONVERSION_COUNT: usize = 1 << 15;
+
 /// How large a [`Scenario`] is.
 #[derive(Clone, Copy, Debug)]
 pub struct ScenarioSize {
@@ -80,7 +83,10 @@ impl Scenario {
         let domain = Domain::generate(random, size.domain);
         let generate_query = |random: &mut Random| {
             let mut query = domain.generate_query(random);
-            if query["type"] == "attribution" && random.random_bool(0.1) {
+            if query["type"] == "attribution"
+                && size.max_row_count < MAX_EXTREME_CONVERSION_COUNT
+                && random.random_bool(0.1)
+            {
                 // Values of both signs would cancel, which the reference's floats cannot follow.
                 query["value"] = EXTREME_PROPERTY.into();
                 query["conversion"]["where"] =
@@ -209,6 +215,6 @@ pub fn check_random_scenarios<D: TestDataset>(
     });
     if let Some((seed, scenario, error)) = failure {
         let (scenario, error) = shrink_scenario(scenario, error, |candidate| find_failure(seed, candidate));
-        panic!("USERSEQ_SEED={seed} fails. Shrunk scenario:\n{scenario}{error:#}");
+        panic!("USERSEQ_SEED={seed} fails: {error:#}\nShrunk scenario:\n{scenario}");
     }
 }
