@@ -17,8 +17,7 @@ use userseq_storage::{Snapshot, StorageError};
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Download, Offer, Offers};
-use crate::multicast::call_storing_nodes;
-use crate::pins::PinSnapshot;
+use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
 
 /// Encodes the events of a prefix of `range`, one file per batch.
@@ -83,7 +82,7 @@ pub struct Export {
     /// Reads the next page while the caller consumes this one. `None` after the last page.
     next_page: Option<(u64, Task<Result<Page>>)>,
     encoded_batches: VecDeque<Vec<u8>>,
-    _pin_renewal: Option<Task<()>>,
+    _pin: Option<PinGuard>,
 }
 
 /// The last hash of a page, and its encoded batches.
@@ -92,18 +91,8 @@ type Page = (u64, VecDeque<Vec<u8>>);
 impl Export {
     /// Starts to read a snapshot, which the replicas retain until the result is dropped.
     pub(crate) async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
-        let (pin_id, duration) = (context.environment().generate_random(), context.settings().bulk_rpc_timeout);
-        let request = PinSnapshot { dataset_id: dataset.id, pin_id, sequence: Some(sequence), duration };
-        call_storing_nodes(&context, request).await;
-        let task_context = context.clone();
-        let pin_renewal = context.environment().spawn(async move {
-            loop {
-                tokio::time::sleep(task_context.settings().rpc_timeout).await;
-                call_storing_nodes(&task_context, request).await;
-            }
-        });
-        let export = Self::start_unpinned(context, dataset, sequence, HashRange::FULL);
-        Self { _pin_renewal: Some(pin_renewal.abort_on_drop()), ..export }
+        let pin = PinGuard::acquire(context.clone(), dataset.id, sequence).await;
+        Self { _pin: Some(pin), ..Self::start_unpinned(context, dataset, sequence, HashRange::FULL) }
     }
 
     /// Starts to read the users in `range` of a snapshot that the caller keeps readable.
@@ -115,7 +104,7 @@ impl Export {
     ) -> Self {
         let reader = Arc::new(PageReader { context, dataset, sequence, last_hash: range.last });
         let next_page = Some(reader.start_page(range.first));
-        Self { reader, next_page, encoded_batches: VecDeque::new(), _pin_renewal: None }
+        Self { reader, next_page, encoded_batches: VecDeque::new(), _pin: None }
     }
 
     /// The sequence of the snapshot.

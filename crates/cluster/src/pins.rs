@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{NodeId, Request, Task};
 
 use crate::Node;
 use crate::context::{Context, create_unavailable_error};
@@ -47,6 +47,38 @@ impl Multicast for PinSnapshot {
 pub(crate) fn register_services(context: &Arc<Context>, replicas: &Arc<Replicas>) {
     register_relay::<PinSnapshot>(context);
     context.register(replicas, |replicas, request: PinSnapshot| async move { Ok(replicas.pin_snapshot(request)) });
+}
+
+/// A pin that this node renews until it is dropped.
+pub(crate) struct PinGuard {
+    context: Arc<Context>,
+    request: PinSnapshot,
+    _renewal: Task<()>,
+}
+
+impl PinGuard {
+    pub async fn acquire(context: Arc<Context>, dataset_id: DatasetId, sequence: Sequence) -> Self {
+        let (pin_id, duration) = (context.environment().generate_random(), context.settings().bulk_rpc_timeout);
+        let request = PinSnapshot { dataset_id, pin_id, sequence: Some(sequence), duration };
+        call_storing_nodes(&context, request).await;
+        let task_context = context.clone();
+        let renewal = context.environment().spawn(async move {
+            loop {
+                tokio::time::sleep(task_context.settings().rpc_timeout).await;
+                call_storing_nodes(&task_context, request).await;
+            }
+        });
+        Self { context, request, _renewal: renewal.abort_on_drop() }
+    }
+}
+
+impl Drop for PinGuard {
+    fn drop(&mut self) {
+        if !self.context.environment().is_shut_down() {
+            let (context, release) = (self.context.clone(), PinSnapshot { duration: Duration::ZERO, ..self.request });
+            self.context.environment().spawn(async move { call_storing_nodes(&context, release).await });
+        }
+    }
 }
 
 impl Node {
