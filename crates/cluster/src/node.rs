@@ -10,7 +10,7 @@ use userseq_catalog::{
 };
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, OffsetUpdate, Property, QueryResponse, Result, Schema};
 use userseq_runtime::Rpc;
-use userseq_storage::Disk;
+use userseq_storage::{Disk, StoreStatistics};
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
@@ -92,6 +92,11 @@ impl Node {
     /// Returns the state of this node's replicas and disk.
     pub async fn read_progress(&self) -> Result<Progress> {
         self.replicas.clone().serve_progress(ReadProgress).await
+    }
+
+    /// Returns the size of each store on this node.
+    pub fn list_store_statistics(&self) -> Vec<StoreStatistics> {
+        self.replicas.list_store_statistics()
     }
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Progress, RangeProgress};
 use userseq_model::{HashRange, Result};
+use userseq_storage::StoreStatistics;
 
 use super::state::ReplicaKey;
 use super::{Replicas, Table};
@@ -33,10 +34,7 @@ impl Replicas {
             if self.is_started() {
                 self.context.catalog.report_progress(self.describe_progress(available_bytes));
             }
-            let table = self.get_table();
-            let stores = table.replicas.values().filter_map(|replica| replica.get_store());
-            self.context.set_unflushed_bytes(stores.map(|store| store.statistics().memory_bytes).sum());
-            drop(table);
+            self.context.set_unflushed_bytes(self.list_store_statistics().iter().map(|store| store.memory_bytes).sum());
             tokio::time::sleep(MIN_REPORT_INTERVAL).await;
             tokio::select! {
                 biased;
@@ -44,6 +42,10 @@ impl Replicas {
                 () = catalog_change => {}
             }
         }
+    }
+
+    pub fn list_store_statistics(&self) -> Vec<StoreStatistics> {
+        self.get_table().replicas.values().filter_map(|replica| Some(replica.get_store()?.statistics())).collect()
     }
 
     pub async fn serve_progress(self: Arc<Self>, _: ReadProgress) -> Result<Progress> {

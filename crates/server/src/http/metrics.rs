@@ -108,6 +108,12 @@ async fn collect_gauges(api: &Api) -> Registry {
     add("disk_available_bytes", "Free space on this node's disk", progress.available_bytes as f64);
     add("recovering_replicas", "Replicas that this node is copying from a peer", recovering_count as f64);
 
+    let stores = api.node.list_store_statistics();
+    let delta_event_count: u64 = stores.iter().map(|store| store.delta_event_count).sum();
+    let max_layer_count = stores.iter().map(|store| store.layer_count).max().unwrap_or(0);
+    add("delta_events", "Stored events that no compaction has folded into a base", delta_event_count as f64);
+    add("max_store_layers", "The most layers that a scan of one store reads", max_layer_count as f64);
+
     // Until then the catalog's state may be empty or stale, and a missing series is better than a wrong one.
     if api.node.catalog().is_ready() {
         let state = api.node.catalog().get_state();

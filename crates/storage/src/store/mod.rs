@@ -44,6 +44,8 @@ use crate::{Disk, Result, Snapshot, StorageError, StoreOptions};
 pub struct StoreStatistics {
     /// The events of the newest snapshot. After a split it is an estimate until the runs are merged.
     pub event_count: u64,
+    /// Those of them outside the largest layer, which a compaction would fold into it.
+    pub delta_event_count: u64,
     /// The runs of the newest snapshot.
     pub run_count: usize,
     /// The layers of the newest snapshot, which bound the number of runs that hold one user.
@@ -177,8 +179,11 @@ impl Store {
             let runs = state.layers.iter().flat_map(Layer::list_durable_layers).flat_map(|layer| &layer.runs);
             runs.filter(|run| run.file.is_none() == is_in_memory).map(|run| run.run.byte_count() as u64).sum()
         };
+        let iter_row_counts = || state.iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64);
+        let event_count = iter_row_counts().sum();
         StoreStatistics {
-            event_count: state.iter_current_layers().map(|layer| layer.estimate_visible_rows() as u64).sum(),
+            event_count,
+            delta_event_count: event_count - iter_row_counts().max().unwrap_or(0),
             run_count: state.iter_current_layers().map(|layer| layer.runs.len()).sum(),
             layer_count: state.iter_current_layers().count(),
             memory_bytes: count_bytes(true),
