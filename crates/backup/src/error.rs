@@ -18,6 +18,9 @@ pub enum BackupError {
     /// A part is not valid under the schema.
     #[error(transparent)]
     Format(#[from] userseq_formats::Error),
+    /// An S3 location or its configuration is invalid.
+    #[error(transparent)]
+    S3(#[from] userseq_s3::S3Error),
     /// A file could not be read or written.
     #[error("{0}")]
     Storage(Box<object_store::Error>),

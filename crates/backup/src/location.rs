@@ -4,11 +4,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
+use userseq_s3::S3Url;
 
 use crate::{BackupError, Result};
 
@@ -24,10 +24,9 @@ impl Location {
     pub fn open(name: &str) -> Result<Self> {
         let refuse = |reason: &dyn fmt::Display| BackupError::Refused(format!("invalid location {name:?}: {reason}"));
         let store: Arc<dyn ObjectStore> = match name.split_once("://") {
-            Some(("s3", address)) => {
-                let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
-                let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-                Arc::new(PrefixStore::new(store, Path::parse(prefix).map_err(|error| refuse(&error))?))
+            Some(("s3", _)) => {
+                let url: S3Url = name.parse()?;
+                Arc::new(PrefixStore::new(url.open_bucket()?, url.path))
             }
             Some(_) => return Err(refuse(&"expected a directory or s3://BUCKET/PREFIX")),
             None => {

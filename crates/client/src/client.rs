@@ -51,6 +51,11 @@ impl Client {
         Ok(Self { connection: Arc::new(Connection::new(urls, options)?) })
     }
 
+    /// Returns a client with the same connections that starts at the URL `index`, modulo their number.
+    pub fn prefer_url(&self, index: usize) -> Self {
+        Self { connection: Arc::new(self.connection.prefer_url(index)) }
+    }
+
     /// Succeeds if a node is running, whether or not it has joined a cluster.
     pub async fn check_health(&self) -> Result<()> {
         self.execute((Method::GET, &["health"]), identity).await

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::OffsetUpdate;
 use utoipa::ToSchema;
 
-use crate::wire::{Commit, IDEMPOTENCY_KEY_HEADER};
+use crate::wire::{Commit, DatasetDefinition, FinishedPart, IDEMPOTENCY_KEY_HEADER};
 use crate::{Client, ClientError, generate_idempotency_key};
 
 /// The request header of a live batch that holds an [`OffsetUpdate`] as JSON.
@@ -45,5 +45,85 @@ impl Client {
             request.header(CONTENT_TYPE, content_type).body(body.clone())
         })
         .await
+    }
+}
+
+/// An object, or a prefix of objects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ObjectLocation {
+    /// `s3://BUCKET/KEY`.
+    pub url: String,
+}
+
+/// The objects at a location.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ObjectList {
+    /// The objects, in the order of their keys.
+    pub objects: Vec<StoredObject>,
+}
+
+/// One version of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StoredObject {
+    /// `s3://BUCKET/KEY`.
+    pub url: String,
+    /// Its size.
+    pub byte_count: u64,
+    /// Its entity tag. A read fails if the object no longer has it.
+    pub etag: Option<String>,
+}
+
+/// An object and how to read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ObjectInput {
+    /// An entry of an [`ObjectList`].
+    pub object: StoredObject,
+    /// The input options.
+    #[serde(default)]
+    pub settings: ReadSettings,
+}
+
+/// The input options of `userseq load`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadSettings {
+    /// `(from, to)` column names. An empty `to` drops the column.
+    pub renames: Vec<(String, String)>,
+    /// The column names of a CSV file that has no header.
+    pub header: Option<Vec<String>>,
+    /// The type of every event.
+    pub event_type: Option<String>,
+    /// `dmy` or `mdy`.
+    pub date_order: Option<String>,
+    /// `point` or `comma`.
+    pub decimal_separator: Option<String>,
+    /// The IANA time zone of timestamps that have no offset.
+    pub timezone: Option<String>,
+}
+
+impl Client {
+    /// Lists the objects at `url`, which the node must be allowed to read.
+    pub async fn list_objects(&self, dataset: &str, url: &str) -> Result<Vec<StoredObject>, ClientError> {
+        let (path, location) = (["datasets", dataset, "objects", "list"], ObjectLocation { url: url.to_owned() });
+        Ok(self.fetch::<ObjectList>((Method::POST, &path), |request| request.json(&location)).await?.objects)
+    }
+
+    /// Has a node infer the properties of a new dataset from `input`.
+    pub async fn infer_definition(&self, dataset: &str, input: &ObjectInput) -> Result<DatasetDefinition, ClientError> {
+        self.fetch((Method::POST, &["datasets", dataset, "objects", "infer"]), |request| request.json(input)).await
+    }
+
+    /// Has a node read `input` and add it to a load as `part`.
+    pub async fn load_object(
+        &self,
+        dataset: &str,
+        load_id: u64,
+        part: u32,
+        input: &ObjectInput,
+    ) -> Result<FinishedPart, ClientError> {
+        let path = ["datasets", dataset, "loads", &load_id.to_string(), "parts", &part.to_string(), "object"];
+        self.fetch((Method::PUT, &path), |request| request.json(input)).await
     }
 }

@@ -48,6 +48,11 @@ impl Input {
         Self::new(name.to_owned(), Source::Memory(bytes), format, options)
     }
 
+    /// Wraps the content of a file whose `name` tells CSV from NDJSON, as in [`Self::open`].
+    pub fn from_named_bytes(name: &str, bytes: Bytes, options: &ReadOptions) -> Result<Self> {
+        Self::from_bytes(name, bytes, find_format_by_extension(name.as_ref()), options)
+    }
+
     fn new(name: String, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
         let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
         let descriptor = Descriptor { name, format, options: options.clone(), min_chunk_bytes: CHUNK_BYTES };

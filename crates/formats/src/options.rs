@@ -83,6 +83,16 @@ pub enum DateOrder {
     MonthFirst,
 }
 
+impl DateOrder {
+    /// The text that parses to this value.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::DayFirst => "dmy",
+            Self::MonthFirst => "mdy",
+        }
+    }
+}
+
 impl FromStr for DateOrder {
     type Err = String;
 
@@ -102,6 +112,16 @@ pub enum DecimalSeparator {
     Point,
     /// `comma`: `1.234,5`.
     Comma,
+}
+
+impl DecimalSeparator {
+    /// The text that parses to this value.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Point => "point",
+            Self::Comma => "comma",
+        }
+    }
 }
 
 impl FromStr for DecimalSeparator {

@@ -14,11 +14,16 @@ pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
 ) -> impl Stream<Item = Result<Vec<EventBatch>, E>> {
     stream::try_unfold(batches.fuse(), |mut batches| async {
         let task = tokio::task::spawn_blocking(move || {
-            let group = take_batches(&mut batches, SLICE_ROW_COUNT, SLICE_BYTE_COUNT)?;
+            let group = take_slice_batches(&mut batches)?;
             Ok((!group.is_empty()).then_some((group, batches)))
         });
         task.await.map_err(LoadError::from)?
     })
+}
+
+/// Takes the content of one slice. It is empty once `batches` has ended.
+pub fn take_slice_batches<E>(batches: &mut impl Iterator<Item = Result<EventBatch, E>>) -> Result<Vec<EventBatch>, E> {
+    take_batches(batches, SLICE_ROW_COUNT, SLICE_BYTE_COUNT)
 }
 
 /// Takes batches until they reach `row_limit` rows or about `byte_limit` bytes, or `batches` ends. Empty batches are

@@ -14,7 +14,7 @@ use userseq_client::{Client, ClientError};
 use userseq_model::EventBatch;
 use userseq_storage::{Slice, StorageError};
 
-pub use grouping::{group_into_slices, take_batches};
+pub use grouping::{group_into_slices, take_batches, take_slice_batches};
 
 /// The reason that a part was not staged. The load stays open, and the part can be sent again.
 #[derive(Debug, thiserror::Error)]

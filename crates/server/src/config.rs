@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use userseq_s3::S3Url;
+
 /// The settings of one node.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -23,6 +25,8 @@ pub struct NodeConfig {
     pub repair_rate: Option<u64>,
     /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
     pub secret_file: Option<PathBuf>,
+    /// The S3 prefixes from which clients may have the node load.
+    pub allowed_locations: Vec<S3Url>,
 }
 
 impl NodeConfig {
@@ -38,6 +42,7 @@ impl NodeConfig {
             memory_limit: None,
             repair_rate: None,
             secret_file: None,
+            allowed_locations: Vec::new(),
         }
     }
 }

@@ -3,6 +3,7 @@
 mod config;
 mod http;
 mod listener;
+mod objects;
 pub mod security;
 mod server;
 

@@ -20,6 +20,7 @@ use userseq_storage::LocalDisk;
 use crate::NodeConfig;
 use crate::http::{Api, create_router};
 use crate::listener::accept_connections;
+use crate::objects::ObjectReader;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
 
 /// Holds the connections of a burst of dashboard queries.
@@ -54,6 +55,9 @@ pub enum ServerError {
     /// The secret is unusable.
     #[error(transparent)]
     Security(#[from] SecurityError),
+    /// The allowed locations cannot be opened.
+    #[error("cannot use --allow-location")]
+    Location(#[from] userseq_s3::S3Error),
     /// The data directory cannot be opened.
     #[error("cannot open data directory {}", path.display())]
     DataDirectory {
@@ -98,6 +102,7 @@ impl Server {
         if secret.is_none() {
             require_loopback(&config).await?;
         }
+        let objects = ObjectReader::new(&config.allowed_locations, config.data_directory.clone())?;
         let listen_address = resolve_address("--listen", &config.listen).await?;
         let (listener, bound_port) = bind_listener(listen_address).map_err(with_address("--listen", &config.listen))?;
         let (host, port) =
@@ -114,7 +119,7 @@ impl Server {
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
         let node_config = create_node_config(&config);
         let node = Node::start(node_config.clone(), rpc.clone(), Arc::new(disk)).await?;
-        let api = Api::new(environment.clone(), node, &node_config, secret, host);
+        let api = Api::new(environment.clone(), node, &node_config, secret, host, objects);
         environment.spawn(accept_connections(environment.clone(), listener, acceptor, create_router(api, rpc)));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
         Ok(server)

@@ -36,7 +36,7 @@ pub fn find_free_ports(port_count: u16) -> u16 {
 
 /// Like [`find_free_ports`], but keeps other tests off the ports, even while their node is down, for as long as
 /// `reservations` lives. A reservation is a UDP socket with the number of the TCP port.
-fn reserve_ports(port_count: u16, reservations: &mut Vec<UdpSocket>) -> u16 {
+pub fn reserve_ports(port_count: u16, reservations: &mut Vec<UdpSocket>) -> u16 {
     let reserve_port = |port: u16| {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
         TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| socket)

@@ -49,6 +49,12 @@ impl ClientArguments {
         Self { urls: if self.urls.is_empty() { urls } else { self.urls.clone() }, ..*self }
     }
 
+    /// Returns these arguments with `urls` before their own.
+    pub fn prepend_urls(&self, mut urls: Vec<String>) -> Self {
+        urls.extend(self.urls.iter().filter(|url| !urls.contains(url)).cloned().collect::<Vec<_>>());
+        Self { urls, ..*self }
+    }
+
     fn create_client(&self, default_retry_timeout: Duration) -> Result<Client> {
         let retry_timeout = self.retry_timeout.unwrap_or(default_retry_timeout);
         Ok(Client::new(self.get_urls()?, &ClientOptions { token: read_token(), retry_timeout })?)

@@ -10,6 +10,7 @@ use clap::Args;
 use indicatif::ProgressBar;
 use jiff::tz::TimeZone;
 use rayon::iter::Either;
+use userseq_client::sources::ReadSettings;
 use userseq_formats::{DateOrder, DecimalSeparator, Input, ReadOptions, RejectedRows, Unit};
 use userseq_model::{EventBatch, Schema};
 
@@ -61,6 +62,24 @@ impl InputArguments {
             decimal_separator: self.decimal_separator,
             timezone: self.timezone.clone(),
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
+        })
+    }
+
+    /// Returns whether invalid rows are to be written to a file.
+    pub fn has_rejected_rows(&self) -> bool {
+        self.rejected_rows.is_some()
+    }
+
+    /// Returns the options in the form that a node accepts.
+    pub fn describe_settings(&self) -> Result<ReadSettings> {
+        ensure!(!self.has_rejected_rows(), "--rejected-rows requires local files");
+        Ok(ReadSettings {
+            renames: self.renames.clone(),
+            header: self.header.clone(),
+            event_type: self.event_type.clone(),
+            date_order: self.date_order.map(|order| order.name().to_owned()),
+            decimal_separator: self.decimal_separator.map(|separator| separator.name().to_owned()),
+            timezone: self.timezone.as_ref().and_then(TimeZone::iana_name).map(str::to_owned),
         })
     }
 

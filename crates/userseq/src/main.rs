@@ -1,11 +1,15 @@
 //! The `userseq` command: nodes, local clusters and every client operation.
 
 mod commands;
+mod config_file;
 mod connection;
 mod directory_lock;
 mod host_list;
 mod inputs;
+#[cfg(feature = "kafka")]
+mod kafka;
 mod local_cluster;
+mod logging;
 mod memory_limit;
 mod output;
 mod progress;
@@ -15,14 +19,12 @@ mod upload;
 
 use std::process::ExitCode;
 
-use clap::Parser;
-
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     abort_on_panic();
-    match run_command(commands::CommandLine::parse()) {
+    match commands::CommandLine::parse_with_config_file().and_then(run_command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {}", render::escape_text(&format!("{error:#}")));

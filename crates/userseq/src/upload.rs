@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -15,7 +16,9 @@ use userseq_model::{EventBatch, Schema};
 use crate::inputs::{count_cores, parse_inputs, start_input_bar};
 use crate::progress::start_spinner;
 use crate::render::format_count;
+use crate::signals::TerminationSignals;
 
+const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// More threads only take more memory, unless the cluster is far larger than the loader (`journal/load-pipeline.md`).
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 
@@ -28,7 +31,7 @@ pub struct FileArguments {
     pub files: Vec<PathBuf>,
     /// The number of slices parsed and sent at a time; each takes about 300 MB [default: the cores, up to 8]
     #[arg(long, value_name = "T")]
-    threads: Option<NonZeroUsize>,
+    pub threads: Option<NonZeroUsize>,
 }
 
 /// Files that are being parsed.
@@ -67,6 +70,17 @@ impl Part {
         loader.finish_part(number, totals).await?;
         Ok(totals)
     }
+}
+
+/// Commits a load once `upload` has finished its parts. If that fails or is interrupted, the load is aborted.
+pub async fn complete_load<T>(loader: &Loader<'_>, upload: impl Future<Output = Result<T>>) -> Result<Commit> {
+    let mut signals = TerminationSignals::install()?;
+    if let Err(error) = signals.run_interruptibly(upload).await {
+        // If the cluster is unreachable, it discards the load by itself once the load has been idle.
+        let _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
+        return Err(error);
+    }
+    signals.run_interruptibly(commit_load(loader)).await
 }
 
 /// Commits the finished parts of a load.

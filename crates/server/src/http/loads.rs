@@ -27,8 +27,8 @@ pub(super) struct LoadPath {
 
 #[derive(Deserialize)]
 pub(super) struct PartPath {
-    load_id: u64,
-    part: u32,
+    pub load_id: u64,
+    pub part: u32,
 }
 
 #[derive(Deserialize)]
@@ -142,7 +142,7 @@ pub(super) async fn abort_load(
     Ok(Json(Empty {}))
 }
 
-async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Arc<Dataset>> {
+pub(super) async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Arc<Dataset>> {
     find_load(api, access, load_id).await?.ok_or_else(|| {
         Error::new(ErrorCode::NotFound, format!("the dataset has no load {load_id}; it may have been aborted"))
     })

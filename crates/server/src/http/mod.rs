@@ -14,6 +14,7 @@ mod export;
 mod extract;
 mod loads;
 mod metrics;
+mod objects;
 mod offsets;
 mod openapi;
 mod queries;
@@ -33,10 +34,13 @@ use utoipa_axum::routes;
 use self::body::UploadBudget;
 use self::metrics::Metrics;
 use self::queries::RunningQueries;
+use crate::objects::ObjectReader;
 use crate::security::ClusterSecret;
 
 /// The memory for request bodies on a node without a memory limit.
 const DEFAULT_UPLOAD_BYTES: u64 = 2 << 30;
+/// One object per GiB of the memory limit is read at a time. Each takes about 300 MB.
+const MEMORY_BYTES_PER_OBJECT: u64 = 1 << 30;
 
 /// The state that all handlers share.
 pub(crate) struct Api {
@@ -47,6 +51,9 @@ pub(crate) struct Api {
     uploads: UploadBudget,
     /// Bounds the bodies that are parsed at one time, and with them the threads and the memory for decompression.
     parser_slots: Arc<Semaphore>,
+    objects: ObjectReader,
+    /// Bounds the objects that are downloaded or parsed at one time.
+    object_slots: Semaphore,
     running_queries: RunningQueries,
     metrics: Metrics,
 }
@@ -61,7 +68,10 @@ impl Api {
         config: &NodeConfig,
         secret: Option<ClusterSecret>,
         advertised_host: &str,
+        objects: ObjectReader,
     ) -> Arc<Self> {
+        let max_object_count =
+            config.memory_limit.map_or(usize::MAX, |limit| (limit / MEMORY_BYTES_PER_OBJECT) as usize);
         Arc::new(Self {
             environment,
             node,
@@ -70,6 +80,8 @@ impl Api {
             uploads: UploadBudget::new(config.memory_limit.map_or(DEFAULT_UPLOAD_BYTES, |limit| limit / 16) as usize),
             // A live batch need not wait for the slices of a bulk load, even on one core.
             parser_slots: Arc::new(Semaphore::new(config.thread_count + 2)),
+            objects,
+            object_slots: Semaphore::new(config.thread_count.min(max_object_count).max(1)),
             running_queries: RunningQueries::default(),
             metrics: Metrics::new(),
         })
@@ -131,6 +143,9 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(loads::finish_part))
         .routes(routes!(loads::commit_load))
         .routes(routes!(loads::abort_load))
+        .routes(routes!(objects::list_objects))
+        .routes(routes!(objects::infer_definition))
+        .routes(routes!(objects::load_object))
         .routes(routes!(queries::run_query))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))

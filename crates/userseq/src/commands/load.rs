@@ -1,7 +1,5 @@
 //! `userseq load`.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
@@ -9,17 +7,18 @@ use userseq_client::wire::{Commit, DatasetDefinition};
 use userseq_formats::check_inputs;
 use userseq_loader::Loader;
 
+use super::load_objects::{ObjectLoad, find_object_urls};
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::inputs::{InputArguments, infer_schema, open_inputs};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::escape_text;
-use crate::signals::TerminationSignals;
-use crate::upload::{FileArguments, commit_load};
-
-const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::upload::{FileArguments, complete_load};
 
 #[derive(Args)]
+#[command(
+    after_help = "FILE may be s3://BUCKET/KEY or a prefix, which the nodes read themselves, --threads objects each."
+)]
 pub struct LoadArguments {
     /// The name of the dataset. If it is missing, its properties are inferred from the files
     dataset: String,
@@ -37,11 +36,25 @@ pub struct LoadArguments {
 
 impl LoadArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let object_urls = find_object_urls(&self.source.files)?;
         if self.dry_run {
+            ensure!(object_urls.is_none(), "--dry-run requires local files");
             return self.check_files(arguments).await;
         }
         let client = arguments.create_writer()?;
-        let commit = self.load_files(&client).await?;
+        let commit = match object_urls {
+            Some(urls) => {
+                let load = ObjectLoad {
+                    dataset: &self.dataset,
+                    urls: &urls,
+                    settings: self.input.describe_settings()?,
+                    idempotency_key: self.idempotency_key.as_deref(),
+                    objects_per_node: self.source.threads.map(usize::from),
+                };
+                load.run(&client, arguments).await?
+            }
+            None => self.load_files(&client).await?,
+        };
         wait_until_visible(&client, commit.sequence).await;
         print_json(&commit)
     }
@@ -60,14 +73,7 @@ impl LoadArguments {
             return Ok(commit);
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
-        let mut signals = TerminationSignals::install()?;
-        let upload = part.upload(&loader, 0, || self.input.report_rejected_rows(&options));
-        if let Err(error) = signals.run_interruptibly(upload).await {
-            // If the cluster is unreachable, it discards the load by itself once the load has been idle.
-            let _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
-            return Err(error);
-        }
-        signals.run_interruptibly(commit_load(&loader)).await
+        complete_load(&loader, part.upload(&loader, 0, || self.input.report_rejected_rows(&options))).await
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {

@@ -2,6 +2,8 @@
 
 mod bench;
 mod cluster;
+#[cfg(feature = "kafka")]
+mod consume;
 mod dataset;
 mod deletion;
 mod demo;
@@ -10,6 +12,7 @@ mod generate;
 mod hosts;
 mod ingest;
 mod load;
+mod load_objects;
 mod load_parts;
 mod node;
 mod query;
@@ -18,9 +21,10 @@ mod security;
 mod status;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
 
+use crate::config_file::apply_config_file;
 use crate::connection::ClientArguments;
 use crate::output::print_text;
 
@@ -67,6 +71,9 @@ enum Command {
     LoadAbort(load_parts::LoadName),
     /// Send a file or standard input as live batches
     Ingest(ingest::IngestArguments),
+    /// Copy a Kafka topic into a dataset, exactly once
+    #[cfg(feature = "kafka")]
+    Consume(consume::ConsumeArguments),
     /// Run a JSON query
     Query(query::QueryArguments),
     /// Run a JSON query on plain files with the single-machine reference engine
@@ -101,6 +108,18 @@ enum Command {
 }
 
 impl CommandLine {
+    /// Parses the arguments of the process, and the configuration file that they may name. Exits on a usage mistake.
+    pub fn parse_with_config_file() -> Result<Self> {
+        let command_line = Self::parse();
+        let Command::Node(node::NodeArguments { config: Some(path), .. }) = &command_line.command else {
+            return Ok(command_line);
+        };
+        let command = Self::command();
+        let node_command = command.find_subcommand("node").expect("the subcommand was just parsed");
+        let node_command = apply_config_file(node_command.clone(), path)?;
+        Ok(Self::from_arg_matches(&command.mut_subcommand("node", |_| node_command).get_matches())?)
+    }
+
     /// Returns the number of threads for network and protocol work, or `None` for one per core.
     pub fn get_network_thread_count(&self) -> Option<usize> {
         let Command::Node(arguments) = &self.command else { return None };
@@ -123,6 +142,8 @@ impl CommandLine {
             Command::LoadCommit(arguments) => arguments.run(client).await,
             Command::LoadAbort(name) => load_parts::abort_load(&name, client).await,
             Command::Ingest(arguments) => arguments.run(client).await,
+            #[cfg(feature = "kafka")]
+            Command::Consume(arguments) => arguments.run(client).await,
             Command::Query(arguments) => arguments.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
             Command::Export(arguments) => arguments.run_export(client).await,

@@ -1,27 +1,28 @@
 //! `userseq node`.
 
-use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use tracing_subscriber::EnvFilter;
+use userseq_s3::S3Url;
 use userseq_server::{NodeConfig, run_node};
 
 use crate::directory_lock::lock_directory;
+use crate::logging::{LogFormat, start_logging};
 use crate::memory_limit::trim_heap_in_background;
 use crate::signals::TerminationSignals;
-
-const DEFAULT_LOG_FILTER: &str = "warn,userseq=info,openraft=off";
 
 #[derive(Args)]
 #[command(after_help = "Logs go to standard error. USERSEQ_LOG sets their level, for example `debug`.")]
 pub struct NodeArguments {
+    /// A TOML file whose keys are the options below. An option on the command line replaces its value there
+    #[arg(long, value_name = "FILE")]
+    pub(super) config: Option<PathBuf>,
     /// The directory for all of this node's files
-    #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
+    #[arg(long, value_name = "DIR", required_unless_present = "config")]
+    data_dir: Option<PathBuf>,
     /// The address for clients and other nodes. Anything but loopback requires --secret-file
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700")]
     listen: String,
@@ -46,6 +47,12 @@ pub struct NodeArguments {
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
+    /// Let clients load the objects below this prefix, with the node's AWS_* variables (repeatable)
+    #[arg(long = "allow-location", value_name = "s3://BUCKET/PREFIX")]
+    allowed_locations: Vec<S3Url>,
+    /// The form of log records
+    #[arg(long, value_enum, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
 }
 
 /// A smaller size is most likely a number whose unit was left out.
@@ -57,15 +64,11 @@ fn parse_memory_limit(text: &str) -> Result<u64> {
 
 impl NodeArguments {
     pub async fn run(self) -> Result<()> {
-        let filter = std::env::var("USERSEQ_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.to_owned());
-        tracing_subscriber::fmt()
-            .with_env_filter(EnvFilter::try_new(filter)?)
-            .with_writer(std::io::stderr)
-            .with_ansi(std::io::stderr().is_terminal())
-            .init();
-        let _lock = lock_directory(&self.data_dir).await?;
+        start_logging(self.log_format)?;
+        let data_directory = self.data_dir.context("pass --data-dir, or set data-dir in the configuration file")?;
+        let _lock = lock_directory(&data_directory).await?;
         let config = NodeConfig {
-            data_directory: self.data_dir,
+            data_directory,
             advertise: self.advertise.unwrap_or_else(|| self.listen.clone()),
             listen: self.listen,
             join: self.join,
@@ -74,6 +77,7 @@ impl NodeArguments {
             memory_limit: self.memory_limit,
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
             secret_file: self.secret_file,
+            allowed_locations: self.allowed_locations,
         };
         config.memory_limit.inspect(|limit| trim_heap_in_background(*limit));
         let mut signals = TerminationSignals::install()?;

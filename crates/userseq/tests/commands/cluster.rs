@@ -3,19 +3,15 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
-use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use userseq_testkit::cluster::{find_free_ports, wait_until};
 
-use crate::shell::{Shell, assert_contains, format_purchases};
+use crate::shell::{Background, Shell, assert_contains, format_purchases};
 
-/// A command that runs nodes. A test that fails kills it, and its nodes with it.
-struct Launcher(Child);
-
-impl Launcher {
-    /// Starts the command, and waits for the line that names its URLs. Later commands of `shell` use them.
+impl Background {
+    /// Starts a command that runs nodes, and waits for the line that names its URLs. Later commands of `shell` use them.
     fn start(shell: &mut Shell, arguments: &str) -> Self {
         let mut launcher = Self(shell.spawn(arguments));
         let mut lines = BufReader::new(launcher.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
@@ -30,12 +26,6 @@ impl Launcher {
     }
 }
 
-impl Drop for Launcher {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
 fn is_any_node_listening(shell: &Shell) -> bool {
     shell.url.as_ref().unwrap().split(',').any(|url| TcpStream::connect(url.trim_start_matches("http://")).is_ok())
 }
@@ -45,7 +35,7 @@ fn cluster_start_describes_its_nodes_stops_them_and_reopens() {
     let mut shell = Shell::create_offline();
     let port = find_free_ports(3);
     let arguments = format!("cluster start --nodes 3 --data-dir data --port {port} --threads 1");
-    let launcher = Launcher::start(&mut shell, &arguments);
+    let launcher = Background::start(&mut shell, &arguments);
     let description: Value = serde_json::from_slice(&fs::read(shell.get_path("data/cluster.json")).unwrap()).unwrap();
     let last_node = &description["nodes"][2];
     assert_eq!(last_node["url"], format!("http://127.0.0.1:{}", port + 2));
@@ -56,7 +46,7 @@ fn cluster_start_describes_its_nodes_stops_them_and_reopens() {
 
     assert_eq!(launcher.stop(Signal::TERM), Some(0));
     assert!(!is_any_node_listening(&shell) && !shell.get_path("data/cluster.json").exists());
-    let launcher = Launcher::start(&mut shell, &arguments);
+    let launcher = Background::start(&mut shell, &arguments);
     assert_eq!(shell.count_events("ads"), 2);
     assert_eq!(launcher.stop(Signal::INT), Some(0));
     assert!(!is_any_node_listening(&shell));
@@ -67,7 +57,7 @@ fn cluster_start_describes_its_nodes_stops_them_and_reopens() {
 fn nodes_end_even_if_cluster_start_is_killed() {
     let mut shell = Shell::create_offline();
     let arguments = format!("cluster start --nodes 1 --data-dir data --port {}", find_free_ports(1));
-    assert_eq!(Launcher::start(&mut shell, &arguments).stop(Signal::KILL), None);
+    assert_eq!(Background::start(&mut shell, &arguments).stop(Signal::KILL), None);
     wait_until("the node ends", || Ok(!is_any_node_listening(&shell))).unwrap();
 }
 
@@ -105,7 +95,7 @@ fn demo_prints_four_analyses_and_removes_its_files() {
 #[test]
 fn demo_keeps_running_until_interrupted() {
     let mut shell = Shell::create_offline();
-    let launcher = Launcher::start(&mut shell, "demo --events 50000 --keep-running");
+    let launcher = Background::start(&mut shell, "demo --events 50000 --keep-running");
     assert!(shell.count_events("ads") > 50_000);
     assert_eq!(launcher.stop(Signal::INT), Some(0));
     assert!(!is_any_node_listening(&shell));
@@ -121,7 +111,7 @@ fn a_host_list_launches_and_checks_a_cluster() {
     assert_contains(&shell.run_failing(&format!("{launch} elsewhere")), &["not listed"]);
     assert_contains(&shell.run_failing(&format!("{launch} 127.0.0.1 -- --misspelt")), &["rejected its options"]);
 
-    let launcher = Launcher(shell.spawn(&format!("{launch} 127.0.0.1 -- --memory-limit 1GiB")));
+    let launcher = Background(shell.spawn(&format!("{launch} 127.0.0.1 -- --memory-limit 1GiB")));
     shell.run(&format!("cluster init --nodes 2 --url 127.0.0.1:{port} --retry-timeout 120s"));
     assert_contains(&shell.run(&format!("cluster check {layout} --wait 120s")), &["All 2 nodes on 1 hosts"]);
 

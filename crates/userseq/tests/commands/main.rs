@@ -3,8 +3,11 @@
 mod backup;
 mod bench;
 mod cluster;
+#[cfg(feature = "kafka")]
+mod consume;
 mod deletion;
 mod ingest;
 mod load;
+mod objects;
 mod offline;
 mod shell;

@@ -7,24 +7,65 @@ use std::process::{Child, Command, Output, Stdio};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use userseq_testkit::cluster::LocalCluster;
+use userseq_testkit::cluster::{LocalCluster, reserve_ports, wait_until};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_userseq");
 
+/// A process that is killed when the test ends or fails.
+pub struct Background(pub Child);
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
 pub struct Shell {
+    /// Further environment variables of every command.
+    pub variables: Vec<(&'static str, String)>,
     directory: TempDir,
+    port_reservations: Vec<std::net::UdpSocket>,
     pub url: Option<String>,
     pub cluster: Option<LocalCluster>,
 }
 
 impl Shell {
     pub fn create_offline() -> Self {
-        Self { directory: TempDir::new().unwrap(), url: None, cluster: None }
+        Self {
+            variables: Vec::new(),
+            port_reservations: Vec::new(),
+            directory: TempDir::new().unwrap(),
+            url: None,
+            cluster: None,
+        }
     }
 
     pub fn start_cluster(node_count: u16) -> Self {
         let cluster = LocalCluster::start(Path::new(BINARY), node_count).unwrap();
         Self { url: Some(cluster.list_urls().join(",")), cluster: Some(cluster), ..Self::create_offline() }
+    }
+
+    /// Starts a cluster of nodes that have `options` and this shell's variables. Later commands use it.
+    pub fn start_nodes(&mut self, node_count: u16, options: &str) -> Vec<Background> {
+        let first_port = reserve_ports(node_count, &mut self.port_reservations);
+        let addresses: Vec<String> = (0..node_count).map(|index| format!("127.0.0.1:{}", first_port + index)).collect();
+        let start_node = |(index, address)| {
+            let identity = format!("--data-dir node-{index} --zone zone-{index} --listen {address}");
+            let mut process = self.spawn(&format!("node {identity} --join {} --threads 2 {options}", addresses[0]));
+            let mut log = process.stderr.take().unwrap();
+            std::thread::spawn(move || std::io::copy(&mut log, &mut std::io::sink()));
+            Background(process)
+        };
+        let nodes = addresses.iter().enumerate().map(start_node).collect();
+        self.run(&format!("cluster init --nodes {node_count} --url {} --retry-timeout 120s", addresses[0]));
+        self.url = Some(addresses.join(","));
+        wait_until("the nodes form a cluster", || {
+            let status = self.run_json("status --retry-timeout 120s");
+            let voter_count = status["nodes"].as_array().unwrap().iter().filter(|node| node["voter"] == true).count();
+            Ok(voter_count == usize::from(node_count) && status["partition_count"] != 0)
+        })
+        .unwrap();
+        nodes
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -40,6 +81,10 @@ impl Shell {
         let mut command = Command::new(BINARY);
         command.args(arguments.split_whitespace()).current_dir(&self.directory).env("TMPDIR", self.directory.path());
         command.env_remove("USERSEQ_URL").env_remove("USERSEQ_TOKEN");
+        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_")) {
+            command.env_remove(name);
+        }
+        command.envs(self.variables.iter().cloned());
         command.envs(self.url.iter().map(|url| ("USERSEQ_URL", url)));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     }

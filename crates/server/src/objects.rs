@@ -1,0 +1,117 @@
+//! Reads objects from S3-compatible storage with this node's credentials.
+//!
+//! Invariant: every request to the storage is for a location that the operator has allowed.
+
+use std::io;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3;
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use tokio::io::AsyncWriteExt;
+use userseq_client::sources::StoredObject;
+use userseq_model::{Error, ErrorCode, Result};
+use userseq_s3::{S3Error, S3Url};
+
+const MAX_OBJECT_COUNT: usize = 100_000;
+const RANGE_BYTES: u64 = 8 << 20;
+const CONCURRENT_RANGE_COUNT: usize = 4;
+
+/// The allowed locations, each with a client of its bucket.
+pub(crate) struct ObjectReader {
+    locations: Vec<(S3Url, AmazonS3)>,
+    download_directory: PathBuf,
+}
+
+impl ObjectReader {
+    pub fn new(allowed_locations: &[S3Url], download_directory: PathBuf) -> Result<Self, S3Error> {
+        let locations = allowed_locations.iter().map(|url| Ok((url.clone(), url.open_bucket()?)));
+        Ok(Self { locations: locations.collect::<Result<_, S3Error>>()?, download_directory })
+    }
+
+    fn authorize_url(&self, text: &str) -> Result<(S3Url, &AmazonS3)> {
+        let url: S3Url = text.parse().map_err(|error: S3Error| Error::invalid_request(error.to_string()))?;
+        match self.locations.iter().find(|(location, _)| location.contains(&url)) {
+            Some((_, bucket)) => Ok((url, bucket)),
+            None => Err(Error::new(ErrorCode::Forbidden, format!("{url} is outside this node's --allow-location"))),
+        }
+    }
+
+    /// Returns the object at `text`, or else the objects below that prefix in the order of their keys. Those that are
+    /// empty, or have a path segment that starts with `.` or `_`, are markers or temporary files and are left out.
+    pub async fn list_objects(&self, text: &str) -> Result<Vec<StoredObject>> {
+        let (url, bucket) = self.authorize_url(text)?;
+        let describe = |object: ObjectMeta| StoredObject {
+            url: url.with_path(object.location).to_string(),
+            byte_count: object.size,
+            etag: object.e_tag,
+        };
+        if !text.ends_with('/') && !url.path.as_ref().is_empty() {
+            match bucket.head(&url.path).await {
+                Ok(object) if object.size > 0 => return Ok(vec![describe(object)]),
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(convert_error(&url, error)),
+            }
+        }
+        let is_data = |object: &ObjectMeta| {
+            let mut segments = object.location.prefix_match(&url.path).into_iter().flatten();
+            object.size > 0 && !segments.any(|segment| segment.as_ref().starts_with(['.', '_']))
+        };
+        let listing = bucket.list(Some(&url.path)).try_filter(|object| std::future::ready(is_data(object)));
+        let listing = listing.take(MAX_OBJECT_COUNT + 1).map_ok(describe).try_collect();
+        let mut objects: Vec<StoredObject> = listing.await.map_err(|error| convert_error(&url, error))?;
+        objects.sort_by(|left, right| left.url.cmp(&right.url));
+        match objects.len() {
+            0 => Err(Error::new(ErrorCode::NotFound, format!("{url} has no objects"))),
+            1..=MAX_OBJECT_COUNT => Ok(objects),
+            _ => Err(Error::new(ErrorCode::TooLarge, format!("{url} has more than {MAX_OBJECT_COUNT} objects"))),
+        }
+    }
+
+    /// Copies `object` to a file without a name, which not even a crash leaves behind, and maps that file.
+    /// Fails if the object has changed since it was listed, or would take more than half of `available_bytes`.
+    pub async fn download_object(&self, object: &StoredObject, available_bytes: u64) -> Result<Bytes> {
+        let (url, bucket) = self.authorize_url(&object.url)?;
+        let StoredObject { byte_count, etag, .. } = object;
+        if *byte_count > available_bytes / 2 {
+            let message = format!("{url} has {byte_count} bytes, and this node's disk has {available_bytes} free");
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        let read_range = async |start: u64| {
+            let range = start..(start + RANGE_BYTES).min(*byte_count);
+            let options = GetOptions { if_match: etag.clone(), range: Some(range.into()), ..GetOptions::default() };
+            let response = bucket.get_opts(&url.path, options).await.map_err(|error| convert_error(&url, error))?;
+            if response.meta.size != *byte_count {
+                return Err(create_change_error(&url));
+            }
+            response.bytes().await.map_err(|error| convert_error(&url, error))
+        };
+        let starts = (0..*byte_count).step_by(RANGE_BYTES as usize);
+        let mut ranges = stream::iter(starts).map(|start| read_range(start)).buffered(CONCURRENT_RANGE_COUNT);
+        let report = |error: io::Error| Error::new(ErrorCode::Internal, format!("cannot store {url}: {error}"));
+        let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&self.download_directory).map_err(report)?);
+        while let Some(bytes) = ranges.try_next().await? {
+            file.write_all(&bytes).await.map_err(report)?;
+        }
+        file.flush().await.map_err(report)?;
+        // SAFETY: the file has no name and its only descriptor closes here, so nothing can change it.
+        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.map_err(report)?))
+    }
+}
+
+fn create_change_error(url: &S3Url) -> Error {
+    Error::invalid_request(format!("{url} has changed since it was listed"))
+}
+
+fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
+    let code = match error {
+        object_store::Error::Precondition { .. } => return create_change_error(url),
+        object_store::Error::NotFound { .. } => ErrorCode::NotFound,
+        object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. } => {
+            ErrorCode::Forbidden
+        }
+        _ => ErrorCode::Internal,
+    };
+    Error::new(code, format!("cannot read {url}: {error}"))
+}

@@ -1,0 +1,82 @@
+//! Converts messages to events, and finds the invalid ones.
+
+use std::fmt;
+use std::io::Cursor;
+
+use rdkafka::Message;
+use rdkafka::message::OwnedMessage;
+use serde::de::IgnoredAny;
+use userseq_formats::{Error, ReadOptions, read_stream};
+use userseq_model::{EventBatch, Schema};
+
+/// A message that is not an event of the dataset.
+pub(super) struct InvalidMessage<'a> {
+    pub message: &'a OwnedMessage,
+    pub reason: String,
+}
+
+impl fmt::Display for InvalidMessage<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { message, reason } = self;
+        write!(formatter, "topic {:?}, partition {}, ", message.topic(), message.partition())?;
+        write!(formatter, "offset {}: {reason}", message.offset())
+    }
+}
+
+/// Returns the events of the valid `messages`, and the other messages, both in order.
+pub(super) fn decode_messages<'a>(
+    messages: &'a [OwnedMessage],
+    options: &ReadOptions,
+    schema: &Schema,
+) -> (Vec<EventBatch>, Vec<InvalidMessage<'a>>) {
+    let (mut batches, mut invalid_messages) = (Vec::new(), Vec::new());
+    // Parsing many messages at once is far cheaper than one by one, so only a group that fails is halved.
+    let mut pending_groups = vec![messages];
+    while let Some(group) = pending_groups.pop() {
+        match (parse_messages(group, options, schema), group) {
+            (Ok(events), _) => batches.extend(events),
+            (Err(reason), [message]) => invalid_messages.push(InvalidMessage { message, reason }),
+            (Err(_), _) => {
+                let (first_half, second_half) = group.split_at(group.len() / 2);
+                pending_groups.extend([second_half, first_half]);
+            }
+        }
+    }
+    (batches, invalid_messages)
+}
+
+/// Parses `messages` as a stream, in which no row settles an ambiguous date or number of another.
+fn parse_messages(
+    messages: &[OwnedMessage],
+    options: &ReadOptions,
+    schema: &Schema,
+) -> Result<Vec<EventBatch>, String> {
+    let mut lines = Vec::new();
+    for message in messages {
+        append_line(&mut lines, message.payload().unwrap_or_default().trim_ascii())?;
+    }
+    let units = read_stream("message", Box::new(Cursor::new(lines)), options, schema);
+    units.and_then(|units| units.into_batches().collect()).map_err(|error| match error {
+        Error::Row(error) => match (error.column, error.value) {
+            (Some(column), Some(value)) => format!("column {column:?}, value {value:?}: {}", error.message),
+            (Some(column), None) => format!("column {column:?}: {}", error.message),
+            (None, _) => error.message,
+        },
+        error => error.to_string(),
+    })
+}
+
+fn append_line(lines: &mut Vec<u8>, payload: &[u8]) -> Result<(), String> {
+    if !payload.starts_with(b"{") {
+        return Err("the value is not a JSON object".to_owned());
+    }
+    if payload.contains(&b'\n') || payload.contains(&b'\r') {
+        // In valid JSON a line break is only white space.
+        serde_json::from_slice::<IgnoredAny>(payload).map_err(|error| format!("invalid JSON: {error}"))?;
+        lines.extend(payload.iter().filter(|byte| !b"\r\n".contains(byte)));
+    } else {
+        lines.extend_from_slice(payload);
+    }
+    lines.push(b'\n');
+    Ok(())
+}

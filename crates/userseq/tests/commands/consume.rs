@@ -1,0 +1,154 @@
+//! `userseq consume`, against librdkafka's own broker, which runs in this process on a loopback port.
+
+use std::ops::Range;
+use std::process::Child;
+
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::message::Headers;
+use rdkafka::mocking::MockCluster;
+use rdkafka::producer::{BaseProducer, BaseRecord, DefaultProducerContext, Producer};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use userseq_testkit::cluster::{WAIT_TIMEOUT, wait_until};
+
+use crate::shell::{Background, Shell, assert_contains, format_purchases};
+
+const PARTITION_COUNT: i32 = 3;
+
+struct Broker {
+    producer: BaseProducer,
+    cluster: MockCluster<'static, DefaultProducerContext>,
+}
+
+impl Broker {
+    fn start() -> Self {
+        let cluster = MockCluster::new(1).unwrap();
+        cluster.create_topic("events", PARTITION_COUNT, 1).unwrap();
+        cluster.create_topic("invalid", 1, 1).unwrap();
+        let mut config = ClientConfig::new();
+        config.set("bootstrap.servers", cluster.bootstrap_servers()).set("compression.type", "zstd");
+        Self { producer: config.create().unwrap(), cluster }
+    }
+
+    fn produce(&self, messages: impl IntoIterator<Item = (i32, String)>) {
+        for (partition, value) in messages {
+            self.producer.send(BaseRecord::<(), _>::to("events").partition(partition).payload(&value)).unwrap();
+        }
+        self.producer.flush(WAIT_TIMEOUT).unwrap();
+    }
+
+    fn produce_events(&self, ids: Range<i32>) {
+        self.produce(ids.map(|id| (id % PARTITION_COUNT, format_event(id))));
+    }
+
+    fn format_command(&self, options: &str) -> String {
+        format!("consume ads --brokers {} --topic events {options}", self.cluster.bootstrap_servers())
+    }
+}
+
+fn format_event(id: i32) -> String {
+    json!({"user_id": id, "timestamp": "2026-11-01T10:00:00Z", "event_type": "click", "event_id": id}).to_string()
+}
+
+/// Starts a cluster whose dataset `ads` has one event.
+fn start_cluster(node_count: u16) -> Shell {
+    let shell = Shell::start_cluster(node_count);
+    shell.write_file("first.csv", format_purchases(&[(1, "1.5")]));
+    shell.run("load ads first.csv");
+    shell
+}
+
+fn wait_for_event_count(shell: &Shell, expected_count: u64) {
+    wait_until("the events are visible", || Ok(shell.count_events("ads") >= expected_count)).unwrap();
+    assert_eq!(shell.count_events("ads"), expected_count);
+}
+
+fn send_signal(process: &Child, signal: Signal) {
+    kill_process(Pid::from_child(process), signal).unwrap();
+}
+
+#[test]
+fn consumers_that_are_killed_or_compete_lose_no_message() {
+    let (mut shell, broker) = (start_cluster(3), Broker::start());
+    for round in 0..6 {
+        let _consumers = [0, 1].map(|_| Background(shell.spawn(&broker.format_command(""))));
+        broker.produce_events(round * 1000..round * 1000 + 500);
+        let minimum_count = u64::try_from(round).unwrap() * 1000 + 2;
+        wait_until("a consumer commits", || Ok(shell.count_events("ads") >= minimum_count)).unwrap();
+        broker.produce_events(round * 1000 + 500..(round + 1) * 1000);
+        if round == 2 {
+            let cluster = shell.cluster.as_mut().unwrap();
+            cluster.kill_node(0).and_then(|()| cluster.restart_node(0)).unwrap();
+        }
+    }
+    shell.run(&broker.format_command("--until-end"));
+    wait_for_event_count(&shell, 6001);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 0);
+}
+
+/// Duplicate removal would hide a second commit, so the events are erased before the paused consumer resumes.
+#[test]
+fn a_paused_consumer_cannot_commit_messages_again() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let zombie = Background(shell.spawn(&broker.format_command("")));
+    broker.produce_events(0..30);
+    wait_for_event_count(&shell, 31);
+    send_signal(&zombie.0, Signal::STOP);
+    broker.produce_events(30..60);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 30);
+    shell.run("erase ads --before 2026-12-01T00:00:00Z --yes");
+    wait_until("the erasure is visible", || Ok(shell.count_events("ads") == 0)).unwrap();
+
+    broker.produce_events(60..63);
+    send_signal(&zombie.0, Signal::CONT);
+    wait_for_event_count(&shell, 3);
+}
+
+#[test]
+fn invalid_messages_stop_the_consumer_or_go_to_the_dead_letter_topic() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let invalid_values = [
+        format_event(1).replace("2026-11-01T10:00:00Z", "yesterday"),
+        "user_id,timestamp".to_owned(),
+        format!("{}\n{}", format_event(2), format_event(3)),
+        format_event(4).replace("event_id", "undeclared"),
+        String::new(),
+    ];
+    let valid_values = (10..).map(|id| format_event(id).replace(',', ",\r\n"));
+    let values = valid_values.zip(invalid_values.clone()).flat_map(<[String; 2]>::from);
+    broker.produce(values.map(|value| (0, value)));
+    let error = shell.run_failing(&broker.format_command("--until-end"));
+    assert_contains(&error, &["partition 0, offset 1", "\"timestamp\"", "\"yesterday\"", "--dead-letter-topic"]);
+
+    let command = broker.format_command("--until-end --dead-letter-topic invalid");
+    assert_eq!(shell.run_json(&command)["dead_letter_count"], 5);
+    assert_eq!(shell.count_events("ads"), 6);
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", broker.cluster.bootstrap_servers()).set("group.id", "test");
+    let (consumer, mut assignment) = (config.create::<BaseConsumer>().unwrap(), TopicPartitionList::new());
+    assignment.add_partition_offset("invalid", 0, Offset::Beginning).unwrap();
+    consumer.assign(&assignment).unwrap();
+    for (index, expected_value) in invalid_values.iter().enumerate() {
+        let message = consumer.poll(WAIT_TIMEOUT).unwrap().unwrap();
+        assert_eq!(message.payload().unwrap_or_default(), expected_value.as_bytes());
+        let offset = message.headers().unwrap().iter().find(|header| header.key == "userseq-offset").unwrap();
+        assert_eq!(offset.value.unwrap(), (2 * index + 1).to_string().as_bytes());
+    }
+
+    // A batch without any valid message advances the offsets too.
+    broker.produce([(1, "{".to_owned())]);
+    assert_eq!(shell.run_json(&command)["dead_letter_count"], 1);
+    assert_eq!(shell.run_json(&command)["dead_letter_count"], 0);
+}
+
+#[test]
+fn an_offset_that_the_topic_lacks_is_an_error() {
+    let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
+    broker.produce_events(0..30);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end --partitions 0,2"))["event_count"], 20);
+    assert_contains(&shell.run_failing(&broker.format_command("--partitions 7")), &["no partition 7"]);
+    recreated_broker.produce_events(100..103);
+    assert_contains(&shell.run_failing(&recreated_broker.format_command("--until-end")), &["--source"]);
+    assert_eq!(shell.run_json(&recreated_broker.format_command("--until-end --source second"))["event_count"], 3);
+}
