@@ -10,4 +10,5 @@ mod ingest;
 mod load;
 mod objects;
 mod offline;
+mod operations;
 mod shell;
