@@ -113,3 +113,9 @@ machine. ClickHouse was not run on these.
   up to 64 MB per thread.
 - A wrong lead: the first measurements showed a large cost per unit. The harness had reopened a store without running
   its merges, which left 34 small layers.
+
+## Hidden rows
+
+A bulk load or an erasure hides rows by a bitmap, which first made every user of the section take the filtered path. The
+bitmap is now counted per piece: a piece with no hidden row is read unfiltered, and a wholly hidden one is dropped. With
+one user in 200 erased, the ten queries went from 3,471 to 2,917 ms, about what they cost with nothing hidden.

@@ -57,8 +57,13 @@ pub(super) struct SectionContext<'a> {
 
 impl<'a> SectionContext<'a> {
     /// Returns the source of the selection `selection_index`, unless it matches no row of the section.
-    pub fn bind_source(&self, selection_index: usize) -> Result<Option<Source<'a>>, StorageError> {
-        let Self { plan, block, section, section_id, error } = *self;
+    /// `hidden_rows` are left out.
+    pub fn bind_source(
+        &self,
+        selection_index: usize,
+        hidden_rows: Option<PackedColumn<'a>>,
+    ) -> Result<Option<Source<'a>>, StorageError> {
+        let Self { plan, section, section_id, error, .. } = *self;
         let selection = &plan.selections[selection_index];
         let matches = self.bind_matcher(&selection.matcher)?;
         if matches.rejects_all() {
@@ -68,7 +73,6 @@ impl<'a> SectionContext<'a> {
         for matcher in &selection.excluded {
             tests.push(self.bind_matcher(matcher)?.negate());
         }
-        let hidden_rows = plan.runs[block.run_index].view.hidden_rows(block.block_index, section.type_code());
         tests.extend(hidden_rows.map(|is_hidden| RowTest::from_codes(is_hidden, &[true, false])));
         let test = RowTest::all(tests);
         if test.rejects_all() {

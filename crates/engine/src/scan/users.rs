@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use userseq_model::{Id, Timestamp};
-use userseq_storage::{Block, StorageError};
+use userseq_storage::{Block, PackedColumn, StorageError};
 
 use super::numbering::UserNumbering;
 use super::source::{SectionContext, Source};
@@ -62,6 +62,8 @@ struct BlockUsers<'a> {
 
 struct BoundSource<'a> {
     source: Source<'a>,
+    /// If the section has hidden rows: their mask, and the faster source for the users who have none.
+    unmasked: Option<(PackedColumn<'a>, Source<'a>)>,
     selection_index: usize,
     /// An index into [`UnitSources::blocks`].
     block_index: usize,
@@ -86,9 +88,17 @@ impl<'a> UnitSources<'a> {
             for section in block.sections().filter(|_| !users.is_empty()) {
                 section_id += 1;
                 let context = SectionContext { plan, block: address, section, section_id, error };
+                let hidden_rows = run.view.hidden_rows(address.block_index, section.type_code());
                 for selection_index in 0..plan.selections.len() {
-                    let source = context.bind_source(selection_index)?;
-                    sources.extend(source.map(|source| BoundSource { source, selection_index, block_index }));
+                    let Some(source) = context.bind_source(selection_index, hidden_rows)? else { continue };
+                    let unmasked =
+                        hidden_rows.map(|_| context.bind_source(selection_index, None)).transpose()?.flatten();
+                    sources.push(BoundSource {
+                        source,
+                        unmasked: hidden_rows.zip(unmasked),
+                        selection_index,
+                        block_index,
+                    });
                 }
             }
             let indexes = if sources.len() > source_count { users } else { 0..0 };
@@ -168,6 +178,16 @@ impl<'a> UnitSources<'a> {
             std::hint::select_unpredictable((*first < times.end) & (*last >= times.start), key, UNUSED_KEY)
         }));
         table.keys.push(UNUSED_KEY);
+        if let Some((hidden_rows, unmasked)) = &bound.unmasked {
+            for index in start..start + entry_count {
+                let rows = table.get_rows(index);
+                match hidden_rows.count_ones(rows.clone()) {
+                    0 => table.sources[index] = unmasked,
+                    hidden_count if hidden_count == rows.len() => table.keys[index] = UNUSED_KEY,
+                    _ => {}
+                }
+            }
+        }
         Ok(())
     }
 }
@@ -200,9 +220,13 @@ impl<'a> EntryTable<'a> {
     }
 
     #[inline]
+    fn get_rows(&self, index: usize) -> Range<usize> {
+        self.row_offsets[index] as usize..self.row_offsets[index + 1] as usize
+    }
+
+    #[inline]
     fn build_piece(&self, index: usize) -> Piece<'a> {
-        let rows = self.row_offsets[index] as usize..self.row_offsets[index + 1] as usize;
-        Piece::new(self.sources[index], rows, self.first_times[index], self.last_times[index])
+        Piece::new(self.sources[index], self.get_rows(index), self.first_times[index], self.last_times[index])
     }
 }
 

@@ -174,14 +174,17 @@ impl<'a> PackedColumn<'a> {
     }
 
     /// Counts the ones at the indexes in `range` of a column of zeros and ones.
-    pub(crate) fn count_ones(&self, range: Range<usize>) -> usize {
-        let whole_bytes = range.start.div_ceil(8)..range.end / 8;
-        if self.width == 0 || whole_bytes.is_empty() {
-            return self.iter_range(range).sum::<i64>() as usize;
+    pub fn count_ones(&self, range: Range<usize>) -> usize {
+        if self.width == 0 {
+            return self.base as usize * range.len();
         }
-        let edges =
-            self.count_ones(range.start..whole_bytes.start * 8) + self.count_ones(whole_bytes.end * 8..range.end);
-        edges + self.bytes[whole_bytes].iter().map(|byte| byte.count_ones() as usize).sum::<usize>()
+        // A word that starts at any bit of a byte holds this many whole values.
+        const WORD_LEN: usize = 56;
+        let count_word = |start: usize| {
+            let word = u64::from_le_bytes(*self.bytes[start / 8..].first_chunk().expect("the column is padded"));
+            (word >> (start % 8) << (64 - WORD_LEN.min(range.end - start))).count_ones() as usize
+        };
+        range.clone().step_by(WORD_LEN).map(count_word).sum()
     }
 
     /// Reads the column as offsets, and returns the items that belong to the entries in `entries`.
