@@ -222,7 +222,7 @@ async fn run_voter(
 ) -> io::Result<Infallible> {
     let mut min_log_id = None;
     if origin == Origin::EarlierBoot {
-        let survey = complete_survey(context).await;
+        let survey = complete_survey(context, id).await;
         log.write(survey.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
         min_log_id = survey.get_highest_log_id();
     }
@@ -233,11 +233,13 @@ async fn run_voter(
     Err(leader::lead_when_elected(context, &voter).await)
 }
 
-async fn complete_survey(context: &Context) -> Survey {
+/// Does not return while the newest membership omits voter `id`. After an override its log has the former membership,
+/// in which it could form a second quorum with the other former voters.
+async fn complete_survey(context: &Context, id: VoterId) -> Survey {
     loop {
         let survey = Survey::run(context).await;
         let awaited_addresses = survey.list_awaited_addresses(context);
-        let is_complete = awaited_addresses.is_empty();
+        let is_complete = awaited_addresses.is_empty() && survey.voters.nodes.contains_key(&id);
         context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
         if is_complete {
             return survey;
@@ -257,7 +259,7 @@ async fn enable_elections(context: Arc<Context>, voter: Arc<RunningVoter>, log: 
     let refresh_bound = async {
         loop {
             sleep(context.config.failure_timeout).await;
-            voter.lower_min_candidate_log_id(complete_survey(&context).await.get_highest_log_id());
+            voter.lower_min_candidate_log_id(complete_survey(&context, voter.id).await.get_highest_log_id());
         }
     };
     tokio::select! {

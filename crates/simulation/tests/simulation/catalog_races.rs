@@ -149,3 +149,28 @@ fn a_restart_beside_a_dead_voter_waits_for_the_operator_and_loses_nothing() {
         .await
     });
 }
+
+#[test]
+fn former_voters_form_no_second_quorum_after_an_override() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.five_voter_node_count = 6);
+        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+        let non_voter = find_non_voter(cluster)?;
+        let [dead, first_restarted, second_restarted, survivor] = [1, 2, 3, 4].map(|offset| (non_voter + offset) % 6);
+        client.ingest(10).await;
+        inject_fault(cluster, &[dead], &Fault::EmptyDisk, async {
+            inject_fault(cluster, &[first_restarted, second_restarted], &POWER_LOSS, async {}).await;
+            simulation.start_workload(Duration::from_millis(200));
+            sleep_seconds(10).await;
+            // The former voters learn of the new membership only through their surveys.
+            cluster.network.interfere("catalog.follow", Interference::HoldRequests);
+            let node = cluster.get_node(survivor)?;
+            simulation.spawn(async move { node.catalog().override_quorum().await });
+            wait_for_state(cluster, "the override", |state| state.position.term >= 1_000).await?;
+            sleep_seconds(20).await;
+            cluster.network.heal();
+            Ok(())
+        })
+        .await
+    });
+}
