@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use userseq_catalog::Partition;
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
 
@@ -82,11 +83,18 @@ pub(crate) fn call_targets<'a, R: Multicast>(
     })
 }
 
+/// Orders the nodes that could serve `caller`. The order is stable, and every node is first for equally many callers.
+pub(crate) fn get_affinity_rank(caller: NodeId, node_id: NodeId) -> u64 {
+    xxh3_64_with_seed(&node_id.0.to_le_bytes(), caller.0)
+}
+
 /// Each caller keeps to one relay, whose connection stays warm, and does the relay's work itself if that one fails.
 async fn call_subtree<R: Multicast>(context: &Context, targets: &[(NodeId, Arc<R>)]) -> Outcomes<R> {
     let (own_id, settings) = (context.node_id(), context.settings());
     let candidates = targets.iter().map(|(node_id, _)| *node_id).filter(|node_id| !context.is_suspected(*node_id));
-    if let Some(relay_id) = candidates.min_by_key(|node_id| node_id.0 ^ own_id.0).filter(|node_id| *node_id != own_id) {
+    if let Some(relay_id) =
+        candidates.min_by_key(|node_id| get_affinity_rank(own_id, *node_id)).filter(|node_id| *node_id != own_id)
+    {
         let runs = targets.chunk_by(|left, right| Arc::ptr_eq(&left.1, &right.1));
         let request = Relay(runs.map(|run| (run[0].1.clone(), run.iter().map(|target| target.0).collect())).collect());
         let level_count = targets.len().ilog(settings.fan_out).max(1);

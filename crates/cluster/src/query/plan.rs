@@ -9,6 +9,8 @@ use userseq_catalog::Placement;
 use userseq_model::HashRange;
 use userseq_runtime::{NodeId, Peer};
 
+use crate::multicast::get_affinity_rank;
+
 /// The most nodes that one node asks to scan. Beyond it, the node delegates.
 const FAN_OUT: usize = 16;
 /// The number of nodes of a subtree that a caller considers as its delegate.
@@ -122,7 +124,7 @@ fn count_subtrees(node_count: usize) -> usize {
 /// Each caller keeps to one delegate, whose connection stays warm, and different callers use different ones.
 fn create_subtree(groups: &[Branch], caller: NodeId) -> Branch {
     let mut node_ids = Vec::from_iter(collect_node_ids(groups));
-    node_ids.sort_by_key(|node_id| (node_id.0 ^ caller.0).wrapping_sub(1));
+    node_ids.sort_by_cached_key(|node_id| (*node_id == caller, get_affinity_rank(caller, *node_id)));
     node_ids.truncate(DELEGATE_CANDIDATE_COUNT);
     Branch { node_ids, ranges: coalesce_ranges(groups.iter().flat_map(|group| group.ranges.iter().copied()).collect()) }
 }

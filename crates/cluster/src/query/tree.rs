@@ -29,6 +29,8 @@ use super::scanner::Scanner;
 /// A call is hedged when it has taken this many times as long as the median of its siblings.
 const HEDGE_DELAY_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// A delegate hedges the calls below it, and its own hedge repeats a whole subtree, so that one waits this much longer.
+const DELEGATION_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MAX_CACHED_LAYOUT_COUNT: usize = 256;
 
 /// The nodes that were already asked for some ranges, and why they did not answer.
@@ -165,7 +167,8 @@ impl Tree {
             outcome
         };
         let hedge = async {
-            tokio::time::sleep_until(*hedge_time.wait().await).await;
+            let extra_delay = if call.is_delegation { DELEGATION_HEDGE_DELAY } else { Duration::ZERO };
+            tokio::time::sleep_until(*hedge_time.wait().await + extra_delay).await;
             let mut retry_delay = MIN_HEDGE_DELAY;
             while !node_error.initialized() && round.priority != Priority::Hedge {
                 if let Some(aggregate) = self.hedge_call(round, call, exclusions).await {
