@@ -82,8 +82,20 @@ fn damaged_or_newer_frames_are_rejected() {
         assert_eq!(frame::decode::<String>(&bytes[..index]), Err(FrameError::Checksum));
     }
     assert!(matches!(frame::decode::<u8>(&bytes), Err(FrameError::Payload(_))), "trailing bytes are accepted");
-    let newer = [&[2][..], &crc32c::crc32c(&[2]).to_le_bytes()].concat();
-    assert_eq!(frame::decode::<()>(&newer), Err(FrameError::Version(2)));
+    assert_eq!(frame::decode::<()>(&create_newer_frame()), Err(FrameError::Version(2)));
+}
+
+#[tokio::test]
+async fn newer_request_is_answered_with_the_supported_version() {
+    let server = MemoryNetwork::new(0).add_node("server").0;
+    serve_echo(&server);
+    let response = server.dispatch(Echo::SERVICE, create_newer_frame().into()).await;
+    let error = frame::decode::<Result<Bytes, RpcError>>(&response).unwrap().unwrap_err().to_string();
+    assert!(error.contains("format version 2 is not supported; this release reads version 1"), "{error}");
+}
+
+fn create_newer_frame() -> Vec<u8> {
+    [&[2][..], &crc32c::crc32c(&[2]).to_le_bytes()].concat()
 }
 
 /// Returns a server on a free loopback port, and a client of the same cluster.

@@ -88,7 +88,7 @@ impl ObjectReader {
             response.bytes().await.map_err(|error| convert_error(&url, error))
         };
         let starts = (0..*byte_count).step_by(RANGE_BYTES as usize);
-        let mut ranges = stream::iter(starts).map(|start| read_range(start)).buffered(CONCURRENT_RANGE_COUNT);
+        let mut ranges = stream::iter(starts).map(read_range).buffered(CONCURRENT_RANGE_COUNT);
         let report = |error: io::Error| Error::new(ErrorCode::Internal, format!("cannot store {url}: {error}"));
         let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&self.download_directory).map_err(report)?);
         while let Some(bytes) = ranges.try_next().await? {

@@ -82,7 +82,7 @@ impl ObjectLoad<'_> {
             }
         };
         let worker_count = node_count * self.objects_per_node.unwrap_or(DEFAULT_OBJECTS_PER_NODE);
-        let outcome = try_join_all((0..worker_count.min(inputs.len())).map(|index| run_worker(index))).await;
+        let outcome = try_join_all((0..worker_count.min(inputs.len())).map(run_worker)).await;
         progress.finish_and_clear();
         outcome.map(drop)
     }
