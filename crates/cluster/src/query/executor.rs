@@ -114,6 +114,7 @@ impl Executor {
             placement_version: self.context.catalog.get_state().placement.version,
             request: Arc::clone(&pinned.first_request),
             priority: Priority::FirstRound,
+            rotation: self.context.environment().generate_random() as u8,
             remaining_depth: MAX_TREE_DEPTH,
         };
         let mut stats = QueryStats::default();

@@ -1,7 +1,8 @@
 //! Decides which nodes one node asks for a set of hash ranges.
 //!
 //! Invariant: the ranges of the planned calls tile the requested ranges. The plan depends only on its inputs, so on
-//! a healthy cluster every replica scans the same share for every query and keeps only that share in memory.
+//! a healthy cluster every replica scans the same share for every query and keeps only that share in memory. The
+//! exception is a group with a user too heavy to divide, whose replicas take turns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,8 @@ use crate::multicast::get_affinity_rank;
 const FAN_OUT: usize = 16;
 /// The number of nodes of a subtree that a caller considers as its delegate.
 const DELEGATE_CANDIDATE_COUNT: usize = 8;
+/// A partition this many times narrower than the average was split repeatedly, which only a heavy user causes.
+const HEAVY_USER_NARROWING: u128 = 4;
 
 /// How willing the planner is to use a replica. It uses only the best rank that a range has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +37,7 @@ struct Branch {
     /// Either all replicas, ordered by node id, or the candidates for the delegate, best first.
     node_ids: Vec<NodeId>,
     ranges: Vec<HashRange>,
+    has_heavy_user: bool,
 }
 
 /// The part of a plan that depends on the placement alone. Creating it takes time linear in the requested partitions,
@@ -51,6 +55,8 @@ pub(super) struct Call {
     pub ranges: Vec<HashRange>,
     /// Whether the node splits the ranges again, instead of scanning them itself.
     pub is_delegation: bool,
+    /// Whether the call may take much longer than its siblings on any replica.
+    pub has_heavy_user: bool,
 }
 
 /// Sorts `ranges` and joins the adjacent ones. Overlapping ranges stay separate, so they remain detectable.
@@ -78,20 +84,40 @@ impl Layout {
         Self { branches: subtrees.map(|groups| create_subtree(groups, caller)).collect(), is_delegation: true }
     }
 
-    /// Plans the calls to the nodes that `rank_node` knows. The error is a range whose nodes are all excluded.
-    pub fn plan_calls(&self, rank_node: impl Fn(NodeId) -> Option<(Peer, Rank)>) -> Result<Vec<Call>, HashRange> {
-        let mut assignments: Vec<(Peer, Vec<HashRange>)> = Vec::new();
-        for Branch { node_ids, ranges } in &self.branches {
-            let nodes: Vec<(Peer, Rank)> = node_ids.iter().copied().filter_map(&rank_node).collect();
-            match select_best_nodes(&nodes)[..] {
-                [] => return Err(ranges[0]),
-                [delegate, ..] if self.is_delegation => assignments.push((delegate.clone(), ranges.clone())),
-                ref candidates => assign_shares(&mut assignments, ranges, &nodes, candidates),
+    /// Plans the calls to the nodes that `rank_node` knows. `rotation` selects the replica that scans a heavy user.
+    /// The error is a range whose nodes are all excluded.
+    pub fn plan_calls(
+        &self,
+        rotation: u8,
+        rank_node: impl Fn(NodeId) -> Option<(Peer, Rank)>,
+    ) -> Result<Vec<Call>, HashRange> {
+        let mut calls: Vec<Call> = Vec::new();
+        for branch @ &Branch { has_heavy_user, .. } in &self.branches {
+            let mut nodes: Vec<(Peer, Rank)> = branch.node_ids.iter().copied().filter_map(&rank_node).collect();
+            if let Some(offset) = usize::from(rotation).checked_rem(nodes.len()).filter(|_| has_heavy_user) {
+                nodes.rotate_left(offset);
+            }
+            let assignments = match select_best_nodes(&nodes)[..] {
+                [] => return Err(branch.ranges[0]),
+                [delegate, ..] if self.is_delegation => vec![(delegate, branch.ranges.clone())],
+                ref candidates => assign_shares(&branch.ranges, &nodes, candidates),
+            };
+            for (peer, ranges) in assignments {
+                match calls.iter_mut().find(|call| !self.is_delegation && call.peer == *peer) {
+                    Some(call) => {
+                        call.ranges = coalesce_ranges([&call.ranges[..], &ranges].concat());
+                        call.has_heavy_user |= has_heavy_user;
+                    }
+                    None => calls.push(Call {
+                        peer: peer.clone(),
+                        ranges,
+                        is_delegation: self.is_delegation,
+                        has_heavy_user,
+                    }),
+                }
             }
         }
-        let is_delegation = self.is_delegation;
-        let create_call = |(peer, ranges)| Call { peer, ranges: coalesce_ranges(ranges), is_delegation };
-        Ok(assignments.into_iter().map(create_call).collect())
+        Ok(calls)
     }
 }
 
@@ -105,7 +131,13 @@ fn group_by_replicas(placement: &Placement, ranges: &[HashRange]) -> Vec<Branch>
             ranges_by_replicas.entry(node_ids).or_default().extend(partition.range.intersect(range));
         }
     }
-    let create_group = |(node_ids, ranges)| Branch { node_ids, ranges: coalesce_ranges(ranges) };
+    let max_narrow_width = HashRange::FULL.width() / (HEAVY_USER_NARROWING * placement.partitions.len().max(1) as u128);
+    let is_narrow = |part: &HashRange| placement.find_partitions(*part)[0].range.width() < max_narrow_width;
+    let create_group = |(node_ids, parts): (_, Vec<HashRange>)| Branch {
+        node_ids,
+        has_heavy_user: parts.iter().any(is_narrow),
+        ranges: coalesce_ranges(parts),
+    };
     let mut groups: Vec<Branch> = ranges_by_replicas.into_iter().map(create_group).collect();
     groups.sort_by_key(|group| group.ranges[0]);
     groups
@@ -126,25 +158,24 @@ fn create_subtree(groups: &[Branch], caller: NodeId) -> Branch {
     let mut node_ids = Vec::from_iter(collect_node_ids(groups));
     node_ids.sort_by_cached_key(|node_id| (*node_id == caller, get_affinity_rank(caller, *node_id)));
     node_ids.truncate(DELEGATE_CANDIDATE_COUNT);
-    Branch { node_ids, ranges: coalesce_ranges(groups.iter().flat_map(|group| group.ranges.iter().copied()).collect()) }
+    let ranges = coalesce_ranges(groups.iter().flat_map(|group| group.ranges.iter().copied()).collect());
+    Branch { node_ids, ranges, has_heavy_user: false }
 }
 
 /// Gives each replica its own share of `ranges`, and divides the share of a worse replica among the `candidates`.
-fn assign_shares(
-    assignments: &mut Vec<(Peer, Vec<HashRange>)>,
+fn assign_shares<'a>(
     ranges: &[HashRange],
-    replicas: &[(Peer, Rank)],
-    candidates: &[&Peer],
-) {
+    replicas: &'a [(Peer, Rank)],
+    candidates: &[&'a Peer],
+) -> Vec<(&'a Peer, Vec<HashRange>)> {
+    let mut assignments: BTreeMap<&Peer, Vec<HashRange>> = BTreeMap::new();
     for (share, (owner, _)) in ranges.iter().flat_map(|range| range.split(replicas.len()).zip(replicas)) {
         let scanners = if candidates.contains(&owner) { &[owner][..] } else { candidates };
-        for (part, &scanner) in share.split(scanners.len()).zip(scanners) {
-            match assignments.iter_mut().find(|(peer, _)| peer == scanner) {
-                Some((_, ranges)) => ranges.push(part),
-                None => assignments.push((scanner.clone(), vec![part])),
-            }
+        for (part, scanner) in share.split(scanners.len()).zip(scanners) {
+            assignments.entry(scanner).or_default().push(part);
         }
     }
+    assignments.into_iter().map(|(peer, parts)| (peer, coalesce_ranges(parts))).collect()
 }
 
 fn select_best_nodes(nodes: &[(Peer, Rank)]) -> Vec<&Peer> {
@@ -179,7 +210,7 @@ mod tests {
     /// Plans a query of all users. Node `i` has rank `get_rank(i)`.
     fn plan_query(group_count: usize, get_rank: impl Fn(u64) -> Rank) -> Result<Vec<Call>, HashRange> {
         let layout = Layout::new(&create_placement(group_count), &[HashRange::FULL], CALLER, true);
-        layout.plan_calls(|id| Some((create_peer(id), get_rank(id.0))))
+        layout.plan_calls(1, |id| Some((create_peer(id), get_rank(id.0))))
     }
 
     fn assert_tiling(calls: &[Call]) {
@@ -189,7 +220,7 @@ mod tests {
     /// Expands every delegation and returns the scans and the depth of the tree.
     fn expand_tree(placement: &Placement, ranges: &[HashRange], caller: NodeId) -> (Vec<Call>, usize) {
         let layout = Layout::new(placement, ranges, caller, true);
-        let calls = layout.plan_calls(|id| Some((create_peer(id), Rank::Healthy))).unwrap();
+        let calls = layout.plan_calls(1, |id| Some((create_peer(id), Rank::Healthy))).unwrap();
         assert!(calls.len() <= FAN_OUT);
         let (mut scans, mut depth) = (Vec::new(), 1);
         for call in calls {
@@ -243,6 +274,24 @@ mod tests {
             assert_tiling(&scans);
             assert_eq!((scans.len(), depth), (3 * group_count, expected_depth));
         }
+    }
+
+    #[test]
+    fn only_the_replicas_of_a_heavy_user_take_turns() {
+        let mut placement = create_placement(2);
+        let narrow = Partition { range: HashRange::new(0, 99), ..placement.partitions[0].clone() };
+        placement.partitions[0].range.first = 100;
+        placement.partitions.insert(0, narrow);
+        let layout = Layout::new(&placement, &[HashRange::FULL], CALLER, true);
+        let count_scanners = |hash| {
+            let find_scanner = |rotation| {
+                let calls = layout.plan_calls(rotation, |id| Some((create_peer(id), Rank::Healthy))).unwrap();
+                assert_tiling(&calls);
+                calls.iter().find(|call| call.ranges.iter().any(|range| range.contains(hash))).unwrap().peer.id
+            };
+            (0..3).map(find_scanner).collect::<BTreeSet<_>>().len()
+        };
+        assert_eq!((count_scanners(0), count_scanners(u64::MAX)), (3, 1));
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub(super) struct Round {
     pub placement_version: u64,
     pub request: Arc<ScanRequest>,
     pub priority: Priority,
+    /// Selects the replicas that scan heavy users. It is the same in every round of a query.
+    pub rotation: u8,
     /// How many more times the ranges may be delegated. It bounds the tree when nodes disagree on the placement.
     pub remaining_depth: u8,
 }

@@ -29,8 +29,8 @@ use super::scanner::Scanner;
 /// A call is hedged when it has taken this many times as long as the median of its siblings.
 const HEDGE_DELAY_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// A delegate hedges the calls below it, and its own hedge repeats a whole subtree, so that one waits this much longer.
-const DELEGATION_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A call waits this much longer if its hedge would repeat a whole subtree or a heavy user.
+const COSTLY_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MAX_CACHED_LAYOUT_COUNT: usize = 256;
 
 /// The nodes that were already asked for some ranges, and why they did not answer.
@@ -115,7 +115,8 @@ impl Tree {
             _ => self.health.get_rank(peer),
         };
         let layout = self.get_layout(&state.placement, ranges, round.remaining_depth > 0);
-        let calls = layout.plan_calls(|node_id| state.get_peer(node_id).map(|peer| (peer.clone(), rank_peer(peer))));
+        let calls = layout
+            .plan_calls(round.rotation, |node_id| state.get_peer(node_id).map(|peer| (peer.clone(), rank_peer(peer))));
         calls.map_err(|range| describe_exhaustion(range, exclusions))
     }
 
@@ -167,7 +168,8 @@ impl Tree {
             outcome
         };
         let hedge = async {
-            let extra_delay = if call.is_delegation { DELEGATION_HEDGE_DELAY } else { Duration::ZERO };
+            let extra_delay =
+                if call.is_delegation || call.has_heavy_user { COSTLY_HEDGE_DELAY } else { Duration::ZERO };
             tokio::time::sleep_until(*hedge_time.wait().await + extra_delay).await;
             let mut retry_delay = MIN_HEDGE_DELAY;
             while !node_error.initialized() && round.priority != Priority::Hedge {
