@@ -8,7 +8,7 @@ use userseq_runtime::NodeId;
 
 use super::Inputs;
 use crate::leader::progress::find_copy;
-use crate::{Partition, Placement};
+use crate::{LoadStatus, Partition, Placement};
 
 /// Imaginary events spread evenly over the hash space, so that a cluster with little data is balanced by width.
 const BASE_EVENT_COUNT: f64 = 1_000.0;
@@ -39,8 +39,18 @@ fn estimate_weight(inputs: Inputs, partition: &Partition) -> f64 {
         + BASE_EVENT_COUNT * get_share(partition.range)
 }
 
-fn is_fully_reported(inputs: Inputs, placement: &Placement) -> bool {
-    placement.partitions.iter().all(|partition| estimate_size(inputs, partition).is_some())
+/// Sizes are comparable only once every partition has applied the newest load. Before that, the first to apply it would
+/// look overloaded.
+fn is_fully_reported(Inputs { state, reports, .. }: Inputs, placement: &Placement) -> bool {
+    let load_sequences = state.loads.values().filter_map(|load| match load.status {
+        LoadStatus::Committed(sequence) => Some(sequence),
+        LoadStatus::Open | LoadStatus::Sealed => None,
+    });
+    let load_sequence = load_sequences.max().unwrap_or(0);
+    placement.partitions.iter().all(|partition| {
+        let mut copies = partition.replicas.iter().filter_map(|node_id| find_copy(state, reports, partition, *node_id));
+        copies.any(|copy| copy.applied_sequence >= load_sequence)
+    })
 }
 
 /// Halves the partitions that are too large, or too coarse for the number of groups. Returns whether it split any.
