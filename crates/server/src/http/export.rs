@@ -102,7 +102,9 @@ pub(super) async fn export_dataset(
     let headers =
         [(CONTENT_TYPE.as_str(), format.content_type().to_owned()), (SNAPSHOT_HEADER, export.snapshot().to_string())];
     let download = Download { environment: api.environment.clone(), export, writer: Some(writer), output };
+    // An empty chunk would be an empty HTTP/2 frame, and clients close a connection that carries many of those.
     let chunks = futures::stream::try_unfold(download, Download::encode_next_chunk)
+        .try_filter(|chunk| std::future::ready(!chunk.is_empty()))
         .inspect_err(|error| tracing::warn!(%error, "an export failed after its response began"));
     Ok((headers, Body::from_stream(chunks)).into_response())
 }

@@ -184,3 +184,15 @@ fn the_token_key_derivation_is_stable() {
     let token = issue_token(&ClusterSecret::read_file(file.path()).unwrap(), Role::Read, &[]);
     assert_eq!(token.split('.').nth(2), Some("CDWtS6skB08b9rwSFp_lw7OKxOpeHIgZn2NQDQWJ9dM"));
 }
+
+/// HTTP/2 clients close a connection that carries many empty frames, and Parquet has no output until a row group ends.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_over_tls_sends_no_empty_chunks() {
+    let cluster = TestCluster::start(1, true).await;
+    let commit = cluster.commit_csv(create_csv(0..200_000)).await;
+    assert_eq!(cluster.count_events(commit.sequence).await, 200_000);
+    let mut export = cluster.client.export(DATASET, None).await.unwrap();
+    while let Some(chunk) = export.read_chunk().await.unwrap() {
+        assert!(!chunk.is_empty());
+    }
+}
