@@ -29,6 +29,14 @@ Identical messages without an `event_id` all get occurrence 0. Numbering them pe
 the result depend on where batches happen to be cut. An id made from the offset would keep the nightly load from
 replacing the live copy.
 
+One consumer read 1.2 million messages of about 110 bytes from librdkafka's built-in broker into three nodes over TLS,
+on a shared machine (32 cores, load above 100), three times each in alternation, including start-up and visibility:
+
+| `fetch.queue.backoff.ms` | seconds | messages per second |
+|---|---|---|
+| 1000, the library's default | 6.5 to 7.7 | 160,000 to 190,000 |
+| **10** | 2.8 to 3.1 | 390,000 to 420,000 |
+
 librdkafka is compiled from C, so it is behind the Cargo feature `kafka`.
 
 ## Objects

@@ -16,6 +16,14 @@ const BATCH_MESSAGE_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
 const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
 const METADATA_INTERVAL: Duration = Duration::from_secs(30);
+const DEFAULT_PROPERTIES: [(&str, &str); 3] = [
+    // librdkafka would skip to the newest message if the requested one has been deleted.
+    ("auto.offset.reset", "error"),
+    // It would stop fetching for a second whenever its queue is full (`journal/source-offsets.md`).
+    ("fetch.queue.backoff.ms", "10"),
+    // Required, though no group is joined.
+    ("group.id", "userseq"),
+];
 
 /// Returns the settings of both consumer and producer: `brokers`, and the properties in the file at `path`.
 pub fn create_client_config(brokers: &str, path: Option<&Path>) -> Result<ClientConfig> {
@@ -57,8 +65,7 @@ impl TopicReader {
     /// Starts each partition at its entry in `start_offsets`, or else at its oldest message.
     pub async fn open(subscription: Subscription, start_offsets: BTreeMap<u32, u64>) -> Result<Self> {
         let mut config = subscription.config.clone();
-        // By default librdkafka skips to the newest message if the requested one has been deleted.
-        for (name, default_value) in [("auto.offset.reset", "error"), ("group.id", "userseq")] {
+        for (name, default_value) in DEFAULT_PROPERTIES {
             config.set(name, subscription.config.get(name).unwrap_or(default_value));
         }
         config.set("enable.auto.commit", "false").set("enable.partition.eof", "true");
