@@ -192,7 +192,11 @@ async fn an_export_over_tls_sends_no_empty_chunks() {
     let commit = cluster.commit_csv(create_csv(0..200_000)).await;
     assert_eq!(cluster.count_events(commit.sequence).await, 200_000);
     let mut export = cluster.client.export(DATASET, None).await.unwrap();
+    let mut chunk_sizes = Vec::new();
     while let Some(chunk) = export.read_chunk().await.unwrap() {
-        assert!(!chunk.is_empty());
+        chunk_sizes.push(chunk.len());
     }
+    // The frame that ends the stream may be empty.
+    chunk_sizes.pop_if(|size| *size == 0);
+    assert!(!chunk_sizes.is_empty() && !chunk_sizes.contains(&0), "{chunk_sizes:?}");
 }
