@@ -45,4 +45,11 @@ A node copies an object to an unnamed file and maps it, instead of reading Parqu
 anyway, the readers of all four formats stay synchronous and shared with local files, and a crash leaves no user data
 behind. The cost is one local write of the object, and no parallelism within one object.
 
+13.2 million events in four Parquet objects (154 MB), from SeaweedFS on loopback into three nodes over TLS, took 0.97 to
+1.44 s; the same files from a local directory took 1.02 to 1.40 s (three times each in alternation, shared machine).
+
+That measurement found that a large export failed over TLS: empty chunks became empty HTTP/2 frames, of which a client
+accepts 100 per connection. A first regression test looked for empty chunks and passed without the fix, because the
+client never delivers them.
+
 object_store asks the link-local metadata address for credentials when it finds none. `userseq-s3` refuses instead.

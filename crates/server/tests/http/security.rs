@@ -185,18 +185,17 @@ fn the_token_key_derivation_is_stable() {
     assert_eq!(token.split('.').nth(2), Some("CDWtS6skB08b9rwSFp_lw7OKxOpeHIgZn2NQDQWJ9dM"));
 }
 
-/// HTTP/2 clients close a connection that carries many empty frames, and Parquet has no output until a row group ends.
+/// HTTP/2 clients close a connection after 100 empty frames, and Parquet has no output until a row group ends.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_export_over_tls_sends_no_empty_chunks() {
+async fn many_exports_share_one_tls_connection() {
     let cluster = TestCluster::start(1, true).await;
     let commit = cluster.commit_csv(create_csv(0..200_000)).await;
     assert_eq!(cluster.count_events(commit.sequence).await, 200_000);
-    let mut export = cluster.client.export(DATASET, None).await.unwrap();
-    let mut chunk_sizes = Vec::new();
-    while let Some(chunk) = export.read_chunk().await.unwrap() {
-        chunk_sizes.push(chunk.len());
+    for _ in 0..60 {
+        let (mut export, mut file) = (cluster.client.export(DATASET, None).await.unwrap(), Vec::new());
+        while let Some(chunk) = export.read_chunk().await.unwrap() {
+            file.extend(chunk);
+        }
+        assert!(file.ends_with(b"PAR1"));
     }
-    // The frame that ends the stream may be empty.
-    chunk_sizes.pop_if(|size| *size == 0);
-    assert!(!chunk_sizes.is_empty() && !chunk_sizes.contains(&0), "{chunk_sizes:?}");
 }
