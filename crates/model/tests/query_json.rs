@@ -43,6 +43,19 @@ fn errors_name_the_field_and_the_value() {
 }
 
 #[test]
+fn regex_limits_cover_the_whole_query() {
+    let parse_funnel = |pattern: &str, condition_count: usize| {
+        let condition = serde_json::json!({"property": "campaign", "op": "regex", "value": pattern});
+        let step = serde_json::json!({"where": vec![condition; condition_count]});
+        parse_query(&format!(r#"{{"type": "funnel", "steps": [{step}, {step}]}}"#)).map_err(|error| error.message)
+    };
+    assert!(parse_funnel(&"a".repeat(64), 32).is_ok());
+    assert!(parse_funnel("a", 33).unwrap_err().contains("found 65 with 65 bytes"));
+    assert!(parse_funnel(&"a".repeat(2049), 1).unwrap_err().contains("found 2 with 4098 bytes"));
+    assert!(parse_funnel(r"\w{100}", 1).unwrap_err().contains("compiles to more than 1048576 bytes"));
+}
+
+#[test]
 fn a_date_means_its_first_instant_in_the_timezone() {
     // Clocks in Santiago skip from 00:00 to 01:00 on this date.
     let query = parse_query(r#"{"type": "count", "from": "2025-09-07", "timezone": "America/Santiago"}"#).unwrap();

@@ -1,5 +1,6 @@
 //! Reads the fields of a JSON object one by one, with errors that name the field.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -7,11 +8,14 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::Field;
+use super::regex::RegexUsage;
 use crate::{Error, PropertyType, Result, Schema, parse_duration};
 
 /// The unread fields of one JSON object of a query.
 pub(super) struct Fields<'a> {
     schema: &'a Schema,
+    /// Shared by all objects of the query.
+    pub regex_usage: &'a Cell<RegexUsage>,
     /// The path of the object followed by a dot, such as `steps[1].`; empty at the top level.
     prefix: String,
     values: BTreeMap<String, &'a RawValue>,
@@ -24,6 +28,7 @@ impl<'a> Fields<'a> {
     pub fn read_object<T>(
         json: &'a str,
         schema: &'a Schema,
+        regex_usage: &'a Cell<RegexUsage>,
         path: &str,
         read: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
@@ -32,7 +37,7 @@ impl<'a> Fields<'a> {
             Error::invalid_request(format!("{name} is not a valid JSON object: {error}"))
         })?;
         let prefix = if path.is_empty() { String::new() } else { format!("{path}.") };
-        let mut fields = Self { schema, prefix, values, known_names: Vec::new(), missing_name: None };
+        let mut fields = Self { schema, regex_usage, prefix, values, known_names: Vec::new(), missing_name: None };
         let result = read(&mut fields);
         let unread_names: Vec<&String> = fields.values.keys().collect();
         match (result, unread_names.first()) {
@@ -155,7 +160,9 @@ impl<'a> Fields<'a> {
         read: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<Option<T>> {
         let path = format!("{}{name}", self.prefix);
-        self.take_raw(name).map(|raw| Self::read_object(raw.get(), self.schema, &path, read)).transpose()
+        self.take_raw(name)
+            .map(|raw| Self::read_object(raw.get(), self.schema, self.regex_usage, &path, read))
+            .transpose()
     }
 
     /// Takes a list of objects whose length must be within `bounds`. An absent list is empty.
@@ -175,7 +182,8 @@ impl<'a> Fields<'a> {
             return Err(self.reject(name, message));
         }
         let read_item = |(index, item): (usize, &'a RawValue)| {
-            Self::read_object(item.get(), self.schema, &format!("{}{name}[{index}]", self.prefix), &read)
+            let path = format!("{}{name}[{index}]", self.prefix);
+            Self::read_object(item.get(), self.schema, self.regex_usage, &path, &read)
         };
         items.into_iter().enumerate().map(read_item).collect()
     }

@@ -1,14 +1,14 @@
 //! Matchers, which select events by type and properties.
 
-use regex::{Regex, RegexBuilder};
+use regex::Regex;
 use serde::Deserialize;
 
 use super::Field;
 use super::fields::Fields;
+use super::regex::compile_regex;
 use crate::{PropertyType, Result, Value};
 
 const MAX_CONDITIONS: usize = 64;
-const MAX_COMPILED_REGEX_BYTES: usize = 1 << 20;
 
 /// Selects the events that have one of the types and pass all conditions.
 #[derive(Clone, Debug, Default)]
@@ -96,9 +96,8 @@ fn read_condition(fields: &mut Fields) -> Result<Condition> {
         Operator::StartsWith => Predicate::StartsWith(read_text_operand(fields, &field)?),
         Operator::Regex => {
             let pattern = read_text_operand(fields, &field)?;
-            let regex = RegexBuilder::new(&pattern).size_limit(MAX_COMPILED_REGEX_BYTES).build();
             Predicate::Regex(
-                regex.map_err(|error| fields.reject("value", format!("invalid regex {pattern:?}: {error}")))?,
+                compile_regex(&pattern, fields.regex_usage).map_err(|error| fields.reject("value", error))?,
             )
         }
         Operator::IsNull => reject_operand(fields).map(|()| Predicate::IsNull)?,

@@ -6,6 +6,7 @@ mod funnel;
 mod lookup;
 mod matcher;
 mod parse;
+mod regex;
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;

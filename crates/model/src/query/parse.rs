@@ -1,5 +1,6 @@
 //! Builds a [`Query`] from JSON, applying defaults and limits.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use jiff::tz::TimeZone;
@@ -23,7 +24,7 @@ const MAX_RETENTION_PERIODS: usize = 4_000;
 impl Query {
     /// Parses and validates the query `json`. An error names the field and its value.
     pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
-        Fields::read_object(json, schema, "", read_query)
+        Fields::read_object(json, schema, &Cell::default(), "", read_query)
     }
 }
 
