@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all};
@@ -223,7 +223,7 @@ async fn stop_process(process: &mut Child) {
 
 /// There is no timeout, because a node may have any amount of data to catch up on. A long wait is explained instead.
 async fn form_cluster(urls: Vec<String>, marker_path: PathBuf) -> Result<()> {
-    let spinner = start_spinner("Starting the nodes");
+    let (spinner, started_at) = (start_spinner("Starting the nodes"), Instant::now());
     if !marker_path.exists() {
         let founder = Client::new(&urls[..1], &ClientOptions { token: None, retry_timeout: FOUNDING_TIMEOUT })?;
         founder.init_cluster(urls.len()).await.context("cannot found the cluster")?;
@@ -231,8 +231,8 @@ async fn form_cluster(urls: Vec<String>, marker_path: PathBuf) -> Result<()> {
     }
     for url in &urls {
         let client = Client::new(&[url], &ClientOptions { token: None, retry_timeout: Duration::ZERO })?;
-        while !wait_until(NOTICE_INTERVAL, async || check_node(&client, &urls).await.is_ok()).await {
-            if let Err(reason) = check_node(&client, &urls).await {
+        while !wait_until(NOTICE_INTERVAL, async || check_node(&client, &urls, started_at).await.is_ok()).await {
+            if let Err(reason) = check_node(&client, &urls, started_at).await {
                 spinner.suspend(|| eprintln!("Still waiting for {url}: {}", escape_text(&format!("{reason:#}"))));
             }
         }
@@ -240,9 +240,13 @@ async fn form_cluster(urls: Vec<String>, marker_path: PathBuf) -> Result<()> {
     Ok(())
 }
 
-/// Succeeds if the node answers queries and sees a cluster with all of `urls` that survives the loss of any one.
-async fn check_node(client: &Client, urls: &[String]) -> Result<()> {
+/// Succeeds if the node answers queries with every commit from before `started_at`, and sees a cluster with all of
+/// `urls` that survives the loss of any one.
+async fn check_node(client: &Client, urls: &[String], started_at: Instant) -> Result<()> {
     client.check_readiness().await?;
+    let max_lag_seconds = started_at.elapsed().as_secs_f64();
+    let lag_seconds = client.get_snapshot().await?.lag_seconds;
+    ensure!(lag_seconds <= max_lag_seconds, "the watermark lags by {lag_seconds:.1} s");
     let cluster = client.get_cluster().await?;
     let list_live_nodes = || cluster.nodes.iter().filter(|node| node.state == "up");
     if let Some(url) = urls.iter().find(|url| list_live_nodes().all(|node| node.url != **url)) {

@@ -46,7 +46,10 @@ fn cluster_start_describes_its_nodes_stops_them_and_reopens() {
 
     assert_eq!(launcher.stop(Signal::TERM), Some(0));
     assert!(!is_any_node_listening(&shell) && !shell.get_path("data/cluster.json").exists());
+    let stopped_at = jiff::Timestamp::now();
     let launcher = Background::start(&mut shell, &arguments);
+    let watermark: jiff::Timestamp = shell.run_json("status")["watermark"].as_str().unwrap().parse().unwrap();
+    assert!(watermark >= stopped_at, "watermark {watermark} is before {stopped_at}");
     assert_eq!(shell.count_events("ads"), 2);
     assert_eq!(launcher.stop(Signal::INT), Some(0));
     assert!(!is_any_node_listening(&shell));
