@@ -51,7 +51,11 @@ fn run_command(command_line: commands::CommandLine) -> anyhow::Result<()> {
         builder.worker_threads(thread_count);
     }
     let runtime = builder.enable_all().build()?;
+    let format = command_line.get_output_format();
     let outcome = runtime.block_on(command_line.run());
+    if let (Err(error), output::OutputFormat::Json) = (&outcome, format) {
+        output::print_error_response(error);
+    }
     // Dropping the runtime would wait for blocking tasks, such as a read of standard input, that may never end.
     runtime.shutdown_background();
     outcome

@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
+use userseq_client::ClientError;
+use userseq_client::wire::ErrorBody;
 
 /// How a command prints its result.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -26,4 +28,12 @@ pub fn print_text(text: impl Display) -> Result<()> {
 /// Writes `value` to standard output as one line of JSON.
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     print_text(serde_json::to_string(value)? + "\n")
+}
+
+/// Writes the body of the HTTP error response that caused `error`, if one did, to standard output.
+pub fn print_error_response(error: &anyhow::Error) {
+    if let Some(ClientError::Api { error, .. }) = error.chain().find_map(|cause| cause.downcast_ref()) {
+        // The command fails in any case, and standard error has the message.
+        let _ = print_json(&ErrorBody { error: error.clone() });
+    }
 }

@@ -26,7 +26,7 @@ use clap_complete::Shell;
 
 use crate::config_file::apply_config_file;
 use crate::connection::ClientArguments;
-use crate::output::print_text;
+use crate::output::{OutputFormat, print_text};
 
 const EXAMPLES: &str = r#"Examples:
   userseq demo
@@ -125,6 +125,11 @@ impl CommandLine {
         let Command::Node(arguments) = &self.command else { return None };
         // Two, so that decoding one large message never delays a heartbeat.
         arguments.threads.map(|thread_count| thread_count.get().max(2))
+    }
+
+    /// Returns the value of `--format`.
+    pub fn get_output_format(&self) -> OutputFormat {
+        self.client.format
     }
 
     /// Runs the command.

@@ -99,9 +99,13 @@ impl Shell {
         serde_json::from_str(&self.run(&format!("{arguments} --format json"))).unwrap()
     }
 
+    pub fn run_to_exit(&self, arguments: &str) -> Output {
+        self.spawn(arguments).wait_with_output().unwrap()
+    }
+
     /// Runs a command that must fail, and returns its error, which must be one line.
     pub fn run_failing(&self, arguments: &str) -> String {
-        let Output { status, stderr, .. } = self.spawn(arguments).wait_with_output().unwrap();
+        let Output { status, stderr, .. } = self.run_to_exit(arguments);
         let error = String::from_utf8(stderr).unwrap();
         assert_eq!(status.code(), Some(1), "{arguments}: {error}");
         assert!(error.starts_with("error: ") && error.lines().count() == 1, "{error}");
