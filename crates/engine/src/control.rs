@@ -50,6 +50,11 @@ impl ScanControl {
         Duration::from_nanos(self.0.cpu_nanos.load(Ordering::Relaxed)).as_secs_f64()
     }
 
+    /// Returns the bytes that have been counted against the budget.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.memory_bytes.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn check_cancelled(&self) -> Result<(), ScanError> {
         if self.0.is_cancelled.load(Ordering::Relaxed) { Err(ScanError::Cancelled) } else { Ok(()) }
     }
@@ -65,6 +70,12 @@ impl ScanControl {
              use fewer breakdown properties, a shorter range or more filters"
         );
         Err(Error::new(ErrorCode::TooLarge, message).into())
+    }
+
+    /// Fails if `byte_count` alone exceeds the budget. Every later [`Self::charge_memory`] then fails too.
+    #[inline]
+    pub(crate) fn check_buffer(&self, byte_count: usize) -> Result<(), ScanError> {
+        if byte_count <= self.0.memory_budget_bytes { Ok(()) } else { self.charge_memory(byte_count) }
     }
 
     /// Runs `work` and adds the CPU time that it used on this thread.

@@ -72,7 +72,7 @@ impl Engine {
             Analysis::Users(_) => heaviest::find_heaviest_users(&scan, query.limit)?,
             Analysis::Timeline(analysis) => timeline::read_page(&scan, analysis, query.limit)?,
             Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
-            Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis))?,
+            Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis, control))?,
             Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {
                 scan.scan_groups(ChainScanner::new(&plan, analysis))?
             }

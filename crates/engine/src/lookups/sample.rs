@@ -14,7 +14,7 @@ use userseq_model::query::Sample;
 use super::LookupPartial;
 use super::ranking::UserRanking;
 use crate::engine::Scan;
-use crate::scan::{GroupSums, IdentifiedUser, OpenUnit, Plan, Scanner, visit_units};
+use crate::scan::{GroupSums, IdentifiedUser, MEMORY_CHECK_INTERVAL, OpenUnit, Plan, Scanner, visit_units};
 use crate::{Outcome, Partial, ScanControl, ScanError, ScanRequest};
 
 /// Turns the output of a scanner into a partial aggregate that needs no further round.
@@ -91,7 +91,10 @@ impl<S: Scanner> Sampler<S> {
     /// Returns the result for `users` alone, and the size of their scanner.
     fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<(QueryResult, usize), ScanError> {
         let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
-        users.iter().for_each(|user| scanner.scan_user(user.events));
+        for users in users.chunks(MEMORY_CHECK_INTERVAL) {
+            users.iter().for_each(|user| scanner.scan_user(user.events));
+            self.control.check_buffer(scanner.memory_bytes())?;
+        }
         let memory_bytes = scanner.memory_bytes();
         scanner.finish(&mut output);
         // No count of users, events or conversions depends on the watermark.

@@ -16,6 +16,8 @@ use crate::{ScanControl, ScanError};
 
 /// How many users ahead of the scan [`Scanner::prefetch`] runs.
 const PREFETCH_DISTANCE: usize = 4;
+/// The number of users between two checks of the memory budget. One unit can create a million groups.
+pub(crate) const MEMORY_CHECK_INTERVAL: usize = 1024;
 
 /// The state of an analysis on one thread. Each thread starts from a clone of the same empty scanner.
 pub(crate) trait Scanner: Clone + Send + Sync + 'static {
@@ -48,7 +50,7 @@ pub(crate) fn scan_users<S: Scanner>(
     let scan_unit = move |unit: &OpenUnit| {
         let mut scanner = shared_scanners[unit.thread_index].lock();
         let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
-        unit.feed_scanner(scanner);
+        unit.feed_scanner(scanner)?;
         Ok(scanner.memory_bytes())
     };
     visit_units(pool, plan, control, |_| true, scan_unit)?;
@@ -113,11 +115,16 @@ impl Scan {
         let error = OnceCell::new();
         let sources = UnitSources::new(&self.plan, unit, &error)?;
         let users = sources.list_users()?;
-        let memory_bytes = visit(&OpenUnit { plan: &self.plan, sources: &sources, users, thread_index })?;
+        let memory_bytes = visit(&OpenUnit { scan: self, plan: &self.plan, sources: &sources, users, thread_index })?;
         drop(sources);
         if let Some(error) = error.into_inner() {
             return Err(error.into());
         }
+        self.charge_thread_memory(thread_index, memory_bytes)
+    }
+
+    /// Counts the growth of a thread's peak memory against the budget.
+    fn charge_thread_memory(&self, thread_index: usize, memory_bytes: usize) -> Result<(), ScanError> {
         let charged_bytes = self.charged_bytes[thread_index].fetch_max(memory_bytes, Ordering::Relaxed);
         self.control.charge_memory(memory_bytes.saturating_sub(charged_bytes))
     }
@@ -125,6 +132,7 @@ impl Scan {
 
 /// The users of one unit.
 pub(crate) struct OpenUnit<'a> {
+    scan: &'a Scan,
     plan: &'a Plan,
     sources: &'a UnitSources<'a>,
     users: UnitUsers<'a>,
@@ -140,7 +148,7 @@ pub(crate) struct IdentifiedUser<'a> {
 
 impl OpenUnit<'_> {
     /// Passes the users who pass the user filters to `scanner`.
-    fn feed_scanner(&self, scanner: &mut impl Scanner) {
+    fn feed_scanner(&self, scanner: &mut impl Scanner) -> Result<(), ScanError> {
         let user_count = self.users.user_count();
         for number in 0..user_count {
             if number + PREFETCH_DISTANCE < user_count {
@@ -153,7 +161,11 @@ impl OpenUnit<'_> {
             if self.passes_user_filters(user) {
                 scanner.scan_user(user);
             }
+            if (number + 1) % MEMORY_CHECK_INTERVAL == 0 {
+                self.scan.charge_thread_memory(self.thread_index, scanner.memory_bytes())?;
+            }
         }
+        Ok(())
     }
 
     /// Returns the users who pass the user filters, in no particular order.

@@ -25,7 +25,7 @@ mod unit;
 mod users;
 
 pub(crate) use chunk::{Chunk, ChunkBuffer};
-pub(crate) use driver::{IdentifiedUser, OpenUnit, Scanner, scan_users, visit_units};
+pub(crate) use driver::{IdentifiedUser, MEMORY_CHECK_INTERVAL, OpenUnit, Scanner, scan_users, visit_units};
 pub(crate) use event_list::ListedEvent;
 pub(crate) use grouper::{GroupSums, Grouper};
 pub(crate) use groups::Groups;

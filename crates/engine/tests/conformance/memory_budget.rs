@@ -1,0 +1,44 @@
+//! A scan that outgrows its memory budget fails before it allocates a multiple of it.
+
+use anyhow::Result;
+use userseq_engine::{Engine, ScanControl, ScanError, ScanRequest};
+use userseq_model::{ErrorCode, Event, HashRange, OwnedId, PropertyType, Schema, Value};
+use userseq_testkit::CommitKind;
+
+use crate::layout::Layout;
+
+const GROUP_COUNT: u64 = 50_000;
+const BUDGET_BYTES: usize = 1 << 20;
+
+/// Runs `query` over one event in each group, spread over `user_count` users. Returns the bytes that it was charged.
+fn exceed_budget(query: &str, user_count: u64) -> Result<usize> {
+    let (schema, mut layout) = (Schema::with_properties([("page", PropertyType::Integer)])?, Layout::create_plain()?);
+    let create_event = |index: u64| Event {
+        user_id: OwnedId::Integer(index % user_count),
+        timestamp: 0,
+        event_type: "click".to_owned(),
+        event_id: OwnedId::Integer(index),
+        properties: [("page".to_owned(), Value::Integer(index as i64))].into(),
+    };
+    layout.commit(1, &schema, &CommitKind::Bulk, &Vec::from_iter((0..GROUP_COUNT).map(create_event)))?;
+    let (inputs, control) = ([(layout.get_snapshots(1)?.remove(0), HashRange::FULL)], ScanControl::new(BUDGET_BYTES));
+    let outcome = Engine::new(0).scan(&ScanRequest::new(0, query, &schema)?, &inputs, &control);
+    assert!(matches!(outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge));
+    Ok(control.memory_bytes())
+}
+
+#[test]
+fn the_budget_is_checked_within_a_work_unit() -> Result<()> {
+    let steps = ["{}"; 32].join(",");
+    let query = format!(r#"{{"type": "funnel", "steps": [{steps}], "breakdown": "page"}}"#);
+    let memory_bytes = exceed_budget(&query, GROUP_COUNT)?;
+    assert!(memory_bytes < 4 * BUDGET_BYTES, "the scan used {memory_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn the_frequency_counters_of_one_user_are_refused() -> Result<()> {
+    let memory_bytes = exceed_budget(r#"{"type": "frequency", "max_frequency": 1000, "breakdown": "page"}"#, 1)?;
+    assert!(memory_bytes > BUDGET_BYTES);
+    Ok(())
+}
