@@ -56,14 +56,14 @@ pub enum Outcome {
 }
 
 impl Partial {
-    /// Adds the aggregate of other users for the same request.
+    /// Adds the aggregate of other users for the same request. Counters wrap, so that a malformed reply cannot panic.
     pub fn merge(&mut self, other: Self) {
         self.groups.merge(other.groups);
         self.group_pairs.merge(other.group_pairs);
         add_counters(&mut self.totals, &other.totals);
         self.paths.merge(other.paths);
         self.lookup.merge(other.lookup);
-        self.event_count += other.event_count;
+        self.event_count = self.event_count.wrapping_add(other.event_count);
         self.known_event_types.extend(other.known_event_types);
     }
 }

@@ -11,6 +11,7 @@ pub mod cases;
 pub mod cluster;
 mod dataset;
 pub mod history;
+pub mod mutation;
 pub mod random;
 pub mod scenario;
 mod shrink;

@@ -1,7 +1,10 @@
 use bytes::Bytes;
 use userseq_catalog::{LeaseId, LoadId, SegmentId};
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+use userseq_runtime::frame;
 use userseq_storage::Slice;
+use userseq_testkit::mutation::mutate_bytes;
+use userseq_testkit::random::create_random;
 
 use super::file::{FileKey, Piece, decode_file, encode_file};
 use crate::SliceAddress;
@@ -60,6 +63,32 @@ fn every_truncation_and_changed_byte_is_detected_or_harmless() {
         changed_file[offset] ^= 0x10;
         if let Ok(pieces) = decode_file("file", &changed_file.into()) {
             assert_eq!(count_rows(&pieces), 20, "offset {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_mutated_file_is_rejected_or_keeps_its_rows() {
+    let (file, random) = (encode_file(&create_pieces(20, 3)), &mut create_random(0));
+    for _ in 0..10_000 {
+        if let Ok(pieces) = decode_file("file", &mutate_bytes(random, &file).into()) {
+            assert_eq!(count_rows(&pieces), 20);
+        }
+    }
+}
+
+#[test]
+fn a_mutated_index_with_a_valid_checksum_is_rejected_or_keeps_its_rows() {
+    let (file, random) = (encode_file(&create_pieces(20, 3)), &mut create_random(0));
+    let (index_length, rest) = file.split_first_chunk().unwrap();
+    let (index, slices) = rest.split_at(u32::from_le_bytes(*index_length) as usize);
+    for _ in 0..10_000 {
+        let mut index = mutate_bytes(random, frame::verify(index).unwrap());
+        index.insert(0, frame::VERSION);
+        index.extend(crc32c::crc32c(&index).to_le_bytes());
+        let file = [&(index.len() as u32).to_le_bytes(), &index[..], slices].concat();
+        if let Ok(pieces) = decode_file("file", &file.into()) {
+            assert_eq!(count_rows(&pieces), 20);
         }
     }
 }

@@ -34,7 +34,7 @@ impl UserRanking {
     }
 
     fn drop_excess(&mut self) {
-        while self.users.len() > self.limit + 1 {
+        while self.users.len() > self.limit.saturating_add(1) {
             self.users.pop_last();
         }
     }

@@ -36,7 +36,7 @@ struct DecodedEvent {
 
 impl Page {
     pub fn merge(&mut self, other: Self) {
-        self.total_events += other.total_events;
+        self.total_events = self.total_events.wrapping_add(other.total_events);
         self.events.extend(other.events);
     }
 }

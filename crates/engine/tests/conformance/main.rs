@@ -3,8 +3,10 @@
 //! Each dataset is kept in several layouts at once. Their answers must have the same bits, and an older snapshot must
 //! keep its answers through later commits and merges.
 
+mod fuzz;
 mod layout;
 mod lookups;
+mod memory_budget;
 mod scatter;
 
 use anyhow::{Context, Result, ensure};

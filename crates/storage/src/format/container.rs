@@ -134,6 +134,11 @@ impl ContainerWriter {
         Self { buffer: Vec::with_capacity(byte_count + byte_count / 4), ..Self::default() }
     }
 
+    #[cfg(test)]
+    pub fn from_columns(buffer: Vec<u8>) -> Self {
+        Self { buffer, ..Self::default() }
+    }
+
     /// Appends the values of `column` at the indexes in `range`, with their packing unchanged.
     pub fn copy_column(&mut self, column: PackedColumn, range: Range<usize>) -> ColumnDescriptor {
         let start = self.buffer.len();

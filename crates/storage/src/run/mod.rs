@@ -1,6 +1,8 @@
 //! The immutable run: events sorted by (user hash, user id), in blocks of whole users, in sections of one event type.
 
 mod block;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -67,17 +67,19 @@ impl PathPartial {
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.total_users += other.total_users;
+        let add_count = |sum: &mut u64, count| *sum = sum.wrapping_add(count);
+        add_count(&mut self.total_users, other.total_users);
         self.is_first_round |= other.is_first_round;
         for (path, user_count) in other.listed_paths {
-            *self.listed_paths.entry(path).or_default() += user_count;
+            add_count(self.listed_paths.entry(path).or_default(), user_count);
         }
         self.bucket_counts.resize(self.bucket_counts.len().max(other.bucket_counts.len()), 0);
-        self.bucket_counts.iter_mut().zip(other.bucket_counts).for_each(|(sum, count)| *sum += count);
+        self.bucket_counts.iter_mut().zip(other.bucket_counts).for_each(|(sum, count)| add_count(sum, count));
         if self.is_first_round && (self.listed_paths.len() > MAX_LISTED_PATHS || !self.bucket_counts.is_empty()) {
             self.bucket_counts.resize(BUCKET_COUNT, 0);
             for (path, user_count) in std::mem::take(&mut self.listed_paths) {
-                self.bucket_counts[find_bucket(path.iter().map(|label| xxh3_64(label.as_bytes())))] += user_count;
+                let bucket = find_bucket(path.iter().map(|label| xxh3_64(label.as_bytes())));
+                add_count(&mut self.bucket_counts[bucket], user_count);
             }
         }
     }

@@ -1,0 +1,83 @@
+//! A malformed run whose checksums are valid is rejected, or reads as arbitrary values; it never panics.
+
+use std::hint::black_box;
+use std::sync::Arc;
+
+use userseq_model::{EventBatch, HashRange, Schema};
+use userseq_testkit::mutation::mutate_bytes;
+use userseq_testkit::random::{Domain, Random, create_random};
+use userseq_testkit::scenario::{ScenarioSize, list_seeds};
+
+use super::{RUN_MAGIC, Run, RunFooter};
+use crate::format::ContainerWriter;
+use crate::{MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds};
+
+const MUTATIONS_PER_SEED: usize = 1_000;
+
+fn create_run(random: &mut Random) -> Result<(Arc<Run>, Schema)> {
+    let domain = Domain::generate(random, ScenarioSize::SMALL.domain);
+    let batch = EventBatch::from_events(&domain.schema, &domain.generate_rows(random, 60, &[]));
+    let options = StoreOptions { block_rows: 30, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
+    store.apply_live(1, &domain.schema, &[Slice::from_batches(&[batch])?])?;
+    Ok((store.snapshot(1)?.runs()[0].run().clone(), domain.schema))
+}
+
+/// Returns the first indexes and the last. A column of width 0 can claim any length.
+fn list_indexes(len: usize) -> impl Iterator<Item = usize> {
+    (0..len.min(64)).chain(len.checked_sub(1))
+}
+
+fn read_values(column: PackedColumn) {
+    list_indexes(column.len()).for_each(|index| _ = black_box(column.get(index)));
+}
+
+fn read_ids(ids: StoredIds) {
+    list_indexes(ids.words.len()).for_each(|index| _ = black_box(ids.get(index)));
+}
+
+fn read_every_column(run: &Run, property_count: usize) -> Result<()> {
+    for index in 0..property_count {
+        let dictionary = run.dictionary(index)?;
+        list_indexes(dictionary.len()).for_each(|code| _ = black_box(dictionary.get(code)));
+    }
+    for block in run.find_blocks(HashRange::FULL) {
+        read_values(block.user_hashes()?);
+        read_ids(block.user_ids()?);
+        let users = block.find_users(HashRange::new(1 << 62, 1 << 63))?;
+        for section in block.sections() {
+            section.find_entries(users.clone())?;
+            read_ids(section.event_ids()?);
+            let columns = [section.user_indexes()?, section.user_offsets()?, section.timestamps()?];
+            columns.into_iter().chain([section.first_timestamps()?, section.last_timestamps()?]).for_each(read_values);
+            for index in 0..property_count {
+                let property = section.property(index)?;
+                [property.values, property.validity].into_iter().for_each(read_values);
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mutated_run_is_rejected_or_readable() -> Result<()> {
+    let mut outcome_counts = [0; 2];
+    for seed in list_seeds(20) {
+        let random = &mut create_random(seed);
+        let (run, schema) = create_run(random)?;
+        let footer = postcard::to_vec(&run.footer).unwrap();
+        let column_bytes = run.byte_count() - ContainerWriter::default().finish(RUN_MAGIC, &run.footer).len();
+        for _ in 0..MUTATIONS_PER_SEED {
+            let Ok(footer) = postcard::from_bytes::<RunFooter>(&mutate_bytes(random, &footer)) else { continue };
+            let mut columns = mutate_bytes(random, &run.container.bytes[..column_bytes]);
+            columns.resize(column_bytes, 0);
+            let bytes = ContainerWriter::from_columns(columns).finish(RUN_MAGIC, &footer);
+            let outcome =
+                Run::open(bytes, "run", true).and_then(|run| read_every_column(&run, schema.properties.len()));
+            assert!(outcome.as_ref().err().is_none_or(|error| error.is_corruption()), "seed {seed}: {outcome:?}");
+            outcome_counts[usize::from(outcome.is_ok())] += 1;
+        }
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "rejected and readable runs: {outcome_counts:?}");
+    Ok(())
+}
