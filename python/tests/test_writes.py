@@ -51,6 +51,7 @@ def test_a_load_of_several_slices_is_atomic(client: Client, dataset: str, monkey
     monkeypatch.setattr(_frames, "MAX_SLICE_BYTES", 1)
     with pytest.raises(RequestError, match='data frame: row 1000, column "user_id"'):
         client.load(dataset, pa.Table.from_pylist([{**CLICK, "user_id": 1}] * 999 + [{**CLICK, "user_id": None}]))
+    assert dataset not in [existing.name for existing in client.list_datasets()]
     assert client.load(dataset, pa.Table.from_pylist([CLICK] * 1000)).event_count == 1000
     assert count_events(client, dataset) == 1000
 

@@ -13,8 +13,8 @@ use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
 use crate::wire::{
     ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
-    InitRequest, InitResponse, Load, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery, SliceAddress,
-    SnapshotStatus, StagedSlice,
+    InitRequest, InitResponse, Load, LoadRequest, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery,
+    SliceAddress, SnapshotStatus, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -154,8 +154,18 @@ impl Client {
 
     /// Begins a bulk load, or returns the one that was begun with `idempotency_key`.
     pub async fn begin_load(&self, dataset: &str, idempotency_key: Option<&str>) -> Result<Load> {
+        self.begin_load_with(dataset, idempotency_key, &LoadRequest::default()).await
+    }
+
+    /// Like [`Self::begin_load`], with a `body` that may create the dataset.
+    pub async fn begin_load_with(
+        &self,
+        dataset: &str,
+        idempotency_key: Option<&str>,
+        body: &LoadRequest,
+    ) -> Result<Load> {
         let key = idempotency_key.map_or_else(generate_idempotency_key, str::to_owned);
-        let customize = |request: RequestBuilder| request.header(IDEMPOTENCY_KEY_HEADER, &key);
+        let customize = |request: RequestBuilder| request.header(IDEMPOTENCY_KEY_HEADER, &key).json(body);
         self.fetch((Method::POST, &["datasets", dataset, "loads"]), customize).await
     }
 

@@ -55,6 +55,15 @@ impl DatasetDefinition {
     }
 }
 
+/// Begins a bulk load.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LoadRequest {
+    /// Creates the dataset if it is missing. Aborting the load then drops it, unless something else has used it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dataset: Option<DatasetDefinition>,
+}
+
 /// A dataset.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Dataset {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use userseq_catalog::{
     AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
-    LoadPart, Member, OFFSET_CONFLICT, Progress, PutDataset, Sequence,
+    LoadPart, Member, OFFSET_CONFLICT, Progress, PutDataset, PutProvisionalDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, OffsetUpdate, Property, QueryResponse, Result, Schema};
 use userseq_runtime::Rpc;
@@ -127,6 +127,12 @@ impl Node {
     ) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
         Ok(self.catalog().propose(PutDataset { name: name.to_owned(), properties, event_order }).await?)
+    }
+
+    /// Like [`Self::put_dataset`], but a dataset that it creates is [provisional](Dataset::is_provisional).
+    pub async fn put_provisional_dataset(&self, command: PutDataset) -> Result<Arc<Dataset>> {
+        self.catalog().check_ready()?;
+        Ok(self.catalog().propose(PutProvisionalDataset(command)).await?)
     }
 
     /// Returns a dataset. It exists if any node has acknowledged it, but may lack the newest properties.

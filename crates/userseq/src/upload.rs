@@ -43,7 +43,7 @@ pub struct Part {
 
 impl FileArguments {
     /// Starts to parse `inputs`, and returns once the first slice is valid. Most mistakes show in the first rows, so
-    /// a caller that creates the dataset after this rarely leaves an empty one behind.
+    /// they are reported before the cluster does any work.
     pub async fn read_part(&self, inputs: Vec<Input>, schema: &Schema) -> Result<Part> {
         let concurrency = self.threads.map_or_else(|| count_cores().min(MAX_DEFAULT_THREAD_COUNT), usize::from);
         let progress = start_input_bar("Loading", &inputs);

@@ -119,11 +119,11 @@ class Client:
     def load(self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None) -> Commit:
         """Commit `frame` as one atomic bulk load, which replaces earlier copies of its events.
 
-        A missing dataset is created with the frame's column types.
+        A missing dataset is created with the frame's column types, and a failed load removes it again.
         """
         table = _frames.convert_to_table(frame)
-        self._create_missing_dataset(dataset, table.schema)
-        load = self._request("POST", f"{_get_path(dataset)}/loads", headers=_build_key_header(idempotency_key))
+        body = self._encode_load_request(dataset, table.schema)
+        load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
         if load["committed"]:
             return self._record_commit(dataset, load["committed"])
         load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
@@ -166,13 +166,14 @@ class Client:
         """Return whether the bytes of the events that were deleted up to `sequence` have left every node's disk."""
         return bool(self._request("GET", f"/v1/cluster/purges/{sequence}")["is_complete"])
 
-    def _create_missing_dataset(self, dataset: str, schema: pa.Schema) -> None:
+    def _encode_load_request(self, dataset: str, schema: pa.Schema) -> bytes:
         try:
             self.get_dataset(dataset)
         except RequestError as error:
             if error.code != "not_found":
                 raise
-            self.put_dataset(dataset, _frames.infer_properties(schema))
+            return encode_json({"dataset": {"properties": _frames.infer_properties(schema)}}).encode()
+        return b"{}"
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:
         attempt, slices = secrets.randbits(63), list(_frames.split_table(table))

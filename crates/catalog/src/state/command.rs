@@ -89,4 +89,5 @@ define_commands![
     DropDataset,
     SetTimeToLive,
     ExpireEvents,
+    PutProvisionalDataset,
 ];

@@ -1,6 +1,8 @@
 //! Datasets and their schemas.
 //!
-//! Invariant: a schema only gains properties, so a batch that was valid once stays valid.
+//! Invariants:
+//! - A schema only gains properties, so a batch that was valid once stays valid.
+//! - A provisional dataset has no commit, and nothing but bulk loads has declared or configured it.
 
 use std::sync::Arc;
 
@@ -11,6 +13,7 @@ use super::{CatalogState, ExpiryPolicy, Proposal, Sequence, define_id};
 use crate::Rejection;
 
 const MAX_NAME_LENGTH: usize = 128;
+const MAX_EVENT_ORDER_LENGTH: usize = 1_000;
 
 define_id! {
     /// Identifies a dataset. Never reused.
@@ -32,6 +35,8 @@ pub struct Dataset {
     pub deleted_sequence: Sequence,
     /// When its events expire.
     pub expiry: ExpiryPolicy,
+    /// Whether it exists only for its uncommitted loads. Aborting the last of them drops it.
+    pub is_provisional: bool,
 }
 
 impl CatalogState {
@@ -46,6 +51,16 @@ impl CatalogState {
     pub fn get_dataset_by_id(&self, id: DatasetId) -> Result<&Arc<Dataset>, Error> {
         let dataset = self.datasets.values().find(|dataset| dataset.id == id);
         dataset.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("dataset id {id} does not exist")))
+    }
+
+    /// Makes the dataset with `id` permanent. Every commit to a dataset calls this.
+    pub(super) fn confirm_dataset(&mut self, id: DatasetId) -> Result<(), Error> {
+        let dataset = self.get_dataset_by_id(id)?;
+        if dataset.is_provisional {
+            let dataset = Dataset { is_provisional: false, ..Dataset::clone(dataset) };
+            self.datasets.insert(dataset.name.clone(), Arc::new(dataset));
+        }
+        Ok(())
     }
 }
 
@@ -64,10 +79,29 @@ impl Proposal for PutDataset {
     type Reply = Arc<Dataset>;
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
+        self.update_dataset(state, false)
+    }
+}
+
+/// A [`PutDataset`] on behalf of a bulk load. A dataset that it creates is [provisional](Dataset::is_provisional).
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PutProvisionalDataset(pub PutDataset);
+
+impl Proposal for PutProvisionalDataset {
+    type Reply = Arc<Dataset>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
+        self.0.update_dataset(state, true)
+    }
+}
+
+impl PutDataset {
+    fn update_dataset(&self, state: &mut CatalogState, is_provisional: bool) -> Result<Arc<Dataset>, Rejection> {
         let mut dataset = match state.datasets.get(&self.name) {
             Some(dataset) => Dataset::clone(dataset),
             None => self.create_dataset(state)?,
         };
+        dataset.is_provisional &= is_provisional;
         if let Some(order) = self.event_order.as_ref().filter(|order| **order != dataset.schema.event_order) {
             let (name, current_order) = (&self.name, &dataset.schema.event_order);
             let message = format!("dataset {name:?} has event_order {current_order:?}, which cannot become {order:?}");
@@ -80,9 +114,7 @@ impl Proposal for PutDataset {
         state.datasets.insert(self.name.clone(), dataset.clone());
         Ok(dataset)
     }
-}
 
-impl PutDataset {
     fn create_dataset(&self, state: &mut CatalogState) -> Result<Dataset, Error> {
         let name = &self.name;
         let has_valid_characters = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
@@ -94,10 +126,23 @@ impl PutDataset {
         }
         let mut schema = Schema::default();
         if let Some(event_order) = &self.event_order {
+            if event_order.len() > MAX_EVENT_ORDER_LENGTH {
+                let length = event_order.len();
+                let message = format!("event_order has {length} entries, and the limit is {MAX_EVENT_ORDER_LENGTH}");
+                return Err(Error::new(ErrorCode::TooLarge, message));
+            }
             schema.event_order = event_order.clone();
         }
         let id = DatasetId(state.allocate_id());
         let (created_sequence, expiry) = (state.last_sequence, ExpiryPolicy::default());
-        Ok(Dataset { id, name: name.clone(), schema, created_sequence, deleted_sequence: 0, expiry })
+        Ok(Dataset {
+            id,
+            name: name.clone(),
+            schema,
+            created_sequence,
+            deleted_sequence: 0,
+            expiry,
+            is_provisional: true,
+        })
     }
 }

@@ -92,10 +92,22 @@ impl CatalogState {
             Some(DeletionFilter::Before(cutoff)) => DeletionKind::Expiry(*cutoff),
             None => DeletionKind::Drop,
         };
-        dataset.deleted_sequence = sequence;
+        (dataset.deleted_sequence, dataset.is_provisional) = (sequence, false);
         self.datasets.insert(dataset.name.clone(), Arc::new(dataset));
         self.deletions.insert(sequence, Deletion { dataset_id, kind, filter, committed_at: self.clock, key });
         self.log.insert(sequence, LogRecord::Deletion(sequence));
+        sequence
+    }
+
+    /// Commits the removal of `dataset`, and aborts its uncommitted loads.
+    pub(super) fn drop_dataset(&mut self, dataset: Dataset, key: Option<IdempotencyKey>) -> Sequence {
+        remove_where(&mut self.loads, |load| {
+            load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
+        });
+        self.offsets.remove(&dataset.id);
+        let name = dataset.name.clone();
+        let sequence = self.commit_deletion(dataset, None, key);
+        self.datasets.remove(&name);
         sequence
     }
 
@@ -166,13 +178,7 @@ impl Proposal for DropDataset {
             let message = format!("dataset {:?} was created after the request to drop it", self.name);
             return Err(Error::invalid_request(message).into());
         }
-        remove_where(&mut state.loads, |load| {
-            load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
-        });
-        state.offsets.remove(&dataset.id);
-        let sequence = state.commit_deletion(dataset, None, Some(self.key));
-        state.datasets.remove(&self.name);
-        Ok(sequence)
+        Ok(state.drop_dataset(dataset, Some(self.key)))
     }
 }
 
@@ -192,6 +198,7 @@ impl Proposal for SetTimeToLive {
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
         let &Self { dataset_id, version, time_to_live } = self;
+        state.confirm_dataset(dataset_id)?;
         let mut dataset = state.get_dataset_by_id(dataset_id)?.clone();
         if let Some(duration) = time_to_live.filter(|duration| *duration < MIN_TIME_TO_LIVE) {
             let message = format!("time_to_live must be at least {MIN_TIME_TO_LIVE:?}, not {duration:?}");

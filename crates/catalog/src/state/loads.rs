@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Error, ErrorCode};
 
-use super::{CatalogState, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id, remove_where};
+use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id, remove_where};
 use crate::Rejection;
 
 /// How long a committed load answers retries with its idempotency key.
@@ -205,6 +205,7 @@ impl Proposal for CommitLoad {
             LoadStatus::Committed(sequence) => return Ok(sequence),
             LoadStatus::Sealed => state.check_placement_version(self.placement_version)?,
         }
+        state.confirm_dataset(state.get_load(load_id)?.dataset_id)?;
         let sequence = state.allocate_sequence();
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
         state.log.insert(sequence, LogRecord::Load(load_id));
@@ -212,7 +213,7 @@ impl Proposal for CommitLoad {
     }
 }
 
-/// Aborts an uncommitted load, which makes its staged slices garbage.
+/// Aborts an uncommitted load, which makes its staged slices garbage. A provisional dataset goes with its last load.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AbortLoad {
     /// The load.
@@ -223,9 +224,14 @@ impl Proposal for AbortLoad {
     type Reply = ();
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
-        if let Some(LoadStatus::Committed(sequence)) = state.loads.remove(&self.load_id).map(|load| load.status) {
+        let Some(load) = state.loads.remove(&self.load_id) else { return Ok(()) };
+        if let LoadStatus::Committed(sequence) = load.status {
             let message = format!("load {} cannot be aborted: it is committed with sequence {sequence}", self.load_id);
             return Err(Error::invalid_request(message).into());
+        }
+        let dataset = state.get_dataset_by_id(load.dataset_id)?;
+        if dataset.is_provisional && state.loads.values().all(|other| other.dataset_id != dataset.id) {
+            state.drop_dataset(Dataset::clone(dataset), None);
         }
         Ok(())
     }

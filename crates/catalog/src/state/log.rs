@@ -269,7 +269,7 @@ impl NewSegment {
         let (mut batches, mut sequences) = (Vec::new(), Vec::new());
         for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets } in &self.batches {
             // The command may hold batches of other datasets, whose clients must retry.
-            state.get_dataset_by_id(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
+            state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             let first_sequence = first_sequence.or_else(|| new_keys.get(&key?).copied());
             let is_new = first_sequence.is_none()
                 && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));

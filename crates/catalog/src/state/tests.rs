@@ -231,3 +231,38 @@ fn delayed_commands_delete_nothing_after_the_time_to_live_is_removed() {
     state.apply(&ExpireEvents { dataset_id, wall_time: i64::MAX }).unwrap();
     assert!(state.deletions.is_empty());
 }
+
+#[test]
+fn aborting_the_last_load_drops_only_a_dataset_that_nothing_else_used() {
+    let put = PutDataset { name: "new".into(), properties: Vec::new(), event_order: None };
+    let begin_load = |fixture: &mut Fixture, key| {
+        let dataset_id = fixture.dataset_id;
+        fixture.state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, key) }).unwrap().id
+    };
+    let survives_abort = |use_dataset: &dyn Fn(&mut Fixture)| {
+        let mut fixture = Fixture::new();
+        fixture.dataset_id = fixture.state.apply(&PutProvisionalDataset(put.clone())).unwrap().id;
+        let load_id = begin_load(&mut fixture, "first");
+        use_dataset(&mut fixture);
+        fixture.state.apply(&PutProvisionalDataset(put.clone())).unwrap();
+        fixture.state.apply(&AbortLoad { load_id }).unwrap();
+        fixture.state.datasets.contains_key("new")
+    };
+    assert!(!survives_abort(&|_| {}));
+    assert!(survives_abort(&|fixture| _ = fixture.state.apply(&put).unwrap()));
+    assert!(survives_abort(&|fixture| _ = fixture.commit(0, &[None]).unwrap()));
+    assert!(survives_abort(&|fixture| _ = begin_load(fixture, "second")));
+    assert!(survives_abort(&|fixture| {
+        let load_id = begin_load(fixture, "second");
+        fixture.state.apply(&SealLoad { load_id }).unwrap();
+        fixture.state.apply(&CommitLoad { load_id, placement_version: 0 }).unwrap();
+        // The catalog forgets a committed load after a day.
+        fixture.state.loads.remove(&load_id);
+    }));
+}
+
+#[test]
+fn an_event_order_past_the_limit_is_refused() {
+    let put = PutDataset { name: "new".into(), properties: Vec::new(), event_order: Some(vec!["a".into(); 1_001]) };
+    assert!(Fixture::new().state.apply(&put).unwrap_err().to_string().contains("1001 entries"));
+}

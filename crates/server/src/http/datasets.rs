@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use userseq_catalog::PutDataset;
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::{ErrorCode, Property};
 
@@ -41,11 +42,10 @@ pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> 
 pub(super) async fn put_dataset(
     State(api): ApiState,
     access: DatasetAccess,
-    JsonBody(DatasetDefinition { properties, event_order }): JsonBody<DatasetDefinition>,
+    JsonBody(definition): JsonBody<DatasetDefinition>,
 ) -> ApiResult<Json<Dataset>> {
-    let name = access.authorize(Role::Write)?;
-    let properties = properties.into_iter().map(|(name, property_type)| Property { name, property_type }).collect();
-    let dataset = api.node.put_dataset(name, properties, event_order).await?;
+    let PutDataset { name, properties, event_order } = convert_definition(access.authorize(Role::Write)?, definition);
+    let dataset = api.node.put_dataset(&name, properties, event_order).await?;
     Ok(Json(describe_dataset(&dataset)))
 }
 
@@ -54,6 +54,11 @@ pub(super) async fn put_dataset(
 pub(super) async fn compact_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Empty>> {
     api.node.compact(access.authorize(Role::Admin)?).await?;
     Ok(Json(Empty {}))
+}
+
+pub(super) fn convert_definition(name: &str, definition: DatasetDefinition) -> PutDataset {
+    let properties = definition.properties.into_iter().map(|(name, property_type)| Property { name, property_type });
+    PutDataset { name: name.to_owned(), properties: properties.collect(), event_order: definition.event_order }
 }
 
 pub(super) fn describe_dataset(dataset: &userseq_catalog::Dataset) -> Dataset {

@@ -8,12 +8,15 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
-use userseq_client::wire::{Commit, Empty, FinishedPart, Load, LoadList, LoadSummary, SLICE_CONTENT_TYPE, StagedSlice};
+use userseq_client::wire::{
+    Commit, Empty, FinishedPart, Load, LoadList, LoadRequest, LoadSummary, SLICE_CONTENT_TYPE, StagedSlice,
+};
 use userseq_cluster::SliceAddress;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_storage::Slice;
 
 use super::access::DatasetAccess;
+use super::datasets::convert_definition;
 use super::error::ApiResult;
 use super::events::{convert_receipt, get_content_type, parse_events, parse_format};
 use super::extract::{IdempotencyKey, JsonBody, Path};
@@ -61,14 +64,20 @@ pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> A
     post,
     path = "/v1/datasets/{dataset}/loads",
     params(("Idempotency-Key" = Option<String>, Header)),
+    request_body = LoadRequest,
     responses((status = OK, body = Load))
 )]
 pub(super) async fn begin_load(
     State(api): ApiState,
     access: DatasetAccess,
     IdempotencyKey(key): IdempotencyKey,
+    JsonBody(request): JsonBody<LoadRequest>,
 ) -> ApiResult<Json<Load>> {
-    let load = api.node.begin_load(access.authorize(Role::Write)?, key.as_deref()).await?;
+    let name = access.authorize(Role::Write)?;
+    if let Some(definition) = request.dataset {
+        api.node.put_provisional_dataset(convert_definition(name, definition)).await?;
+    }
+    let load = api.node.begin_load(name, key.as_deref()).await?;
     let committed = load.committed.map(convert_receipt);
     Ok(Json(Load { load_id: load.load_id, finished_parts: load.finished_parts, committed }))
 }

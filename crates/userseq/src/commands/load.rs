@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
-use userseq_client::wire::{Commit, DatasetDefinition};
+use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest};
 use userseq_formats::check_inputs;
 use userseq_loader::Loader;
 
@@ -65,10 +65,9 @@ impl LoadArguments {
         let existing_schema = find_schema(client, &self.dataset).await?;
         let schema = existing_schema.clone().map_or_else(|| infer_schema(&inputs), Ok)?;
         let part = self.source.read_part(inputs, &schema).await?;
-        if existing_schema.is_none() {
-            client.put_dataset(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
-        }
-        let load = client.begin_load(&self.dataset, self.idempotency_key.as_deref()).await?;
+        let request =
+            LoadRequest { dataset: existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema)) };
+        let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
         if let Some(commit) = load.committed {
             return Ok(commit);
         }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
 use userseq_client::sources::{ObjectInput, ReadSettings};
-use userseq_client::wire::Commit;
+use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest};
 use userseq_loader::Loader;
 use userseq_s3::S3Url;
 
@@ -42,15 +42,19 @@ impl ObjectLoad<'_> {
             let objects = client.list_objects(self.dataset, url).await?;
             inputs.extend(objects.into_iter().map(|object| ObjectInput { object, settings: self.settings.clone() }));
         }
-        if find_schema(client, self.dataset).await?.is_none() {
-            let first_input = inputs.first().context("the locations have no objects")?;
-            client.put_dataset(self.dataset, &client.infer_definition(self.dataset, first_input).await?).await?;
-        }
-        let mut load = client.begin_load(self.dataset, self.idempotency_key).await?;
+        let definition = match find_schema(client, self.dataset).await? {
+            Some(schema) => DatasetDefinition::from_schema(&schema),
+            None => {
+                client.infer_definition(self.dataset, inputs.first().context("the locations have no objects")?).await?
+            }
+        };
+        // The abort below may drop a dataset that an earlier run created, so every request can create it.
+        let request = LoadRequest { dataset: Some(definition) };
+        let mut load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         if load.committed.is_none() && !load.finished_parts.is_empty() {
             // The parts of an earlier run are numbered by its own listing, which may differ from this one.
             client.abort_load(self.dataset, load.load_id).await?;
-            load = client.begin_load(self.dataset, self.idempotency_key).await?;
+            load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         }
         if let Some(commit) = load.committed {
             return Ok(commit);

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use userseq_client::wire::{DatasetDefinition, Load};
+use userseq_client::wire::{DatasetDefinition, Load, LoadRequest};
 use userseq_client::{Client, generate_idempotency_key};
 use userseq_loader::Loader;
 
@@ -40,6 +40,7 @@ pub struct BeginArguments {
 impl BeginArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
+        let mut request = LoadRequest::default();
         if find_schema(&client, &self.dataset).await?.is_none() {
             ensure!(
                 !self.sample_files.is_empty(),
@@ -47,10 +48,10 @@ impl BeginArguments {
                 self.dataset
             );
             let schema = infer_schema(&open_inputs(&self.sample_files, &self.input.create_read_options()?)?)?;
-            client.put_dataset(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+            request.dataset = Some(DatasetDefinition::from_schema(&schema));
         }
         let key = self.idempotency_key.unwrap_or_else(generate_idempotency_key);
-        let load = client.begin_load(&self.dataset, Some(&key)).await?;
+        let load = client.begin_load_with(&self.dataset, Some(&key), &request).await?;
         print_json(&json!({"load": key, "finished_parts": load.finished_parts, "committed": load.committed}))
     }
 }

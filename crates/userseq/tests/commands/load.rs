@@ -60,6 +60,26 @@ fn a_failure_after_the_first_slice_aborts_the_load_and_frees_its_key() {
 }
 
 #[test]
+fn a_failed_first_load_leaves_no_dataset() {
+    let shell = Shell::start_cluster(1);
+    let format_file = |rows: String| format!("user_id,timestamp,event_type,price\n{rows}");
+    shell.write_file("a.csv", format_file("u,1790000000,click,1\n".repeat(1_500_000) + "u,17900,click,1\n"));
+    assert_contains(&shell.run_failing("load ads a.csv"), &["1500002", "17900"]);
+    assert_eq!(shell.run_json("dataset list")["datasets"], json!([]));
+
+    shell.write_file("a.csv", format_file("u,1790000000,click,1.5\n".to_owned()));
+    shell.run("load ads a.csv");
+    assert_eq!(shell.query_rows("ads", json!({"type": "count", "sum": "price"}))[0]["sum"], 1.5);
+}
+
+#[test]
+fn json_format_prints_an_error_response() {
+    let output = Shell::start_cluster(1).run_to_exit("query missing {} --format json");
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"]["code"], "not_found");
+}
+
+#[test]
 fn a_file_without_rows_creates_an_empty_dataset() {
     let shell = Shell::start_cluster(1);
     shell.write_file("empty.csv", format_purchases(&[]));
