@@ -17,12 +17,12 @@ repeat one.
 A request is carried by a task of its own, so it can arrive after its caller has timed out or crashed. Blocking jobs
 start after a random delay but are atomic: two of them never interleave, which is the main gap.
 
-A seed costs about 0.65 CPU seconds for 70 simulated seconds (`opt-level` 2, assertions on, shared machine). The profile
+A seed costs about 0.9 CPU seconds for two simulated minutes (`opt-level` 2, assertions on, shared machine). The profile
 is flat; openraft's debug validation is the largest item, at about 15%.
 
 ## Bugs found
 
-None was a wrong answer or a lost acknowledged event.
+No seed returned a wrong answer. The last row but one could lose acknowledged events.
 
 | found by | bug | fix |
 |---|---|---|
@@ -33,12 +33,35 @@ None was a wrong answer or a lost acknowledged event.
 | 1 of 500 | A three-way breakdown over a thousand events exceeded a 16 MB budget: counters were sized by the product of the dictionaries. | Dense group ids are also bounded by the row count. |
 | script: 30 nodes shrink to 1 | A move does not copy staged slices, so a drained node was removed with the only slices of an open load. Its commit then returned 503 for good, because removed members counted as unreachable. By the same route a committed load that was not yet applied could have been lost (by reasoning; not observed). | A drained node stays until the loads that began before it left the placement are garbage. Removed members are not asked. |
 | 2 of 4,000 | A draining voter was dropped while its replacement was down, which left two voters. One lost disk then stopped the catalog until an override. | It keeps its vote until there are three without it. |
+| 1 of about 4,000 | The same when the draining voter was itself down; the first fix kept only those that were up. | It stays either way. |
+| 1 of about 4,000 | A node was cut off while every voter that it knew left the cluster, and never found the cluster again. Reading that code also showed that three silent parents expire from the avoidance list in turn and hide the rest of the fallback list. | The leader tells a member that is down who the voters are. A failure renews the earlier ones. |
+| 1 of 3,000, by an assertion in openraft | After `override-quorum` with five voters, two restarted voters completed their survey against the new sole voter, started Raft in their old membership, elected a third former voter and overwrote committed entries. | A restarted voter does not start while the newest membership omits it. Former voters that are running are not fenced: if a majority of them can commit, the override was not needed, and it checks that only once. |
 | determinism test, 1 seed in 60 | `tokio::sync::watch` wakes its receivers in random order. The executor is immune to that between tasks, but not a `FuturesUnordered` inside one task, such as a query's calls. | The data plane's change signals use `Notify`, which is first in, first out. Afterwards 400 seeds run twice gave identical message counts. |
 
-Failures that were the simulation's own:
+## Failures that were the simulation's own
 
 - The export check compared occurrence numbers, which the reference does not assign. It now compares how many identical rows there are.
 - Clients chose a random node for every step of a load, so with two of four nodes paused a load almost never finished. They now fail over like the real client.
 - An outage could begin while the voters were still moving. A round now starts only when they have been stable for a second.
 - A restored disk kept the capacity limit of a full-disk fault, and a late job of a dead boot invalidated the next boot's disk handle.
 - The simulated operator looked only at readiness, and missed a voter that awaited a dead one on a node that was ready.
+
+## Can the checks fail?
+
+`crates/simulation/plant_bugs.sh` edits a copy of the sources, so no build of the product contains a hook.
+
+| planted bug | failing seeds of 200 | first symptom |
+|---|---|---|
+| skipped fsync of segments and staged slices | 42 | an acknowledged commit can never be applied |
+| delta retired early | 175 | wrong answer |
+| range answered twice | 168 | wrong answer |
+| log truncated before the flush | 44 | a replica can never catch up |
+| idempotency key ignored | 193 | one write, two sequences |
+| watermark from the fastest clock | 8 | an acknowledged write before the watermark is missing |
+| restarted voter trusts its disk | **0** | two scripted cases fail |
+| one copy acknowledged | **0** | one scripted case fails |
+| voters not announced to a node that is down | not run | its scripted case fails |
+| former voter starts after an override | not run | its scripted case fails, but only since it slows the disks: the first version of the case missed the window and passed |
+
+I expected the random seeds to catch all of the first eight. The two that they missed need a particular fault on a
+particular node right after a commit, which 200 seeds do not draw. So the script runs the scripted cases first.

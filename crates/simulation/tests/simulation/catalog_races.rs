@@ -166,7 +166,10 @@ fn former_voters_form_no_second_quorum_after_an_override() {
             cluster.network.interfere("catalog.follow", Interference::HoldRequests);
             let node = cluster.get_node(survivor)?;
             simulation.spawn(async move { node.catalog().override_quorum().await });
-            wait_for_state(cluster, "the override", |state| state.position.term >= 1_000).await?;
+            // The surveys must arrive while the sole voter has its new membership and is still opening its log.
+            let override_applied = wait_for_state(cluster, "the override", |state| state.position.term >= 1_000);
+            let slow_disk = Fault::SlowDisk(Duration::from_secs(1));
+            inject_fault(cluster, &cluster.list_machines(), &slow_disk, override_applied).await?;
             sleep_seconds(20).await;
             cluster.network.heal();
             Ok(())
