@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Lifecycle, Member, Progress, REPLICA_COUNT};
-use userseq_model::{Result, Timestamp};
+use userseq_model::{Result, Timestamp, get_lag_seconds};
 use userseq_runtime::{NodeId, Request};
 
 use crate::context::Context;
 use crate::multicast::{Multicast, call_nodes};
+
+/// Past this lag the catalog may lack the quorum to declare a node down, so a node that does not answer counts as down.
+const MAX_TRUSTED_LAG_SECONDS: f64 = 5.0;
 
 /// The state of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,17 +83,23 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     let mut members: Vec<&Member> = state.members.values().filter(is_listed).collect();
     members.sort_by_key(|member| member.join_order);
     let active_count = members.iter().filter(|member| member.lifecycle == Lifecycle::Active).count();
-    // A node that did not answer may be rebuilding, but its partitions are not known to be unavailable.
+    let lag_seconds = get_lag_seconds(state.published.watermark, context.environment().get_wall_time());
+    let is_catalog_current = lag_seconds <= MAX_TRUSTED_LAG_SECONDS;
+    // A node that did not answer may be rebuilding, but while the catalog has it up, its partitions are available.
     let (confirmed_counts, possible_counts) =
-        (count_current_replicas(&state, &reports, false), count_current_replicas(&state, &reports, true));
+        (count_current_replicas(&state, &reports, false), count_current_replicas(&state, &reports, is_catalog_current));
     let count_partitions_below =
         |counts: &[usize], limit: usize| counts.iter().filter(|count| **count < limit).count() as u64;
     let mut partition_counts: BTreeMap<NodeId, u64> = BTreeMap::new();
     for node_id in state.placement.partitions.iter().flat_map(|partition| &partition.replicas) {
         *partition_counts.entry(*node_id).or_default() += 1;
     }
+    let describe_member = |member: &&Member| {
+        let node = describe_node(&state, member, &reports, &partition_counts);
+        if is_catalog_current || reports.contains_key(&node.id) { node } else { NodeStatus { state: "down", ..node } }
+    };
     ClusterStatus {
-        nodes: members.iter().map(|member| describe_node(&state, member, &reports, &partition_counts)).collect(),
+        nodes: members.iter().map(describe_member).collect(),
         partition_count: state.placement.partitions.len() as u64,
         under_replicated_partitions: count_partitions_below(&confirmed_counts, active_count.min(REPLICA_COUNT)),
         unavailable_partitions: count_partitions_below(&possible_counts, 1),

@@ -127,3 +127,15 @@ fn a_host_list_launches_and_checks_a_cluster() {
     assert_eq!(launcher.stop(Signal::TERM), Some(0));
     assert!(!is_any_node_listening(&shell));
 }
+
+#[test]
+fn status_reports_dead_nodes_and_their_partitions_without_a_quorum() {
+    let mut shell = Shell::start_cluster(6);
+    (1..6).try_for_each(|index| shell.cluster.as_mut().unwrap().kill_node(index)).unwrap();
+    let is_reported = || {
+        let status = shell.run_json("status");
+        let down_count = status["nodes"].as_array().unwrap().iter().filter(|node| node["state"] == "down").count();
+        Ok(down_count == 5 && status["unavailable_partitions"] != 0)
+    };
+    wait_until("five nodes are down and a partition is unavailable", is_reported).unwrap();
+}
