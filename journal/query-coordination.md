@@ -26,7 +26,7 @@ Fixed cost of a query on 1,000 events (process CPU including HTTP and the audit 
 With 5,000 groups on 24 nodes, CPU outside the scans is 130 to 200 ms per query, spread over the nodes; the
 coordinator spends 29 to 45 ms in all.
 
-**Known limit.** The coordinator walks every partition to plan, so its planning time grows with the partition count.
+[Large clusters](fleet.md) has the later changes: cached plans, the choice of delegates, and heavy users.
 
 ## Telling a slow node from a dead one
 A scan takes from a millisecond to many seconds, so no timeout on the call works. Instead a peer with an outstanding

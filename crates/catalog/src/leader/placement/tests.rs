@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use super::*;
 use crate::state::tests::create_registration;
-use crate::{BootId, MarkDown, Progress, RangeProgress, Voter, VoterId};
+use crate::{
+    BeginLoad, BootId, CommitLoad, IdempotencyKey, MarkDown, Progress, PutDataset, RangeProgress, SealLoad, Voter,
+    VoterId,
+};
 
 /// Drives the planner by hand. Move targets never finish unless a test reports for them.
 struct Fixture {
@@ -209,4 +212,21 @@ fn large_partitions_split_but_one_heavy_user_does_not_cause_endless_splits() {
     let partitions = &fixture.state.placement.partitions;
     assert!(partitions[1..].iter().all(|partition| (fixture.count_events)(partition.range) <= 600_000));
     assert!((32..40).contains(&partitions.len()), "{} partitions", partitions.len());
+}
+
+#[test]
+fn sizes_are_not_compared_until_every_partition_has_applied_the_newest_load() {
+    let mut fixture = Fixture::with_zones(9);
+    fixture.count_events = |range| if range.first == 0 { 1_000_000 } else { 0 };
+    fixture.report_all(true);
+    let plan = |fixture: &Fixture| Planner::default().plan(&fixture.state, &fixture.reports, &fixture.config);
+    assert!(plan(&fixture).is_some());
+
+    let state = &mut fixture.state;
+    let dataset_id =
+        state.apply(&PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None }).unwrap().id;
+    let load_id = state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "history") }).unwrap().id;
+    state.apply(&SealLoad { load_id }).unwrap();
+    state.apply(&CommitLoad { load_id, placement_version: state.placement.version }).unwrap();
+    assert!(plan(&fixture).is_none());
 }
