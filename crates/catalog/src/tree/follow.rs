@@ -1,21 +1,26 @@
 //! The downward direction: a child long-polls its parent for changes.
 //!
-//! The leader commits an entry at least once per epoch, so a parent with nothing to send for longer is cut off.
+//! The leader commits an entry at least once per epoch, so a parent with nothing to send for longer is cut off, or no
+//! leader exists. Only the voters' children then move at once. Deeper nodes wait for their parents to do so, since an
+//! election would otherwise send the whole cluster to the voters.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use userseq_runtime::Request;
 
-use super::{avoid_parent, choose_parent};
+use super::{AVOIDANCE_FACTOR, avoid_parent, choose_parent, get_topology};
 use crate::context::Context;
 use crate::feed::Update;
 use crate::{CatalogConfig, Position};
 
 /// Bounds the calls per child under load; changes that arrive meanwhile travel together.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A parent that is no voter is left after this many consecutive polls without a change.
+const MAX_EMPTY_POLL_COUNT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Follow {
@@ -44,12 +49,16 @@ fn get_hold_time(config: &CatalogConfig) -> Duration {
 async fn follow_parents(context: Arc<Context>) {
     let config = &context.config;
     context.rpc.set_identity(context.identity.wait_for_cluster_id().await, context.node_id);
+    // The parents that answer but have no changes. They still receive this node's heartbeats.
+    let mut stale_parents = BTreeSet::new();
+    let (mut empty_poll_count, mut last_stale_time) = (0, Instant::now());
     loop {
         let state = context.feed.get_state();
         let is_fed_by_raft = state.voters.contains(context.node_id)
             && context.voter.get_running().is_ok_and(|voter| voter.is_connected(config));
-        let parent = if is_fed_by_raft { None } else { choose_parent(&context, &state) };
+        let parent = if is_fed_by_raft { None } else { choose_parent(&context, &state, &stale_parents) };
         let Some(parent) = parent else {
+            stale_parents.clear();
             sleep(if is_fed_by_raft { config.failure_timeout / 4 } else { config.heartbeat_interval }).await;
             continue;
         };
@@ -58,8 +67,23 @@ async fn follow_parents(context: Arc<Context>) {
             if state.position == Position::default() { config.failure_timeout } else { config.failure_timeout / 4 };
         let request = Follow { position: state.position };
         match context.rpc.call_address(&parent, &request, get_hold_time(config) + transfer_time).await {
-            Ok(Some(update)) => context.feed.apply_update(&state, update),
-            Ok(None) | Err(_) => avoid_parent(&context, parent),
+            Ok(Some(update)) => {
+                context.feed.apply_update(&state, update);
+                empty_poll_count = 0;
+                if last_stale_time.elapsed() > config.failure_timeout * AVOIDANCE_FACTOR {
+                    stale_parents.clear();
+                }
+            }
+            Ok(None) => {
+                empty_poll_count += 1;
+                let is_voter = state.voters.iterate_peers().any(|voter| voter.address == parent);
+                let is_inner_node = !is_voter && get_topology(&context, &state).parents.contains(&parent);
+                if !is_inner_node || empty_poll_count >= MAX_EMPTY_POLL_COUNT {
+                    stale_parents.insert(parent);
+                    (empty_poll_count, last_stale_time) = (0, Instant::now());
+                }
+            }
+            Err(_) => avoid_parent(&context, parent),
         }
         sleep(MIN_POLL_INTERVAL).await;
     }

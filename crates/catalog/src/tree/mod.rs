@@ -7,7 +7,7 @@ mod follow;
 mod reports;
 mod topology;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -43,15 +43,18 @@ fn get_topology(context: &Context, state: &CatalogState) -> Arc<Topology> {
     cached.get_or_insert_with(|| Arc::new(Topology::new(state, context.node_id))).clone()
 }
 
-/// Returns the first address on the fallback list that has not failed recently. If all have, forgets the failures.
-fn choose_parent(context: &Context, state: &CatalogState) -> Option<String> {
+/// Returns the first address on the fallback list that has not failed recently and is not among `excluded`. If there
+/// is none, forgets the failures.
+fn choose_parent(context: &Context, state: &CatalogState, excluded: &BTreeSet<String>) -> Option<String> {
     let (topology, voters) = (get_topology(context, state), context.get_known_voters());
     let mut avoided_until = context.tree.avoided_until.lock();
     avoided_until.retain(|_, deadline| *deadline > Instant::now());
     let voters = voters.iterate_peers().map(|peer| &peer.address);
     let introducer = context.tree.introducer.get().filter(|_| !state.members.contains_key(&context.node_id));
     let mut candidates = topology.parents.iter().chain(introducer).chain(voters).chain(context.iterate_seeds());
-    let parent = candidates.find(|address| *address != context.rpc.address() && !avoided_until.contains_key(*address));
+    let parent = candidates.find(|address| {
+        *address != context.rpc.address() && !avoided_until.contains_key(*address) && !excluded.contains(*address)
+    });
     if parent.is_none() {
         avoided_until.clear();
     }

@@ -181,7 +181,7 @@ async fn send_findings(context: &Context, state: &CatalogState, findings: Findin
     // A voter has no fallback: two voters would otherwise pass findings to each other forever.
     let is_voter = state.voters.contains(context.node_id);
     let leader = state.leader.and_then(|leader| state.get_peer(leader)).map(|peer| peer.address.clone());
-    let parent = if is_voter { leader } else { choose_parent(context, state) };
+    let parent = if is_voter { leader } else { choose_parent(context, state, &BTreeSet::new()) };
     let heartbeat = Heartbeat { sender: context.node_id, findings };
     if let Some(parent) = parent {
         if context.rpc.call_address(&parent, &heartbeat, context.config.failure_timeout / 2).await.is_ok() {

@@ -1,7 +1,7 @@
 //! The shape of the tree.
 //!
-//! The leader is the parent of the other voters. The remaining members form a heap below the voters in join order,
-//! including those that are down, so that a failure moves only the failed node's children.
+//! The leader is the parent of the other voters. All members form a heap below the voters in join order, including
+//! those that are down or vote, so that a failure or a new voter moves only that node's children.
 
 use userseq_runtime::NodeId;
 
@@ -24,7 +24,10 @@ impl Topology {
         let own_index = heap.members.iter().position(|member| member.peer.id == node_id);
         let parents = own_index.into_iter().flat_map(|index| heap.iterate_parents(index));
         let is_child = |(index, member): &(usize, &&Member)| {
-            member.is_up() && heap.iterate_parents(*index).next().is_some_and(|parent| parent.peer.id == node_id)
+            let is_second_entry = *index >= heap.voter_count && state.voters.contains(member.peer.id);
+            !is_second_entry
+                && member.is_up()
+                && heap.iterate_parents(*index).next().is_some_and(|parent| parent.peer.id == node_id)
         };
         Self {
             version: get_version(state),
@@ -43,7 +46,7 @@ fn get_version(state: &CatalogState) -> (u64, Position, Option<NodeId>) {
 }
 
 struct Heap<'a> {
-    /// The voters, then the other members.
+    /// The voters, then all members. The second entry of a voter has children but no parent.
     members: Vec<&'a Member>,
     voter_count: usize,
     leader: Option<&'a Member>,
@@ -54,8 +57,9 @@ impl<'a> Heap<'a> {
         let is_voter = |member: &Member| state.voters.contains(member.peer.id);
         let is_present = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
         let mut members: Vec<&Member> = state.members.values().filter(is_present).collect();
-        members.sort_by_cached_key(|member| (!is_voter(member), member.join_order));
-        let voter_count = members.partition_point(|member| is_voter(member));
+        members.sort_by_key(|member| member.join_order);
+        let voters: Vec<&Member> = members.iter().copied().filter(|member| is_voter(member)).collect();
+        let (voter_count, members) = (voters.len(), [voters, members].concat());
         Self { members, voter_count, leader: state.leader.and_then(|node_id| state.members.get(&node_id)) }
     }
 
