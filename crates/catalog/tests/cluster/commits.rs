@@ -108,6 +108,19 @@ async fn child_changes_parent_and_stays_up_when_its_link_fails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deep_nodes_keep_their_parents_while_there_is_no_leader() {
+    let cluster = Cluster::start(400, 10).await;
+    let mut voters = cluster.list_voters();
+    voters.sort_by_key(|voter| *voter != cluster.find_leader());
+    voters[..3].iter().for_each(|voter| cluster.nodes[*voter].host.pause());
+    sleep(from_seconds(7)).await;
+    cluster.network.take_received_counts();
+    sleep(from_seconds(2)).await;
+    let peak_count = cluster.network.take_received_counts().into_values().max().unwrap();
+    assert!(peak_count < 700, "the busiest node received {peak_count} messages");
+}
+
+#[tokio::test(start_paused = true)]
 async fn abandoned_load_is_aborted() {
     let cluster =
         Cluster::start_with(1, 8, CatalogConfig { load_timeout: from_seconds(20), ..CatalogConfig::default() }).await;
