@@ -65,3 +65,15 @@ No seed returned a wrong answer. The last row but one could lose acknowledged ev
 
 I expected the random seeds to catch all of the first eight. The two that they missed need a particular fault on a
 particular node right after a commit, which 200 seeds do not draw. So the script runs the scripted cases first.
+
+## The long run
+
+Seeds 0 to 15,999 and most of the next 4,000 (stopped before the end), at commit 13a18d4 plus the override fix, on 12 cores of a shared machine. The first 16,000 covered 530
+simulated hours, 1.7 million acknowledged writes and 1.5 million answers. No answer, export or acknowledgement was found
+wrong. These seeds missed the five-minute bound on recovery, so their histories were not checked:
+
+| seed | cause |
+|---|---|
+| 2500 | A removal was still progressing: the seed drew a repair rate of 30 KB/s and one node had 8.5 MB to copy. The bound and the rate were left as they are. |
+| 13582 | Moves were still copying at that rate as far as the replay was followed (260 simulated seconds); probably the same cause. |
+| 17542 | An old disk brought back a voter's log after its node had been made a learner. The leader tracked one log per node, chose the learner, and waited for it for good. Commits continued. **Open.** The likely fix is to prefer the voter in `list_usable_logs`. |
