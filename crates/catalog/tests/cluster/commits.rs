@@ -113,11 +113,11 @@ async fn deep_nodes_keep_their_parents_while_there_is_no_leader() {
     let mut voters = cluster.list_voters();
     voters.sort_by_key(|voter| *voter != cluster.find_leader());
     voters[..3].iter().for_each(|voter| cluster.nodes[*voter].host.pause());
-    sleep(from_seconds(7)).await;
     cluster.network.take_received_counts();
-    sleep(from_seconds(2)).await;
-    let peak_count = cluster.network.take_received_counts().into_values().max().unwrap();
-    assert!(peak_count < 700, "the busiest node received {peak_count} messages");
+    sleep(from_seconds(9)).await;
+    let counts = cluster.network.take_received_counts();
+    let message_count: u64 = voters.iter().filter_map(|voter| counts.get(&get_address(*voter))).sum();
+    assert!(message_count < 2400, "the voters received {message_count} messages");
 }
 
 #[tokio::test(start_paused = true)]
