@@ -35,6 +35,9 @@ The floor of 30% was missed in the round in which the disk took 3 GB/s. No fixed
 `--repair-rate`. A duty cycle would adapt, but the chunks in flight hide short pauses and long ones leave the link
 saturated most of the time; it was not built. In the same six rounds, writes resumed 1.4 to 1.8 s after the leader was killed.
 
+Three more rounds at commit `06aaf13`, with the disk busy and taking 234 to 272 MB/s, rebuilt at 70%, 99% and 84% of its
+rate. Writes resumed after at most 1.9 s when the leader was killed, and 2.3 s when it was paused.
+
 ## Full disks
 
 At first only new segments and copies checked for space. But the replicas of a partition hold the same bytes: a base swap
