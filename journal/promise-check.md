@@ -71,3 +71,20 @@ queries per second over six datasets. Deletions and the later analysis options d
 - The slowest answers took 10 to 12 s, in minutes with a paused node or a one-way partition. This mode cannot tell a victim
   from the other nodes, and a query to a paused node waits until it wakes.
 - The data was small (20 MB per node), so this run says nothing about the re-replication rate. `replica-recovery.md` measures that.
+
+## One machine, after the last fixes
+
+Commit 06aaf13, development build, six nodes, on a 32-core machine with a load average near 100. Every fault kind once, and 25
+random faults: **no violation** in 14,780 commits and 11,809 answers, deletions and the analysis options included.
+
+| faults | longest write gap | slowest query | visible after | recovery |
+|---|---|---|---|---|
+| The leader killed, paused or restarted | 1.8 s | 0.1 s | 3.0 s | 3.1 s |
+| A node, a zone or one replica of each partition killed or paused | 2.0 s | 0.5 s | 2.8 s | 4.6 s |
+| Empty, old or damaged disks | 1.7 s | 0.1 s | 1.8 s | 3.3 s |
+| A node replaced, destroyed or removed | 0.1 s | 0.2 s | 2.1 s | 12 to 22 s |
+
+Earlier commits also passed with a node down for 330 s (past the repair delay), disks 140 s old, growth from 1 to 30 nodes, and
+1.9 million rows on three nodes. Shrinking to one node was last run before the placement fix, and had only that bug's failures.
+
+Not checked here: a full disk, a failed fsync and clock jumps (the simulation has them), backups, and the Kafka and S3 sources.
