@@ -29,7 +29,6 @@ def load_events(arguments: argparse.Namespace, cluster: Cluster) -> None:
     loader_seconds = usage.ru_utime + usage.ru_stime
     print(f"load: {wall_seconds:.1f} s wall, {loader_seconds:.1f} s loader CPU, {node_seconds:.1f} s CPU on all nodes")
     subprocess.run([arguments.binary, "dataset", "compact", *client_options], check=True)
-    print(f"stored: {cluster.count_stored_bytes() / len(cluster.nodes) / 1e6:.0f} MB per replica")
     marker_path.touch()
 
 
