@@ -88,3 +88,9 @@ Earlier commits also passed with a node down for 330 s (past the repair delay), 
 1.9 million rows on three nodes. Shrinking to one node was last run before the placement fix, and had only that bug's failures.
 
 Not checked here: a full disk, a failed fsync and clock jumps (the simulation has them), backups, and the Kafka and S3 sources.
+
+## On the final code of 0.1.0
+
+Commit 54a8fd0, debug build, an otherwise idle machine, each of the 23 faults once: **no violation** in 10,486 commits and
+8,123 answers. Queries failed only while every replica of a partition was killed or paused. Writes resumed 1.6 s after the
+leader was killed or paused.
