@@ -14,10 +14,10 @@ use userseq_catalog::{
     Dataset, DatasetId, DeleteEvents, DropDataset, IdempotencyKey, Lifecycle, Member, Sequence, SetTimeToLive,
 };
 use userseq_model::{DeletionFilter, Error, Result};
-use userseq_runtime::{NodeId, Peer, Request};
+use userseq_runtime::{Peer, Request};
 
 use crate::Node;
-use crate::context::{Context, create_unavailable_error};
+use crate::context::create_unavailable_error;
 use crate::multicast::{Multicast, call_nodes, register_relay};
 
 /// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
@@ -35,10 +35,6 @@ impl Request for CheckPurge {
 impl Multicast for CheckPurge {
     const RELAY_SERVICE: &'static str = "deletion.check_purge.relay";
     type Output = Option<String>;
-
-    fn get_timeout(context: &Context, _: NodeId) -> Duration {
-        context.settings().rpc_timeout
-    }
 }
 
 /// A member that has not confirmed a purge.

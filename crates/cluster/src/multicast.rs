@@ -23,8 +23,10 @@ pub(crate) trait Multicast: Request<Response = Result<Self::Output>> {
     const RELAY_SERVICE: &'static str;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
-    /// Returns the timeout of the call to `node_id`.
-    fn get_timeout(context: &Context, node_id: NodeId) -> Duration;
+    /// Returns the timeout of the call to one node.
+    fn get_timeout(context: &Context, _node_id: NodeId) -> Duration {
+        context.settings().rpc_timeout
+    }
 }
 
 pub(crate) type Outcomes<R> = BTreeMap<NodeId, <R as Request>::Response>;

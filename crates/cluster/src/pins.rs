@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_runtime::{NodeId, Request, Task};
+use userseq_runtime::{Request, Task};
 
 use crate::Node;
 use crate::context::{Context, create_unavailable_error};
@@ -38,10 +38,6 @@ impl Request for PinSnapshot {
 impl Multicast for PinSnapshot {
     const RELAY_SERVICE: &'static str = "export.pin_snapshot.relay";
     type Output = Option<Sequence>;
-
-    fn get_timeout(context: &Context, _: NodeId) -> Duration {
-        context.settings().rpc_timeout
-    }
 }
 
 pub(crate) fn register_services(context: &Arc<Context>, replicas: &Arc<Replicas>) {
