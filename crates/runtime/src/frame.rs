@@ -7,7 +7,8 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The version that [`encode`] writes and the newest that [`decode`] reads.
+/// The version of [`encode`] and [`decode`]. Stored files and epoch hashes contain it, so it never changes: a format that
+/// evolves passes its own version to [`encode_with_version`].
 pub const VERSION: u8 = 1;
 
 /// The reason that bytes are not a valid frame of the expected type.
@@ -16,9 +17,14 @@ pub enum FrameError {
     /// The frame is truncated or corrupt.
     #[error("checksum mismatch")]
     Checksum,
-    /// A newer release wrote the frame.
-    #[error("format version {0} is not supported; this release reads version {VERSION}")]
-    Version(u8),
+    /// Another release wrote the frame.
+    #[error("format version {found} is not supported; this release reads version {supported}")]
+    Version {
+        /// The version of the frame.
+        found: u8,
+        /// The newest version that this release reads.
+        supported: u8,
+    },
     /// The payload has another type.
     #[error("malformed payload: {0}")]
     Payload(String),
@@ -29,7 +35,12 @@ pub enum FrameError {
 /// # Panics
 /// If the `Serialize` implementation of `T` fails or emits a sequence of unknown length.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut frame = vec![VERSION];
+    encode_with_version(VERSION, value)
+}
+
+/// Like [`encode`], for a format that has its own `version`.
+pub fn encode_with_version<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {
+    let mut frame = vec![version];
     postcard::to_extend(value, &mut frame).expect("the type is not serializable with postcard");
     let checksum = crc32c::crc32c(&frame);
     frame.extend_from_slice(&checksum.to_le_bytes());
@@ -43,16 +54,22 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FrameError> {
 
 /// Verifies checksum and version, and returns the payload.
 pub fn verify(frame: &[u8]) -> Result<&[u8], FrameError> {
+    verify_with_version(VERSION, frame)
+}
+
+/// Like [`verify`], for a format that has its own `version`.
+pub fn verify_with_version(version: u8, frame: &[u8]) -> Result<&[u8], FrameError> {
     let (content, checksum) = frame.split_last_chunk().ok_or(FrameError::Checksum)?;
     match content {
         _ if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) => Err(FrameError::Checksum),
-        [VERSION, payload @ ..] => Ok(payload),
-        [version, ..] => Err(FrameError::Version(*version)),
+        [found, payload @ ..] if *found == version => Ok(payload),
+        [found, ..] => Err(FrameError::Version { found: *found, supported: version }),
         [] => Err(FrameError::Checksum),
     }
 }
 
-pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FrameError> {
+/// Decodes the whole payload of a verified frame.
+pub fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FrameError> {
     match decode_prefix(payload)? {
         (value, []) => Ok(value),
         (_, rest) => Err(FrameError::Payload(format!("{} trailing bytes", rest.len()))),

@@ -15,5 +15,5 @@ mod transport;
 pub use environment::{Cancelled, Environment, Task};
 pub use host::{Host, SystemHost};
 pub use identity::{ClusterId, NodeId, Peer};
-pub use rpc::{Request, Rpc, RpcError};
+pub use rpc::{Request, Rpc, RpcError, WIRE_VERSION};
 pub use transport::{Transport, TransportError};

@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 use crate::frame::{self, FrameError};
 use crate::{ClusterId, Environment, NodeId, Peer, Transport};
 
+/// The version of all messages. A release that changes any of them raises it, and nodes refuse every other version.
+pub const WIRE_VERSION: u8 = 2;
+
 /// A request type. It is encoded with postcard, so it cannot use untagged enums, `flatten` or skipped fields.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// A name that is unique among request types, made of letters, digits, `.` and `_`.
@@ -106,7 +109,7 @@ impl Rpc {
                 rpc.check_recipient(&recipient)?;
             }
             let response = handler(frame::decode_payload(payload)?);
-            Ok(Box::pin(async move { frame::encode(&Ok::<_, RpcError>(response.await)).into() }))
+            Ok(Box::pin(async move { encode_message(&Ok::<_, RpcError>(response.await)) }))
         });
         let previous = self.0.handlers.write().insert(R::SERVICE, handler);
         assert!(previous.is_none(), "service {} is registered twice", R::SERVICE);
@@ -133,14 +136,14 @@ impl Rpc {
         let task = self.environment().spawn(async move {
             let handler = rpc.0.handlers.read().get(service.as_str()).cloned();
             let handler = handler.ok_or_else(|| RpcError::Refused(format!("service {service} is not available")))?;
-            let response = handler(&rpc, frame::verify(&request)?)?;
+            let response = handler(&rpc, frame::verify_with_version(WIRE_VERSION, &request)?)?;
             drop(request);
             Ok(response.await)
         });
         let result = task.abort_on_drop().await;
         result
             .unwrap_or_else(|_| Err(RpcError::Unreachable("the node shut down".to_owned())))
-            .unwrap_or_else(|error| frame::encode(&Err::<(), _>(error)).into())
+            .unwrap_or_else(|error| encode_message(&Err::<(), _>(error)))
     }
 
     async fn send<R: Request>(
@@ -151,7 +154,7 @@ impl Rpc {
         timeout: Duration,
     ) -> Result<R::Response, RpcError> {
         let recipient = Recipient { cluster_id: self.0.identity.get().map(|identity| identity.0), node_id };
-        let request = Bytes::from(frame::encode(&(recipient, request)));
+        let request = encode_message(&(recipient, request));
         let exchange = async {
             if address == self.address() {
                 return Ok(self.dispatch(R::SERVICE, request).await);
@@ -159,7 +162,7 @@ impl Rpc {
             self.0.transport.call(address, R::SERVICE, request).await.map_err(|error| RpcError::Unreachable(error.0))
         };
         let response = tokio::time::timeout(timeout, exchange).await.map_err(|_| RpcError::Timeout(timeout))??;
-        frame::decode(&response)?
+        frame::decode_payload(frame::verify_with_version(WIRE_VERSION, &response)?)?
     }
 
     fn check_recipient(&self, recipient: &Recipient) -> Result<(), RpcError> {
@@ -185,4 +188,8 @@ impl Drop for HandlerGuard {
         let handlers = std::mem::take(&mut *self.0.0.handlers.write());
         drop(handlers);
     }
+}
+
+fn encode_message(message: &impl Serialize) -> Bytes {
+    frame::encode_with_version(WIRE_VERSION, message).into()
 }

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use userseq_runtime::frame::{self, FrameError};
 use userseq_runtime::grpc::{GrpcTransport, create_router};
 use userseq_runtime::memory::MemoryNetwork;
-use userseq_runtime::{Cancelled, ClusterId, Environment, NodeId, Peer, Request, Rpc, RpcError};
+use userseq_runtime::{Cancelled, ClusterId, Environment, NodeId, Peer, Request, Rpc, RpcError, WIRE_VERSION};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -82,20 +82,23 @@ fn damaged_or_newer_frames_are_rejected() {
         assert_eq!(frame::decode::<String>(&bytes[..index]), Err(FrameError::Checksum));
     }
     assert!(matches!(frame::decode::<u8>(&bytes), Err(FrameError::Payload(_))), "trailing bytes are accepted");
-    assert_eq!(frame::decode::<()>(&create_newer_frame()), Err(FrameError::Version(2)));
+    assert_eq!(
+        frame::decode::<()>(&frame::encode_with_version(2, &())),
+        Err(FrameError::Version { found: 2, supported: 1 })
+    );
 }
 
 #[tokio::test]
-async fn newer_request_is_answered_with_the_supported_version() {
+async fn request_of_another_release_is_answered_with_the_supported_version() {
     let server = MemoryNetwork::new(0).add_node("server").0;
     serve_echo(&server);
-    let response = server.dispatch(Echo::SERVICE, create_newer_frame().into()).await;
-    let error = frame::decode::<Result<Bytes, RpcError>>(&response).unwrap().unwrap_err().to_string();
-    assert!(error.contains("format version 2 is not supported; this release reads version 1"), "{error}");
-}
-
-fn create_newer_frame() -> Vec<u8> {
-    [&[2][..], &crc32c::crc32c(&[2]).to_le_bytes()].concat()
+    for version in [WIRE_VERSION - 1, WIRE_VERSION + 1] {
+        let response = server.dispatch(Echo::SERVICE, frame::encode_with_version(version, &()).into()).await;
+        let payload = frame::verify_with_version(WIRE_VERSION, &response).unwrap();
+        let error = frame::decode_payload::<Result<Bytes, RpcError>>(payload).unwrap().unwrap_err().to_string();
+        let expected = format!("format version {version} is not supported; this release reads version {WIRE_VERSION}");
+        assert!(error.contains(&expected), "{error}");
+    }
 }
 
 /// Returns a server on a free loopback port, and a client of the same cluster.
