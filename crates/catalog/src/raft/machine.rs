@@ -10,29 +10,18 @@ use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use userseq_runtime::Environment;
 use userseq_runtime::frame::{self, FrameError};
 use userseq_storage::Disk;
 
-use super::keys::KeyTable;
+use super::checkpoint_file::{Content, PATH};
 use super::{Entry, LogId, Outcome, Types, to_position, to_voters};
 use crate::feed::{Change, Effect, Feed};
-use crate::{CatalogState, Command, Sequence};
-
-const PATH: &str = "catalog/raft/checkpoint";
+use crate::{Command, Sequence};
 
 pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
 pub(super) type Checkpoint = SnapshotOf<Types, Bytes>;
-
-/// The result of the applied entries. A clone takes constant time.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Content {
-    meta: CheckpointMeta,
-    state: CatalogState,
-    keys: KeyTable,
-}
 
 #[derive(Clone)]
 pub(crate) struct StateMachine {
@@ -50,14 +39,10 @@ pub(super) fn to_io_error(location: &str, error: FrameError) -> io::Error {
     io::Error::new(kind, format!("{location}: {error}"))
 }
 
-fn decode_content(bytes: &[u8]) -> io::Result<Content> {
-    frame::decode(bytes).map_err(|error| to_io_error(PATH, error))
-}
-
 impl StateMachine {
     pub(super) async fn open(environment: Environment, disk: Arc<dyn Disk>, feed: Arc<Feed>) -> io::Result<Self> {
         let job_disk = disk.clone();
-        let content = match environment.run_blocking(move || decode_content(&job_disk.read(PATH)?)).await {
+        let content = match environment.run_blocking(move || Content::decode(&job_disk.read(PATH)?)).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result?),
         };
@@ -114,7 +99,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
     async fn build_snapshot(&mut self) -> io::Result<Checkpoint> {
         let content = self.content.clone();
-        let bytes = self.environment.run_blocking(move || Bytes::from(frame::encode(&content))).await;
+        let bytes = self.environment.run_blocking(move || content.encode()).await;
         self.save(&self.content.meta, bytes.clone()).await?;
         Ok(Checkpoint { meta: self.content.meta.clone(), snapshot: bytes })
     }
@@ -148,7 +133,7 @@ impl RaftStateMachine<Types> for StateMachine {
 
     async fn install_snapshot(&mut self, meta: &CheckpointMeta, bytes: Bytes) -> io::Result<()> {
         let job_bytes = bytes.clone();
-        let content = self.environment.run_blocking(move || decode_content(&job_bytes)).await?;
+        let content = self.environment.run_blocking(move || Content::decode(&job_bytes)).await?;
         self.save(meta, bytes).await?;
         self.feed.publish(self.content.state.position, Vec::new(), Arc::new(content.state.clone()));
         self.content = content;

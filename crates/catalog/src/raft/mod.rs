@@ -3,6 +3,7 @@
 //! Raft's node id is a [`VoterId`], not a node id: it names one log, and a node that becomes a voter again starts an
 //! empty log under a new one. Raft assumes that a log never goes back in time; `recovery` covers disks that do.
 
+mod checkpoint_file;
 mod keys;
 mod lifecycle;
 mod log_file;

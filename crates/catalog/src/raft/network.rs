@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_model::Timestamp;
-use userseq_runtime::{Peer, Request, Rpc, frame};
+use userseq_runtime::{Peer, Request, Rpc};
 
 use super::machine::{Checkpoint, CheckpointMeta};
 use super::{RaftNode, RunningVoter, Types, Vote};
@@ -111,7 +111,8 @@ impl Message for InstallCheckpoint {
     type Reply = SnapshotResponse<Types>;
 
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
-        frame::verify(&self.bytes).map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
+        super::checkpoint_file::verify(&self.bytes)
+            .map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
         let checkpoint = Checkpoint { meta: self.meta, snapshot: self.bytes };
         voter.raft.install_full_snapshot(self.vote, checkpoint).await.map_err(|error| error.to_string())
     }

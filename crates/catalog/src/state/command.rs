@@ -90,4 +90,5 @@ define_commands![
     SetTimeToLive,
     ExpireEvents,
     PutProvisionalDataset,
+    RevokeToken,
 ];

@@ -115,6 +115,7 @@ impl Proposal for CloseEpoch {
         let cutoff = state.clock.saturating_sub(self.snapshot_retention);
         remove_where(&mut state.retired_snapshots, |snapshot| snapshot.retired_at < cutoff);
         state.remove_old_deletions();
+        state.remove_old_offsets();
         Ok(())
     }
 }

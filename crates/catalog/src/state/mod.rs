@@ -16,13 +16,14 @@ mod log;
 mod members;
 mod offsets;
 mod placement;
+mod revocations;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use userseq_runtime::NodeId;
 
@@ -35,6 +36,7 @@ pub use log::*;
 pub use members::*;
 pub use offsets::*;
 pub use placement::*;
+pub use revocations::*;
 
 /// The position of a commit in the commit order. The first commit has sequence 1; snapshot 0 is empty.
 pub type Sequence = u64;
@@ -99,6 +101,13 @@ pub struct CatalogState {
     pub redacted_index: u64,
     /// How far each dataset has consumed its streams. Read them with [`Self::get_offsets`].
     offsets: OrdMap<DatasetId, SourceOffsets>,
+    // Version 1 of the checkpoint ends here. Append later fields, each with `#[serde(default)]`.
+    /// `offsets` as of each readable or unpublished epoch after which they changed, by the epoch's sequence.
+    #[serde(default)]
+    earlier_offsets: OrdMap<Sequence, OrdMap<DatasetId, SourceOffsets>>,
+    /// The names of the tokens that nodes refuse. It only grows.
+    #[serde(default)]
+    pub revoked_token_names: OrdSet<String>,
 }
 
 impl CatalogState {

@@ -4,9 +4,9 @@
 //! that the batch's consumer started at. Of two consumers that read the same messages, at most one commits them.
 
 use imbl::OrdMap;
-use userseq_model::OffsetUpdate;
+use userseq_model::{Error, ErrorCode, OffsetUpdate};
 
-use super::{CatalogState, DatasetId, Sequence};
+use super::{CatalogState, DatasetId, Sequence, remove_through};
 
 /// The reply for a batch that is void because its [`OffsetUpdate`] does not match. No commit has this sequence.
 pub const OFFSET_CONFLICT: Sequence = 0;
@@ -20,11 +20,29 @@ impl CatalogState {
         self.offsets.get(&dataset_id).and_then(|sources| sources.get(source)).cloned().unwrap_or_default()
     }
 
+    /// Returns the offsets that the commits of the readable `snapshot`, or else all commits, stored for the dataset.
+    pub fn list_offsets(&self, dataset_id: DatasetId, snapshot: Option<Sequence>) -> Result<SourceOffsets, Error> {
+        if let Some(snapshot) = snapshot.filter(|snapshot| self.find_snapshot(*snapshot).is_none()) {
+            return Err(Error::new(ErrorCode::SnapshotExpired, format!("snapshot {snapshot} is not readable")));
+        }
+        let earlier_entry = snapshot.and_then(|snapshot| self.earlier_offsets.get_next(&snapshot));
+        let offsets = earlier_entry.map_or(&self.offsets, |(_, offsets)| offsets);
+        Ok(offsets.get(&dataset_id).cloned().unwrap_or_default())
+    }
+
+    /// Forgets the offsets of the snapshots that are no longer readable.
+    pub(super) fn remove_old_offsets(&mut self) {
+        if let Some(last_expired_sequence) = self.get_snapshot_floor().checked_sub(1) {
+            remove_through(&mut self.earlier_offsets, last_expired_sequence);
+        }
+    }
+
     /// Applies `update` if every partition is at its `from`, and returns whether it did.
     pub(super) fn advance_offsets(&mut self, dataset_id: DatasetId, update: &OffsetUpdate) -> bool {
         let mut offsets = self.get_offsets(dataset_id, &update.source);
         let is_current = update.partitions.iter().all(|range| offsets.insert(range.partition, range.to) == range.from);
         if is_current {
+            self.earlier_offsets.entry(self.closed_sequence).or_insert_with(|| self.offsets.clone());
             self.offsets.entry(dataset_id).or_default().insert(update.source.clone(), offsets);
         }
         is_current

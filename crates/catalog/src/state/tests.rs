@@ -1,4 +1,4 @@
-use userseq_model::{ErrorCode, Property, PropertyType};
+use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate, Property, PropertyType};
 use userseq_runtime::Peer;
 
 use super::*;
@@ -265,4 +265,39 @@ fn aborting_the_last_load_drops_only_a_dataset_that_nothing_else_used() {
 fn an_event_order_past_the_limit_is_refused() {
     let put = PutDataset { name: "new".into(), properties: Vec::new(), event_order: Some(vec!["a".into(); 1_001]) };
     assert!(Fixture::new().state.apply(&put).unwrap_err().to_string().contains("1001 entries"));
+}
+
+#[test]
+fn each_readable_snapshot_has_the_offsets_of_exactly_its_commits() {
+    let mut fixture = Fixture::new();
+    let advance_offset = |fixture: &mut Fixture, number, from, to| {
+        let update = OffsetUpdate { source: "topic".into(), partitions: vec![OffsetRange { partition: 0, from, to }] };
+        let mut command = fixture.create_commit(number, &[]);
+        command.segments[0].batches.push(NewBatch::new(fixture.dataset_id, 1, None).with_offsets(Some(update)));
+        fixture.state.apply(&command).unwrap();
+    };
+    let publish_epoch = |fixture: &mut Fixture| {
+        fixture.close_epoch(0);
+        fixture.state.apply(&PublishSnapshot { sequence: Sequence::MAX }).unwrap();
+    };
+    let list_offsets = |Fixture { state, dataset_id, .. }: &Fixture| {
+        let find_offset = |snapshot| Some(state.list_offsets(*dataset_id, Some(snapshot)).ok()?.get("topic").cloned());
+        Vec::from_iter(
+            (0..9).filter_map(|snapshot| Some((snapshot, find_offset(snapshot)?.map(|offsets| offsets[&0])))),
+        )
+    };
+    advance_offset(&mut fixture, 0, None, 10);
+    advance_offset(&mut fixture, 1, Some(10), 20);
+    publish_epoch(&mut fixture);
+    fixture.commit(2, &[None]).unwrap();
+    publish_epoch(&mut fixture);
+    advance_offset(&mut fixture, 3, Some(20), 30);
+    publish_epoch(&mut fixture);
+    advance_offset(&mut fixture, 4, Some(30), 40);
+    assert_eq!(list_offsets(&fixture), [(0, None), (2, Some(20)), (3, Some(20)), (4, Some(30))]);
+
+    (0..8).for_each(|_| fixture.close_epoch(0));
+    assert_eq!((list_offsets(&fixture), fixture.state.earlier_offsets.len()), (vec![(4, Some(30))], 1));
+    publish_epoch(&mut fixture);
+    assert_eq!(list_offsets(&fixture), [(4, Some(30)), (5, Some(40))]);
 }
