@@ -1,11 +1,13 @@
 //! Restores a backup as one bulk load, so that the dataset gets all its events or none.
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
+use userseq_client::sources::OffsetsBySource;
 use userseq_client::wire::{Commit, DatasetDefinition};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
-use userseq_model::{ErrorCode, Schema};
+use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate, Schema};
 
 use crate::manifest::verify_sha256;
 use crate::snapshot::count_events;
@@ -34,6 +36,10 @@ pub async fn restore_backup(
         client
             .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
             .await?;
+        // Before the events, so that a consumer that starts meanwhile does not read the topic from its beginning.
+        if let Some(offsets) = &manifest.plan.offsets {
+            restore_offsets(client, dataset, offsets).await?;
+        }
     }
     let load = client.begin_load(dataset, Some(&format!("restore-{}", manifest.plan.pin_id))).await?;
     let loader = Loader { client, dataset, load_id: load.load_id };
@@ -60,6 +66,31 @@ pub async fn restore_backup(
         report_progress(finished_count, manifest.files.len() as u64);
     }
     Ok(loader.commit().await?)
+}
+
+/// Stores those of `sources` that `dataset` lacks. Fails if it has any other offset, from which a consumer would skip or
+/// repeat messages.
+async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySource) -> Result<()> {
+    let mut missing_offsets = sources.clone();
+    for (source, stored_offsets) in client.list_offsets(dataset, None).await? {
+        for (partition, offset) in stored_offsets {
+            if missing_offsets.get_mut(&source).and_then(|offsets| offsets.remove(&partition)) != Some(offset) {
+                return Err(BackupError::Refused(format!(
+                    "dataset {dataset:?} is at offset {offset} of partition {partition} of source {source:?}, and the \
+                     backup is not; stop its consumers and restore into a new dataset"
+                )));
+            }
+        }
+    }
+    for (source, offsets) in missing_offsets {
+        let ranges =
+            Vec::from_iter(offsets.into_iter().map(|(partition, to)| OffsetRange { partition, from: None, to }));
+        for partitions in ranges.chunks(OffsetUpdate::MAX_PARTITION_COUNT) {
+            let update = OffsetUpdate { source: source.clone(), partitions: partitions.to_vec() };
+            client.send_events_with_offsets(dataset, Format::Ndjson.content_type(), Bytes::new(), &update).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn restore_part(loader: &Loader<'_>, location: &Location, schema: &Schema, file: &PartFile) -> Result<()> {

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::ParquetMetaDataReader;
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
+use userseq_client::sources::OffsetsBySource;
 use userseq_client::wire::Dataset;
 use userseq_model::{QueryResponse, query::QueryType};
 
@@ -39,6 +40,8 @@ pub struct SnapshotPlan {
     pub part_count: u32,
     /// The random id of the pin, which also identifies the backup.
     pub pin_id: u64,
+    /// The offsets that the commits of the snapshot stored. `None` in a backup of release 0.1.0, which omits them.
+    pub offsets: Option<OffsetsBySource>,
 }
 
 /// Returns the snapshot that a query with `snapshot` reads, and its event count.
@@ -60,10 +63,11 @@ impl SnapshotPlan {
     ) -> Result<Self> {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
         let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
+        let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
         let (_, event_count) = count_events(client, dataset, Some(snapshot)).await?;
         let part_count = event_count.div_ceil(options.part_event_count.max(1)).clamp(1, u32::MAX.into()) as u32;
         // Read after the snapshot, so that the schema has every property of its events.
-        Ok(Self { dataset: client.get_dataset(dataset).await?, snapshot, event_count, part_count, pin_id })
+        Ok(Self { dataset: client.get_dataset(dataset).await?, snapshot, event_count, part_count, pin_id, offsets })
     }
 }
 

@@ -208,7 +208,11 @@ impl Client {
         self.connection.send(route, customize).await.map(|Json(body)| body)
     }
 
-    async fn execute(&self, route: Route<'_>, customize: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<()> {
+    pub(crate) async fn execute(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<()> {
         self.fetch(route, customize).await.map(|Empty {}| ())
     }
 }

@@ -8,6 +8,7 @@ mod connection;
 pub mod deletions;
 mod error;
 pub mod export;
+pub mod revocations;
 pub mod sources;
 pub mod token;
 pub mod wire;

@@ -23,7 +23,23 @@ pub struct Offsets {
     pub offsets: BTreeMap<u32, u64>,
 }
 
+/// How far a dataset has consumed each of its sources.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceList {
+    /// The next offset to read, by source and partition.
+    pub sources: BTreeMap<String, BTreeMap<u32, u64>>,
+}
+
+/// The next offset to read, by source and partition.
+pub type OffsetsBySource = BTreeMap<String, BTreeMap<u32, u64>>;
+
 impl Client {
+    /// Returns the offsets of every source of `dataset` in `snapshot`, or else after every acknowledged batch.
+    pub async fn list_offsets(&self, dataset: &str, snapshot: Option<u64>) -> Result<OffsetsBySource, ClientError> {
+        let route = (Method::GET, &["datasets", dataset, "offsets"][..]);
+        Ok(self.fetch::<SourceList>(route, |request| request.query(&[("snapshot", snapshot)])).await?.sources)
+    }
+
     /// Returns the next offset to read for each partition of `source` from which `dataset` has a batch.
     pub async fn get_offsets(&self, dataset: &str, source: &str) -> Result<BTreeMap<u32, u64>, ClientError> {
         Ok(self.fetch::<Offsets>((Method::GET, &["datasets", dataset, "offsets", source]), identity).await?.offsets)

@@ -1,6 +1,7 @@
 //! The settings of one node.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use userseq_s3::S3Url;
 
@@ -23,6 +24,10 @@ pub struct NodeConfig {
     pub memory_limit: Option<u64>,
     /// The bytes per second at which the node copies data from its peers. `None` selects the default.
     pub repair_rate: Option<u64>,
+    /// How long a snapshot stays readable after a newer one is published. `None` selects the default.
+    pub snapshot_retention: Option<Duration>,
+    /// The mean time between two flushes of a replica. `None` selects the default.
+    pub flush_interval: Option<Duration>,
     /// The file that holds the cluster secret. With it, all traffic uses TLS and clients need a token.
     pub secret_file: Option<PathBuf>,
     /// The S3 prefixes from which clients may have the node load.
@@ -41,6 +46,8 @@ impl NodeConfig {
             thread_count: None,
             memory_limit: None,
             repair_rate: None,
+            snapshot_retention: None,
+            flush_interval: None,
             secret_file: None,
             allowed_locations: Vec::new(),
         }

@@ -147,8 +147,12 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let mut settings = userseq_cluster::Settings::default();
     settings.repair_bytes_per_second = config.repair_rate.unwrap_or(settings.repair_bytes_per_second);
+    settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
+    let mut catalog =
+        CatalogConfig { join: config.join.clone(), zone: config.zone.clone(), ..CatalogConfig::default() };
+    catalog.snapshot_retention = config.snapshot_retention.unwrap_or(catalog.snapshot_retention);
     userseq_cluster::NodeConfig {
-        catalog: CatalogConfig { join: config.join.clone(), zone: config.zone.clone(), ..CatalogConfig::default() },
+        catalog,
         thread_count: config.thread_count.unwrap_or(core_count).max(1),
         memory_limit: config.memory_limit,
         settings,

@@ -39,9 +39,9 @@ impl ClientArguments {
         self.create_client(ClientOptions::default().retry_timeout)
     }
 
-    /// Returns these arguments without the URLs that a client would fail over to.
-    pub fn select_first_url(&self) -> Self {
-        Self { urls: self.urls.iter().take(1).cloned().collect(), ..*self }
+    /// Returns these arguments with only `url`, so that a client cannot fail over.
+    pub fn select_url(&self, url: &str) -> Self {
+        Self { urls: vec![url.to_owned()], ..*self }
     }
 
     /// Returns these arguments, with `urls` if they have none.

@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::process::{Child, Command};
 use userseq_client::{Client, ClientOptions};
+use userseq_server::security::{Claims, ClusterSecret, Role};
 
 use crate::connection::wait_until;
 use crate::inputs::count_cores;
@@ -24,12 +25,14 @@ use crate::progress::start_spinner;
 use crate::render::escape_text;
 
 const ZONES: [&str; 3] = ["zone-a", "zone-b", "zone-c"];
+const SECRET_FILE_OPTION: &str = "--secret-file";
 const FOUNDING_MARKER: &str = "founded";
 const MAX_JOIN_ADDRESSES: usize = 9;
 const MIN_VOTER_COUNT: usize = 3;
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(120);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(10);
 const USAGE_EXIT_CODE: i32 = 2;
+const MAX_USAGE_LINE_COUNT: usize = 8;
 const RESTART_DELAY: Duration = Duration::from_secs(2);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -53,17 +56,35 @@ pub struct NodeOptions<'a> {
     pub further_options: &'a [String],
 }
 
+/// The settings of every node of a cluster on loopback.
+#[derive(Default)]
+pub struct ClusterOptions {
+    /// By default the nodes share the cores.
+    pub thread_count: Option<usize>,
+    pub secret_file: Option<PathBuf>,
+    pub further_options: Vec<String>,
+}
+
 /// The node processes of one directory.
 pub struct LocalCluster {
     directory: PathBuf,
     nodes: Vec<NodeDescription>,
     /// The processes that have not been seen to exit, with their indexes in `nodes`.
     processes: Vec<(usize, Child)>,
+    /// The token that founds and checks a cluster that has a secret.
+    token: Option<String>,
 }
 
 impl LocalCluster {
-    /// Starts one node for each of `ports`, below the existing `directory`. By default they share the cores.
-    pub fn spawn(directory: &Path, ports: &[u16], thread_count: Option<usize>) -> Result<Self> {
+    /// Starts one node for each of `ports`, below the existing `directory`.
+    pub fn spawn(directory: &Path, ports: &[u16], options: ClusterOptions) -> Result<Self> {
+        let ClusterOptions { thread_count, secret_file, mut further_options } = options;
+        let has_secret_option = further_options.iter().any(|option| option.starts_with(SECRET_FILE_OPTION));
+        ensure!(!has_secret_option, "pass {SECRET_FILE_OPTION} before --, since founding the cluster needs it too");
+        let token = secret_file.as_deref().map(issue_founder_token).transpose()?;
+        if let Some(path) = secret_file {
+            further_options.extend([SECRET_FILE_OPTION.to_owned(), convert_path(std::path::absolute(path)?)?]);
+        }
         let thread_count = thread_count.unwrap_or_else(|| count_cores().div_ceil(ports.len()));
         let addresses: Vec<String> = ports.iter().map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST)).collect();
         let describe_node = |(address, zone): (&String, &'static str)| NodeOptions {
@@ -72,9 +93,10 @@ impl LocalCluster {
             join: &addresses[..addresses.len().min(MAX_JOIN_ADDRESSES)],
             zone,
             thread_count,
-            further_options: &[],
+            further_options: &further_options,
         };
-        Self::spawn_nodes(directory, addresses.iter().zip(ZONES.into_iter().cycle()).map(describe_node).collect())
+        let nodes = addresses.iter().zip(ZONES.into_iter().cycle()).map(describe_node);
+        Ok(Self { token, ..Self::spawn_nodes(directory, nodes.collect())? })
     }
 
     /// Starts `nodes` below the existing `directory`.
@@ -83,7 +105,8 @@ impl LocalCluster {
         for NodeOptions { listen, .. } in &nodes {
             TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         }
-        let mut cluster = Self { directory: directory.canonicalize()?, nodes: Vec::new(), processes: Vec::new() };
+        let mut cluster =
+            Self { directory: directory.canonicalize()?, nodes: Vec::new(), processes: Vec::new(), token: None };
         if cluster.get_log_path(nodes.len()).exists() {
             eprintln!("warning: {} has had more than {} nodes; check --nodes", directory.display(), nodes.len());
         }
@@ -108,7 +131,8 @@ impl LocalCluster {
         argv.extend_from_slice(node.further_options);
         let process = spawn_process(&argv, &self.get_log_path(index))?;
         let pid = process.id().context("a node has no process id")?;
-        let (url, zone) = (format!("http://{}", node.advertise), node.zone.to_owned());
+        let scheme = if argv.iter().any(|argument| argument == SECRET_FILE_OPTION) { "https" } else { "http" };
+        let (url, zone) = (format!("{scheme}://{}", node.advertise), node.zone.to_owned());
         self.nodes.push(NodeDescription { url, pid, zone, data_dir, argv });
         self.processes.push((index, process));
         Ok(())
@@ -131,11 +155,11 @@ impl LocalCluster {
 
     /// Founds the cluster if the directory is new, and waits until every node is a member that answers queries.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
-        let formation = form_cluster(self.list_urls(), self.directory.join(FOUNDING_MARKER));
+        let formation = form_cluster(self.list_urls(), self.token.clone(), self.directory.join(FOUNDING_MARKER));
         tokio::select! {
             outcome = formation => outcome.with_context(|| format!("see the logs in {}", self.directory.display())),
             (index, status) = self.wait_for_exit() => {
-                bail!("node {index} ended during startup ({}): {}", status?, self.read_last_log_line(index))
+                bail!("node {index} ended during startup ({}): {}", status?, self.read_exit_message(index))
             }
         }
     }
@@ -162,16 +186,18 @@ impl LocalCluster {
             );
             eprintln!(
                 "Node {index} ended ({status}) and is restarted: {}",
-                escape_text(&self.read_last_log_line(index))
+                escape_text(&self.read_exit_message(index))
             );
             tokio::time::sleep(RESTART_DELAY).await;
             self.processes.push((index, spawn_process(&self.nodes[index].argv, &log_path)?));
         }
     }
 
-    fn read_last_log_line(&self, index: usize) -> String {
+    fn read_exit_message(&self, index: usize) -> String {
         let log = fs::read_to_string(self.get_log_path(index)).unwrap_or_default();
-        log.lines().last().unwrap_or_default().to_owned()
+        // After a usage mistake, the message is followed by a few lines of help.
+        let last_lines = || log.lines().rev().take(MAX_USAGE_LINE_COUNT);
+        last_lines().find(|line| line.starts_with("error: ")).or(last_lines().next()).unwrap_or_default().to_owned()
     }
 
     /// Stops the running nodes and waits for them to end.
@@ -191,6 +217,13 @@ pub fn list_ports(first_port: NonZeroU16, count: NonZeroU16) -> Result<Vec<u16>>
 pub fn find_free_ports(count: usize) -> Result<Vec<u16>> {
     let listeners = (0..count).map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).collect::<Result<Vec<_>, _>>()?;
     listeners.iter().map(|listener| Ok(listener.local_addr()?.port())).collect()
+}
+
+/// The name is random, so no revocation can prevent a start.
+fn issue_founder_token(secret_file: &Path) -> Result<String> {
+    let name = format!("cluster-start-{:08x}", rand::random::<u32>());
+    let claims = Claims { name, role: Role::Admin, datasets: Vec::new(), expires_at: None };
+    Ok(ClusterSecret::read_file(secret_file)?.issue_token(&claims))
 }
 
 fn convert_path(path: PathBuf) -> Result<String> {
@@ -222,15 +255,16 @@ async fn stop_process(process: &mut Child) {
 }
 
 /// There is no timeout, because a node may have any amount of data to catch up on. A long wait is explained instead.
-async fn form_cluster(urls: Vec<String>, marker_path: PathBuf) -> Result<()> {
+async fn form_cluster(urls: Vec<String>, token: Option<String>, marker_path: PathBuf) -> Result<()> {
     let (spinner, started_at) = (start_spinner("Starting the nodes"), Instant::now());
     if !marker_path.exists() {
-        let founder = Client::new(&urls[..1], &ClientOptions { token: None, retry_timeout: FOUNDING_TIMEOUT })?;
+        let founder =
+            Client::new(&urls[..1], &ClientOptions { token: token.clone(), retry_timeout: FOUNDING_TIMEOUT })?;
         founder.init_cluster(urls.len()).await.context("cannot found the cluster")?;
         File::create(&marker_path)?.sync_all()?;
     }
     for url in &urls {
-        let client = Client::new(&[url], &ClientOptions { token: None, retry_timeout: Duration::ZERO })?;
+        let client = Client::new(&[url], &ClientOptions { token: token.clone(), retry_timeout: Duration::ZERO })?;
         while !wait_until(NOTICE_INTERVAL, async || check_node(&client, &urls, started_at).await.is_ok()).await {
             if let Err(reason) = check_node(&client, &urls, started_at).await {
                 spinner.suspend(|| eprintln!("Still waiting for {url}: {}", escape_text(&format!("{reason:#}"))));

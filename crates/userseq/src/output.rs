@@ -37,3 +37,12 @@ pub fn print_error_response(error: &anyhow::Error) {
         let _ = print_json(&ErrorBody { error: error.clone() });
     }
 }
+
+/// Reports a command that has no result to show: `response` under `--format json`, else `message` on standard error.
+pub fn print_outcome(format: OutputFormat, response: &impl Serialize, message: &str) -> Result<()> {
+    match format {
+        OutputFormat::Json => print_json(response)?,
+        OutputFormat::Table => eprintln!("{message}"),
+    }
+    Ok(())
+}

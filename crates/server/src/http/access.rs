@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - Without a secret, a request is served only if no web page of another origin can have caused it.
-//! - With a secret, the API requires TLS and a valid token, and node RPC requires a node's certificate.
+//! - With a secret, the API requires TLS and a valid token that is not revoked, and node RPC requires a node's
+//!   certificate.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -23,15 +24,25 @@ use super::extract::Path;
 use crate::listener::{ConnectionInfo, Protection};
 use crate::security::{Claims, ClusterSecret, Role};
 
+/// The endpoints that an operator needs while a node cannot reach the catalog.
+const RECOVERY_PATHS: [&str; 4] = ["/v1/cluster/init", "/v1/cluster/override-quorum", "/metrics", "/v1/openapi.json"];
+
 /// The verified claims of a request.
 pub(super) type Caller = Extension<Arc<Claims>>;
 
 /// Returns the claims of a request to the API.
 pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
-    match &api.secret {
-        Some(secret) => verify_bearer(secret, request, connection, api.environment.get_wall_time()),
-        None => check_origin(api, request).map(|()| Claims::for_loopback()),
+    let Some(secret) = &api.secret else { return check_origin(api, request).map(|()| Claims::for_loopback()) };
+    let claims = verify_bearer(secret, request, connection, api.environment.get_wall_time())?;
+    // Until it is ready, the node may not know every revocation.
+    if !RECOVERY_PATHS.contains(&request.uri().path()) {
+        api.node.catalog().check_ready()?;
     }
+    if api.node.catalog().get_state().revoked_token_names.contains(&claims.name) {
+        let message = format!("token {:?} is revoked; its replacement needs another name", claims.name);
+        return Err(Error::new(ErrorCode::Unauthorized, message));
+    }
+    Ok(claims)
 }
 
 /// The middleware of node RPC.

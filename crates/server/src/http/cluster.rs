@@ -57,7 +57,7 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
 #[utoipa::path(get, path = "/v1/cluster/snapshot", responses((status = OK, body = SnapshotStatus)))]
 pub(super) async fn get_snapshot(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<SnapshotStatus>> {
     claims.authorize_cluster(Role::Read)?;
-    api.node.catalog().check_ready().map_err(Error::from)?;
+    api.node.catalog().check_ready()?;
     let published = api.node.catalog().get_state().published;
     Ok(Json(SnapshotStatus {
         snapshot: published.sequence,
@@ -70,7 +70,7 @@ pub(super) async fn get_snapshot(State(api): ApiState, Extension(claims): Caller
 #[utoipa::path(get, path = "/v1/cluster/partitions", responses((status = OK, body = PartitionList)))]
 pub(super) async fn list_partitions(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<PartitionList>> {
     claims.authorize_cluster(Role::Read)?;
-    api.node.catalog().check_ready().map_err(Error::from)?;
+    api.node.catalog().check_ready()?;
     let state = api.node.catalog().get_state();
     let find_url = |node_id| state.get_peer(node_id).map(|peer| format_url(&api, &peer.address));
     let partitions = state.placement.partitions.iter().map(|partition| Partition {

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
@@ -26,7 +25,7 @@ use utoipa::IntoParams;
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path};
+use super::extract::{JsonBody, Path, QueryString};
 use crate::security::Role;
 
 #[derive(Deserialize, IntoParams)]
@@ -84,10 +83,9 @@ impl Download {
 pub(super) async fn export_dataset(
     State(api): ApiState,
     access: DatasetAccess,
-    parameters: std::result::Result<Query<ExportParameters>, QueryRejection>,
+    QueryString(ExportParameters { snapshot, format, part, part_count }): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?;
-    let Query(ExportParameters { snapshot, format, part, part_count }) = parameters?;
     let format = format.map_or(Ok(Format::Parquet), |name| name.parse()).map_err(Error::invalid_request)?;
     let export = match (snapshot, part, part_count) {
         (_, None, None) => api.node.export(dataset, snapshot).await?,

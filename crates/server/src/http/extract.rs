@@ -22,6 +22,17 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T>
     }
 }
 
+/// Parameters after the `?` of the URL.
+pub(super) struct QueryString<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for QueryString<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Ok(Self(axum::extract::Query::try_from_uri(&parts.uri)?.0))
+    }
+}
+
 /// A JSON body, whatever its `Content-Type`, so that `curl -d` works. An empty body is `{}`.
 pub(super) struct JsonBody<T>(pub T);
 

@@ -18,6 +18,7 @@ mod objects;
 mod offsets;
 mod openapi;
 mod queries;
+mod revocations;
 
 use std::sync::Arc;
 
@@ -126,6 +127,8 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cluster::init_cluster))
         .routes(routes!(cluster::remove_node))
         .routes(routes!(cluster::override_quorum))
+        .routes(routes!(revocations::revoke_token))
+        .routes(routes!(revocations::list_revocations))
         .routes(routes!(datasets::list_datasets))
         .routes(routes!(datasets::get_dataset))
         .routes(routes!(datasets::put_dataset))
@@ -136,6 +139,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(deletions::set_time_to_live))
         .routes(routes!(deletions::get_purge_status))
         .routes(routes!(events::commit_events))
+        .routes(routes!(offsets::list_offsets))
         .routes(routes!(offsets::get_offsets))
         .routes(routes!(loads::list_loads))
         .routes(routes!(loads::begin_load))

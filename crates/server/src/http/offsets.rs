@@ -4,18 +4,45 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
-use userseq_client::sources::{OFFSETS_HEADER, Offsets};
+use userseq_client::sources::{OFFSETS_HEADER, Offsets, SourceList};
 use userseq_model::{Error, OffsetUpdate, Result};
+use utoipa::IntoParams;
 
 use super::ApiState;
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::Path;
+use super::extract::{Path, QueryString};
 use crate::security::Role;
 
 #[derive(Deserialize)]
 pub(super) struct SourcePath {
     source: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct OffsetParameters {
+    /// Selects the offsets that the commits of this snapshot stored. By default every acknowledged batch counts.
+    snapshot: Option<u64>,
+}
+
+/// Returns the committed offsets of every source.
+#[utoipa::path(
+    get,
+    path = "/v1/datasets/{dataset}/offsets",
+    params(OffsetParameters),
+    responses((status = OK, body = SourceList))
+)]
+pub(super) async fn list_offsets(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(OffsetParameters { snapshot }): QueryString<OffsetParameters>,
+) -> ApiResult<Json<SourceList>> {
+    let name = access.authorize(Role::Read)?;
+    let state = api.node.catalog().read_linearizable().await?;
+    let sources = state.list_offsets(state.get_dataset(name)?.id, snapshot)?.into_iter();
+    Ok(Json(SourceList { sources: sources.map(|(name, offsets)| (name, offsets.into_iter().collect())).collect() }))
 }
 
 /// Returns the committed offsets of one source, including those of every acknowledged batch.
@@ -26,7 +53,7 @@ pub(super) async fn get_offsets(
     Path(SourcePath { source }): Path<SourcePath>,
 ) -> ApiResult<Json<Offsets>> {
     let name = access.authorize(Role::Read)?;
-    let state = api.node.catalog().read_linearizable().await.map_err(Error::from)?;
+    let state = api.node.catalog().read_linearizable().await?;
     Ok(Json(Offsets { offsets: state.get_offsets(state.get_dataset(name)?.id, &source).into_iter().collect() }))
 }
 

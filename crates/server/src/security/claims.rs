@@ -41,7 +41,7 @@ impl FromStr for Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Claims {
-    /// The name of the bearer in the audit log.
+    /// The name of the bearer in the audit log, by which the token is revoked.
     pub name: String,
     /// The level of access.
     pub role: Role,

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 pub use claims::{Claims, Role};
 pub use secret::ClusterSecret;
 pub(crate) use tls::NodeTls;
+pub use userseq_catalog::validate_token_name;
 
 /// The reason that a secret or a certificate could not be read or made. No message quotes the secret.
 #[derive(Debug, thiserror::Error)]

@@ -7,13 +7,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use serde_json::json;
+use userseq_client::wire::InitResponse;
 
 use super::hosts::{CheckArguments, LaunchArguments};
 use super::status::print_status;
 use crate::connection::ClientArguments;
 use crate::directory_lock::lock_directory;
-use crate::local_cluster::{LocalCluster, list_ports};
-use crate::output::print_text;
+use crate::local_cluster::{ClusterOptions, LocalCluster, list_ports};
+use crate::output::{print_outcome, print_text};
 use crate::progress::start_spinner;
 use crate::signals::TerminationSignals;
 
@@ -52,9 +53,10 @@ impl ClusterCommand {
             Self::Check(check) => return check.run(arguments).await,
             // Failing over after a lost reply could found a second cluster on another node.
             Self::Init { nodes } => {
-                let is_new = arguments.select_first_url().create_writer()?.init_cluster(nodes.get()).await?;
-                eprintln!("{}", if is_new { "Founded the cluster." } else { "The cluster already exists." });
-                return Ok(());
+                let client = arguments.select_url(&arguments.get_urls()?[0]).create_writer()?;
+                let created = client.init_cluster(nodes.get()).await?;
+                let message = if created { "Founded the cluster." } else { "The cluster already exists." };
+                return print_outcome(arguments.format, &InitResponse { created }, message);
             }
             Self::OverrideQuorum { .. } => arguments.create_reader()?.override_quorum().await?,
             Self::RemoveNode { node } => {
@@ -80,6 +82,12 @@ pub struct StartArguments {
     /// The number of threads that scan, in each node [default: the number of cores divided by N]
     #[arg(long, value_name = "T")]
     threads: Option<NonZeroUsize>,
+    /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    /// Further options of `userseq node`, such as --memory-limit
+    #[arg(last = true, value_name = "NODE_OPTION")]
+    node_options: Vec<String>,
 }
 
 impl StartArguments {
@@ -87,7 +95,12 @@ impl StartArguments {
         let ports = list_ports(self.port, self.nodes)?;
         let _lock = lock_directory(&self.data_dir).await?;
         let mut signals = TerminationSignals::install()?;
-        let mut cluster = LocalCluster::spawn(&self.data_dir, &ports, self.threads.map(usize::from))?;
+        let options = ClusterOptions {
+            thread_count: self.threads.map(usize::from),
+            secret_file: self.secret_file,
+            further_options: self.node_options,
+        };
+        let mut cluster = LocalCluster::spawn(&self.data_dir, &ports, options)?;
         // The file exists only while the cluster is ready, so that a script can wait for it.
         let description_path = self.data_dir.join("cluster.json");
         remove_description(&description_path)?;

@@ -2,12 +2,12 @@
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList};
+use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::PropertyType;
 
 use super::deletion::{DropArguments, TimeToLiveArguments};
 use crate::connection::ClientArguments;
-use crate::output::{OutputFormat, print_json, print_text};
+use crate::output::{OutputFormat, print_json, print_outcome, print_text};
 use crate::progress::start_spinner;
 use crate::render::{Table, escape_text};
 
@@ -63,8 +63,10 @@ impl DatasetCommand {
             Self::TimeToLive(command) => command.run(arguments).await,
             Self::Drop(command) => command.run(arguments).await,
             Self::Compact { dataset } => {
-                let _spinner = start_spinner("Compacting");
-                Ok(arguments.create_writer()?.compact(&dataset).await?)
+                let spinner = start_spinner("Compacting");
+                arguments.create_writer()?.compact(&dataset).await?;
+                drop(spinner);
+                print_outcome(arguments.format, &Empty {}, "Compacted the dataset.")
             }
         }
     }

@@ -17,7 +17,7 @@ use userseq_generator::{Config, Generator};
 use super::generate::parse_count;
 use super::query::render_query;
 use crate::connection::wait_until_visible;
-use crate::local_cluster::{LocalCluster, find_free_ports};
+use crate::local_cluster::{ClusterOptions, LocalCluster, find_free_ports};
 use crate::output::print_text;
 use crate::progress::start_bar;
 use crate::render::format_count;
@@ -44,7 +44,8 @@ impl DemoArguments {
         let generator = Arc::new(Generator::new(Config { event_count: self.event_count, ..Config::default() })?);
         let mut signals = TerminationSignals::install()?;
         let directory = tempfile::Builder::new().prefix("userseq-demo-").tempdir()?;
-        let mut cluster = LocalCluster::spawn(directory.path(), &find_free_ports(NODE_COUNT)?, None)?;
+        let mut cluster =
+            LocalCluster::spawn(directory.path(), &find_free_ports(NODE_COUNT)?, ClusterOptions::default())?;
         let outcome = tokio::select! {
             outcome = self.run_steps(&mut cluster, &generator) => outcome,
             () = signals.wait() => Ok(()),

@@ -7,13 +7,13 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use userseq_client::wire::{DatasetDefinition, Load, LoadRequest};
+use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest};
 use userseq_client::{Client, generate_idempotency_key};
 use userseq_loader::Loader;
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::inputs::{InputArguments, infer_schema, open_inputs};
-use crate::output::print_json;
+use crate::output::{print_json, print_outcome};
 use crate::upload::{FileArguments, commit_load};
 
 const EXAMPLE: &str = "Example:
@@ -134,5 +134,6 @@ pub async fn abort_load(name: &LoadName, arguments: &ClientArguments) -> Result<
     let client = arguments.create_writer()?;
     let (loader, load) = name.open_load(&client).await?;
     ensure!(load.committed.is_none(), "load {:?} is already committed", name.key);
-    Ok(loader.abort().await?)
+    loader.abort().await?;
+    print_outcome(arguments.format, &Empty {}, "Discarded the load.")
 }

@@ -17,6 +17,7 @@ mod load_parts;
 mod node;
 mod query;
 mod reference;
+mod running_queries;
 mod security;
 mod status;
 
@@ -76,6 +77,9 @@ enum Command {
     Consume(consume::ConsumeArguments),
     /// Run a JSON query
     Query(query::QueryArguments),
+    /// List or cancel the running queries of the nodes in --url
+    #[command(subcommand)]
+    Queries(running_queries::QueriesCommand),
     /// Run a JSON query on plain files with the single-machine reference engine
     Reference(reference::ReferenceArguments),
     /// Write one snapshot of a dataset as Parquet
@@ -97,7 +101,7 @@ enum Command {
     /// Create a cluster secret, or print its certificate
     #[command(subcommand)]
     Secret(security::SecretCommand),
-    /// Create a bearer token for clients
+    /// Create or revoke the bearer tokens of clients
     #[command(subcommand)]
     Token(security::TokenCommand),
     /// Print a shell completion script
@@ -150,6 +154,7 @@ impl CommandLine {
             #[cfg(feature = "kafka")]
             Command::Consume(arguments) => arguments.run(client).await,
             Command::Query(arguments) => arguments.run(client).await,
+            Command::Queries(command) => command.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
             Command::Export(arguments) => arguments.run_export(client).await,
             Command::Backup(arguments) => arguments.run_backup(client).await,
@@ -160,7 +165,7 @@ impl CommandLine {
             Command::Bench(arguments) => arguments.run(client).await,
             Command::BenchVerify(arguments) => arguments.run(client).await,
             Command::Secret(command) => command.run(),
-            Command::Token(command) => command.run(),
+            Command::Token(command) => command.run(client).await,
             Command::Completions { shell } => print_completions(shell),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -9,6 +10,7 @@ use clap::Args;
 use userseq_s3::S3Url;
 use userseq_server::{NodeConfig, run_node};
 
+use crate::connection::parse_duration;
 use crate::directory_lock::lock_directory;
 use crate::logging::{LogFormat, start_logging};
 use crate::memory_limit::trim_heap_in_background;
@@ -44,6 +46,12 @@ pub struct NodeArguments {
     /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
+    /// How long a snapshot stays readable after a newer one is published. Use one value on all nodes [default: 75s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    snapshot_retention: Option<Duration>,
+    /// The mean time between two flushes, which truncate the log and delete replaced files [default: 45s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_interval)]
+    flush_interval: Option<Duration>,
     /// The cluster's secret, from `userseq secret create`. It turns on TLS and tokens
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -62,6 +70,12 @@ fn parse_memory_limit(text: &str) -> Result<u64> {
     Ok(size.as_u64())
 }
 
+fn parse_interval(text: &str) -> Result<Duration> {
+    let duration = parse_duration(text)?;
+    ensure!((Duration::from_secs(1)..=Duration::from_mins(10)).contains(&duration), "expected 1s to 10m");
+    Ok(duration)
+}
+
 impl NodeArguments {
     pub async fn run(self) -> Result<()> {
         start_logging(self.log_format)?;
@@ -76,6 +90,8 @@ impl NodeArguments {
             thread_count: self.threads.map(usize::from),
             memory_limit: self.memory_limit,
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
+            snapshot_retention: self.snapshot_retention,
+            flush_interval: self.flush_interval,
             secret_file: self.secret_file,
             allowed_locations: self.allowed_locations,
         };

@@ -1,13 +1,16 @@
-//! `userseq secret` and `userseq token`. Neither contacts a cluster.
+//! `userseq secret` and `userseq token`.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
+use userseq_client::wire::Empty;
 use userseq_model::parse_duration;
-use userseq_server::security::{Claims, ClusterSecret, Role};
+use userseq_server::security::{Claims, ClusterSecret, Role, validate_token_name};
 
-use crate::output::print_text;
+use crate::connection::ClientArguments;
+use crate::output::{OutputFormat, print_json, print_outcome, print_text};
+use crate::render::escape_text;
 
 #[derive(Subcommand)]
 pub enum SecretCommand {
@@ -34,12 +37,12 @@ impl SecretCommand {
 
 #[derive(Subcommand)]
 pub enum TokenCommand {
-    /// Print a token for USERSEQ_TOKEN
+    /// Print a token for USERSEQ_TOKEN. It needs no cluster
     Create {
         /// The cluster's secret
         #[arg(long, value_name = "FILE")]
         secret_file: PathBuf,
-        /// Who uses the token, as the audit log will name them
+        /// Who uses the token, as the audit log and `token revoke` name it. Give each token its own name
         #[arg(long)]
         name: String,
         /// What the token allows
@@ -52,13 +55,35 @@ pub enum TokenCommand {
         #[arg(long = "expires-in", value_name = "DURATION", value_parser = parse_duration)]
         lifetime_micros: Option<i64>,
     },
+    /// Make every node refuse the tokens that have a name, permanently
+    Revoke {
+        /// The --name of the token
+        name: String,
+    },
+    /// Print the names of the revoked tokens
+    ListRevoked,
 }
 
 impl TokenCommand {
-    pub fn run(self) -> Result<()> {
-        let Self::Create { secret_file, name, role, datasets, lifetime_micros } = self;
-        let expires_at = lifetime_micros.map(|micros| jiff::Timestamp::now().as_microsecond() + micros);
-        let claims = Claims { name, role, datasets, expires_at };
-        print_text(ClusterSecret::read_file(&secret_file)?.issue_token(&claims) + "\n")
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        match self {
+            Self::Create { secret_file, name, role, datasets, lifetime_micros } => {
+                validate_token_name(&name)?;
+                let expires_at = lifetime_micros.map(|micros| jiff::Timestamp::now().as_microsecond() + micros);
+                let claims = Claims { name, role, datasets, expires_at };
+                print_text(ClusterSecret::read_file(&secret_file)?.issue_token(&claims) + "\n")
+            }
+            Self::Revoke { name } => {
+                arguments.create_writer()?.revoke_token(&name).await?;
+                print_outcome(arguments.format, &Empty {}, &format!("Revoked every token named {name:?}."))
+            }
+            Self::ListRevoked => {
+                let list = arguments.create_reader()?.list_revocations().await?;
+                match arguments.format {
+                    OutputFormat::Json => print_json(&list),
+                    OutputFormat::Table => list.names.iter().try_for_each(|name| print_text(escape_text(name) + "\n")),
+                }
+            }
+        }
     }
 }

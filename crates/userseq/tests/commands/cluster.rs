@@ -1,30 +1,13 @@
 //! The commands that run node processes.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 use userseq_testkit::cluster::{find_free_ports, wait_until};
 
 use crate::shell::{Background, Shell, assert_contains, format_purchases};
-
-impl Background {
-    /// Starts a command that runs nodes, and waits for the line that names its URLs. Later commands of `shell` use them.
-    fn start(shell: &mut Shell, arguments: &str) -> Self {
-        let mut launcher = Self(shell.spawn(arguments));
-        let mut lines = BufReader::new(launcher.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        shell.url = lines.find_map(|line| Some(line.split_once("USERSEQ_URL=")?.1.to_owned()));
-        assert!(shell.url.is_some(), "{:?}", launcher.0.stderr.take().map(std::io::read_to_string));
-        launcher
-    }
-
-    fn stop(mut self, signal: Signal) -> Option<i32> {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
-        self.0.wait().unwrap().code()
-    }
-}
 
 fn is_any_node_listening(shell: &Shell) -> bool {
     shell.url.as_ref().unwrap().split(',').any(|url| TcpStream::connect(url.trim_start_matches("http://")).is_ok())

@@ -152,3 +152,23 @@ fn an_offset_that_the_topic_lacks_is_an_error() {
     assert_contains(&shell.run_failing(&recreated_broker.format_command("--until-end")), &["--source"]);
     assert_eq!(shell.run_json(&recreated_broker.format_command("--until-end --source second"))["event_count"], 3);
 }
+
+#[test]
+fn a_restored_dataset_resumes_at_the_offsets_of_its_snapshot() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let consume = broker.format_command("--until-end");
+    broker.produce_events(0..30);
+    shell.run(&consume);
+    let snapshot = shell.run_json("erase ads 7 --yes")["sequence"].take();
+    broker.produce_events(30..40);
+    shell.run(&consume);
+    shell.run(&format!("backup ads backup --snapshot {snapshot}"));
+
+    shell.run("erase ads --before 2026-12-01T00:00:00Z --yes");
+    assert_contains(&shell.run_failing("restore ads backup"), &["offset 14 of partition 0", "new dataset"]);
+    shell.run("dataset drop ads --yes");
+    assert_eq!(shell.run_json("restore ads backup")["event_count"], 30);
+    // Reading from the start would bring user 7 back, and reading from the newest offsets would lose ten events.
+    assert_eq!(shell.run_json(&consume)["event_count"], 10);
+    assert_eq!(shell.count_events("ads"), 40);
+}

@@ -48,11 +48,11 @@ fn nothing_is_deleted_without_confirmation_or_beyond_the_request() {
     assert_eq!(shell.run_json("dataset list")["datasets"], json!([]));
 }
 
-/// Takes the snapshot retention and a flush interval: about two minutes, nearly all of it idle.
 #[test]
 fn erased_user_leaves_every_file_of_every_node() {
-    let shell = Shell::start_cluster(3);
-    let directory = shell.cluster.as_ref().unwrap().directory();
+    let mut shell = Shell::create_offline();
+    let _cluster = shell.start_cluster_with(3, "-- --snapshot-retention 10s --flush-interval 2s");
+    let directory = &shell.get_path("data");
     shell.write_file("events.csv", EVENTS);
     for command in ["load ads", "ingest ads", "load dropped"] {
         shell.run(&format!("{command} events.csv"));
@@ -60,7 +60,8 @@ fn erased_user_leaves_every_file_of_every_node() {
     assert!(!search_files(directory).is_empty());
     shell.run("erase ads secret-user --yes");
     let sequence = shell.run_json("dataset drop dropped --yes")["sequence"].take();
-    assert_eq!(shell.run_json(&format!("purge-status {sequence}"))["is_complete"], false);
+    let is_complete = shell.run_json(&format!("purge-status {sequence}"))["is_complete"] == true;
+    assert!(!is_complete || search_files(directory).is_empty(), "the purge was reported before it was complete");
     assert_eq!(shell.run_json(&format!("purge-status {sequence} --wait"))["is_complete"], true);
     assert_eq!(search_files(directory), Vec::<PathBuf>::new());
     assert_eq!(shell.count_events("ads"), 4);

@@ -11,4 +11,5 @@ mod load;
 mod objects;
 mod offline;
 mod operations;
+mod security;
 mod shell;

@@ -139,3 +139,19 @@ fn a_rolling_restart_under_load_fails_no_query() {
     let rows = shell.query_rows("ads", json!({"type": "count", "min_snapshot": sequence}));
     assert_eq!(rows[0]["events"], batch_count.into_inner());
 }
+
+#[test]
+fn a_query_on_any_node_can_be_listed_and_cancelled() {
+    let mut shell = Shell::start_cluster(3);
+    shell.run("dataset put ads");
+    shell.write_file("blocked.json", json!({"type": "count", "min_snapshot": 1_000_000, "timeout": "1h"}).to_string());
+    let last_url = &shell.cluster.as_ref().unwrap().nodes[2].url;
+    let query = shell.spawn(&format!("query ads blocked.json --url {last_url}"));
+    wait_until("the query is listed", || Ok(shell.run("queries list").contains("loopback"))).unwrap();
+
+    shell.cluster.as_mut().unwrap().kill_node(0).unwrap();
+    let id = shell.run_json("queries list")["queries"][0]["id"].as_str().unwrap().to_owned();
+    shell.run(&format!("queries cancel {id}"));
+    assert_contains(&String::from_utf8_lossy(&query.wait_with_output().unwrap().stderr), &[&id, "cancelled"]);
+    assert_eq!(shell.run_json("queries list")["queries"], json!([]));
+}

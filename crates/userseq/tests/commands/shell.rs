@@ -1,10 +1,11 @@
 //! A temporary working directory from which to run commands, with or without a cluster.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use userseq_testkit::cluster::{LocalCluster, reserve_ports, wait_until};
@@ -13,6 +14,22 @@ const BINARY: &str = env!("CARGO_BIN_EXE_userseq");
 
 /// A process that is killed when the test ends or fails.
 pub struct Background(pub Child);
+
+impl Background {
+    /// Starts a command that runs nodes, and waits for the line that names its URLs. Later commands of `shell` use them.
+    pub fn start(shell: &mut Shell, arguments: &str) -> Self {
+        let mut launcher = Self(shell.spawn(arguments));
+        let mut lines = BufReader::new(launcher.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        shell.url = lines.find_map(|line| Some(line.split_once("USERSEQ_URL=")?.1.to_owned()));
+        assert!(shell.url.is_some(), "{:?}", launcher.0.stderr.take().map(std::io::read_to_string));
+        launcher
+    }
+
+    pub fn stop(mut self, signal: Signal) -> Option<i32> {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap().code()
+    }
+}
 
 impl Drop for Background {
     fn drop(&mut self) {
@@ -25,6 +42,8 @@ pub struct Shell {
     pub variables: Vec<(&'static str, String)>,
     directory: TempDir,
     port_reservations: Vec<std::net::UdpSocket>,
+    /// The ports of `start_cluster_with` start here, also when it reopens the cluster.
+    first_port: Option<u16>,
     pub url: Option<String>,
     pub cluster: Option<LocalCluster>,
 }
@@ -35,6 +54,7 @@ impl Shell {
             variables: Vec::new(),
             port_reservations: Vec::new(),
             directory: TempDir::new().unwrap(),
+            first_port: None,
             url: None,
             cluster: None,
         }
@@ -66,6 +86,13 @@ impl Shell {
         })
         .unwrap();
         nodes
+    }
+
+    /// Runs `cluster start` with `options` in the directory `data`. Later commands use the cluster.
+    pub fn start_cluster_with(&mut self, node_count: u16, options: &str) -> Background {
+        let port = *self.first_port.get_or_insert_with(|| reserve_ports(node_count, &mut self.port_reservations));
+        let layout = format!("--nodes {node_count} --data-dir data --port {port} --threads 2");
+        Background::start(self, &format!("cluster start {layout} {options}"))
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
