@@ -8,21 +8,28 @@ mod layout;
 mod lookups;
 mod memory_budget;
 mod scatter;
+mod value_limit;
+mod warnings;
+
+use std::fs::File;
+use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use userseq_model::{Event, QueryResult, Schema, Timestamp};
 use userseq_testkit::random::{Random, create_random};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
 use userseq_testkit::{CommitKind, TestDataset};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::Layout;
 use crate::scatter::{Answer, Question, scatter_query};
+use crate::warnings::EventTypeHistory;
 
 struct StoredDataset {
     random: Random,
     layouts: Vec<Layout>,
     sequence: u64,
-    has_deletions: bool,
+    event_types: EventTypeHistory,
     /// The last answer at each snapshot that was queried.
     earlier_answers: Vec<(Question, Answer)>,
 }
@@ -32,6 +39,10 @@ impl StoredDataset {
         Self::with_min_block_rows(seed, 4)
     }
 
+    fn with_large_blocks(seed: u64) -> Result<Self> {
+        Self::with_min_block_rows(seed, 1_500)
+    }
+
     fn with_min_block_rows(seed: u64, min_block_rows: usize) -> Result<Self> {
         let [second, third] = [seed, !seed].map(|seed| Layout::create_random(seed, min_block_rows));
         let layouts = vec![Layout::create_plain()?, second?, third?];
@@ -39,7 +50,7 @@ impl StoredDataset {
             random: create_random(seed),
             layouts,
             sequence: 0,
-            has_deletions: false,
+            event_types: EventTypeHistory::default(),
             earlier_answers: Vec::new(),
         })
     }
@@ -51,10 +62,7 @@ impl StoredDataset {
             let snapshots = layout.get_snapshots(question.sequence)?;
             let answer = scatter_query(question, &snapshots, layout.user_hashes(), &mut self.random);
             let mut answer = answer.with_context(|| format!("layout {layout}"))?;
-            // Warnings are about the dataset, which a later commit may have given the event type.
-            answer.warnings.retain(|_| question.sequence == self.sequence);
-            // A type whose events are all deleted counts as known until a merge drops them.
-            answer.warnings.retain(|warning| !self.has_deletions || warning.contains("never_seen"));
+            self.event_types.check_warnings(question, &std::mem::take(&mut answer.warnings))?;
             answers.push(answer);
             let (first, last) = (&answers[0], &answers[answers.len() - 1]);
             ensure!(first == last, "the plain layout gives\n{first:?}\nbut layout {layout} gives\n{last:?}");
@@ -66,7 +74,7 @@ impl StoredDataset {
 impl TestDataset for StoredDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
         self.sequence += 2;
-        self.has_deletions |= matches!(kind, CommitKind::Deletion(_));
+        self.event_types.add_commit(self.sequence, &kind, events);
         self.layouts.iter_mut().try_for_each(|layout| layout.commit(self.sequence, schema, &kind, events))
     }
 
@@ -84,11 +92,17 @@ impl TestDataset for StoredDataset {
         let answer = self.ask_layouts(&question)?;
         let stored_count = self.layouts[0].count_events(self.sequence)?;
         ensure!(answer.event_count == stored_count, "event_count is {}, expected {stored_count}", answer.event_count);
-        let has_warning = answer.warnings.iter().any(|warning| warning.contains("never_seen"));
-        ensure!(has_warning == json.contains("never_seen"), "unexpected warnings {:?}", answer.warnings);
-        self.earlier_answers.push((question, Answer { warnings: Vec::new(), ..answer.clone() }));
+        log_answer(json, &answer)?;
+        self.earlier_answers.push((question, answer.clone()));
         Ok((answer.result, watermark))
     }
+}
+
+/// Appends a hash of `answer` to the file that `USERSEQ_ANSWER_LOG` names, for comparison with another processor's.
+fn log_answer(json: &str, answer: &Answer) -> Result<()> {
+    let Some(path) = std::env::var_os("USERSEQ_ANSWER_LOG") else { return Ok(()) };
+    let line = format!("{json} {:016x}\n", xxh3_64(&serde_json::to_vec(&answer.result)?));
+    Ok(File::options().create(true).append(true).open(path)?.write_all(line.as_bytes())?)
 }
 
 userseq_testkit::define_case_tests!(StoredDataset::new(0));
@@ -120,10 +134,26 @@ fn many_users_match_the_reference() {
 
 #[test]
 fn bots_match_the_reference() {
-    check_random_scenarios(ScenarioSize::BOTS, 10, |seed| StoredDataset::with_min_block_rows(seed, 1_500));
+    check_random_scenarios(ScenarioSize::BOTS, 10, StoredDataset::with_large_blocks);
 }
 
 #[test]
 fn crowds_match_the_reference() {
-    check_random_scenarios(ScenarioSize::CROWD, 6, |seed| StoredDataset::with_min_block_rows(seed, 1_500));
+    check_random_scenarios(ScenarioSize::CROWD, 6, StoredDataset::with_large_blocks);
+}
+
+#[test]
+fn small_ad_datasets_match_the_reference() {
+    check_random_scenarios(ScenarioSize::SMALL_ADS, 48, |seed| StoredDataset::with_min_block_rows(seed, 200));
+}
+
+#[test]
+fn ad_datasets_match_the_reference() {
+    check_random_scenarios(ScenarioSize::ADS, 16, StoredDataset::with_large_blocks);
+}
+
+#[test]
+#[ignore = "each seed takes about a minute and 3 GB"]
+fn large_ad_datasets_match_the_reference() {
+    check_random_scenarios(ScenarioSize::LARGE_ADS, 4, |seed| StoredDataset::with_min_block_rows(seed, 20_000));
 }

@@ -7,6 +7,9 @@ use userseq_model::{DeletionFilter, Event, OwnedId, Value};
 
 use super::{AWKWARD_IDS, Domain, Random, pick, pick_skewed};
 
+/// Few enough for some events to get the same id by chance.
+const EVENT_ID_COUNT: u32 = 1_000;
+
 impl Domain {
     /// Draws the erasure of one or two users, or an expiry at an early timestamp that events have.
     pub fn generate_deletion(&self, random: &mut Random) -> DeletionFilter {
@@ -45,7 +48,7 @@ impl Domain {
             user_id,
             timestamp: self.generate_timestamp(random),
             event_type: pick_skewed(random, &self.event_types[..type_count]),
-            event_id: self.generate_event_id(random),
+            event_id: self.generate_event_id(random, EVENT_ID_COUNT),
             properties: self.generate_property_values(random),
         }
     }
@@ -56,19 +59,19 @@ impl Domain {
             0..3 => event,
             3..6 => Event { properties: self.generate_property_values(random), ..event },
             6 => Event { event_type: pick(random, &self.event_types), ..event },
-            _ => Event { event_id: self.generate_event_id(random), ..event },
+            _ => Event { event_id: self.generate_event_id(random, EVENT_ID_COUNT), ..event },
         }
     }
 
-    fn generate_event_id(&self, random: &mut Random) -> OwnedId {
+    pub(super) fn generate_event_id(&self, random: &mut Random, id_count: u32) -> OwnedId {
         if random.random_bool(self.derived_id_share) {
             OwnedId::Derived(0)
         } else if !random.random_bool(self.text_id_share) {
-            OwnedId::Integer(random.random_range(0..1_000))
+            OwnedId::Integer(random.random_range(0..u64::from(id_count)))
         } else if random.random_bool(0.5) {
             OwnedId::parse(pick(random, &AWKWARD_IDS))
         } else {
-            OwnedId::parse(&format!("e{:x}", random.random_range(0..1_000)))
+            OwnedId::parse(&format!("e{:x}", random.random_range(0..id_count)))
         }
     }
 

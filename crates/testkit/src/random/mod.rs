@@ -2,7 +2,10 @@
 //!
 //! A [`Domain`] fixes a few users, types and values and a coarse grid of timestamps. Events and queries draw from the
 //! same domain, so ties, window edges, duplicates and overlapping matchers are common instead of rare.
+//! [`AdTraffic`] has the opposite qualities: large users, many values and correlated properties.
 
+mod ad_events;
+mod ad_queries;
 mod events;
 mod queries;
 
@@ -12,6 +15,9 @@ use rand_chacha::ChaCha8Rng;
 use userseq_model::{
     MICROS_PER_DAY, MICROS_PER_SECOND, OwnedId, PropertyType, Schema, Timestamp, Value, parse_timestamp,
 };
+
+pub use self::ad_events::AdTraffic;
+pub use self::ad_queries::ANALYST_SHAPE_COUNT;
 
 /// A generator whose output depends only on its seed.
 pub type Random = ChaCha8Rng;
@@ -81,6 +87,8 @@ pub struct Domain {
     event_types: Vec<String>,
     /// For each property of the schema, the values that occur; it may include null several times.
     property_values: Vec<Vec<Value>>,
+    /// Properties whose values combine to fewer groups than the `markov` model takes.
+    small_properties: [&'static str; 3],
     timezone: &'static str,
     /// The middle of the time grid.
     origin: Timestamp,
@@ -119,6 +127,7 @@ impl Domain {
             user_ids: user_ids.collect(),
             event_types,
             property_values: properties.into_iter().map(|(_, _, values)| values).collect(),
+            small_properties: ["campaign", "quantity", "is_mobile"],
             timezone,
             origin: parse_timestamp(origin).expect("the origin is valid"),
             tick: pick(random, &TICKS),

@@ -12,19 +12,17 @@ use super::{Domain, EXTREME_PROPERTY, Random, TEXTS, pick, pick_skewed};
 
 const INTERVALS: [&str; 4] = ["day", "day", "week", "month"];
 const MODELS: [&str; 7] = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
-/// Properties whose values combine to fewer groups than the `markov` model takes.
-const SMALL_PROPERTIES: [&str; 3] = ["campaign", "quantity", "is_mobile"];
 /// Parts of the errors for options that are valid alone, but not together.
 const REFUSALS: [&str; 3] = ["cannot be combined", "needs a breakdown", "order any takes at most"];
 const REGEXES: [&str; 6] = ["a", "^a.*c$", "(?i)b", "^$", "[0-9]{2}", "ick|view"];
 
 /// Returns `value` with the given probability, and otherwise null, which leaves its field out.
-fn keep_sometimes(probability: f64, value: Json, random: &mut Random) -> Json {
+pub(super) fn keep_sometimes(probability: f64, value: Json, random: &mut Random) -> Json {
     if random.random_bool(probability) { value } else { Json::Null }
 }
 
 /// Returns the fields of the objects `parts` that are not null.
-fn merge_objects<const N: usize>(parts: [Json; N]) -> Json {
+pub(super) fn merge_objects<const N: usize>(parts: [Json; N]) -> Json {
     let fields = parts.iter().filter_map(Json::as_object).flatten();
     Json::Object(
         fields.filter(|(_, value)| !value.is_null()).map(|(name, value)| (name.clone(), value.clone())).collect(),
@@ -62,7 +60,7 @@ impl Domain {
         let [from, to] = self.generate_range(random, timezone.unwrap_or("UTC"));
         let is_markov = analysis["models"].as_array().is_some_and(|models| models.contains(&json!("markov")));
         let breakdown = generate_list(random, 3, |random| {
-            if is_markov { pick(random, &SMALL_PROPERTIES) } else { self.pick_field(random).0 }.into()
+            if is_markov { pick(random, &self.small_properties) } else { self.pick_field(random).0 }.into()
         });
         let breakdown_share = if analysis["type"] == "paths" { 0.0 } else { 0.55 };
         let user_filters = generate_list(random, 2, |random| self.generate_user_filter(random));
@@ -189,7 +187,7 @@ impl Domain {
     }
 
     /// Draws `from` and `to`, both as instants or both as dates.
-    fn generate_range(&self, random: &mut Random, timezone: &str) -> [Json; 2] {
+    pub(super) fn generate_range(&self, random: &mut Random, timezone: &str) -> [Json; 2] {
         let mut bounds = [self.generate_timestamp(random), self.generate_timestamp(random) + self.tick];
         bounds.sort_unstable();
         if random.random_bool(0.75) {
@@ -204,7 +202,7 @@ impl Domain {
     }
 
     /// Draws a multiple of the tick, so that events often lie exactly on the edge of a window.
-    fn generate_micros(&self, random: &mut Random) -> i64 {
+    pub(super) fn generate_micros(&self, random: &mut Random) -> i64 {
         let max_tick_count = pick(random, &[3, self.tick_count / 4, self.tick_count]);
         random.random_range(0..=max_tick_count) * self.tick + self.generate_jitter(random)
     }
@@ -236,7 +234,7 @@ impl Domain {
         merge_objects([json!({"event": event, "where": keep_sometimes(0.3, conditions, random)})])
     }
 
-    fn generate_condition(&self, random: &mut Random) -> Json {
+    pub(super) fn generate_condition(&self, random: &mut Random) -> Json {
         let (name, property_type, values) = self.pick_field(random);
         let generate_operand = |random: &mut Random| match (pick(random, &values), property_type) {
             (value, _) if value != Value::Null && random.random_bool(0.8) => json!(value),

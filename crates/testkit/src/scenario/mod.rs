@@ -2,23 +2,26 @@
 //!
 //! `USERSEQ_SEED=N` replays one seed, and `USERSEQ_SEED_COUNT=N` runs more seeds than a test does by default.
 
+mod ad_traffic;
+mod edge_cases;
+
 use std::fmt;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use rand::Rng;
 use rayon::prelude::*;
 use serde_json::json;
-use userseq_model::{Event, Query, Schema, Timestamp, format_timestamp};
-use userseq_reference::CommitKind;
+use userseq_model::{Amount, Event, EventBatch, Query, QueryResult, Schema, Timestamp, format_timestamp};
+use userseq_reference::{Commit, CommitKind, Dataset};
 
 use crate::random::{Domain, DomainSize, EXTREME_PROPERTY, Random, create_random, pick};
 use crate::shrink::shrink_scenario;
-use crate::{ReferenceDataset, TestDataset, check_result};
+use crate::{TestDataset, check_result};
 
-/// With this many conversions worth 2^63, the total reaches the limit at which attribution is refused.
-const MAX_EXTREME_CONVERSION_COUNT: usize = 1 << 15;
+/// The total value from which attribution is refused: about 3 * 10^23 of the stored units of its property.
+const MAX_TOTAL_VALUE: i128 = 1 << 78;
 
 /// How large a [`Scenario`] is.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +34,7 @@ pub struct ScenarioSize {
     pub max_row_count: usize,
     /// The number of queries after the last commit. A few more run between commits.
     pub query_count: usize,
+    generate_scenario: fn(&mut Random, Self) -> Scenario,
 }
 
 impl ScenarioSize {
@@ -50,9 +54,24 @@ impl ScenarioSize {
     /// Enough users for many thousands of distinct paths and groups.
     pub const CROWD: Self =
         Self::new(DomainSize { user_count: 12_000, max_tick_count: 200, max_step_count: 4 }, 2, 120_000);
+    /// Ad traffic whose users have up to tens of thousands of events, with every shape of the analyst mix.
+    pub const ADS: Self = Self {
+        generate_scenario: ad_traffic::generate_scenario,
+        ..Self::new(DomainSize { user_count: 5_000, max_tick_count: 1_440, max_step_count: 8 }, 8, 90_000)
+    };
+    /// The same with up to thousands of events per user.
+    pub const SMALL_ADS: Self = Self { max_row_count: 9_000, ..Self::ADS };
+    /// The same with up to a million events per user, and several units of work per scan.
+    pub const LARGE_ADS: Self = Self { max_row_count: 1_800_000, ..Self::ADS };
 
     const fn new(domain: DomainSize, max_commit_count: usize, max_row_count: usize) -> Self {
-        Self { domain, max_commit_count, max_row_count, query_count: 12 }
+        Self {
+            domain,
+            max_commit_count,
+            max_row_count,
+            query_count: 12,
+            generate_scenario: edge_cases::generate_scenario,
+        }
     }
 }
 
@@ -79,75 +98,76 @@ pub struct Scenario {
 impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn generate(seed: u64, size: ScenarioSize) -> Self {
-        let random = &mut create_random(seed);
-        let domain = Domain::generate(random, size.domain);
-        let generate_query = |random: &mut Random| {
-            let mut query = domain.generate_query(random);
-            if query["type"] == "attribution"
-                && size.max_row_count < MAX_EXTREME_CONVERSION_COUNT
-                && random.random_bool(0.1)
-            {
-                // Values of both signs would cancel, which the reference's floats cannot follow.
-                query["value"] = EXTREME_PROPERTY.into();
-                query["conversion"]["where"] =
-                    json!([{"property": EXTREME_PROPERTY, "op": pick(random, &["lt", "ge"]), "value": 0}]);
-            }
-            Operation::Query(query, domain.generate_timestamp(random))
-        };
-        let commit_count = random.random_range(1..=size.max_commit_count);
-        let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
-        let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());
-        for commit_index in 0..commit_count {
-            let max_row_count = size.max_row_count / commit_count / pick(random, &[1, 1, 1, 20]);
-            let row_count = random.random_range(0..=max_row_count.max(1));
-            let mut rows = domain.generate_rows(random, row_count, &earlier_events);
-            if commit_index < commit_count / 2 {
-                for property in domain.schema.properties.iter().skip(early_property_count) {
-                    rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
-                }
-            }
-            earlier_events.extend(rows.iter().cloned());
-            operations
-                .push(Operation::Commit(pick(random, &[CommitKind::Live, CommitKind::Live, CommitKind::Bulk]), rows));
-            match random.random_range(0..6) {
-                0 => operations.push(Operation::Compact),
-                1 => operations.push(generate_query(random)),
-                2 => operations
-                    .push(Operation::Commit(CommitKind::Deletion(domain.generate_deletion(random)), Vec::new())),
-                _ => {}
-            }
-        }
-        operations.extend((0..size.query_count).map(|_| generate_query(random)));
-        Self { schema: domain.schema.clone(), operations }
+        (size.generate_scenario)(&mut create_random(seed), size)
     }
 
     /// Runs the operations on `dataset` and compares every answer with the reference.
     pub fn check(&self, dataset: &mut dyn TestDataset) -> Result<()> {
-        let mut reference = ReferenceDataset::default();
+        let commits = self.list_commits();
+        let reference = Dataset::replay(&self.schema, &commits);
         let mut schema = Schema { properties: Vec::new(), ..self.schema.clone() };
-        for operation in &self.operations {
+        for (sequence, operation) in (0..).zip(&self.operations) {
             while schema.properties.len() < self.schema.properties.len() && !operation.fits_schema(&schema) {
                 schema.properties.push(self.schema.properties[schema.properties.len()].clone());
             }
             match operation {
                 Operation::Commit(kind, events) => {
-                    reference.commit(&schema, kind.clone(), events)?;
                     dataset.commit(&schema, kind.clone(), events).context("commit failed")?;
                 }
                 Operation::Compact => dataset.compact(&schema).context("compaction failed")?,
                 Operation::Query(json, watermark) => {
                     let json = json.to_string();
-                    let mut check_query = || {
-                        let (actual, watermark) = dataset.run_query(&schema, &json, *watermark)?;
-                        let (expected, _) = reference.run_query(&schema, &json, watermark)?;
-                        check_result(&Query::parse(&json, &schema)?, &expected, &actual)
-                    };
-                    check_query().with_context(|| format!("query {json}"))?;
+                    check_query(dataset, &reference, sequence, &schema, &json, *watermark)
+                        .with_context(|| format!("query {json}"))?;
                 }
             }
         }
         Ok(())
     }
+
+    /// Returns the commits, each with the index of its operation as its sequence.
+    fn list_commits(&self) -> Vec<Commit> {
+        let commits = (0..).zip(&self.operations).filter_map(|(sequence, operation)| {
+            let Operation::Commit(kind, events) = operation else { return None };
+            Some(Commit { sequence, kind: kind.clone(), batches: vec![EventBatch::from_events(&self.schema, events)] })
+        });
+        commits.collect()
+    }
+}
+
+/// Draws a query with any options, and its watermark.
+fn generate_query(random: &mut Random, domain: &Domain) -> Operation {
+    let mut query = domain.generate_query(random);
+    if query["type"] == "attribution" && random.random_bool(0.1) {
+        // Values of both signs would cancel, which the reference's floats cannot follow.
+        query["value"] = EXTREME_PROPERTY.into();
+        query["conversion"]["where"] =
+            json!([{"property": EXTREME_PROPERTY, "op": pick(random, &["lt", "ge"]), "value": 0}]);
+    }
+    Operation::Query(query, domain.generate_timestamp(random))
+}
+
+/// Checks that `dataset` answers as `reference` does at `snapshot`, or refuses exactly if the total value exceeds the limit.
+fn check_query(
+    dataset: &mut dyn TestDataset,
+    reference: &Dataset,
+    snapshot: u64,
+    schema: &Schema,
+    json: &str,
+    watermark: Timestamp,
+) -> Result<()> {
+    let outcome = dataset.run_query(schema, json, watermark);
+    let watermark = outcome.as_ref().map_or(watermark, |(_, watermark)| *watermark);
+    let query = Query::parse(json, schema)?;
+    let expected = reference.run_query(&query, snapshot, watermark)?;
+    if let QueryResult::Attribution { total, .. } = &expected
+        && total.value.0.abs() >= Amount::from_integer(MAX_TOTAL_VALUE).0
+    {
+        let is_refused = outcome.as_ref().is_err_and(|error| format!("{error:#}").contains("value: the sum of"));
+        ensure!(is_refused, "expected a refusal of the total value {}, found {outcome:?}", total.value);
+        return Ok(());
+    }
+    check_result(&query, &expected, &outcome?.0)
 }
 
 impl Operation {

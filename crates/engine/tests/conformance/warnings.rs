@@ -1,0 +1,54 @@
+//! Decides which warnings about unknown event types an answer must have, and which it must not.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use userseq_model::{Event, Query};
+use userseq_testkit::CommitKind;
+
+use crate::scatter::Question;
+
+/// The event types of each snapshot of a dataset.
+#[derive(Default)]
+pub struct EventTypeHistory {
+    /// The events that no deletion has removed, without their properties.
+    events: Vec<Event>,
+    types_by_sequence: BTreeMap<u64, BTreeSet<String>>,
+}
+
+impl EventTypeHistory {
+    pub fn add_commit(&mut self, sequence: u64, kind: &CommitKind, events: &[Event]) {
+        if let CommitKind::Deletion(filter) = kind {
+            self.events.retain(|event| !filter.matches(event));
+        }
+        self.events.extend(events.iter().map(|event| Event {
+            user_id: event.user_id.clone(),
+            timestamp: event.timestamp,
+            event_type: event.event_type.clone(),
+            event_id: event.event_id.clone(),
+            properties: BTreeMap::new(),
+        }));
+        let mut names = BTreeSet::new();
+        names.extend(self.events.iter().map(|event| &event.event_type));
+        self.types_by_sequence.insert(sequence, names.into_iter().cloned().collect());
+    }
+
+    /// A type that no commit has must get a warning, and one that the snapshot has must not. A type that only deleted
+    /// events or later commits have may get one, depending on the merges so far.
+    pub fn check_warnings(&self, question: &Question, warnings: &[String]) -> Result<()> {
+        let query = Query::parse(&question.json, &question.schema)?;
+        let names: BTreeSet<&String> =
+            query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten()).collect();
+        let mut expected = Vec::new();
+        for name in names {
+            let warning = format!("the dataset has no events of type {name:?}");
+            let is_committed = self.types_by_sequence.values().any(|types| types.contains(name));
+            let is_visible = self.types_by_sequence.get(&question.sequence).is_some_and(|types| types.contains(name));
+            if !is_committed || !is_visible && warnings.contains(&warning) {
+                expected.push(warning);
+            }
+        }
+        ensure!(warnings == expected, "warnings are {warnings:?}, expected {expected:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! Scenarios over a small [`Domain`], with every kind of commit in random order.
+
+use rand::Rng;
+use userseq_reference::CommitKind;
+
+use super::{Operation, Scenario, ScenarioSize, generate_query};
+use crate::random::{Domain, Random, pick};
+
+pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scenario {
+    let domain = Domain::generate(random, size.domain);
+    let commit_count = random.random_range(1..=size.max_commit_count);
+    let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
+    let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());
+    for commit_index in 0..commit_count {
+        let max_row_count = size.max_row_count / commit_count / pick(random, &[1, 1, 1, 20]);
+        let row_count = random.random_range(0..=max_row_count.max(1));
+        let mut rows = domain.generate_rows(random, row_count, &earlier_events);
+        if commit_index < commit_count / 2 {
+            for property in domain.schema.properties.iter().skip(early_property_count) {
+                rows.iter_mut().for_each(|row| drop(row.properties.remove(&property.name)));
+            }
+        }
+        earlier_events.extend(rows.iter().cloned());
+        operations.push(Operation::Commit(pick(random, &[CommitKind::Live, CommitKind::Live, CommitKind::Bulk]), rows));
+        match random.random_range(0..6) {
+            0 => operations.push(Operation::Compact),
+            1 => operations.push(generate_query(random, &domain)),
+            2 => operations.push(Operation::Commit(CommitKind::Deletion(domain.generate_deletion(random)), Vec::new())),
+            _ => {}
+        }
+    }
+    operations.extend((0..size.query_count).map(|_| generate_query(random, &domain)));
+    Scenario { schema: domain.schema.clone(), operations }
+}
