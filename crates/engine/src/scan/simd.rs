@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, i64x8, mask32x16, mask64x8, u8x64, u32x16, u64x8};
+use fearless_simd::{Level, dispatch, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u32x16, u64x8};
 use userseq_storage::PackedColumn;
 
 /// Kernels write whole vectors, so an output needs this many elements beyond the rows asked for.
@@ -19,11 +19,19 @@ pub(crate) const MAX_EQUAL_PERIODS: usize = 128;
 pub(crate) const ROUNDING_OFFSET: f64 = (3u64 << 51) as f64;
 const STREAM_PREFETCH_BYTES: usize = 2048;
 const CACHE_LINE_BYTES: usize = 64;
+/// Every instruction set can permute the bytes within a block of this size.
+const BLOCK_BYTES: usize = 16;
 
 /// Runs `kernel` compiled for the best instruction set, so that its plain loops are vectorised.
 #[inline(always)]
 pub(crate) fn vectorize<T>(kernel: impl FnOnce() -> T) -> T {
     dispatch!(Level::new(), _ => kernel())
+}
+
+/// Returns whether one instruction permutes or compresses 64 bytes. Otherwise that is cheap only for parts of them.
+#[inline(always)]
+fn has_wide_vectors<S: Simd>(_: S) -> bool {
+    size_of::<S::u8s>() == 64
 }
 
 /// Defines a reader of consecutive vectors of values.
@@ -38,8 +46,10 @@ macro_rules! define_unpacker {
             bytes: &'a [u8],
             stride: usize,
             mask: $vector<S>,
-            scale: $vector<S>,
+            scale: Option<$vector<S>>,
             base: $vector<S>,
+            /// Without wide vectors: the offset in `bytes` from which each block of the vector is loaded.
+            block_offsets: [usize; 4],
             byte_indexes: u8x64<S>,
             shifts: $vector<S>,
         }
@@ -47,21 +57,28 @@ macro_rules! define_unpacker {
         impl<'a, S: Simd> $name<'a, S> {
             #[inline(always)]
             fn new(simd: S, column: &'a PackedColumn<'a>, row: usize) -> Self {
-                let lanes = $vector::from_fn(simd, |lane| lane as $lane);
-                let bit_offsets = lanes * column.width() as $lane + (row * column.width() as usize % 8) as $lane;
-                let byte_ones = <$lane>::MAX / 0xff;
-                let byte_steps = <$lane>::from_le_bytes(std::array::from_fn(|index| index as u8));
-                let byte_indexes = ((bit_offsets >> 3) * byte_ones + byte_steps).bitcast();
-                let width = column.width() as usize;
+                const BLOCK_LANES: usize = $lane_count / 4;
+                let (width, lanes) = (column.width() as usize, $vector::from_fn(simd, |lane| lane as $lane));
+                let first_bit = row * width % 8;
+                let bit_offsets = lanes * width as $lane + first_bit as $lane;
+                let mut byte_offsets = bit_offsets >> 3;
+                if !has_wide_vectors(simd) {
+                    byte_offsets -= ((lanes & !(BLOCK_LANES as $lane - 1)) * width as $lane + first_bit as $lane) >> 3;
+                }
+                let lane_starts =
+                    u8x64::from_fn(simd, |index| (index % BLOCK_BYTES - index % size_of::<$lane>()) as u8);
+                let byte_steps = u8x64::from_fn(simd, |index| (index % size_of::<$lane>()) as u8);
                 Self {
                     column,
                     row,
                     bytes: if column.width() > $max_width { &[] } else { &column.bytes()[row * width / 8..] },
                     stride: width * $lane_count / 8,
                     mask: $vector::splat(simd, (1 as $lane).wrapping_shl(column.width()) - 1),
-                    scale: $vector::splat(simd, column.scale() as $lane),
+                    scale: (column.scale() != 1).then_some($vector::splat(simd, column.scale() as $lane)),
                     base: $vector::splat(simd, column.base() as $lane),
-                    byte_indexes,
+                    block_offsets: std::array::from_fn(|block| (block * BLOCK_LANES * width + first_bit) / 8),
+                    byte_indexes: byte_offsets.bitcast::<u8x64<S>>().swizzle_dyn_within_blocks(lane_starts)
+                        + byte_steps,
                     shifts: bit_offsets & 7,
                 }
             }
@@ -73,11 +90,24 @@ macro_rules! define_unpacker {
                 self.row += $lane_count;
                 let Some(bytes) = self.bytes.first_chunk::<64>() else {
                     std::hint::cold_path();
-                    return $vector::from_fn(simd, |lane| self.column.get(row + lane) as $lane);
+                    return $vector::load_array(simd, Self::read_singly(self.column, row));
                 };
                 self.bytes = &self.bytes[self.stride.min(64)..];
-                let words: $vector<S> = u8x64::from_slice(simd, bytes).swizzle_dyn(self.byte_indexes).bitcast();
-                ((words >> self.shifts) & self.mask) * self.scale + self.base
+                let words = if has_wide_vectors(simd) {
+                    u8x64::from_slice(simd, bytes).swizzle_dyn(self.byte_indexes)
+                } else {
+                    load_blocks(simd, bytes, self.block_offsets).swizzle_dyn_within_blocks(self.byte_indexes)
+                };
+                let raw_values = (words.bitcast::<$vector<S>>() >> self.shifts) & self.mask;
+                match self.scale {
+                    Some(scale) => raw_values * scale + self.base,
+                    None => raw_values + self.base,
+                }
+            }
+
+            #[inline(always)]
+            fn read_singly(column: &PackedColumn, row: usize) -> [$lane; $lane_count] {
+                std::array::from_fn(|lane| column.get(row + lane) as $lane)
             }
 
             /// Like [`Self::read_next`], for a pass that will go on to the following rows or the next user's.
@@ -90,12 +120,20 @@ macro_rules! define_unpacker {
     };
 }
 
+/// Concatenates the blocks of `bytes` at `offsets`, the first of which is 0.
+#[inline(always)]
+fn load_blocks<S: Simd>(simd: S, bytes: &[u8; 64], offsets: [usize; 4]) -> u8x64<S> {
+    let get_block = |offset: usize| &bytes[offset.min(64 - BLOCK_BYTES)..][..BLOCK_BYTES];
+    let low = u8x16::from_slice(simd, get_block(0)).combine(u8x16::from_slice(simd, get_block(offsets[1])));
+    low.combine(u8x16::from_slice(simd, get_block(offsets[2])).combine(u8x16::from_slice(simd, get_block(offsets[3]))))
+}
+
 define_unpacker!(NarrowUnpacker, u32x16, u32, 16, MAX_NARROW_WIDTH);
 define_unpacker!(WideUnpacker, u64x8, u64, 8, MAX_WIDE_WIDTH);
 
 /// Defines a kernel that decodes `rows`, or those whose bit in `mask` is set, and returns how many it wrote.
 macro_rules! define_unpack {
-    ($name:ident, $unpacker:ident, $lane:ty, $vector:ident, $mask:ident, $lane_count:literal) => {
+    ($name:ident, $unpacker:ident, $lane:ty, $vector:ident, $mask:ident, $half_mask:ident, $lane_count:literal) => {
         pub(crate) fn $name(
             column: &PackedColumn,
             rows: Range<usize>,
@@ -114,7 +152,15 @@ macro_rules! define_unpack {
                 for offset in (0..rows.len()).step_by($lane_count) {
                     let bits = (mask[offset / 64] >> (offset % 64)) & ((1 << $lane_count) - 1);
                     let values = unpacker.stream_next().bitcast::<$vector<_>>();
-                    values.compress($mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..$lane_count]);
+                    if has_wide_vectors(simd) {
+                        values.compress($mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..$lane_count]);
+                    } else {
+                        const HALF: usize = $lane_count / 2;
+                        let ((low, high), low_count) = (values.split(), (bits % (1 << HALF)).count_ones() as usize);
+                        low.compress($half_mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..HALF]);
+                        let high = high.compress($half_mask::from_bitmask(simd, bits >> HALF));
+                        high.store_slice(&mut output[count + low_count..][..HALF]);
+                    }
                     count += bits.count_ones() as usize;
                 }
                 count
@@ -123,8 +169,8 @@ macro_rules! define_unpack {
     };
 }
 
-define_unpack!(unpack_codes, NarrowUnpacker, u32, u32x16, mask32x16, 16);
-define_unpack!(unpack_numbers, WideUnpacker, i64, i64x8, mask64x8, 8);
+define_unpack!(unpack_codes, NarrowUnpacker, u32, u32x16, mask32x16, mask32x8, 16);
+define_unpack!(unpack_numbers, WideUnpacker, i64, i64x8, mask64x8, mask64x4, 8);
 
 /// Sets `masks`, one bit per row, from `match_vector`, which returns the bits of the next `LANE_COUNT` rows.
 #[inline(always)]
