@@ -9,7 +9,7 @@ use userseq_storage::Snapshot;
 use crate::analyses::attribution::AttributionScanner;
 use crate::analyses::count::CountScanner;
 use crate::analyses::frequency::FrequencyScanner;
-use crate::analyses::funnel::{ChainScanner, SweepScanner};
+use crate::analyses::funnel::{BatchFunnelScanner, ChainScanner, SweepScanner};
 use crate::analyses::paths::{PathCache, PathPartial, PathScanner};
 use crate::analyses::retention::RetentionScanner;
 use crate::analyses::{attribution, count, frequency, funnel, paths, retention};
@@ -18,7 +18,7 @@ use crate::lookups::sample::{keep_selected_groups, sample_users};
 use crate::lookups::{self, heaviest, timeline};
 use crate::pool::Pool;
 use crate::request::list_event_types;
-use crate::scan::{GroupSums, Plan, Scanner, scan_users};
+use crate::scan::{BatchScanner, GroupSums, Plan, scan_users};
 use crate::{Partial, ScanControl, ScanError, ScanRequest};
 
 /// The scan threads and caches of one node.
@@ -73,6 +73,9 @@ impl Engine {
             Analysis::Timeline(analysis) => timeline::read_page(&scan, analysis, query.limit)?,
             Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
             Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis, control))?,
+            Analysis::Funnel(analysis) if let Some(scanner) = BatchFunnelScanner::new(&plan, analysis) => {
+                scan.scan_groups(scanner)?
+            }
             Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {
                 scan.scan_groups(ChainScanner::new(&plan, analysis))?
             }
@@ -109,7 +112,7 @@ pub(crate) struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    fn scan_groups(&self, scanner: impl Scanner<Output = GroupSums>) -> Result<Partial, ScanError> {
+    fn scan_groups(&self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<Partial, ScanError> {
         match &self.request.query().sample {
             Some(sample) => sample_users(self, sample, scanner, keep_selected_groups),
             None => Ok(scan_users(self.pool, self.plan, self.control, scanner)?.into_partial(self.plan)),

@@ -7,11 +7,13 @@ use userseq_model::query::{Retention, RetentionMode, UNBOUNDED_RANGE};
 use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Query, QueryResult, RetentionRow, Timestamp};
 
 use super::{accumulate_from_end, grow_to};
+use crate::ScanError;
 use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
 use crate::scan::{
-    ChunkBuffer, EventRef, GroupSums, Grouper, Piece, Plan, Reads, Scanner, Selection, Series, User, simd,
+    Batch, BatchScanner, ChunkBuffer, EventRef, GroupSums, Grouper, MemoryCheck, PREFETCH_DISTANCE, Piece, Plan, Reads,
+    Selection, Series, simd,
 };
 
 const START: usize = 0;
@@ -124,27 +126,31 @@ fn find_returns(
     occupied
 }
 
-impl Scanner for RetentionScanner {
+impl BatchScanner for RetentionScanner {
     type Output = GroupSums;
 
-    fn prefetch(&self, user: User) {
-        let starts = user.get_series(START);
-        if !starts.has_no_rows() {
-            starts.prefetch_search(self.plan.range.start);
-            if self.mode == RetentionMode::On {
-                user.get_series(RETURN).prefetch_timestamps(&(self.plan.range.start..UNBOUNDED_RANGE.end));
+    fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+        let probes = batch.find_first_times(START, &self.plan.range);
+        if self.mode == RetentionMode::On {
+            batch.selections[RETURN].skip_before(&probes);
+        }
+        let (starts, mut pieces) = (batch.selections[START].list_found_events(&probes), Vec::new());
+        let cursors = &batch.selections[RETURN];
+        for (index, (probe, start)) in probes.iter().zip(&starts).enumerate() {
+            let offset = self.grouper.get_group(start) * (self.period_count + 1);
+            grow_to(&mut self.counters, offset + self.period_count + 1)[offset] += 1;
+            let returns = cursors.build_series(probe.user, &mut pieces);
+            match self.mode {
+                RetentionMode::On => {
+                    if let Some(later) = probes.get(index + PREFETCH_DISTANCE) {
+                        cursors.iter_user(later.user).take(1).for_each(|cursor| cursor.prefetch_timestamps());
+                    }
+                    self.count_every_return(returns, start, offset + 1);
+                }
+                RetentionMode::OnOrAfter => self.count_last_return(returns, start, offset + 1),
             }
         }
-    }
-
-    fn scan_user(&mut self, user: User) {
-        let Some(start) = user.get_series(START).find_first(self.plan.range.clone()) else { return };
-        let offset = self.grouper.get_group(&start) * (self.period_count + 1);
-        grow_to(&mut self.counters, offset + self.period_count + 1)[offset] += 1;
-        match self.mode {
-            RetentionMode::On => self.count_every_return(user.get_series(RETURN), &start, offset + 1),
-            RetentionMode::OnOrAfter => self.count_last_return(user.get_series(RETURN), &start, offset + 1),
-        }
+        Ok(())
     }
 
     fn memory_bytes(&self) -> usize {

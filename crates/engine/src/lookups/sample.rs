@@ -14,11 +14,11 @@ use userseq_model::query::Sample;
 use super::LookupPartial;
 use super::ranking::UserRanking;
 use crate::engine::Scan;
-use crate::scan::{GroupSums, IdentifiedUser, MEMORY_CHECK_INTERVAL, OpenUnit, Plan, Scanner, visit_units};
+use crate::scan::{Batch, BatchScanner, GroupSums, IdentifiedUser, OpenUnit, Plan, visit_units};
 use crate::{Outcome, Partial, ScanControl, ScanError, ScanRequest};
 
 /// Turns the output of a scanner into a partial aggregate that needs no further round.
-pub(crate) type IntoPartial<S> = fn(<S as Scanner>::Output, &Plan, &Sample) -> Partial;
+pub(crate) type IntoPartial<S> = fn(<S as BatchScanner>::Output, &Plan, &Sample) -> Partial;
 
 /// The [`IntoPartial`] of grouped analyses. Building the rows of the other groups would cost far more than the scan.
 pub(crate) fn keep_selected_groups(mut sums: GroupSums, plan: &Plan, sample: &Sample) -> Partial {
@@ -28,7 +28,7 @@ pub(crate) fn keep_selected_groups(mut sums: GroupSums, plan: &Plan, sample: &Sa
     sums.into_partial(plan)
 }
 
-struct Sampler<S: Scanner> {
+struct Sampler<S: BatchScanner> {
     request: ScanRequest,
     sample: Sample,
     plan: Arc<Plan>,
@@ -38,7 +38,7 @@ struct Sampler<S: Scanner> {
     ranking: Mutex<UserRanking>,
 }
 
-pub(crate) fn sample_users<S: Scanner>(
+pub(crate) fn sample_users<S: BatchScanner>(
     scan: &Scan,
     sample: &Sample,
     empty_scanner: S,
@@ -64,7 +64,7 @@ pub(crate) fn sample_users<S: Scanner>(
     Ok(Partial { lookup: LookupPartial { users, ..LookupPartial::default() }, ..Partial::default() })
 }
 
-impl<S: Scanner> Sampler<S> {
+impl<S: BatchScanner> Sampler<S> {
     fn accepts_hash(&self, hash: u64) -> bool {
         hash <= self.ranking.lock().get_max_rank()
     }
@@ -91,11 +91,10 @@ impl<S: Scanner> Sampler<S> {
     /// Returns the result for `users` alone, and the size of their scanner.
     fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<(QueryResult, usize), ScanError> {
         let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
-        for users in users.chunks(MEMORY_CHECK_INTERVAL) {
-            users.iter().for_each(|user| scanner.scan_user(user.events));
-            self.control.check_buffer(scanner.memory_bytes())?;
-        }
+        let batch = Batch::from_users(&Vec::from_iter(users.iter().map(|user| user.events)));
+        scanner.scan_batch(batch, &|bytes| self.control.check_buffer(bytes))?;
         let memory_bytes = scanner.memory_bytes();
+        self.control.check_buffer(memory_bytes)?;
         scanner.finish(&mut output);
         // No count of users, events or conversions depends on the watermark.
         match self.request.finish_analysis((self.into_partial)(output, &self.plan, &self.sample), 0)? {

@@ -1,44 +1,22 @@
 //! Runs an analysis over every user of a plan, on the scan threads.
 
 use std::cell::OnceCell;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use userseq_model::{HashRange, Id};
 
+use super::batch::UserList;
 use super::unit::{Unit, plan_units};
-use super::users::{UnitSources, UnitUsers};
-use super::{Plan, User};
+use super::user_filter::apply_user_filters;
+use super::users::UnitSources;
+use super::{Batch, BatchScanner, Plan, User};
 use crate::pool::Pool;
 use crate::{ScanControl, ScanError};
 
-/// How many users ahead of the scan [`Scanner::prefetch`] runs.
-const PREFETCH_DISTANCE: usize = 4;
-/// The number of users between two checks of the memory budget. One unit can create a million groups.
-pub(crate) const MEMORY_CHECK_INTERVAL: usize = 1024;
-
-/// The state of an analysis on one thread. Each thread starts from a clone of the same empty scanner.
-pub(crate) trait Scanner: Clone + Send + Sync + 'static {
-    /// The sum of the scanners of all threads.
-    type Output: Default;
-
-    /// Starts loading the data that [`Self::scan_user`] will soon need for `user`.
-    fn prefetch(&self, user: User);
-
-    /// Adds one user to the state.
-    fn scan_user(&mut self, user: User);
-
-    /// Returns the size of the state and of the buffers that grow with a user's events.
-    fn memory_bytes(&self) -> usize;
-
-    /// Adds the state to `output`.
-    fn finish(self, output: &mut Self::Output);
-}
-
 /// Passes every user who passes the user filters to a clone of `empty_scanner`, and returns their sum.
-pub(crate) fn scan_users<S: Scanner>(
+pub(crate) fn scan_users<S: BatchScanner>(
     pool: &Pool,
     plan: &Arc<Plan>,
     control: &ScanControl,
@@ -50,7 +28,7 @@ pub(crate) fn scan_users<S: Scanner>(
     let scan_unit = move |unit: &OpenUnit| {
         let mut scanner = shared_scanners[unit.thread_index].lock();
         let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
-        unit.feed_scanner(scanner)?;
+        scanner.scan_batch(unit.read_batch()?, &|bytes| unit.scan.charge_thread_memory(unit.thread_index, bytes))?;
         Ok(scanner.memory_bytes())
     };
     visit_units(pool, plan, control, |_| true, scan_unit)?;
@@ -114,8 +92,7 @@ impl Scan {
         self.control.check_cancelled()?;
         let error = OnceCell::new();
         let sources = UnitSources::new(&self.plan, unit, &error)?;
-        let users = sources.list_users()?;
-        let memory_bytes = visit(&OpenUnit { scan: self, plan: &self.plan, sources: &sources, users, thread_index })?;
+        let memory_bytes = visit(&OpenUnit { scan: self, sources: &sources, users: OnceCell::new(), thread_index })?;
         drop(sources);
         if let Some(error) = error.into_inner() {
             return Err(error.into());
@@ -133,9 +110,8 @@ impl Scan {
 /// The users of one unit.
 pub(crate) struct OpenUnit<'a> {
     scan: &'a Scan,
-    plan: &'a Plan,
     sources: &'a UnitSources<'a>,
-    users: UnitUsers<'a>,
+    users: OnceCell<UserList<'a>>,
     thread_index: usize,
 }
 
@@ -146,56 +122,19 @@ pub(crate) struct IdentifiedUser<'a> {
     pub events: User<'a>,
 }
 
-impl OpenUnit<'_> {
-    /// Passes the users who pass the user filters to `scanner`.
-    fn feed_scanner(&self, scanner: &mut impl Scanner) -> Result<(), ScanError> {
-        let user_count = self.users.user_count();
-        for number in 0..user_count {
-            if number + PREFETCH_DISTANCE < user_count {
-                let next_user = self.users.get_user(number + PREFETCH_DISTANCE);
-                self.list_user_filters()
-                    .for_each(|(_, index)| next_user.get_series(index).prefetch_search(self.plan.range.start));
-                scanner.prefetch(next_user);
-            }
-            let user = self.users.get_user(number);
-            if self.passes_user_filters(user) {
-                scanner.scan_user(user);
-            }
-            if (number + 1) % MEMORY_CHECK_INTERVAL == 0 {
-                self.scan.charge_thread_memory(self.thread_index, scanner.memory_bytes())?;
-            }
-        }
-        Ok(())
+impl<'a> OpenUnit<'a> {
+    /// Returns the users who pass the user filters.
+    fn read_batch(&self) -> Result<Batch<'a>, ScanError> {
+        let mut batch = self.sources.read_batch()?;
+        apply_user_filters(&self.scan.plan, &mut batch);
+        Ok(batch)
     }
 
     /// Returns the users who pass the user filters, in no particular order.
     pub fn identify_users(&self) -> Result<Vec<IdentifiedUser<'_>>, ScanError> {
-        let ids = self.sources.list_user_ids()?.into_iter().enumerate();
-        let users = ids.map(|(number, (hash, id))| IdentifiedUser { hash, id, events: self.users.get_user(number) });
-        Ok(users.filter(|user| self.passes_user_filters(user.events)).collect())
-    }
-
-    /// Iterates over the accepted counts and the selection index of each user filter.
-    #[inline]
-    fn list_user_filters(&self) -> impl Iterator<Item = (&RangeInclusive<u64>, usize)> {
-        let Plan { selections, user_filter_counts, .. } = self.plan;
-        user_filter_counts.iter().zip(selections.len() - user_filter_counts.len()..)
-    }
-
-    #[inline]
-    fn passes_user_filters(&self, user: User) -> bool {
-        let range = &self.plan.range;
-        self.list_user_filters().all(|(counts, selection_index)| {
-            let series = user.get_series(selection_index);
-            // The number of rows bounds the count, and often decides without reading a column.
-            let row_count = series.count_rows();
-            match (*counts.start(), row_count as u64 <= *counts.end()) {
-                (0, true) => true,
-                (1, true) => series.find_first(range.clone()).is_some(),
-                (min_count, _) => {
-                    row_count as u64 >= min_count && counts.contains(&(series.count_events(range) as u64))
-                }
-            }
-        })
+        let (batch, ids) = (self.read_batch()?, self.sources.list_user_ids()?);
+        let users = self.users.get_or_init(|| batch.list_users());
+        let ids = batch.users.iter().map(|user| ids[*user as usize]).enumerate();
+        Ok(ids.map(|(index, (hash, id))| IdentifiedUser { hash, id, events: users.get_user(index) }).collect())
     }
 }

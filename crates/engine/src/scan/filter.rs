@@ -4,18 +4,21 @@ use std::cmp::Ordering;
 use std::ops::{Range, RangeInclusive};
 use std::sync::OnceLock;
 
+use fearless_simd::{Level, Simd, dispatch};
 use foldhash::HashSet;
 use userseq_model::query::{Condition, Predicate};
 use userseq_model::{Amount, PropertyType, Value};
 use userseq_storage::{PackedColumn, Section, StorageError};
 
+use super::byte_codes::{self, ByteCodeTest};
 use super::chunk::{CHUNK_ROWS, split_rows};
 use super::plan::FieldPlan;
 use super::simd;
 
 /// The number of rows in one word of a mask.
 pub(super) const MASK_ROWS: usize = 64;
-const SMALL_CODE_COUNT: usize = 32;
+/// Most searches for a match end within this many rows, so they are tested before a full mask is.
+pub(super) const FIRST_PROBE_ROWS: usize = 16;
 
 /// A condition, evaluated in advance as far as possible.
 pub(super) struct ConditionPlan {
@@ -38,10 +41,7 @@ enum AcceptedValues {
 /// A test of the rows of one section.
 pub(super) enum RowTest<'a> {
     Constant(bool),
-    SmallCodes {
-        codes: PackedColumn<'a>,
-        accepted: u32,
-    },
+    ByteCodes(ByteCodeTest<'a>),
     Codes {
         codes: PackedColumn<'a>,
         accepted: &'a [bool],
@@ -156,8 +156,8 @@ impl<'a> RowTest<'a> {
         let possible = &accepted[codes.base() as usize..=largest_code.min(accepted.len() - 1)];
         if !possible.contains(&!possible[0]) {
             Self::Constant(possible[0])
-        } else if accepted.len() <= SMALL_CODE_COUNT {
-            Self::SmallCodes { codes, accepted: accepted.iter().rfold(0, |bits, flag| bits << 1 | u32::from(*flag)) }
+        } else if codes.width() <= byte_codes::MAX_WIDTH {
+            Self::ByteCodes(ByteCodeTest::new(codes, accepted))
         } else {
             Self::Codes { codes, accepted }
         }
@@ -198,6 +198,27 @@ impl<'a> RowTest<'a> {
         if start < end { listed[start] as usize..listed[end - 1] as usize + 1 } else { 0..0 }
     }
 
+    /// Returns the first of `rows` that passes, or their end.
+    #[inline(always)]
+    pub fn find_match<S: Simd>(&self, simd: S, rows: Range<usize>) -> usize {
+        match self {
+            Self::ByteCodes(test) => test.find_match(simd, rows),
+            Self::Constant(true) => rows.start,
+            _ => self.find_match_by_words(rows),
+        }
+    }
+
+    fn find_match_by_words(&self, mut rows: Range<usize>) -> usize {
+        let mut probe_rows = FIRST_PROBE_ROWS;
+        while !rows.is_empty() {
+            match self.match_word(rows.start..rows.end.min(rows.start + probe_rows)) {
+                0 => (rows.start, probe_rows) = (rows.start + probe_rows, MASK_ROWS),
+                matches => return rows.start + matches.trailing_zeros() as usize,
+            }
+        }
+        rows.end
+    }
+
     /// Returns one bit for each of 1 to [`MASK_ROWS`] `rows`, set if the row passes.
     #[inline]
     pub fn match_word(&self, rows: Range<usize>) -> u64 {
@@ -211,7 +232,7 @@ impl<'a> RowTest<'a> {
         let unused_bit_count = masks.len() * MASK_ROWS - rows.len();
         match self {
             Self::Constant(result) => masks.fill(u64::from(*result) * u64::MAX),
-            Self::SmallCodes { codes, accepted } => simd::match_small_codes(codes, rows, *accepted, masks),
+            Self::ByteCodes(test) => dispatch!(Level::new(), simd => test.match_rows(simd, rows.start, masks)),
             Self::Codes { codes, accepted } => {
                 let mut buffer = [0; MASK_ROWS + simd::OUTPUT_SLACK];
                 for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {

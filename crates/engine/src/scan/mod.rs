@@ -4,8 +4,15 @@
 //! [`Series`]: the time-sorted row ranges, or [`Piece`]s, that hold such events, one per event type and block. Pieces
 //! are never merged or decoded in advance. An analysis either searches them by time, or streams them in [`Chunk`]s.
 //! So delta runs, multi-type matchers and the time slices of a bot are all just more pieces.
+//!
+//! An analysis that mostly searches takes a whole [`Batch`] of users instead, and advances their [`Cursors`] together,
+//! so that their cache misses overlap.
 
+mod batch;
+mod bracket;
+mod byte_codes;
 mod chunk;
+mod cursors;
 mod driver;
 mod event_list;
 mod filter;
@@ -18,14 +25,20 @@ mod numbering;
 mod piece;
 mod plan;
 mod prefetch;
+mod scanner;
 mod series;
 pub(crate) mod simd;
 mod source;
 mod unit;
+mod user_filter;
 mod users;
+mod work_list;
 
+pub(crate) use batch::Batch;
+pub(crate) use byte_codes::IdSet;
 pub(crate) use chunk::{Chunk, ChunkBuffer};
-pub(crate) use driver::{IdentifiedUser, MEMORY_CHECK_INTERVAL, OpenUnit, Scanner, scan_users, visit_units};
+pub(crate) use cursors::{Cursor, Cursors, NEVER, PREFETCH_DISTANCE, Probe};
+pub(crate) use driver::{IdentifiedUser, OpenUnit, scan_users, visit_units};
 pub(crate) use event_list::ListedEvent;
 pub(crate) use grouper::{GroupSums, Grouper};
 pub(crate) use groups::Groups;
@@ -33,5 +46,7 @@ pub(crate) use key_split::KeySplit;
 pub(crate) use merge::SortedRuns;
 pub(crate) use piece::{EventId, EventRef, Piece};
 pub(crate) use plan::{Plan, Reads, Selection};
+pub(crate) use scanner::{BatchScanner, MemoryCheck, Scanner};
 pub(crate) use series::Series;
 pub(crate) use users::User;
+pub(crate) use work_list::WorkList;

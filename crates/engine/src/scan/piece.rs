@@ -7,15 +7,15 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 use userseq_storage::compare_event_ids;
 
-use super::filter::MASK_ROWS;
+use super::bracket::{WINDOW_ROWS, search_window};
+use super::filter::{FIRST_PROBE_ROWS, MASK_ROWS};
 use super::simd;
 use super::source::Source;
 
-/// Most searches for a match end within this many rows, so they are tested before a full mask is.
-const FIRST_PROBE_ROWS: usize = 16;
 /// The number of probes between two lookups among the long gaps of the source.
 const RECALL_PROBE_COUNT: usize = 4;
 
+#[derive(Clone)]
 pub(crate) struct Piece<'a> {
     pub source: &'a Source<'a>,
     /// The time of the first row, which need not match.
@@ -79,6 +79,22 @@ impl<'a> Piece<'a> {
         }
     }
 
+    /// Like [`Self::seek`], for a `time` that is later than that of `row`, and probably only a few rows later.
+    #[inline(always)]
+    pub fn seek_after(&self, row: usize, time: Timestamp) -> usize {
+        let high_row = (self.end as usize - 1).min(row + WINDOW_ROWS as usize);
+        let timestamps = &self.source.timestamps;
+        if time <= timestamps.get(high_row) { search_window(timestamps, row, high_row, time) } else { self.seek(time) }
+    }
+
+    /// Like [`Self::seek`], for a `time` that is not later than that of `row`, and probably only a few rows earlier.
+    #[inline(always)]
+    pub fn seek_before(&self, row: usize, time: Timestamp) -> usize {
+        let low_row = (self.start as usize).max(row.saturating_sub(WINDOW_ROWS as usize));
+        let timestamps = &self.source.timestamps;
+        if timestamps.get(low_row) < time { search_window(timestamps, low_row, row, time) } else { self.seek(time) }
+    }
+
     fn search(&self, time: Timestamp) -> usize {
         let (known_time, known_row) = self.last_seek.get();
         let (rows, times) = match time.cmp(&known_time) {
@@ -130,6 +146,17 @@ impl<'a> Piece<'a> {
     pub fn find_rows(&self, times: &Range<Timestamp>) -> Range<usize> {
         let start = self.seek(times.start);
         start..self.seek(times.end).max(start)
+    }
+
+    /// Returns the number of matches among `rows`.
+    #[inline]
+    pub fn count_matches(&self, rows: Range<usize>) -> usize {
+        if self.is_unfiltered() {
+            return rows.len();
+        }
+        let mut count = 0;
+        self.for_each_chunk(rows, |chunk| count += chunk.len());
+        count
     }
 
     #[inline]

@@ -7,6 +7,7 @@ use userseq_model::query::{Field, Interval, Matcher};
 use userseq_model::{HashRange, PropertyType, Query, Schema, Timestamp};
 use userseq_storage::{RunView, Snapshot, StorageError};
 
+use super::IdSet;
 use super::filter::ConditionPlan;
 use crate::calendar::Calendar;
 use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
@@ -97,6 +98,12 @@ impl FieldPlan {
     /// Returns a bound on the ids of a text field.
     pub fn id_count(&self) -> Option<usize> {
         self.strings.as_ref().map(|(_, id_count)| *id_count)
+    }
+
+    /// Returns whether the field is text whose ids, and codes in every run, are below [`IdSet::BITS`].
+    pub fn fits_id_set(&self) -> bool {
+        let fits = |count: usize| count <= IdSet::BITS as usize;
+        self.id_count().is_some_and(fits) && self.code_maps.iter().all(|ids| fits(ids.len()))
     }
 
     pub fn is_same_field(&self, other: &Self) -> bool {

@@ -6,11 +6,12 @@
 use std::ops::Range;
 
 use userseq_model::Timestamp;
+use userseq_storage::PackedColumn;
 
-use super::filter::RowTest;
-use super::simd::{interpolate_row, prefetch_rows};
-use super::source::FieldColumn;
-use super::{Piece, Series};
+use super::filter::{MASK_ROWS, RowTest};
+use super::simd::{interpolate_row, prefetch_row, prefetch_rows};
+use super::source::{FieldColumn, Source};
+use super::{Cursor, Piece, Series};
 
 /// The rows to load on each side of the guessed result of a search.
 const MIN_SEARCH_MARGIN_ROWS: usize = 20;
@@ -36,7 +37,7 @@ impl Series<'_> {
             if !is_at_end || !piece.is_unfiltered() {
                 prefetch_rows(&piece.source.timestamps, rows.clone());
             }
-            piece.prefetch_values(rows);
+            piece.source.prefetch_values(rows);
         }
     }
 
@@ -48,17 +49,20 @@ impl Series<'_> {
             if reads_timestamps {
                 prefetch_rows(&piece.source.timestamps, rows.clone());
             }
-            piece.prefetch_values(rows);
+            piece.source.prefetch_values(rows);
         }
         for time in [times.start, times.end] {
             self.prefetch_search(time);
         }
     }
+}
 
-    /// Prepares for reading only the timestamps of the events in `times`.
+impl Cursor<'_> {
+    /// Prepares for reading the timestamps from the first row on.
     #[inline]
-    pub fn prefetch_timestamps(self, times: &Range<Timestamp>) {
-        self.pieces.iter().for_each(|piece| prefetch_rows(&piece.source.timestamps, piece.guess_stream(times)));
+    pub fn prefetch_timestamps(&self) {
+        let rows = self.rows();
+        prefetch_rows(&self.source.timestamps, rows.start..rows.end.min(rows.start + STREAM_ROWS));
     }
 }
 
@@ -79,32 +83,48 @@ impl Piece<'_> {
         let start = self.guess_row(times.start);
         start..self.guess_row(times.end).min(start + STREAM_ROWS)
     }
+}
 
+impl Source<'_> {
     /// Loads the fields of `rows`, and the columns that decide whether they match.
     #[inline]
-    fn prefetch_values(&self, rows: Range<usize>) {
-        for field in &*self.source.fields {
+    pub fn prefetch_values(&self, rows: Range<usize>) {
+        for field in &*self.fields {
             if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
                 prefetch_rows(column, rows.clone());
             }
         }
-        if !self.is_unfiltered() {
-            self.source.test.prefetch(rows);
+        if !self.test.accepts_all() {
+            self.test.prefetch(rows);
         }
     }
 }
 
 impl RowTest<'_> {
     fn prefetch(&self, rows: Range<usize>) {
+        self.for_each_column(&|column| prefetch_rows(column, rows.clone()));
+    }
+
+    /// Prepares for a search for the first match from `row`.
+    #[inline(always)]
+    pub fn prefetch_row(&self, row: usize) {
+        let prefetch_column = |column: &PackedColumn| {
+            prefetch_row(column, row);
+            prefetch_row(column, row + MASK_ROWS);
+        };
+        match self {
+            Self::ByteCodes(test) => prefetch_column(&test.codes),
+            _ => self.for_each_column(&prefetch_column),
+        }
+    }
+
+    fn for_each_column(&self, visit: &impl Fn(&PackedColumn)) {
         match self {
             Self::Constant(_) | Self::Listed(_) => {}
-            Self::SmallCodes { codes: column, .. }
-            | Self::Codes { codes: column, .. }
-            | Self::Numbers { values: column, .. } => {
-                prefetch_rows(column, rows);
-            }
-            Self::All(tests) => tests.iter().for_each(|test| test.prefetch(rows.clone())),
-            Self::Not(test) => test.prefetch(rows),
+            Self::ByteCodes(test) => visit(&test.codes),
+            Self::Codes { codes: column, .. } | Self::Numbers { values: column, .. } => visit(column),
+            Self::All(tests) => tests.iter().for_each(|test| test.for_each_column(visit)),
+            Self::Not(test) => test.for_each_column(visit),
         }
     }
 }

@@ -127,14 +127,7 @@ impl<'a> Series<'a> {
 
     /// Returns the number of events in `times`.
     pub fn count_events(self, times: &Range<Timestamp>) -> usize {
-        let mut count = 0;
-        for piece in self.pieces {
-            match piece.find_rows(times) {
-                rows if piece.is_unfiltered() => count += rows.len(),
-                rows => piece.for_each_chunk(rows, |chunk| count += chunk.len()),
-            }
-        }
-        count
+        self.pieces.iter().map(|piece| piece.count_matches(piece.find_rows(times))).sum()
     }
 }
 

@@ -190,16 +190,6 @@ fn fill_masks<const LANE_COUNT: usize>(row_count: usize, masks: &mut [u64], mut 
     }
 }
 
-/// Sets a bit of `masks` for each of `rows` whose code, below 32, selects a set bit of `accepted`.
-pub(crate) fn match_small_codes(column: &PackedColumn, rows: Range<usize>, accepted: u32, masks: &mut [u64]) {
-    dispatch!(Level::new(), simd => {
-        let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
-        fill_masks::<16>(rows.len(), masks, #[inline(always)] || {
-            ((u32x16::splat(simd, accepted) >> (unpacker.read_next() & 31)) & 1).simd_eq(1).to_bitmask()
-        });
-    });
-}
-
 /// Sets a bit of `masks` for each of `rows` whose value is in `range`.
 pub(crate) fn match_number_range(
     column: &PackedColumn,
@@ -275,6 +265,12 @@ pub(crate) fn prefetch_rows(column: &PackedColumn, rows: Range<usize>) {
     for offset in (start..end + CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
         prefetch_address(column.bytes().as_ptr().wrapping_add(offset));
     }
+}
+
+/// Starts loading the cache line at which `row` starts. The row need not exist.
+#[inline(always)]
+pub(crate) fn prefetch_row(column: &PackedColumn, row: usize) {
+    prefetch_address(column.bytes().as_ptr().wrapping_add(row * column.width() as usize / 8));
 }
 
 /// It has no effect on other architectures than x86-64.

@@ -6,10 +6,14 @@ use std::ops::Range;
 use userseq_model::{Id, Timestamp};
 use userseq_storage::{Block, PackedColumn, StorageError};
 
+use super::chunk::split_rows;
 use super::numbering::UserNumbering;
 use super::source::{SectionContext, Source};
 use super::unit::Unit;
-use super::{Piece, Plan, Series, simd};
+use super::{Batch, Cursors, Piece, Plan, Series, simd};
+
+/// The number of entries that are decoded at once; they fit the first-level cache.
+const ENTRY_CHUNK_LEN: usize = 256;
 
 /// The events of one user.
 #[derive(Clone, Copy)]
@@ -69,13 +73,6 @@ struct BoundSource<'a> {
     block_index: usize,
 }
 
-/// The pieces of a unit, ordered by user and then by selection.
-pub(super) struct UnitUsers<'a> {
-    pieces: Vec<Piece<'a>>,
-    piece_offsets: Vec<u32>,
-    selection_count: usize,
-}
-
 impl<'a> UnitSources<'a> {
     pub fn new(plan: &'a Plan, unit: &Unit, error: &'a OnceCell<StorageError>) -> Result<Self, StorageError> {
         let (mut blocks, mut sources, mut section_id) = (Vec::new(), Vec::new(), 0);
@@ -89,7 +86,11 @@ impl<'a> UnitSources<'a> {
                 section_id += 1;
                 let context = SectionContext { plan, block: address, section, section_id, error };
                 let hidden_rows = run.view.hidden_rows(address.block_index, section.type_code());
-                for selection_index in 0..plan.selections.len() {
+                let (first_time, last_time) = section.time_range();
+                for (selection_index, selection) in plan.selections.iter().enumerate() {
+                    if first_time >= selection.times.end || last_time < selection.times.start {
+                        continue;
+                    }
                     let Some(source) = context.bind_source(selection_index, hidden_rows)? else { continue };
                     let unmasked =
                         hidden_rows.map(|_| context.bind_source(selection_index, None)).transpose()?.flatten();
@@ -120,126 +121,75 @@ impl<'a> UnitSources<'a> {
         Ok(users)
     }
 
-    /// Groups the pieces by user and selection, with a counting sort.
-    pub fn list_users(&'a self) -> Result<UnitUsers<'a>, StorageError> {
-        let selection_count = self.plan.selections.len();
-        let entries: Vec<Range<usize>> = self
-            .sources
-            .iter()
-            .map(|bound| bound.source.section.find_entries(self.blocks[bound.block_index].indexes.clone()))
-            .collect::<Result<_, _>>()?;
-        let mut table = EntryTable::with_capacity(entries.iter().map(|entries| entries.len() + 1).sum());
-        for (bound, entries) in self.sources.iter().zip(&entries) {
-            self.read_entries(bound, entries.clone(), &mut table)?;
+    /// Returns all users of the unit.
+    pub fn read_batch(&'a self) -> Result<Batch<'a>, StorageError> {
+        let mut buffers = EntryBuffers::default();
+        let selections = (0..self.plan.selections.len()).map(|index| self.read_selection(index, &mut buffers));
+        Ok(Batch::new(self.user_count, selections.collect::<Result<_, _>>()?))
+    }
+
+    fn read_selection(&'a self, index: usize, buffers: &mut EntryBuffers) -> Result<Cursors<'a>, StorageError> {
+        let mut sources = Vec::new();
+        for bound in self.sources.iter().rev().filter(|bound| bound.selection_index == index) {
+            sources.push((bound, bound.source.section.find_entries(self.blocks[bound.block_index].indexes.clone())?));
         }
-        // The pieces that are not needed sort last, and are cut off.
-        let key_count = self.user_count * selection_count;
-        let mut piece_offsets = vec![0u32; key_count + 3];
-        let keys = || table.keys.iter().map(|key| (*key as usize).min(key_count));
-        keys().for_each(|key| piece_offsets[key + 2] += 1);
-        piece_offsets.iter_mut().fold(0, |sum, offset| {
-            *offset += sum;
-            *offset
-        });
-        let mut order = vec![0u32; table.keys.len()];
-        for (index, key) in keys().enumerate() {
-            order[piece_offsets[key + 1] as usize] = index as u32;
-            piece_offsets[key + 1] += 1;
+        let mut cursors = Cursors::new(self.user_count, sources.iter().map(|(_, entries)| entries.len()).sum());
+        for (bound, entries) in sources {
+            for entries in split_rows(entries, ENTRY_CHUNK_LEN) {
+                self.read_entries(bound, entries, buffers, &mut cursors)?;
+            }
         }
-        piece_offsets.truncate(key_count + 1);
-        let pieces = order[..piece_offsets[key_count] as usize].iter().map(|index| table.build_piece(*index as usize));
-        Ok(UnitUsers { pieces: pieces.collect(), piece_offsets, selection_count })
+        Ok(cursors)
     }
 
     fn read_entries(
         &self,
         bound: &'a BoundSource<'a>,
         entries: Range<usize>,
-        table: &mut EntryTable<'a>,
+        buffers: &mut EntryBuffers,
+        cursors: &mut Cursors<'a>,
     ) -> Result<(), StorageError> {
         let (section, users) = (&bound.source.section, &self.blocks[bound.block_index]);
+        let EntryBuffers { user_indexes, row_offsets, first_times, last_times } = buffers;
         // One more entry holds the end of the last user's rows.
-        let (start, entry_count) = (table.sources.len(), entries.len());
-        table.sources.resize(start + entry_count + 1, &bound.source);
-        simd::unpack_codes(
-            &section.user_offsets()?,
-            entries.start..entries.end + 1,
-            None,
-            &mut table.row_offsets[start..],
-        );
-        simd::unpack_numbers(&section.first_timestamps()?, entries.clone(), None, &mut table.first_times[start..]);
-        simd::unpack_numbers(&section.last_timestamps()?, entries.clone(), None, &mut table.last_times[start..]);
-        simd::unpack_codes(&section.user_indexes()?, entries, None, &mut table.user_indexes);
-        let (times, selection_count) = (&self.plan.selections[bound.selection_index].times, self.plan.selections.len());
-        let spans = table.first_times[start..].iter().zip(&table.last_times[start..]);
-        table.keys.extend(table.user_indexes[..entry_count].iter().zip(spans).map(|(user_index, (first, last))| {
-            let user_number = users.user_numbers[*user_index as usize - users.indexes.start];
-            let key = user_number * selection_count as u32 + bound.selection_index as u32;
-            std::hint::select_unpredictable((*first < times.end) & (*last >= times.start), key, UNUSED_KEY)
-        }));
-        table.keys.push(UNUSED_KEY);
-        if let Some((hidden_rows, unmasked)) = &bound.unmasked {
-            for index in start..start + entry_count {
-                let rows = table.get_rows(index);
-                match hidden_rows.count_ones(rows.clone()) {
-                    0 => table.sources[index] = unmasked,
-                    hidden_count if hidden_count == rows.len() => table.keys[index] = UNUSED_KEY,
-                    _ => {}
-                }
+        simd::unpack_codes(&section.user_offsets()?, entries.start..entries.end + 1, None, row_offsets);
+        simd::unpack_numbers(&section.first_timestamps()?, entries.clone(), None, first_times);
+        simd::unpack_numbers(&section.last_timestamps()?, entries.clone(), None, last_times);
+        simd::unpack_codes(&section.user_indexes()?, entries.clone(), None, user_indexes);
+        let (user_numbers, first_user_index) = (&users.user_numbers[..], users.indexes.start);
+        let pieces = (0..entries.len().min(ENTRY_CHUNK_LEN)).map(|index| {
+            let rows = row_offsets[index] as usize..row_offsets[index + 1] as usize;
+            let piece = Piece::new(&bound.source, rows, first_times[index], last_times[index]);
+            (user_numbers[user_indexes[index] as usize - first_user_index], piece)
+        });
+        let times = &self.plan.selections[bound.selection_index].times;
+        match &bound.unmasked {
+            None => cursors.add_pieces(pieces, times),
+            Some((hidden_rows, unmasked)) => {
+                let visible_pieces = pieces.filter_map(|(user, mut piece)| {
+                    let hidden_count = hidden_rows.count_ones(piece.rows());
+                    if hidden_count == 0 {
+                        piece.source = unmasked;
+                    }
+                    (hidden_count < piece.rows().len()).then_some((user, piece))
+                });
+                cursors.add_pieces(visible_pieces, times);
             }
         }
         Ok(())
     }
 }
 
-/// The per-user entries of all sources of a unit, one source after another.
-struct EntryTable<'a> {
-    sources: Vec<&'a Source<'a>>,
-    /// The position in the order of users and selections, or [`UNUSED_KEY`].
-    keys: Vec<u32>,
-    row_offsets: Vec<u32>,
-    first_times: Vec<Timestamp>,
-    last_times: Vec<Timestamp>,
-    /// Of the current source alone.
-    user_indexes: Vec<u32>,
+/// The decoded columns of up to [`ENTRY_CHUNK_LEN`] entries of a section.
+struct EntryBuffers {
+    user_indexes: [u32; ENTRY_CHUNK_LEN + simd::OUTPUT_SLACK],
+    row_offsets: [u32; ENTRY_CHUNK_LEN + 1 + simd::OUTPUT_SLACK],
+    first_times: [Timestamp; ENTRY_CHUNK_LEN + simd::OUTPUT_SLACK],
+    last_times: [Timestamp; ENTRY_CHUNK_LEN + simd::OUTPUT_SLACK],
 }
 
-const UNUSED_KEY: u32 = u32::MAX;
-
-impl<'a> EntryTable<'a> {
-    fn with_capacity(entry_count: usize) -> Self {
-        let len = entry_count + simd::OUTPUT_SLACK;
-        Self {
-            sources: Vec::with_capacity(entry_count),
-            keys: Vec::with_capacity(entry_count),
-            row_offsets: vec![0; len],
-            first_times: vec![0; len],
-            last_times: vec![0; len],
-            user_indexes: vec![0; len],
-        }
-    }
-
-    #[inline]
-    fn get_rows(&self, index: usize) -> Range<usize> {
-        self.row_offsets[index] as usize..self.row_offsets[index + 1] as usize
-    }
-
-    #[inline]
-    fn build_piece(&self, index: usize) -> Piece<'a> {
-        Piece::new(self.sources[index], self.get_rows(index), self.first_times[index], self.last_times[index])
-    }
-}
-
-impl UnitUsers<'_> {
-    pub fn user_count(&self) -> usize {
-        (self.piece_offsets.len() - 1) / self.selection_count
-    }
-
-    #[inline]
-    pub fn get_user(&self, number: usize) -> User<'_> {
-        User {
-            pieces: &self.pieces,
-            piece_offsets: &self.piece_offsets[number * self.selection_count..][..=self.selection_count],
-        }
+impl Default for EntryBuffers {
+    fn default() -> Self {
+        Self { user_indexes: [0; _], row_offsets: [0; _], first_times: [0; _], last_times: [0; _] }
     }
 }

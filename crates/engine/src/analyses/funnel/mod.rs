@@ -7,6 +7,7 @@
 
 mod adjacent;
 mod any_order;
+mod batch_search;
 mod chain_scanner;
 mod chains;
 mod held_join;
@@ -22,6 +23,7 @@ use std::ops::Range;
 use userseq_model::query::{Attempts, Condition, Exclusion, Funnel, HoldConstant, Matcher, Predicate, StepOrder};
 use userseq_model::{FunnelRow, Query, QueryResult, Timestamp};
 
+pub(crate) use self::batch_search::BatchFunnelScanner;
 pub(crate) use self::chain_scanner::ChainScanner;
 pub(crate) use self::sweep::SweepScanner;
 use super::{accumulate_from_end, name_period};
