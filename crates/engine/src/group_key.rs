@@ -21,6 +21,7 @@ pub(crate) enum GroupValue<'a> {
     Text(&'a str),
 }
 
+#[inline]
 pub(crate) fn encode_value(value: GroupValue, key: &mut Vec<u8>) {
     match value {
         GroupValue::Null => key.push(NULL_TAG),

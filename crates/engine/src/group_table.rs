@@ -1,40 +1,82 @@
 //! The partial aggregate of every grouped analysis: integer counters by group and period.
 
 use std::cmp::{Ordering, Reverse};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::Value;
 use userseq_model::query::Field;
 
+use crate::codec::{PackedCounters, Stream, read_varint, write_varint};
 use crate::group_key::{decode_key, split_key};
+
+/// Up to this many rows are sorted by comparing their whole keys.
+const MAX_COMPARISON_SORT_LEN: usize = 4;
 
 /// Rows of counters, sorted by their [encoded keys](crate::group_key). The analysis defines what the counters mean.
 /// Rows share three buffers, so that a node merges a reply in one pass and with no allocation per row.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(remote = "Self")]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct GroupTable {
-    /// Per row: the length of its key and the number of its counters.
-    lengths: Vec<(usize, usize)>,
+    ends: Vec<Offsets>,
     keys: Vec<u8>,
     counters: Vec<i128>,
 }
 
+/// A boundary between two rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Offsets {
+    key: usize,
+    counter: usize,
+}
+
+/// Collects the rows of a [`GroupTable`], with distinct keys and in any order.
+#[derive(Default)]
+pub(crate) struct GroupTableBuilder(GroupTable);
+
+#[derive(Serialize, Deserialize)]
+struct WireTable {
+    /// Per row: the length of the prefix that its key shares with the previous one, the length of the remainder, the
+    /// remainder, and the number of counters.
+    rows: Stream,
+    counters: PackedCounters,
+}
+
 impl Serialize for GroupTable {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Self::serialize(self, serializer)
+        let (mut rows, mut previous_key) = (Vec::with_capacity(self.keys.len()), &[][..]);
+        for (key, counters) in self.iter() {
+            let prefix_len = key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
+            write_varint(prefix_len as u64, &mut rows);
+            write_varint((key.len() - prefix_len) as u64, &mut rows);
+            rows.extend_from_slice(&key[prefix_len..]);
+            write_varint(counters.len() as u64, &mut rows);
+            previous_key = key;
+        }
+        WireTable { rows: Stream::compress(rows), counters: PackedCounters::pack(&self.counters) }.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for GroupTable {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let table = Self::deserialize(deserializer)?;
-        let remainders =
-            table.lengths.iter().try_fold((table.keys.len(), table.counters.len()), |remainders, lengths| {
-                remainders.0.checked_sub(lengths.0).zip(remainders.1.checked_sub(lengths.1))
-            });
-        (remainders == Some((0, 0)))
-            .then_some(table)
-            .ok_or_else(|| serde::de::Error::custom("row lengths do not match the table"))
+        WireTable::deserialize(deserializer)?.decode().ok_or_else(|| serde::de::Error::custom("malformed group table"))
+    }
+}
+
+impl WireTable {
+    fn decode(self) -> Option<GroupTable> {
+        let (rows, counters) = (self.rows.decompress()?, self.counters.unpack()?);
+        let (mut ends, mut keys) = (Vec::with_capacity(rows.len() / 4), Vec::with_capacity(3 * rows.len()));
+        let (mut bytes, mut previous_key, mut counter_end) = (&rows[..], 0..0, 0usize);
+        while !bytes.is_empty() {
+            let prefix_len = Some(read_varint(&mut bytes)? as usize).filter(|len| *len <= previous_key.len())?;
+            let remainder_len = read_varint(&mut bytes)? as usize;
+            keys.extend_from_within(previous_key.start..previous_key.start + prefix_len);
+            keys.extend_from_slice(bytes.split_off(..remainder_len)?);
+            counter_end = counter_end.checked_add(read_varint(&mut bytes)? as usize)?;
+            previous_key = previous_key.end..keys.len();
+            ends.push(Offsets { key: keys.len(), counter: counter_end });
+        }
+        (counter_end == counters.len()).then_some(GroupTable { ends, keys, counters })
     }
 }
 
@@ -45,60 +87,169 @@ pub(crate) struct RankedRow<'a> {
     pub counters: &'a [i128],
 }
 
-/// Adds `addends` to `counters`, which grow as needed. Wrapping keeps the sum independent of the order of additions.
+/// Adds `addends` to `counters`, which grow as needed.
 pub(crate) fn add_counters(counters: &mut Vec<i128>, addends: &[i128]) {
     counters.resize(counters.len().max(addends.len()), 0);
-    counters.iter_mut().zip(addends).for_each(|(counter, addend)| *counter = counter.wrapping_add(*addend));
+    add_in_place(counters, addends);
+}
+
+/// Adds `addends` to the first of `counters`. Wrapping keeps the sum independent of the order of additions.
+#[inline]
+pub(crate) fn add_in_place(counters: &mut [i128], addends: &[i128]) {
+    let pairs = counters[..addends.len()].iter_mut().zip(addends);
+    pairs.for_each(|(counter, addend)| *counter = counter.wrapping_add(*addend));
 }
 
 impl<K: AsRef<[u8]>, C: AsRef<[i128]>> FromIterator<(K, C)> for GroupTable {
     /// Collects rows with distinct keys, in any order.
     fn from_iter<I: IntoIterator<Item = (K, C)>>(rows: I) -> Self {
-        let mut rows: Vec<(K, C)> = rows.into_iter().collect();
-        rows.sort_unstable_by(|left, right| left.0.as_ref().cmp(right.0.as_ref()));
-        let mut table = Self::default();
-        rows.iter().for_each(|(key, counters)| table.push_row((key.as_ref(), counters.as_ref())));
+        let mut builder = GroupTableBuilder::default();
+        for (key, counters) in rows {
+            builder.add_row(|bytes| bytes.extend_from_slice(key.as_ref()), counters.as_ref());
+        }
+        builder.build()
+    }
+}
+
+impl GroupTableBuilder {
+    /// Adds a row whose key is the bytes that `write_key` appends.
+    #[inline]
+    pub fn add_row(&mut self, write_key: impl FnOnce(&mut Vec<u8>), counters: &[i128]) {
+        write_key(&mut self.0.keys);
+        self.0.push_row(&[], counters);
+    }
+
+    /// Sorts the rows by eight bytes of their keys at a time, so that most comparisons are of integers.
+    pub fn build(self) -> GroupTable {
+        let rows = self.0;
+        let mut order: Vec<(u64, usize)> = (0..rows.row_count()).map(|row| (0, row)).collect();
+        let mut unsorted_ranges = vec![(0..order.len(), 0)];
+        while let Some((range, offset)) = unsorted_ranges.pop() {
+            let (mut start, entries) = (range.start, &mut order[range]);
+            if entries.len() <= MAX_COMPARISON_SORT_LEN
+                || entries.iter().any(|entry| rows.get_key(entry.1).len() < offset)
+            {
+                entries.sort_unstable_by_key(|(_, row)| rows.get_key(*row));
+                continue;
+            }
+            entries.iter_mut().for_each(|(word, row)| *word = read_word(&rows.get_key(*row)[offset..]));
+            entries.sort_unstable_by_key(|(word, _)| *word);
+            for ties in entries.chunk_by(|left, right| left.0 == right.0) {
+                if ties.len() > 1 {
+                    unsorted_ranges.push((start..start + ties.len(), offset + size_of::<u64>()));
+                }
+                start += ties.len();
+            }
+        }
+        let mut table = GroupTable::with_capacity_of(&[&rows]);
+        order.iter().for_each(|(_, row)| table.push_row(rows.get_key(*row), rows.get_counters(*row)));
         table
     }
 }
 
+/// Returns the first eight of `bytes`, padded with zeros, as a number that compares like them.
+#[inline]
+fn read_word(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk() {
+        Some(word) => u64::from_be_bytes(*word),
+        None => bytes.iter().rev().fold(0, |word, byte| word >> 8 | u64::from(*byte) << 56),
+    }
+}
+
 impl GroupTable {
+    fn with_capacity_of(tables: &[&Self]) -> Self {
+        Self {
+            ends: Vec::with_capacity(tables.iter().map(|table| table.ends.len()).sum()),
+            keys: Vec::with_capacity(tables.iter().map(|table| table.keys.len()).sum()),
+            counters: Vec::with_capacity(tables.iter().map(|table| table.counters.len()).sum()),
+        }
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Returns the size of the rows in memory.
+    pub fn byte_count(&self) -> usize {
+        size_of_val(&self.ends[..]) + self.keys.len() + size_of_val(&self.counters[..])
+    }
+
     #[inline]
-    fn push_row(&mut self, (key, counters): (&[u8], &[i128])) {
-        self.lengths.push((key.len(), counters.len()));
+    fn get_start(&self, row: usize) -> Offsets {
+        row.checked_sub(1).map_or_else(Offsets::default, |previous_row| self.ends[previous_row])
+    }
+
+    #[inline]
+    fn get_key(&self, row: usize) -> &[u8] {
+        &self.keys[self.get_start(row).key..self.ends[row].key]
+    }
+
+    #[inline]
+    fn get_counters(&self, row: usize) -> &[i128] {
+        &self.counters[self.get_start(row).counter..self.ends[row].counter]
+    }
+
+    #[inline]
+    fn push_row(&mut self, key: &[u8], counters: &[i128]) {
         self.keys.extend_from_slice(key);
         self.counters.extend_from_slice(counters);
+        self.ends.push(Offsets { key: self.keys.len(), counter: self.counters.len() });
+    }
+
+    #[inline]
+    fn copy_rows(&mut self, source: &Self, rows: Range<usize>) {
+        let (start, end, target) =
+            (source.get_start(rows.start), source.get_start(rows.end), self.get_start(self.row_count()));
+        self.keys.extend_from_slice(&source.keys[start.key..end.key]);
+        self.counters.extend_from_slice(&source.counters[start.counter..end.counter]);
+        self.ends.extend(source.ends[rows].iter().map(|end| Offsets {
+            key: end.key - start.key + target.key,
+            counter: end.counter - start.counter + target.counter,
+        }));
     }
 
     /// Iterates over the key and the counters of each row.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[i128])> {
-        let (mut keys, mut counters) = (&self.keys[..], &self.counters[..]);
-        self.lengths.iter().map_while(move |(key_len, counter_count)| {
-            keys.split_off(..*key_len).zip(counters.split_off(..*counter_count))
-        })
+        (0..self.row_count()).map(|row| (self.get_key(row), self.get_counters(row)))
     }
 
-    pub fn merge(&mut self, other: Self) {
-        if self.lengths.is_empty() {
-            return *self = other;
+    /// Adds the rows of `other`. The larger table usually has most keys already, so its counters change in place.
+    pub fn merge(&mut self, mut other: Self) {
+        if self.row_count() < other.row_count() {
+            std::mem::swap(self, &mut other);
         }
-        let (own, mut sum) = (std::mem::take(self), Vec::new());
-        let (mut left_rows, mut right_rows) = (own.iter().peekable(), other.iter().peekable());
-        while let (Some(&left), Some(&right)) = (left_rows.peek(), right_rows.peek()) {
-            let order = left.0.cmp(right.0);
-            match order {
-                Ordering::Less => self.push_row(left),
-                Ordering::Greater => self.push_row(right),
-                Ordering::Equal => {
-                    left.1.clone_into(&mut sum);
-                    add_counters(&mut sum, right.1);
-                    self.push_row((left.0, &sum));
-                }
+        // Each row of `other` that is new or has more counters, and the own rows, none or one, that it replaces.
+        let mut replacements: Vec<(usize, Range<usize>)> = Vec::new();
+        let mut row = 0;
+        for (other_row, (key, addends)) in other.iter().enumerate() {
+            let mut order = Ordering::Less;
+            while order.is_lt() && row < self.row_count() {
+                order = self.get_key(row).cmp(key);
+                row += usize::from(order.is_le());
             }
-            left_rows.next_if(|_| order.is_le());
-            right_rows.next_if(|_| order.is_ge());
+            if order.is_eq() && self.get_counters(row - 1).len() >= addends.len() {
+                let start = self.get_start(row - 1).counter;
+                add_in_place(&mut self.counters[start..], addends);
+            } else {
+                replacements.push((other_row, row - usize::from(order.is_eq())..row));
+            }
         }
-        left_rows.chain(right_rows).for_each(|row| self.push_row(row));
+        if !replacements.is_empty() {
+            *self = self.replace_rows(&other, replacements);
+        }
+    }
+
+    fn replace_rows(&self, other: &Self, replacements: Vec<(usize, Range<usize>)>) -> Self {
+        let (mut merged, mut next_row) = (Self::with_capacity_of(&[self, other]), 0);
+        for (other_row, replaced_rows) in replacements {
+            merged.copy_rows(self, next_row..replaced_rows.start);
+            next_row = replaced_rows.end;
+            let start = merged.counters.len();
+            merged.push_row(other.get_key(other_row), other.get_counters(other_row));
+            replaced_rows.for_each(|row| add_in_place(&mut merged.counters[start..], self.get_counters(row)));
+        }
+        merged.copy_rows(self, next_row..self.row_count());
+        merged
     }
 
     /// Adds the row of `counter_count` zeros that a query without groups or periods returns when nothing matches.
@@ -117,13 +268,50 @@ impl GroupTable {
     ) -> (Vec<RankedRow<'_>>, bool) {
         let rows: Vec<_> =
             self.iter().filter_map(|(key, counters)| Some((key, counters, get_size(counters)?))).collect();
-        let get_group = |key| split_key(key, breakdown.len()).0;
-        let mut groups: Vec<_> = rows.chunk_by(|left, right| get_group(left.0) == get_group(right.0)).collect();
+        let period_len = rows.first().map_or(0, |row| split_key(row.0, breakdown.len()).1.len());
+        let is_same_group =
+            |left: &[u8], right: &[u8]| left[..left.len() - period_len] == right[..right.len() - period_len];
+        let mut groups: Vec<_> = rows.chunk_by(|left, right| is_same_group(left.0, right.0)).collect();
         groups.sort_by_cached_key(|rows| Reverse(rows.iter().map(|(_, _, size)| size).sum::<i128>()));
         let ranked_rows = groups.iter().take(limit).copied().flatten().map(|(key, counters, _)| {
             let (group, period) = decode_key(key, breakdown);
             RankedRow { group, period, counters }
         });
         (ranked_rows.collect(), groups.len() > limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Returns rows whose keys have long common prefixes and zero bytes, and whose numbers of counters differ.
+    fn generate_rows(random: &mut StdRng) -> BTreeMap<Vec<u8>, Vec<i128>> {
+        let row_count = random.random_range(0..600);
+        let generate_row = |_| {
+            let key = (0..random.random_range(0..20)).map(|_| u8::from(random.random_bool(0.1))).collect();
+            (key, (0..random.random_range(0..4)).map(|_| random.random()).collect())
+        };
+        (0..row_count).map(generate_row).collect()
+    }
+
+    #[test]
+    fn tables_sort_merge_and_round_trip_like_a_map() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..50 {
+            let (mut table, mut expected) = (GroupTable::default(), BTreeMap::<Vec<u8>, Vec<i128>>::new());
+            for _ in 0..3 {
+                let rows = generate_rows(random);
+                let bytes = postcard::to_vec(&GroupTable::from_iter(rows.iter().rev())).unwrap();
+                table.merge(postcard::from_bytes(&bytes).unwrap());
+                rows.into_iter().for_each(|(key, counters)| add_counters(expected.entry(key).or_default(), &counters));
+            }
+            assert!(table.iter().eq(expected.iter().map(|(key, counters)| (&key[..], &counters[..]))));
+        }
     }
 }

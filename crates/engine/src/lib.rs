@@ -6,6 +6,7 @@
 
 mod analyses;
 mod calendar;
+mod codec;
 mod control;
 mod dictionary;
 mod engine;

@@ -56,6 +56,16 @@ pub enum Outcome {
 }
 
 impl Partial {
+    /// Returns the number of events of the users, whether or not the query read them.
+    pub fn event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    /// Returns the size in memory of the parts that grow with the number of groups or paths.
+    pub fn byte_count(&self) -> usize {
+        self.groups.byte_count() + self.group_pairs.byte_count() + self.paths.byte_count()
+    }
+
     /// Adds the aggregate of other users for the same request. Counters wrap, so that a malformed reply cannot panic.
     pub fn merge(&mut self, other: Self) {
         self.groups.merge(other.groups);

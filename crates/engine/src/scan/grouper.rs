@@ -4,19 +4,14 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use hashbrown::HashTable;
+use userseq_model::Timestamp;
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
-use userseq_model::{Timestamp, Value};
 use userseq_storage::PackedColumn;
 
-use super::plan::FieldPlan;
 use super::source::{FieldColumn, Source};
-use super::{Chunk, ChunkBuffer, EventRef, Groups, Plan};
-use crate::Partial;
+use super::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan};
 use crate::control::get_heap_bytes;
-use crate::group_key::{GroupValue, encode_period, encode_value, to_value};
-use crate::group_table::add_counters;
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
@@ -25,11 +20,11 @@ const MIN_DIRECT_GROUPS: usize = 4096;
 
 /// A group in the terms of one scan: the number or text id of each field, and the index of the period.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct LocalKey {
-    values: [i64; MAX_BREAKDOWN_FIELDS],
+pub(super) struct LocalKey {
+    pub values: [i64; MAX_BREAKDOWN_FIELDS],
     /// One bit per field.
-    validity: u32,
-    period: u32,
+    pub validity: u32,
+    pub period: u32,
 }
 
 #[derive(Clone)]
@@ -182,7 +177,7 @@ impl Grouper {
 
     /// Adds `counters` to the node's sums for `group`.
     pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
-        add_counters(sums.groups.entry(self.get_key(group)).or_default(), counters);
+        sums.add_row(self.get_key(group), counters);
     }
 
     /// Adds each group's `width` `counters` to the node's sums, without their trailing zeros.
@@ -198,7 +193,7 @@ impl Grouper {
 
     /// Adds `count` to the node's sum for an ordered pair of groups.
     pub fn add_pair_to_sums(&self, groups: [usize; 2], count: u64, sums: &mut GroupSums) {
-        *sums.group_pairs.entry(groups.map(|group| self.get_key(group))).or_default() += i128::from(count);
+        sums.add_pair(groups.map(|group| self.get_key(group)), count);
     }
 
     fn get_key(&self, group: usize) -> LocalKey {
@@ -256,70 +251,4 @@ impl LocalKey {
         self.values[index] = value.unwrap_or(0);
         self.validity |= u32::from(value.is_some()) << index;
     }
-}
-
-/// The counters of all threads of one scan.
-#[derive(Default)]
-pub(crate) struct GroupSums {
-    groups: HashMap<LocalKey, Vec<i128>>,
-    group_pairs: HashMap<[LocalKey; 2], i128>,
-    pub totals: Vec<i128>,
-}
-
-impl GroupSums {
-    /// Drops the counters of every group but `groups`, each of which lists the values of the breakdown.
-    pub fn retain_groups(&mut self, plan: &Plan, groups: &[&[Value]]) {
-        let has_value =
-            |key: &LocalKey, index: usize, field: &FieldPlan, value: &Value| match (value, field.dictionary()) {
-                _ if key.validity & (1 << index) == 0 => *value == Value::Null,
-                (Value::String(text), Some(dictionary)) => {
-                    dictionary.read().entries().get(key.values[index] as usize - 1) == text
-                }
-                (_, Some(_)) => false,
-                // A whole decimal is parsed as an integer.
-                (_, None) => {
-                    let number = to_value(key.values[index], field.property_type);
-                    number == *value || (number.to_amount().is_some() && number.to_amount() == value.to_amount())
-                }
-            };
-        let is_group = |key: &LocalKey, values: &[Value]| {
-            plan.breakdown
-                .iter()
-                .zip(values)
-                .enumerate()
-                .all(|(index, (field, value))| has_value(key, index, field, value))
-        };
-        self.groups.retain(|key, _| groups.iter().any(|values| is_group(key, values)));
-    }
-
-    /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
-    pub fn into_partial(self, plan: &Plan) -> Partial {
-        let groups = self.groups.into_iter().map(|(key, counters)| (encode_keys(plan, &[key]), counters));
-        let group_pairs = self.group_pairs.into_iter().map(|(keys, count)| (encode_keys(plan, &keys), [count]));
-        Partial {
-            groups: groups.collect(),
-            group_pairs: group_pairs.collect(),
-            totals: self.totals,
-            ..Partial::default()
-        }
-    }
-}
-
-fn encode_keys(plan: &Plan, keys: &[LocalKey]) -> Vec<u8> {
-    let mut encoded = Vec::with_capacity(size_of::<LocalKey>());
-    for key in keys {
-        for (index, field) in plan.breakdown.iter().enumerate() {
-            let dictionary = field.dictionary().map(|dictionary| dictionary.read());
-            let value = match &dictionary {
-                _ if key.validity & (1 << index) == 0 => GroupValue::Null,
-                Some(dictionary) => GroupValue::Text(dictionary.entries().get(key.values[index] as usize - 1)),
-                None => GroupValue::Number(key.values[index]),
-            };
-            encode_value(value, &mut encoded);
-        }
-        if let Some(calendar) = &plan.calendar {
-            encode_period(calendar.get_ordinal(key.period as usize), &mut encoded);
-        }
-    }
-    encoded
 }

@@ -66,6 +66,10 @@ impl PathPartial {
         BucketedPaths::new(counts).list_paths(|_| true)
     }
 
+    pub fn byte_count(&self) -> usize {
+        self.listed_paths.len() * size_of::<PathRow>() + size_of_val(&self.bucket_counts[..])
+    }
+
     pub fn merge(&mut self, other: Self) {
         let add_count = |sum: &mut u64, count| *sum = sum.wrapping_add(count);
         add_count(&mut self.total_users, other.total_users);
