@@ -112,8 +112,8 @@ pub struct Settings {
     pub export_page_event_count: u64,
     /// The disk space that must stay free besides the room for flushes, for new data to be accepted.
     pub reserved_disk_bytes: u64,
-    /// While this many scans run on a node, it forwards cacheable queries to where their duplicates can be shared.
-    pub forwarding_scan_count: usize,
+    /// In a cluster whose queries need a tree, one replica scans all of a group's events if they are fewer than this.
+    pub min_divided_event_count: u64,
     /// The width of the trees that carry log segments and requests to all nodes. At least 2.
     pub fan_out: usize,
     /// The options of every store.
@@ -142,7 +142,7 @@ impl Default for Settings {
             repair_bytes_per_second: 1_000_000_000,
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
-            forwarding_scan_count: 4,
+            min_divided_event_count: 8_000_000,
             fan_out: 16,
             reserved_disk_bytes: 64 << 20,
             store: StoreOptions::default(),

@@ -57,7 +57,7 @@ fn generate_settings(random: &Random) -> Settings {
             ..StoreOptions::default()
         },
         fan_out: random.pick([2, 16]),
-        forwarding_scan_count: random.pick([0, 4]),
+        min_divided_event_count: random.pick([0, u64::MAX]),
         segment_event_count: random.pick([15, 128 << 10]),
         max_pending_event_count: random.pick([30, 2 << 20, 2 << 20]),
         max_visibility_lag: random.pick([2, 15].map(Duration::from_secs)),

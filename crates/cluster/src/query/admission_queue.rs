@@ -1,181 +1,254 @@
-//! Limits the scans that run on this node, and refuses new ones once its queue is too slow.
+//! The queue that decides which queries of the whole cluster run, wait or are refused.
 //!
-//! The limit is on the scanning node, not the coordinating one: any node coordinates, so only the scanning node sees
-//! all the demand for its cores. The engine shares those cores fairly among the admitted scans.
+//! A query starts when another has finished, so the rate of admissions follows whatever limits the cluster: scans,
+//! merges, the network or one heavy user.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use userseq_model::{Error, ErrorCode, Result};
+use userseq_runtime::NodeId;
 
-/// Enough that a few long scans do not block short ones; few enough that each has a useful share of memory.
-pub(super) const MAX_RUNNING_SCANS: usize = 8;
-/// Holds a burst of one query from every analyst.
-const MAX_QUEUED_SCANS: usize = 1024;
-/// New scans are refused while the oldest queued one has waited this long, which drains a standing queue.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
-/// A scan is also refused if, at the recent rate, it would wait this long. That bounds what a burst adds to the queue
-/// before `MAX_QUEUE_DELAY` takes effect.
-const MAX_EXPECTED_DELAY: Duration = Duration::from_secs(6);
-/// The number of recent admissions from the queue that give that rate.
-const RATE_SAMPLE_COUNT: usize = 64;
+/// Enough to keep every core busy while other queries wait for the network or for a straggler.
+pub(super) const MAX_RUNNING_QUERIES: usize = 16;
+/// A ticket that is not renewed for this long belongs to a coordinator that has stopped.
+pub(super) const TICKET_LIFETIME: Duration = Duration::from_secs(3);
+/// A query is refused if it would finish later than this at the recent rate, or once it has waited this long.
+const MAX_DELAY: Duration = Duration::from_secs(8);
+/// The bounds on the tickets of a burst, whatever the recent rate. The upper one holds a query from every analyst.
+const BURST_TICKET_COUNTS: (f64, f64) = (48.0, 1024.0);
+/// The approximate number of completions that give the recent rate.
+const RATE_SAMPLE_COUNT: u32 = 16;
+/// Keeps one stall from causing refusals after it has ended.
+const MAX_COMPLETION_INTERVAL: Duration = Duration::from_secs(1);
+/// This many recent refusals halve the queue. A long queue absorbs a burst, but only adds delay to a lasting overload.
+const HALVING_REFUSAL_COUNT: f64 = 16.0;
+/// The time constant with which refusals stop being recent.
+const REFUSAL_DECAY_TIME: Duration = Duration::from_secs(5);
 
-/// How a scan is treated when all slots are taken.
+/// Identifies one execution of a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Priority {
-    /// The share of another replica that is slow or busy. It is refused.
-    Hedge,
-    /// The first round of a query. It is queued, or refused if the queue is too slow.
-    FirstRound,
-    /// A later round. It runs at once, since a refusal would waste the earlier rounds.
-    LaterRound,
+pub(super) struct Ticket {
+    pub id: u64,
+    pub coordinator: NodeId,
+    /// The hash of the dataset and the query text, if the execution may be shared.
+    pub query_hash: Option<u64>,
 }
 
-pub(super) struct Admission {
-    slots: Arc<Semaphore>,
-    queue: Mutex<Queue>,
+/// Is set once a ticket may run.
+pub(super) type StartSignal = Arc<SetOnce<()>>;
+
+struct Entry {
+    ticket: Ticket,
+    arrival_time: Instant,
+    renewal_time: Instant,
+    start_signal: StartSignal,
 }
 
-#[derive(Default)]
-struct Queue {
-    next_ticket: u64,
-    arrival_times: BTreeMap<u64, Instant>,
-    /// For each recent admission from the queue, how long the scan was at its head.
-    head_waits: VecDeque<Duration>,
-    last_admission: Option<Instant>,
+pub(super) struct AdmissionQueue {
+    /// In order of arrival. The first [`MAX_RUNNING_QUERIES`] run.
+    entries: Vec<Entry>,
+    last_completion_time: Instant,
+    /// The moving average of the time between two completions while the cluster is busy.
+    completion_interval: Duration,
+    last_refusal_time: Instant,
+    /// The decayed number of refusals at `last_refusal_time`.
+    refusal_count: f64,
 }
 
-impl Queue {
-    fn record_admission(&mut self, ticket: u64) {
-        let head_since = self.arrival_times.get(&ticket).copied().max(self.last_admission);
-        if self.head_waits.len() == RATE_SAMPLE_COUNT {
-            self.head_waits.pop_front();
-        }
-        // The cap keeps one long stall from refusing scans after it has ended.
-        self.head_waits.extend(head_since.map(|since| since.elapsed().min(MAX_QUEUE_DELAY)));
-        self.last_admission = Some(Instant::now());
-    }
-
-    fn estimate_delay(&self) -> Duration {
-        let mean_wait = self.head_waits.iter().sum::<Duration>() / self.head_waits.len().max(1) as u32;
-        mean_wait * self.arrival_times.len() as u32
-    }
-}
-
-/// Removes a scan from the queue when it gets a slot or is cancelled.
-struct QueueEntry<'a> {
-    queue: &'a Mutex<Queue>,
-    ticket: u64,
-}
-
-impl Drop for QueueEntry<'_> {
-    fn drop(&mut self) {
-        self.queue.lock().arrival_times.remove(&self.ticket);
-    }
-}
-
-impl Admission {
+impl AdmissionQueue {
     pub fn new() -> Self {
-        Self { slots: Semaphore::new(MAX_RUNNING_SCANS).into(), queue: Mutex::default() }
+        Self {
+            entries: Vec::new(),
+            last_completion_time: Instant::now(),
+            completion_interval: Duration::ZERO,
+            last_refusal_time: Instant::now(),
+            refusal_count: 0.0,
+        }
     }
 
-    pub fn count_running_scans(&self) -> usize {
-        MAX_RUNNING_SCANS - self.slots.available_permits()
+    /// Returns the coordinator of the newest other ticket for the same query as `ticket`.
+    pub fn find_duplicate(&self, ticket: Ticket) -> Option<NodeId> {
+        let is_duplicate = |entry: &&Entry| {
+            entry.ticket.query_hash == ticket.query_hash && entry.ticket != ticket && !entry.is_expired(Instant::now())
+        };
+        ticket.query_hash.and(self.entries.iter().rfind(is_duplicate)).map(|entry| entry.ticket.coordinator)
     }
 
-    /// Waits until a scan may run. The slot, if the scan got one, is free again when the result is dropped.
-    pub async fn admit(&self, priority: Priority) -> Result<Option<OwnedSemaphorePermit>> {
-        match (self.slots.clone().try_acquire_owned(), priority) {
-            (Ok(slot), _) => Ok(Some(slot)),
-            (Err(_), Priority::Hedge) => Err(Error::new(ErrorCode::Overloaded, "no scan slot is free")),
-            (Err(_), Priority::LaterRound) => Ok(None),
-            (Err(_), Priority::FirstRound) => {
-                let entry = self.enqueue()?;
-                let slot = self.slots.clone().acquire_owned().await;
-                self.queue.lock().record_admission(entry.ticket);
-                Ok(slot.ok())
+    /// Renews `ticket`, or appends it if it is new. The error is a refusal.
+    pub fn enqueue_ticket(&mut self, ticket: Ticket) -> Result<StartSignal> {
+        self.renew_ticket(ticket);
+        self.advance_queue();
+        let ticket_count = self.entries.len();
+        match self.entries.iter().find(|entry| entry.ticket == ticket) {
+            Some(entry) if entry.start_signal.initialized() || entry.arrival_time.elapsed() < MAX_DELAY => {
+                Ok(Arc::clone(&entry.start_signal))
+            }
+            None if ticket_count < self.get_capacity() => {
+                let (now, signal) = (Instant::now(), StartSignal::default());
+                self.entries.push(Entry { ticket, arrival_time: now, renewal_time: now, start_signal: signal.clone() });
+                self.advance_queue();
+                Ok(signal)
+            }
+            _ => {
+                self.entries.retain(|entry| entry.ticket != ticket);
+                (self.refusal_count, self.last_refusal_time) = (self.count_recent_refusals() + 1.0, Instant::now());
+                let message = format!("the cluster is overloaded: {ticket_count} queries are running or queued");
+                Err(Error::new(ErrorCode::Overloaded, message))
             }
         }
     }
 
-    fn enqueue(&self) -> Result<QueueEntry<'_>> {
-        let mut queue = self.queue.lock();
-        let scan_count = queue.arrival_times.len();
-        let delay = queue.arrival_times.values().next().map_or(Duration::ZERO, Instant::elapsed);
-        if scan_count >= MAX_QUEUED_SCANS || delay >= MAX_QUEUE_DELAY || queue.estimate_delay() >= MAX_EXPECTED_DELAY {
-            let message = format!("{scan_count} scans are queued, the oldest for {:.1} s", delay.as_secs_f64());
-            return Err(Error::new(ErrorCode::Overloaded, message));
+    pub fn renew_ticket(&mut self, ticket: Ticket) {
+        if let Some(entry) = self.entries.iter_mut().find(|entry| entry.ticket == ticket) {
+            entry.renewal_time = Instant::now();
         }
-        let ticket = queue.next_ticket;
-        queue.next_ticket += 1;
-        queue.arrival_times.insert(ticket, Instant::now());
-        Ok(QueueEntry { queue: &self.queue, ticket })
+    }
+
+    pub fn release_ticket(&mut self, ticket: Ticket) {
+        let Some(index) = self.entries.iter().position(|entry| entry.ticket == ticket) else { return };
+        let entry = self.entries.remove(index);
+        if index < MAX_RUNNING_QUERIES {
+            // With fewer queries, the interval measures their arrivals and not the cluster.
+            if self.entries.len() >= MAX_RUNNING_QUERIES / 2 {
+                let interval = self.last_completion_time.max(entry.arrival_time).elapsed().min(MAX_COMPLETION_INTERVAL);
+                self.completion_interval =
+                    (self.completion_interval * (RATE_SAMPLE_COUNT - 1) + interval) / RATE_SAMPLE_COUNT;
+            }
+            self.last_completion_time = Instant::now();
+        }
+        self.advance_queue();
+    }
+
+    fn advance_queue(&mut self) {
+        let now = Instant::now();
+        self.entries.retain(|entry| !entry.is_expired(now));
+        self.entries.iter().take(MAX_RUNNING_QUERIES).for_each(|entry| _ = entry.start_signal.set(()));
+    }
+
+    /// Returns the number of tickets at which new ones are refused. A few always wait, so that no slot stays idle.
+    fn get_capacity(&self) -> usize {
+        let (min_count, max_count) = BURST_TICKET_COUNTS;
+        let burst_count = MAX_DELAY.div_duration_f64(self.completion_interval).clamp(min_count, max_count);
+        let capacity = burst_count / (1.0 + self.count_recent_refusals() / HALVING_REFUSAL_COUNT);
+        (capacity.round() as usize).max(MAX_RUNNING_QUERIES + 2)
+    }
+
+    fn count_recent_refusals(&self) -> f64 {
+        self.refusal_count * (-self.last_refusal_time.elapsed().div_duration_f64(REFUSAL_DECAY_TIME)).exp()
+    }
+}
+
+impl Entry {
+    fn is_expired(&self, now: Instant) -> bool {
+        now >= self.renewal_time + TICKET_LIFETIME
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-    use futures::future::try_join_all;
+    use std::collections::VecDeque;
+
+    use tokio::time::advance;
 
     use super::*;
 
-    async fn fill_slots(admission: &Admission) -> Vec<Option<OwnedSemaphorePermit>> {
-        try_join_all((0..MAX_RUNNING_SCANS).map(|_| admission.admit(Priority::Hedge))).await.unwrap()
+    const SERVICE_TIME: Duration = Duration::from_millis(200);
+
+    /// A cluster that completes one query per [`SERVICE_TIME`].
+    struct Model {
+        queue: AdmissionQueue,
+        tickets: VecDeque<Ticket>,
+        next_id: u64,
     }
 
-    /// Returns `None` if the scan is queued.
-    fn try_admit(admission: &Admission, priority: Priority) -> Option<std::result::Result<(), ErrorCode>> {
-        admission.admit(priority).now_or_never().map(|result| result.map(drop).map_err(|error| error.code))
+    impl Model {
+        fn new() -> Self {
+            Self { queue: AdmissionQueue::new(), tickets: VecDeque::new(), next_id: 0 }
+        }
+
+        /// Returns the number of refusals.
+        fn submit_queries(&mut self, query_count: usize) -> usize {
+            let expected_count = self.tickets.len() + query_count;
+            for _ in 0..query_count {
+                self.next_id += 1;
+                let ticket = Ticket { id: self.next_id, coordinator: NodeId(1), query_hash: Some(self.next_id) };
+                self.tickets.extend(self.queue.enqueue_ticket(ticket).map(|_| ticket));
+            }
+            expected_count - self.tickets.len()
+        }
+
+        /// Submits `arrival_count` queries before each completion. Returns the number of refusals.
+        async fn complete_queries(&mut self, completion_count: usize, arrival_count: usize) -> usize {
+            let mut refusal_count = 0;
+            for _ in 0..completion_count {
+                refusal_count += self.submit_queries(arrival_count);
+                self.advance_time(SERVICE_TIME).await;
+                self.queue.release_ticket(self.tickets.pop_front().expect("the cluster is never idle"));
+            }
+            refusal_count
+        }
+
+        async fn advance_time(&mut self, duration: Duration) {
+            advance(duration).await;
+            self.tickets.iter().for_each(|ticket| self.queue.renew_ticket(*ticket));
+        }
+
+        fn is_running(&mut self, index: usize) -> bool {
+            self.queue.enqueue_ticket(self.tickets[index]).unwrap().initialized()
+        }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn priority_decides_when_all_slots_are_taken() {
-        let admission = Admission::new();
-        let _slots = fill_slots(&admission).await;
-        assert_eq!(try_admit(&admission, Priority::Hedge), Some(Err(ErrorCode::Overloaded)));
-        assert_eq!(try_admit(&admission, Priority::FirstRound), None);
-        assert_eq!(try_admit(&admission, Priority::LaterRound), Some(Ok(())));
+    async fn tickets_start_in_order_of_arrival() {
+        let mut model = Model::new();
+        model.submit_queries(MAX_RUNNING_QUERIES + 2);
+        for _ in 0..2 {
+            assert!(model.is_running(MAX_RUNNING_QUERIES - 1) && !model.is_running(MAX_RUNNING_QUERIES));
+            model.complete_queries(1, 0).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_slow_queue_refuses_new_scans_until_it_drains() {
-        let admission = Admission::new();
-        let mut slots = fill_slots(&admission).await;
-        let mut queued = Box::pin(admission.admit(Priority::FirstRound));
-        assert!((&mut queued).now_or_never().is_none());
-        tokio::time::advance(MAX_QUEUE_DELAY).await;
-        assert_eq!(try_admit(&admission, Priority::FirstRound), Some(Err(ErrorCode::Overloaded)));
-
-        slots.pop();
-        slots.push(queued.await.unwrap());
-        assert_eq!(try_admit(&admission, Priority::FirstRound), None);
+    async fn a_burst_on_a_saturated_cluster_is_admitted_if_it_finishes_within_the_maximum_delay() {
+        let mut model = Model::new();
+        assert_eq!(model.submit_queries(39), 0);
+        assert_eq!(model.complete_queries(500, 1).await, 0);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_burst_is_cut_at_the_expected_delay() {
-        let admission = Admission::new();
-        let mut slots = fill_slots(&admission).await;
-        let release_slot = async {
-            tokio::time::sleep(MAX_EXPECTED_DELAY / 10).await;
-            slots.pop();
-        };
-        let (_slot, _) = tokio::join!(admission.admit(Priority::FirstRound), release_slot);
-        let mut burst: Vec<_> = (0..15).map(|_| Box::pin(admission.admit(Priority::FirstRound))).collect();
-        assert_eq!(burst.iter_mut().filter_map(|scan| scan.now_or_never()).count(), 5);
+    async fn lasting_overload_shortens_the_queue_until_it_ends() {
+        let mut model = Model::new();
+        model.complete_queries(200, 2).await;
+        assert_eq!(model.complete_queries(100, 2).await, 100);
+        assert!(model.tickets.len() < 20, "{} tickets are queued", model.tickets.len());
+
+        model.complete_queries(model.tickets.len(), 0).await;
+        model.advance_time(3 * REFUSAL_DECAY_TIME).await;
+        assert_eq!(model.submit_queries(40), 0);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_cancelled_scan_leaves_the_queue() {
-        let admission = Admission::new();
-        let _slots = fill_slots(&admission).await;
-        assert_eq!(try_admit(&admission, Priority::FirstRound), None);
-        tokio::time::advance(MAX_QUEUE_DELAY).await;
-        assert_eq!(try_admit(&admission, Priority::FirstRound), None);
+    async fn only_a_queued_ticket_is_refused_after_the_maximum_delay() {
+        let mut model = Model::new();
+        model.submit_queries(MAX_RUNNING_QUERIES + 1);
+        model.advance_time(MAX_DELAY).await;
+        assert!(model.is_running(0));
+        let error = model.queue.enqueue_ticket(model.tickets[MAX_RUNNING_QUERIES]).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_tickets_of_a_stopped_coordinator_expire() {
+        let mut model = Model::new();
+        model.submit_queries(MAX_RUNNING_QUERIES);
+        let duplicate = Ticket { coordinator: NodeId(2), ..model.tickets[0] };
+        assert_eq!(model.queue.find_duplicate(duplicate), Some(NodeId(1)));
+        advance(TICKET_LIFETIME).await;
+        assert_eq!(model.queue.find_duplicate(duplicate), None);
+        assert!(model.queue.enqueue_ticket(duplicate).unwrap().initialized());
     }
 }

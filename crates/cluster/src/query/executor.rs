@@ -1,27 +1,28 @@
 //! Runs the rounds of one query over one snapshot, here or on the node where its duplicates meet.
 //!
-//! The queries of a dashboard arrive at many nodes. While this node is busy, it therefore forwards each cacheable query
-//! to a node chosen by the query's text, which runs all copies once. An idle node saves that extra hop.
+//! The queries of a dashboard arrive at many nodes. The admission queue names the coordinator of the first copy, and
+//! the other coordinators forward theirs to it.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use userseq_catalog::{DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::{Error, ErrorCode, QueryResponse, QueryStats, Result};
-use userseq_runtime::{Peer, Request};
+use userseq_runtime::{NodeId, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::admission::Priority;
+use super::admission::{Admission, Permit};
 use super::health::FAILOVER_SILENCE;
-use super::plan::Rank;
 use super::protocol::{CALL_TIMEOUT, Cost, Round};
-use super::sharing::SharedExecutions;
+use super::scan_slots::Priority;
+use super::sharing::{RecentAnswers, SharedExecutions};
 use super::tree::Tree;
 use crate::context::Context;
-
-/// Four levels of delegation reach a million nodes.
-const MAX_TREE_DEPTH: u8 = 4;
 
 /// A valid query and the snapshot that it reads.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,9 +31,18 @@ pub(super) struct PinnedQuery {
     pub query_json: Arc<str>,
     pub first_request: Arc<ScanRequest>,
     pub snapshot: PublishedSnapshot,
+    /// The query may instead share an execution that reads this snapshot or any newer one.
+    pub oldest_snapshot: PublishedSnapshot,
 }
 
-impl Request for PinnedQuery {
+#[derive(Serialize, Deserialize)]
+struct ForwardedQuery {
+    pinned: PinnedQuery,
+    /// How long ago the sender asked for admission.
+    age: Duration,
+}
+
+impl Request for ForwardedQuery {
     const SERVICE: &'static str = "query.execute";
     /// The JSON of a [`QueryResponse`].
     type Response = Result<String>;
@@ -41,45 +51,64 @@ impl Request for PinnedQuery {
 pub(super) struct Executor {
     context: Arc<Context>,
     tree: Arc<Tree>,
+    admission: Arc<Admission>,
+    /// The executions that run here. They never forward, so forwarded queries cannot wait for each other.
     executions: SharedExecutions,
+    recent_answers: Arc<RecentAnswers>,
+    /// The rotation of the next execution, which exists while any runs. So a node that is rarely asked keeps to one
+    /// tree of warm connections, and a busy one spreads its queries over all.
+    next_rotation: Mutex<Weak<AtomicU8>>,
 }
 
 impl Executor {
     pub fn start(context: Arc<Context>, tree: Arc<Tree>) -> Arc<Self> {
-        let executor = Arc::new(Self { context, tree, executions: SharedExecutions::default() });
+        let admission = Admission::start(Arc::clone(&context), Arc::clone(&tree.health));
+        let (executions, recent_answers, next_rotation) = Default::default();
+        let executor = Arc::new(Self { context, tree, admission, executions, recent_answers, next_rotation });
         executor.context.register(&executor, Self::serve_forwarded_query);
         executor
     }
 
-    /// Returns the answer at exactly the pinned snapshot. The caller fills in the elapsed time and the lag.
+    /// Returns an answer whose snapshot `pinned` accepts and this node knows to be published. The caller fills in the
+    /// elapsed time and the lag.
     pub async fn execute_query(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<QueryResponse> {
-        if !pinned.first_request.query().cache {
-            return self.run_rounds(pinned).await;
+        if pinned.first_request.query().cache {
+            let response = self.share_execution(pinned).await?;
+            let is_published = self.context.catalog.wait_until(|state| state.published >= get_snapshot(&response));
+            if tokio::time::timeout(FAILOVER_SILENCE, is_published).await.is_ok() {
+                return Ok(response);
+            }
         }
-        if let Some(peer) = self.choose_forwarding_target(&pinned.query_json)
-            && let Some(outcome) = self.forward_query(&peer, pinned).await
+        self.admission.create_permit(None).run_when_admitted(self.run_rounds(pinned)).await
+    }
+
+    fn create_shared_permit(&self, pinned: &PinnedQuery) -> Permit {
+        self.admission.create_permit(Some(xxh3_64_with_seed(pinned.query_json.as_bytes(), pinned.dataset_id.0)))
+    }
+
+    async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<QueryResponse> {
+        let (mut permit, start) = (self.create_shared_permit(pinned), Instant::now());
+        if let Some(coordinator) = permit.enqueue_unless_duplicate().await?
+            && coordinator != self.context.node_id()
+            && let Some(outcome) = self.forward_query(coordinator, pinned, start.elapsed()).await
         {
             return outcome;
         }
-        self.run_shared_rounds(pinned.clone()).await.map(Arc::unwrap_or_clone)
+        self.run_shared_rounds(pinned, permit).await.map(Arc::unwrap_or_clone)
     }
 
-    /// Uses rendezvous hashing, so that nodes whose views of the membership differ still agree on most queries.
-    fn choose_forwarding_target(&self, query_json: &str) -> Option<Peer> {
-        if self.tree.scanner.count_running_scans() < self.context.settings().forwarding_scan_count {
-            return None;
-        }
-        let (state, query_hash) = (self.context.catalog.get_state(), xxh3_64(query_json.as_bytes()).to_le_bytes());
-        let peers = state.members.values().filter(|member| member.is_up()).map(|member| &member.peer);
-        let peer = peers.min_by_key(|peer| xxh3_64_with_seed(&query_hash, peer.id.0))?;
-        (peer.id != self.context.node_id() && self.tree.health.get_rank(peer) == Rank::Healthy).then(|| peer.clone())
-    }
-
-    /// Returns `None` if `peer` failed in a way that this node might not.
-    async fn forward_query(&self, peer: &Peer, pinned: &PinnedQuery) -> Option<Result<QueryResponse>> {
+    /// Returns `None` if `coordinator` failed in a way that this node might not.
+    async fn forward_query(
+        &self,
+        coordinator: NodeId,
+        pinned: &PinnedQuery,
+        age: Duration,
+    ) -> Option<Result<QueryResponse>> {
+        let peer = &self.context.catalog.get_state().get_peer(coordinator)?.clone();
+        let request = ForwardedQuery { pinned: pinned.clone(), age };
         let reply = tokio::select! {
             biased;
-            reply = self.context.rpc.call(peer, pinned, CALL_TIMEOUT) => reply.ok()?,
+            reply = self.context.rpc.call(peer, &request, CALL_TIMEOUT) => reply.ok()?,
             () = self.tree.health.wait_until_silent(peer, FAILOVER_SILENCE) => return None,
         };
         let query_type = pinned.first_request.query().query_type();
@@ -92,30 +121,46 @@ impl Executor {
         }
     }
 
-    async fn serve_forwarded_query(self: Arc<Self>, pinned: PinnedQuery) -> Result<String> {
+    async fn serve_forwarded_query(self: Arc<Self>, ForwardedQuery { pinned, age }: ForwardedQuery) -> Result<String> {
         self.context.catalog.check_ready()?;
-        let response = self.run_shared_rounds(pinned).await?;
+        let response = match self.recent_answers.find_answer(&pinned, age) {
+            Some(response) => response,
+            None => self.run_shared_rounds(&pinned, self.create_shared_permit(&pinned)).await?,
+        };
         let json = self.context.environment().run_blocking(move || serde_json::to_string(&response)).await;
         json.map_err(|error| Error::new(ErrorCode::Internal, format!("cannot encode the response: {error}")))
     }
 
-    async fn run_shared_rounds(self: &Arc<Self>, pinned: PinnedQuery) -> Result<Arc<QueryResponse>> {
-        let PinnedQuery { dataset_id, query_json, snapshot, .. } = pinned.clone();
-        let executor = Arc::clone(self);
-        let execution = Box::pin(async move { executor.run_rounds(&pinned).await.map(Arc::new) });
-        self.executions.join_or_start(dataset_id, &query_json, snapshot..=snapshot, execution).await
+    async fn run_shared_rounds(self: &Arc<Self>, pinned: &PinnedQuery, permit: Permit) -> Result<Arc<QueryResponse>> {
+        let (executor, query) = (Arc::clone(self), pinned.clone());
+        let execution = permit.run_when_admitted(async move {
+            let response = Arc::new(executor.run_rounds(&query).await?);
+            executor.recent_answers.add_answer(executor.context.environment(), query, Arc::clone(&response));
+            Ok(response)
+        });
+        self.executions.join_or_start(pinned, pinned.snapshot, Box::pin(execution)).await
+    }
+
+    fn get_rotation_counter(&self) -> Arc<AtomicU8> {
+        let mut next_rotation = self.next_rotation.lock();
+        let first_rotation = xxh3_64(&self.context.node_id().0.to_le_bytes()) as u8;
+        let counter = next_rotation.upgrade().unwrap_or_else(|| Arc::new(first_rotation.into()));
+        *next_rotation = Arc::downgrade(&counter);
+        counter
     }
 
     async fn run_rounds(&self, pinned: &PinnedQuery) -> Result<QueryResponse> {
         let PublishedSnapshot { sequence, watermark } = pinned.snapshot;
+        let rotation_counter = self.get_rotation_counter();
         let mut round = Round {
             dataset_id: pinned.dataset_id,
             sequence,
             placement_version: self.context.catalog.get_state().placement.version,
             request: Arc::clone(&pinned.first_request),
             priority: Priority::FirstRound,
-            rotation: self.context.environment().generate_random() as u8,
-            remaining_depth: MAX_TREE_DEPTH,
+            dataset_size: self.tree.planner.get_dataset_size(pinned.dataset_id),
+            rotation: rotation_counter.fetch_add(1, Ordering::Relaxed),
+            depth: 0,
         };
         let mut stats = QueryStats::default();
         loop {
@@ -140,6 +185,10 @@ impl Executor {
             }
         }
     }
+}
+
+pub(super) fn get_snapshot(response: &QueryResponse) -> PublishedSnapshot {
+    PublishedSnapshot { sequence: response.snapshot, watermark: response.watermark }
 }
 
 fn add_round_cost(stats: &mut QueryStats, cost: &Cost) {

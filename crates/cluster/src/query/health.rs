@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use userseq_runtime::{NodeId, Peer, Rpc};
@@ -13,11 +14,13 @@ use userseq_runtime::{NodeId, Peer, Rpc};
 use super::plan::Rank;
 use super::protocol::Probe;
 
-/// How often a peer is probed while a call to it is outstanding, or while it is believed to be down.
+/// How often a peer that answers no other call is probed, while a call to it is outstanding or it is believed to be down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// How long the choice of the least busy replica waits for their answers.
+const LOAD_PROBE_TIMEOUT: Duration = Duration::from_millis(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a probe has been unanswered for this long, the peer's ranges also go to other replicas.
-pub(super) const FAILOVER_SILENCE: Duration = Duration::from_millis(400);
+pub(super) const FAILOVER_SILENCE: Duration = Duration::from_millis(300);
 /// After this long, a call is abandoned even though no other replica can take over.
 pub(super) const ABANDON_SILENCE: Duration = Duration::from_secs(3);
 const REFUSAL_PENALTY: Duration = Duration::from_secs(1);
@@ -60,6 +63,11 @@ impl PeerHealth {
 
     fn end_probe(&mut self, is_answered: bool) {
         self.is_probing = false;
+        self.record_answer(is_answered);
+    }
+
+    /// A successful call counts as an answered probe.
+    fn record_answer(&mut self, is_answered: bool) {
         self.last_probe_end = Some(Instant::now());
         self.did_last_probe_fail = !is_answered;
         self.silent_since = self.silent_since.filter(|_| !is_answered);
@@ -76,7 +84,6 @@ pub(super) struct HealthMonitor {
 
 impl HealthMonitor {
     pub fn new(rpc: Rpc) -> Self {
-        rpc.register(|Probe| async {});
         Self { rpc, peers: Arc::default(), hedge_credits: Mutex::new(MAX_HEDGE_BURST * CALLS_PER_HEDGE) }
     }
 
@@ -104,8 +111,26 @@ impl HealthMonitor {
         }
     }
 
+    /// Returns the first of `peers` to report that it runs no scan, or else the one that runs the fewest.
+    pub async fn find_least_busy<'a>(&self, peers: &[&'a Peer]) -> Option<&'a Peer> {
+        let probe_peer =
+            |index: usize| async move { (self.rpc.call(peers[index], &Probe, LOAD_PROBE_TIMEOUT).await, index) };
+        let mut replies: FuturesUnordered<_> = (0..peers.len()).map(probe_peer).collect();
+        let mut scan_counts = Vec::new();
+        while let Some((reply, index)) = replies.next().await {
+            if reply == Ok(0) {
+                return Some(peers[index]);
+            }
+            scan_counts.extend(reply.map(|scan_count| (scan_count, index)));
+        }
+        scan_counts.into_iter().min().map(|(_, index)| peers[index])
+    }
+
     pub fn record_success(&self, peer: &Peer) {
-        self.update_peer(peer, |health| health.slow_call_count = 0);
+        self.update_peer(peer, |health| {
+            health.slow_call_count = 0;
+            health.record_answer(true);
+        });
         let mut credits = self.hedge_credits.lock();
         *credits = (*credits + 1).min(MAX_HEDGE_BURST * CALLS_PER_HEDGE);
     }

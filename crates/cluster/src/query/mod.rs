@@ -7,10 +7,13 @@
 //! - A valid query whose replicas answer does not call the catalog, so queries continue without a quorum.
 
 mod admission;
+mod admission_queue;
 mod executor;
 mod health;
 mod plan;
+mod planner;
 mod protocol;
+mod scan_slots;
 mod scanner;
 mod sharing;
 mod tree;
@@ -24,7 +27,7 @@ use userseq_catalog::{CatalogState, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
 use userseq_model::{Error, ErrorCode, Query, QueryResponse, Result, get_lag_seconds};
 
-use self::executor::{Executor, PinnedQuery};
+use self::executor::{Executor, PinnedQuery, get_snapshot};
 use self::scanner::Scanner;
 use self::sharing::SharedExecutions;
 use self::tree::Tree;
@@ -42,14 +45,15 @@ pub(crate) struct Coordinator {
     context: Arc<Context>,
     executor: Arc<Executor>,
     executions: SharedExecutions,
-    /// A query does not join an execution whose snapshot is older than this.
-    newest_returned: Mutex<PublishedSnapshot>,
+    /// A query does not join an execution whose snapshot is older than this. It starts at the published snapshot, which
+    /// bounds those that earlier boots returned.
+    newest_returned: Mutex<Option<PublishedSnapshot>>,
 }
 
 impl Coordinator {
     /// Starts the scan threads and registers the query services.
     pub fn start(context: Arc<Context>, replicas: Arc<Replicas>) -> Arc<Self> {
-        let tree = Tree::start(context.rpc.clone(), context.catalog.clone(), Scanner::new(&context, replicas));
+        let tree = Tree::start(context.clone(), Scanner::new(&context, replicas));
         let executor = Executor::start(context.clone(), tree);
         Arc::new(Self { context, executor, executions: SharedExecutions::default(), newest_returned: Mutex::default() })
     }
@@ -67,12 +71,14 @@ impl Coordinator {
             describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
         })??;
 
-        let pinned = PinnedQuery { dataset_id, query_json, first_request: Arc::clone(&request), snapshot };
+        let published = self.context.catalog.get_state().published;
+        let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(published));
+        let first_request = Arc::clone(&request);
+        let pinned = PinnedQuery { dataset_id, query_json, first_request, snapshot, oldest_snapshot };
         let response = timeout_at(deadline, self.join_or_execute(pinned, start)).await;
         let response = response.map_err(|_| describe_timeout(query, "the scan did not finish"))??;
-        let returned = PublishedSnapshot { sequence: response.snapshot, watermark: response.watermark };
         let mut newest_returned = self.newest_returned.lock();
-        *newest_returned = returned.max(*newest_returned);
+        *newest_returned = Some(get_snapshot(&response)).max(*newest_returned);
         Ok(response)
     }
 
@@ -126,13 +132,11 @@ impl Coordinator {
     }
 
     async fn join_or_execute(self: &Arc<Self>, pinned: PinnedQuery, start: Instant) -> Result<Arc<QueryResponse>> {
-        let PinnedQuery { dataset_id, query_json, first_request, snapshot } = pinned.clone();
-        let execution = Box::pin(Arc::clone(self).execute_with_restarts(pinned, start));
-        if !first_request.query().cache {
+        let execution = Box::pin(Arc::clone(self).execute_with_restarts(pinned.clone(), start));
+        if !pinned.first_request.query().cache {
             return execution.await;
         }
-        let oldest_snapshot = snapshot.min(*self.newest_returned.lock());
-        self.executions.join_or_start(dataset_id, &query_json, oldest_snapshot..=snapshot, execution).await
+        self.executions.join_or_start(&pinned, pinned.oldest_snapshot, execution).await
     }
 
     /// A query that outlives its snapshot also finds its partitions unavailable, and so restarts at a newer one.
@@ -149,6 +153,7 @@ impl Coordinator {
                     let refresh = timeout_at(start + PLACEMENT_REFRESH_PERIOD, self.context.refresh_state());
                     let _ = tokio::join!(biased; tokio::time::sleep(delay), refresh);
                     pinned.snapshot = self.pin_snapshot(pinned.first_request.query()).await?;
+                    pinned.oldest_snapshot = pinned.snapshot;
                 }
                 (outcome, _) => break outcome?,
             }

@@ -1,23 +1,23 @@
 //! Decides which nodes one node asks for a set of hash ranges.
 //!
 //! Invariant: the ranges of the planned calls tile the requested ranges. The plan depends only on its inputs, so on
-//! a healthy cluster every replica scans the same share for every query and keeps only that share in memory. The
-//! exception is a group with a user too heavy to divide, whose replicas take turns.
+//! a healthy cluster every replica scans the same share for every query and keeps only that share in memory. Ranges are
+//! not divided among their replicas if they hold a heavy user, or so few events that a call costs more than a share.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use userseq_catalog::Placement;
 use userseq_model::HashRange;
 use userseq_runtime::{NodeId, Peer};
-
-use crate::multicast::get_affinity_rank;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The most nodes that one node asks to scan. Beyond it, the node delegates.
 const FAN_OUT: usize = 16;
-/// The number of nodes of a subtree that a caller considers as its delegate.
-const DELEGATE_CANDIDATE_COUNT: usize = 8;
+/// The number of groups in a subtree whose replicas serve as its delegates. With few, their connections stay warm.
+const DELEGATE_GROUP_COUNT: usize = 4;
+const MAX_ALTERNATE_COUNT: usize = 2;
 /// A partition this many times narrower than the average was split repeatedly, which only a heavy user causes.
-const HEAVY_USER_NARROWING: u128 = 4;
+const HEAVY_USER_NARROWING: u128 = 3;
 
 /// How willing the planner is to use a replica. It uses only the best rank that a range has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,10 +31,36 @@ pub(super) enum Rank {
     Excluded,
 }
 
+/// A node as the caller sees it.
+pub(super) struct Candidate {
+    pub peer: Peer,
+    pub rank: Rank,
+    /// Whether the node is chosen before others of its rank, where one node is chosen.
+    pub is_preferred: bool,
+}
+
+/// The choices of one query.
+#[derive(Clone, Copy)]
+pub(super) struct Routing {
+    /// Selects among equally good nodes.
+    pub rotation: u8,
+    /// Whether the replicas of a range each scan a share of it.
+    pub divides_ranges: bool,
+}
+
+/// The requested ranges of one set of replicas.
+#[derive(Default)]
+struct Group {
+    /// Ordered by zone, so that one rotation selects the same zone in every group.
+    node_ids: Vec<NodeId>,
+    ordinary_ranges: Vec<HashRange>,
+    heavy_ranges: Vec<HashRange>,
+}
+
 /// Some of the requested ranges, and the nodes that may be asked for them.
 #[derive(Debug)]
 struct Branch {
-    /// Either all replicas, ordered by node id, or the candidates for the delegate, best first.
+    /// Either the replicas or the delegates.
     node_ids: Vec<NodeId>,
     ranges: Vec<HashRange>,
     has_heavy_user: bool,
@@ -52,6 +78,8 @@ pub(super) struct Layout {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Call {
     pub peer: Peer,
+    /// Other nodes that can take the whole call, if it is a delegation or has a heavy user.
+    pub alternates: Vec<Peer>,
     pub ranges: Vec<HashRange>,
     /// Whether the node splits the ranges again, instead of scanning them itself.
     pub is_delegation: bool,
@@ -73,78 +101,82 @@ pub(super) fn coalesce_ranges(mut ranges: Vec<HashRange>) -> Vec<HashRange> {
 }
 
 impl Layout {
-    /// Divides `ranges` for the node `caller`.
-    pub fn new(placement: &Placement, ranges: &[HashRange], caller: NodeId, may_delegate: bool) -> Self {
-        let groups = group_by_replicas(placement, ranges);
-        let node_count = collect_node_ids(&groups).len();
+    /// Divides `ranges` among the replica groups, or among subtrees of them.
+    pub fn new<Z: Ord>(
+        placement: &Placement,
+        ranges: &[HashRange],
+        may_delegate: bool,
+        get_zone: impl Fn(NodeId) -> Z,
+    ) -> Self {
+        let groups = group_by_replicas(placement, ranges, get_zone);
+        let node_count = groups.iter().flat_map(|group| &group.node_ids).collect::<BTreeSet<_>>().len();
         if !may_delegate || node_count <= FAN_OUT {
-            return Self { branches: groups, is_delegation: false };
+            return Self { branches: groups.into_iter().flat_map(create_leaves).collect(), is_delegation: false };
         }
         let subtrees = groups.chunks(groups.len().div_ceil(count_subtrees(node_count)));
-        Self { branches: subtrees.map(|groups| create_subtree(groups, caller)).collect(), is_delegation: true }
+        Self { branches: subtrees.map(create_subtree).collect(), is_delegation: true }
     }
 
-    /// Plans the calls to the nodes that `rank_node` knows. `rotation` selects the replica that scans a heavy user.
-    /// The error is a range whose nodes are all excluded.
+    /// Plans the calls to the nodes that `describe_node` knows. The error is a range whose nodes are all excluded.
     pub fn plan_calls(
         &self,
-        rotation: u8,
-        rank_node: impl Fn(NodeId) -> Option<(Peer, Rank)>,
+        routing: Routing,
+        describe_node: impl Fn(NodeId) -> Option<Candidate>,
     ) -> Result<Vec<Call>, HashRange> {
-        let mut calls: Vec<Call> = Vec::new();
-        for branch @ &Branch { has_heavy_user, .. } in &self.branches {
-            let mut nodes: Vec<(Peer, Rank)> = branch.node_ids.iter().copied().filter_map(&rank_node).collect();
-            if let Some(offset) = usize::from(rotation).checked_rem(nodes.len()).filter(|_| has_heavy_user) {
-                nodes.rotate_left(offset);
-            }
-            let assignments = match select_best_nodes(&nodes)[..] {
-                [] => return Err(branch.ranges[0]),
-                [delegate, ..] if self.is_delegation => vec![(delegate, branch.ranges.clone())],
-                ref candidates => assign_shares(&branch.ranges, &nodes, candidates),
-            };
-            for (peer, ranges) in assignments {
-                match calls.iter_mut().find(|call| !self.is_delegation && call.peer == *peer) {
-                    Some(call) => {
-                        call.ranges = coalesce_ranges([&call.ranges[..], &ranges].concat());
-                        call.has_heavy_user |= has_heavy_user;
-                    }
-                    None => calls.push(Call {
-                        peer: peer.clone(),
-                        ranges,
-                        is_delegation: self.is_delegation,
-                        has_heavy_user,
-                    }),
-                }
+        let (mut calls, mut shares) = (Vec::new(), BTreeMap::<Peer, Vec<HashRange>>::new());
+        for Branch { node_ids, ranges, has_heavy_user } in &self.branches {
+            let nodes: Vec<Candidate> = node_ids.iter().copied().filter_map(&describe_node).collect();
+            let best_nodes = select_best_nodes(&nodes);
+            let index = choose_node(&best_nodes, routing.rotation).ok_or(ranges[0])?;
+            let peer = best_nodes[index].peer.clone();
+            if self.is_delegation || *has_heavy_user {
+                let following_nodes = best_nodes[index + 1..].iter().chain(&best_nodes[..index]);
+                calls.push(Call {
+                    peer,
+                    alternates: following_nodes.take(MAX_ALTERNATE_COUNT).map(|node| node.peer.clone()).collect(),
+                    ranges: ranges.clone(),
+                    is_delegation: self.is_delegation,
+                    has_heavy_user: *has_heavy_user,
+                });
+            } else if routing.divides_ranges {
+                assign_shares(ranges, &nodes, &best_nodes, &mut shares);
+            } else {
+                shares.entry(peer).or_default().extend(ranges);
             }
         }
+        calls.extend(shares.into_iter().map(|(peer, ranges)| Call {
+            peer,
+            alternates: Vec::new(),
+            ranges: coalesce_ranges(ranges),
+            is_delegation: false,
+            has_heavy_user: false,
+        }));
         Ok(calls)
     }
 }
 
 /// Groups the parts of `ranges` by the set of nodes that replicate them, in hash order.
-fn group_by_replicas(placement: &Placement, ranges: &[HashRange]) -> Vec<Branch> {
-    let mut ranges_by_replicas: BTreeMap<Vec<NodeId>, Vec<HashRange>> = BTreeMap::new();
+fn group_by_replicas<Z: Ord>(
+    placement: &Placement,
+    ranges: &[HashRange],
+    get_zone: impl Fn(NodeId) -> Z,
+) -> Vec<Group> {
+    let max_narrow_width = HashRange::FULL.width() / (HEAVY_USER_NARROWING * placement.partitions.len().max(1) as u128);
+    let (mut groups, mut group_indexes) = (Vec::new(), BTreeMap::new());
     for &range in ranges {
         for partition in placement.find_partitions(range) {
             let mut node_ids = partition.replicas.clone();
-            node_ids.sort_unstable();
-            ranges_by_replicas.entry(node_ids).or_default().extend(partition.range.intersect(range));
+            node_ids.sort_by_cached_key(|node_id| (get_zone(*node_id), *node_id));
+            let index = *group_indexes.entry(node_ids).or_insert_with_key(|node_ids| {
+                groups.push(Group { node_ids: node_ids.clone(), ..Group::default() });
+                groups.len() - 1
+            });
+            let Group { ordinary_ranges, heavy_ranges, .. } = &mut groups[index];
+            let parts = if partition.range.width() < max_narrow_width { heavy_ranges } else { ordinary_ranges };
+            parts.extend(partition.range.intersect(range));
         }
     }
-    let max_narrow_width = HashRange::FULL.width() / (HEAVY_USER_NARROWING * placement.partitions.len().max(1) as u128);
-    let is_narrow = |part: &HashRange| placement.find_partitions(*part)[0].range.width() < max_narrow_width;
-    let create_group = |(node_ids, parts): (_, Vec<HashRange>)| Branch {
-        node_ids,
-        has_heavy_user: parts.iter().any(is_narrow),
-        ranges: coalesce_ranges(parts),
-    };
-    let mut groups: Vec<Branch> = ranges_by_replicas.into_iter().map(create_group).collect();
-    groups.sort_by_key(|group| group.ranges[0]);
     groups
-}
-
-fn collect_node_ids(groups: &[Branch]) -> BTreeSet<NodeId> {
-    groups.iter().flat_map(|group| group.node_ids.iter().copied()).collect()
 }
 
 /// Returns the fan-out that gives the shallowest tree the same width at every level, which spreads the merging.
@@ -153,34 +185,52 @@ fn count_subtrees(node_count: usize) -> usize {
     (2..FAN_OUT).find(|width| width.pow(depth) >= node_count).unwrap_or(FAN_OUT)
 }
 
-/// Each caller keeps to one delegate, whose connection stays warm, and different callers use different ones.
-fn create_subtree(groups: &[Branch], caller: NodeId) -> Branch {
-    let mut node_ids = Vec::from_iter(collect_node_ids(groups));
-    node_ids.sort_by_cached_key(|node_id| (*node_id == caller, get_affinity_rank(caller, *node_id)));
-    node_ids.truncate(DELEGATE_CANDIDATE_COUNT);
-    let ranges = coalesce_ranges(groups.iter().flat_map(|group| group.ranges.iter().copied()).collect());
-    Branch { node_ids, ranges, has_heavy_user: false }
+fn create_subtree(groups: &[Group]) -> Branch {
+    // The seed differs between the levels of the tree, so that they choose different groups.
+    let hash_group = |group: &Group| xxh3_64_with_seed(&group.node_ids[0].0.to_le_bytes(), groups.len() as u64);
+    let mut delegates = Vec::from_iter(groups);
+    delegates.sort_by_cached_key(|group| (!group.heavy_ranges.is_empty(), hash_group(group)));
+    let ranges = groups.iter().flat_map(|group| group.ordinary_ranges.iter().chain(&group.heavy_ranges));
+    Branch {
+        node_ids: delegates.iter().take(DELEGATE_GROUP_COUNT).flat_map(|group| &group.node_ids).copied().collect(),
+        ranges: coalesce_ranges(ranges.copied().collect()),
+        has_heavy_user: groups.iter().any(|group| !group.heavy_ranges.is_empty()),
+    }
 }
 
-/// Gives each replica its own share of `ranges`, and divides the share of a worse replica among the `candidates`.
-fn assign_shares<'a>(
+/// Returns a branch for each range with a heavy user, and one for all other ranges.
+fn create_leaves(group: Group) -> impl Iterator<Item = Branch> {
+    let heavy_parts = coalesce_ranges(group.heavy_ranges).into_iter().map(|range| (vec![range], true));
+    let parts = heavy_parts.chain([(coalesce_ranges(group.ordinary_ranges), false)]);
+    let parts = parts.filter(|(ranges, _)| !ranges.is_empty());
+    parts.map(move |(ranges, has_heavy_user)| Branch { node_ids: group.node_ids.clone(), ranges, has_heavy_user })
+}
+
+/// Gives each replica its own share of `ranges`, and divides the share of a worse replica among the `best_nodes`.
+fn assign_shares(
     ranges: &[HashRange],
-    replicas: &'a [(Peer, Rank)],
-    candidates: &[&'a Peer],
-) -> Vec<(&'a Peer, Vec<HashRange>)> {
-    let mut assignments: BTreeMap<&Peer, Vec<HashRange>> = BTreeMap::new();
-    for (share, (owner, _)) in ranges.iter().flat_map(|range| range.split(replicas.len()).zip(replicas)) {
-        let scanners = if candidates.contains(&owner) { &[owner][..] } else { candidates };
+    replicas: &[Candidate],
+    best_nodes: &[&Candidate],
+    shares: &mut BTreeMap<Peer, Vec<HashRange>>,
+) {
+    for (share, owner) in ranges.iter().flat_map(|range| range.split(replicas.len()).zip(replicas)) {
+        let scanners = if owner.rank == best_nodes[0].rank { &[owner][..] } else { best_nodes };
         for (part, scanner) in share.split(scanners.len()).zip(scanners) {
-            assignments.entry(scanner).or_default().push(part);
+            shares.entry(scanner.peer.clone()).or_default().push(part);
         }
     }
-    assignments.into_iter().map(|(peer, parts)| (peer, coalesce_ranges(parts))).collect()
 }
 
-fn select_best_nodes(nodes: &[(Peer, Rank)]) -> Vec<&Peer> {
-    let best_rank = nodes.iter().map(|(_, rank)| *rank).min().filter(|rank| *rank != Rank::Excluded);
-    nodes.iter().filter(|(_, rank)| Some(*rank) == best_rank).map(|(peer, _)| peer).collect()
+fn select_best_nodes(nodes: &[Candidate]) -> Vec<&Candidate> {
+    let best_rank = nodes.iter().map(|node| node.rank).min().filter(|rank| *rank != Rank::Excluded);
+    nodes.iter().filter(|node| Some(node.rank) == best_rank).collect()
+}
+
+/// Returns the index of the node that `rotation` selects among the preferred `nodes`, or among all if none is preferred.
+fn choose_node(nodes: &[&Candidate], rotation: u8) -> Option<usize> {
+    let has_preferred = nodes.iter().any(|node| node.is_preferred);
+    let indexes: Vec<usize> = (0..nodes.len()).filter(|index| nodes[*index].is_preferred == has_preferred).collect();
+    usize::from(rotation).checked_rem(indexes.len()).map(|offset| indexes[offset])
 }
 
 #[cfg(test)]
@@ -189,7 +239,7 @@ mod tests {
 
     use super::*;
 
-    const CALLER: NodeId = NodeId(0);
+    const DIVIDED: Routing = Routing { rotation: 1, divides_ranges: true };
 
     /// Returns groups of three nodes that divide the hash space.
     fn create_placement(group_count: usize) -> Placement {
@@ -203,14 +253,19 @@ mod tests {
         Placement { partitions, ..Placement::default() }
     }
 
-    fn create_peer(id: NodeId) -> Peer {
-        Peer { id, address: format!("host{}", id.0) }
+    fn get_zone(node_id: NodeId) -> u64 {
+        (node_id.0 + node_id.0 / 3) % 3
+    }
+
+    fn describe_node(id: NodeId, rank: Rank, caller: Option<NodeId>) -> Option<Candidate> {
+        let is_preferred = caller.map(get_zone) == Some(get_zone(id));
+        Some(Candidate { peer: Peer { id, address: format!("host{}", id.0) }, rank, is_preferred })
     }
 
     /// Plans a query of all users. Node `i` has rank `get_rank(i)`.
     fn plan_query(group_count: usize, get_rank: impl Fn(u64) -> Rank) -> Result<Vec<Call>, HashRange> {
-        let layout = Layout::new(&create_placement(group_count), &[HashRange::FULL], CALLER, true);
-        layout.plan_calls(1, |id| Some((create_peer(id), get_rank(id.0))))
+        let layout = Layout::new(&create_placement(group_count), &[HashRange::FULL], true, get_zone);
+        layout.plan_calls(DIVIDED, |id| describe_node(id, get_rank(id.0), None))
     }
 
     fn assert_tiling(calls: &[Call]) {
@@ -218,9 +273,14 @@ mod tests {
     }
 
     /// Expands every delegation and returns the scans and the depth of the tree.
-    fn expand_tree(placement: &Placement, ranges: &[HashRange], caller: NodeId) -> (Vec<Call>, usize) {
-        let layout = Layout::new(placement, ranges, caller, true);
-        let calls = layout.plan_calls(1, |id| Some((create_peer(id), Rank::Healthy))).unwrap();
+    fn expand_tree(
+        placement: &Placement,
+        ranges: &[HashRange],
+        routing: Routing,
+        delegate: Option<NodeId>,
+    ) -> (Vec<Call>, usize) {
+        let layout = Layout::new(placement, ranges, true, get_zone);
+        let calls = layout.plan_calls(routing, |id| describe_node(id, Rank::Healthy, delegate)).unwrap();
         assert!(calls.len() <= FAN_OUT);
         let (mut scans, mut depth) = (Vec::new(), 1);
         for call in calls {
@@ -228,7 +288,7 @@ mod tests {
                 scans.push(call);
                 continue;
             }
-            let (subtree_scans, subtree_depth) = expand_tree(placement, &call.ranges, call.peer.id);
+            let (subtree_scans, subtree_depth) = expand_tree(placement, &call.ranges, routing, Some(call.peer.id));
             scans.extend(subtree_scans);
             depth = depth.max(subtree_depth + 1);
         }
@@ -270,28 +330,35 @@ mod tests {
     #[test]
     fn every_node_of_a_large_cluster_scans_once() {
         for (group_count, expected_depth) in [(5, 1), (8, 2), (70, 2), (1000, 3)] {
-            let (scans, depth) = expand_tree(&create_placement(group_count), &[HashRange::FULL], CALLER);
+            let (scans, depth) = expand_tree(&create_placement(group_count), &[HashRange::FULL], DIVIDED, None);
             assert_tiling(&scans);
             assert_eq!((scans.len(), depth), (3 * group_count, expected_depth));
         }
     }
 
     #[test]
-    fn only_the_replicas_of_a_heavy_user_take_turns() {
+    fn undivided_ranges_are_scanned_in_the_zone_that_the_rotation_selects() {
+        for rotation in 0..6 {
+            let routing = Routing { rotation, divides_ranges: false };
+            let (scans, _) = expand_tree(&create_placement(1000), &[HashRange::FULL], routing, None);
+            assert_tiling(&scans);
+            assert_eq!(scans.len(), 1000);
+            assert!(scans.iter().all(|scan| get_zone(scan.peer.id) == u64::from(rotation % 3)));
+        }
+    }
+
+    #[test]
+    fn a_heavy_user_gets_a_call_that_any_replica_can_take() {
         let mut placement = create_placement(2);
         let narrow = Partition { range: HashRange::new(0, 99), ..placement.partitions[0].clone() };
         placement.partitions[0].range.first = 100;
         placement.partitions.insert(0, narrow);
-        let layout = Layout::new(&placement, &[HashRange::FULL], CALLER, true);
-        let count_scanners = |hash| {
-            let find_scanner = |rotation| {
-                let calls = layout.plan_calls(rotation, |id| Some((create_peer(id), Rank::Healthy))).unwrap();
-                assert_tiling(&calls);
-                calls.iter().find(|call| call.ranges.iter().any(|range| range.contains(hash))).unwrap().peer.id
-            };
-            (0..3).map(find_scanner).collect::<BTreeSet<_>>().len()
-        };
-        assert_eq!((count_scanners(0), count_scanners(u64::MAX)), (3, 1));
+        let [first, second] =
+            [0, 1].map(|rotation| expand_tree(&placement, &[HashRange::FULL], Routing { rotation, ..DIVIDED }, None).0);
+        assert_tiling(&first);
+        assert_eq!((&first[0].ranges[..], first[0].alternates.len()), (&[HashRange::new(0, 99)][..], 2));
+        assert_ne!(first[0].peer, second[0].peer);
+        assert_eq!(first[1..], second[1..], "the shares of the other ranges do not rotate");
     }
 
     #[test]

@@ -11,8 +11,8 @@ use userseq_engine::{Partial, ScanRequest};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Request, frame};
 
-use super::admission::Priority;
 use super::plan::coalesce_ranges;
+use super::scan_slots::Priority;
 
 /// Calls end with their query or when the peer stops answering probes, so they need no timeout of their own.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -26,10 +26,19 @@ pub(super) struct Round {
     pub placement_version: u64,
     pub request: Arc<ScanRequest>,
     pub priority: Priority,
-    /// Selects the replicas that scan heavy users. It is the same in every round of a query.
+    /// The newest size that the coordinator knows.
+    pub dataset_size: Option<DatasetSize>,
+    /// Selects among equally good delegates and replicas. It is the same in every round of a query.
     pub rotation: u8,
-    /// How many more times the ranges may be delegated. It bounds the tree when nodes disagree on the placement.
-    pub remaining_depth: u8,
+    /// How many times the ranges have been delegated.
+    pub depth: u8,
+}
+
+/// The size of a dataset as an earlier query found it. It only guides planning. A newer size compares greater.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct DatasetSize {
+    pub sequence: Sequence,
+    pub event_count: u64,
 }
 
 /// Asks a node for the aggregate of `ranges`.
@@ -52,7 +61,8 @@ pub(super) struct Probe;
 
 impl Request for Probe {
     const SERVICE: &'static str = "query.probe";
-    type Response = ();
+    /// The number of scans that run on the node.
+    type Response = usize;
 }
 
 /// The reason that a node returned no aggregate.

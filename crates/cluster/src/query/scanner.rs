@@ -11,9 +11,9 @@ use userseq_model::{Error, ErrorCode, HashRange};
 use userseq_runtime::{Environment, NodeId};
 use userseq_storage::Snapshot;
 
-use super::admission::{Admission, MAX_RUNNING_SCANS};
 use super::plan::coalesce_ranges;
 use super::protocol::{Aggregate, Cost, Failure, Round};
+use super::scan_slots::{MAX_RUNNING_SCANS, ScanSlots};
 use crate::context::Context;
 use crate::replica::Replicas;
 
@@ -27,7 +27,7 @@ pub(super) struct Scanner {
     node_id: NodeId,
     replicas: Arc<Replicas>,
     engine: Arc<Engine>,
-    admission: Admission,
+    slots: ScanSlots,
     /// Half is divided among the scan slots. The other half goes to one scan at a time that outgrew its share.
     memory_bytes: usize,
     large_scan_slot: Arc<Semaphore>,
@@ -48,20 +48,20 @@ impl Scanner {
             node_id: context.node_id(),
             replicas,
             engine: Arc::new(Engine::new(context.config.thread_count)),
-            admission: Admission::new(),
+            slots: ScanSlots::new(),
             memory_bytes: context.config.get_scan_byte_limit() as usize,
             large_scan_slot: Arc::new(Semaphore::new(1)),
         }
     }
 
     pub fn count_running_scans(&self) -> usize {
-        self.admission.count_running_scans()
+        self.slots.count_running_scans()
     }
 
     /// Scans `ranges`, or refuses unless this node holds exactly the round's snapshot of all of them.
     pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
         let sources = self.pin_sources(round, ranges).await?;
-        let slot = self.admission.admit(round.priority).await.map_err(Failure::Node)?;
+        let slot = self.slots.acquire_slot(round.priority).await.map_err(Failure::Node)?;
         let mut outcome = self.run_engine(round, &sources, self.memory_bytes / 2 / MAX_RUNNING_SCANS, slot).await;
         if matches!(&outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge) {
             let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;

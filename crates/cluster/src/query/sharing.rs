@@ -2,41 +2,72 @@
 //!
 //! Cancellation: the waiting callers drive an execution, which is dropped when the last of them leaves.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use userseq_catalog::{DatasetId, PublishedSnapshot};
 use userseq_model::{QueryResponse, Result};
+use userseq_runtime::Environment;
+
+use super::executor::PinnedQuery;
+
+/// Outlasts the way of a query from the admission queue to the coordinator of its duplicate.
+const ANSWER_RETENTION: Duration = Duration::from_millis(500);
 
 type Execution = BoxFuture<'static, Result<Arc<QueryResponse>>>;
-type Key = (DatasetId, Arc<str>, PublishedSnapshot);
+type Key = ((DatasetId, Arc<str>), PublishedSnapshot);
 
 #[derive(Default)]
 pub(super) struct SharedExecutions(Mutex<BTreeMap<Key, WeakShared<Execution>>>);
 
 impl SharedExecutions {
-    /// Returns a running execution of the same query text whose snapshot is among `snapshots`. If there is none, it
-    /// registers `execution`, which reads the last of them.
+    /// Returns a running execution of the same query text that returns at least the oldest snapshot that `pinned`
+    /// accepts. If there is none, it registers `execution`, which returns at least `snapshot`.
     pub fn join_or_start(
         &self,
-        dataset_id: DatasetId,
-        query_json: &Arc<str>,
-        snapshots: RangeInclusive<PublishedSnapshot>,
+        pinned: &PinnedQuery,
+        snapshot: PublishedSnapshot,
         execution: Execution,
     ) -> Shared<Execution> {
-        let create_key = |snapshot: &PublishedSnapshot| (dataset_id, Arc::clone(query_json), *snapshot);
+        let query_key = (pinned.dataset_id, Arc::clone(&pinned.query_json));
         let mut running = self.0.lock();
-        let mut candidates = running.range(create_key(snapshots.start())..=create_key(snapshots.end()));
+        let later_executions = running.range((query_key.clone(), pinned.oldest_snapshot)..);
+        let mut candidates = later_executions.take_while(|(key, _)| key.0 == query_key);
         if let Some(joined) = candidates.find_map(|(_, execution)| execution.upgrade()) {
             return joined;
         }
         running.retain(|_, execution| execution.upgrade().is_some());
         let execution = execution.shared();
-        running.extend(execution.downgrade().map(|weak| (create_key(snapshots.end()), weak)));
+        running.extend(execution.downgrade().map(|weak| ((query_key, snapshot), weak)));
         execution
+    }
+}
+
+/// The answers of executions that have just finished, for the copies that were forwarded while they still ran.
+#[derive(Default)]
+pub(super) struct RecentAnswers(Mutex<VecDeque<(PinnedQuery, Instant, Arc<QueryResponse>)>>);
+
+impl RecentAnswers {
+    pub fn add_answer(self: &Arc<Self>, environment: &Environment, pinned: PinnedQuery, response: Arc<QueryResponse>) {
+        self.0.lock().push_back((pinned, Instant::now(), response));
+        let answers = Arc::clone(self);
+        environment.spawn(async move {
+            tokio::time::sleep(ANSWER_RETENTION).await;
+            answers.0.lock().pop_front()
+        });
+    }
+
+    /// Returns the answer of an execution that `pinned` could have joined `age` ago.
+    pub fn find_answer(&self, pinned: &PinnedQuery, age: Duration) -> Option<Arc<QueryResponse>> {
+        self.0.lock().iter().find_map(|(other, end_time, response)| {
+            let is_same_query = other.dataset_id == pinned.dataset_id && other.query_json == pinned.query_json;
+            let was_joinable = other.snapshot >= pinned.oldest_snapshot && end_time.elapsed() <= age;
+            (is_same_query && was_joinable).then(|| Arc::clone(response))
+        })
     }
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use userseq_cluster::NodeConfig;
 use userseq_model::{ErrorCode, Query, QueryResponse, Result, compare_results};
 use userseq_reference::Dataset;
@@ -53,7 +54,9 @@ fn find_first_replicas(cluster: &Cluster) -> Vec<usize> {
 
 #[tokio::test(start_paused = true)]
 async fn a_tree_of_two_levels_counts_every_user_once_despite_a_dead_zone() {
-    let mut cluster = start_cluster(24).await;
+    let mut config = create_config();
+    config.settings.min_divided_event_count = 0;
+    let mut cluster = start_cluster_with(24, config).await;
     for fields in [COUNT, PATHS] {
         assert_eq!(run_query(&cluster, 5, fields).await.unwrap().stats.node_count, 24);
     }
@@ -63,6 +66,41 @@ async fn a_tree_of_two_levels_counts_every_user_once_despite_a_dead_zone() {
     for index in (0..24).filter(|index| index % 3 != 0) {
         assert_eq!(run_query(&cluster, index, PATHS).await.unwrap().stats.node_count, 16);
     }
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_scans_a_small_group_and_a_silent_zone_delays_no_query_by_two_seconds() {
+    let cluster = start_cluster(24).await;
+    let uncached = format!(r#"{PATHS}, "cache": false, "timeout": "2s""#);
+    // The first query finds the size of the dataset.
+    for index in 0..24 {
+        run_query(&cluster, index, &uncached).await.unwrap();
+        assert_eq!(run_query(&cluster, index, &uncached).await.unwrap().stats.node_count, 8);
+    }
+    for silent_index in (0..24).step_by(3) {
+        (0..24).for_each(|index| block_link(&cluster, index, silent_index));
+    }
+    let coordinators = (0..24).filter(|index| index % 3 != 0);
+    try_join_all(coordinators.map(|index| run_query(&cluster, index, &uncached))).await.unwrap();
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_of_different_coordinators_wait_in_one_queue() {
+    let cluster = start_cluster(3).await;
+    let uncached = format!(r#"{COUNT}, "cache": false"#);
+    // Each is polled only until it has asked for admission, so it keeps its slot.
+    let mut suspended: Vec<_> = (0..16).map(|index| Box::pin(run_query(&cluster, index % 2, &uncached))).collect();
+    for _ in 0..2 {
+        assert!(suspended.iter_mut().all(|query| query.now_or_never().is_none()));
+        sleep(Duration::from_millis(10)).await;
+    }
+    let mut queued = Box::pin(run_query(&cluster, 2, &uncached));
+    assert!(timeout(Duration::from_secs(1), &mut queued).await.is_err());
+    suspended.pop();
+    timeout(Duration::from_millis(100), queued).await.unwrap().unwrap();
+    drop(suspended);
     cluster.shut_down().await;
 }
 
@@ -159,10 +197,8 @@ async fn identical_concurrent_queries_share_one_execution_unless_cache_is_false(
 }
 
 #[tokio::test(start_paused = true)]
-async fn busy_nodes_share_identical_queries_and_survive_the_node_that_runs_them() {
-    let mut config = create_config();
-    config.settings.forwarding_scan_count = 0;
-    let cluster = start_cluster_with(3, config).await;
+async fn nodes_share_identical_queries_and_survive_the_node_that_admits_them() {
+    let cluster = start_cluster(3).await;
     let responses = try_join_all((0..3).map(|index| run_query(&cluster, index, COUNT))).await.unwrap();
     // Measured CPU time identifies an execution.
     assert!(responses.iter().all(|response| response.stats.cpu_seconds == responses[0].stats.cpu_seconds));
