@@ -7,7 +7,6 @@ import argparse
 import json
 import os
 import shutil
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,7 +16,10 @@ from measure_queries import measure_query
 
 # A day of the live feed at its peak rate, relative to the history.
 DELTA_SHARE = 0.108
-MERGE_DELAY_SECONDS = 10
+SECONDS_PER_DAY = 86_400
+# Queries make layers merge, so the analyst mix runs during the ingest and for the longest flush interval after it.
+MIX_RATE = 4
+MIX_SECONDS = 70
 
 
 @contextmanager
@@ -27,7 +29,7 @@ def load_cluster(arguments: argparse.Namespace, event_count: int, *data_options:
     try:
         thread_count = len(os.sched_getaffinity(0))
         with run_cluster(arguments.binary, directory, arguments.port, thread_count, node_count=1) as cluster:
-            live_rate = max(1, round(event_count * DELTA_SHARE / 86_400))
+            live_rate = max(1, round(event_count * DELTA_SHARE / SECONDS_PER_DAY))
             options = [f"--dataset={DATASET}", f"--events={event_count}", f"--live-rate={live_rate}", *data_options]
             cluster.run_command("bench", "load", *options)
             yield cluster
@@ -40,8 +42,8 @@ def print_costs(title: str, cluster: Cluster, arguments: argparse.Namespace) -> 
     results = [measure_query(query, cluster, arguments.repeats) for query in queries]
     cpu_seconds, wall_seconds = (sum(result[key] for result in results) for key in ("cpu_seconds", "wall_seconds"))
     query_seconds = " ".join(f"{result['cpu_seconds']:.3f}" for result in results)
-    size = f"{cluster.count_stored_bytes() / 1e9:.2f} GB"
-    print(f"{title} ({size}): {cpu_seconds:.2f} s CPU, {wall_seconds:.2f} s wall; {query_seconds}", flush=True)
+    print(f"{title} ({cluster.read_gauge('max_store_layers'):.0f} layers):", end=" ")
+    print(f"{cpu_seconds:.2f} s CPU, {wall_seconds:.2f} s wall; {query_seconds}", flush=True)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -64,9 +66,9 @@ def main() -> None:
         print_costs("without bots", cluster, arguments)
     with load_cluster(arguments, event_count) as cluster:
         print_costs("with bots", cluster, arguments)
-        options = [f"--ingest-events={int(event_count * DELTA_SHARE)}", "--feed-formats=arrow", "--rate=0"]
-        cluster.run_command("bench", "ingest", f"--dataset={DATASET}", "--no-verify", *options)
-        time.sleep(MERGE_DELAY_SECONDS)
+        options = [f"--dataset={DATASET}", "--no-verify", "--feed-formats=arrow", f"--rate={MIX_RATE}"]
+        cluster.run_command("bench", "ingest", *options, f"--ingest-events={int(event_count * DELTA_SHARE)}")
+        cluster.run_command("bench", "mix", *options, f"--queries={MIX_RATE * MIX_SECONDS}")
         print_costs("with a day of delta", cluster, arguments)
         cluster.run_command("dataset", "compact", DATASET)
         print_costs("the same, compacted", cluster, arguments)

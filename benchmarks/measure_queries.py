@@ -6,14 +6,12 @@ times with every cache off. Linux only, since CPU time is read from the kernel's
 
 import argparse
 import json
-import resource
 import statistics
-import subprocess
 import time
-import urllib.request
 from pathlib import Path
 
 from local_cluster import DATASET, Cluster, Record, run_cluster
+from measure_load import load_files
 
 
 def load_events(arguments: argparse.Namespace, cluster: Cluster) -> None:
@@ -21,28 +19,20 @@ def load_events(arguments: argparse.Namespace, cluster: Cluster) -> None:
     marker_path = arguments.data_directory / "loaded"
     if marker_path.exists():
         return
-    client_options = ["--url", cluster.nodes[0]["url"], DATASET]
-    start_cpu, start_time = cluster.read_cpu_seconds(), time.perf_counter()
-    subprocess.run([arguments.binary, "load", *client_options, *sorted(arguments.events.glob("*.parquet"))], check=True)
-    wall_seconds, node_seconds = time.perf_counter() - start_time, cluster.read_cpu_seconds() - start_cpu
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    loader_seconds = usage.ru_utime + usage.ru_stime
-    print(f"load: {wall_seconds:.1f} s wall, {loader_seconds:.1f} s loader CPU, {node_seconds:.1f} s CPU on all nodes")
-    subprocess.run([arguments.binary, "dataset", "compact", *client_options], check=True)
+    load_files(cluster, arguments.events)
+    cluster.run_command("dataset", "compact", DATASET)
     marker_path.touch()
 
 
 def measure_query(query: Record, cluster: Cluster, repeat_count: int) -> Record:
     body = json.dumps(query | {"cache": False, "timeout": "600s"}).encode()
-    url = f"{cluster.nodes[0]['url']}/v1/datasets/{DATASET}/query"
-    request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
     cpu_seconds, wall_seconds = [], []
-    for _ in range(1 + repeat_count):
-        start_cpu, start_time = cluster.read_cpu_seconds(), time.perf_counter()
-        with urllib.request.urlopen(request) as response:
-            response_body = response.read()
-        wall_seconds.append(time.perf_counter() - start_time)
-        cpu_seconds.append(cluster.read_cpu_seconds() - start_cpu)
+    with cluster.open_connection() as connection:
+        for _ in range(1 + repeat_count):
+            start_cpu, start_time = cluster.read_cpu_seconds(), time.perf_counter()
+            response_body = cluster.send_request(connection, f"/v1/datasets/{DATASET}/query", body)
+            wall_seconds.append(time.perf_counter() - start_time)
+            cpu_seconds.append(cluster.read_cpu_seconds() - start_cpu)
     return {
         "cpu_seconds": statistics.median(cpu_seconds[1:]),
         "wall_seconds": statistics.median(wall_seconds[1:]),

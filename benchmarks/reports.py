@@ -1,0 +1,49 @@
+"""Run `userseq bench` and print summaries of its reports. Durations are printed as p50/p99/max."""
+
+from pathlib import Path
+
+from local_cluster import DATASET, Cluster, Record
+
+
+def format_percentiles(percentiles: Record) -> str:
+    return "/".join("miss" if percentiles[key] is None else f"{percentiles[key]:.2f}" for key in ("p50", "p99", "max"))
+
+
+def print_queries(report: Record) -> None:
+    print(
+        f"  {report['shape']}: {report['query_count']} sent, {report['error_count']} failed,"
+        f" {format_percentiles(report['latency_seconds'])} s, {report['mean_cpu_seconds']:.2f} s CPU,"
+        f" {report['max_reply_bytes'] / 1e3:.0f} KB"
+    )
+
+
+def print_run(title: str, run: Record, has_shapes: bool) -> None:
+    print(f"{title}: {run['elapsed_seconds']:.1f} s, node CPU {run['node_cpu_seconds']:.0f} s,", end=" ")
+    print(f"driver CPU {run['driver_cpu_seconds']:.0f} s")
+    for report in run["queries"] if has_shapes else run["queries"][-1:]:
+        print_queries(report)
+    for message, error_count in list(run["query_errors"].items())[:2]:
+        print(f"  {error_count} times: {message[:100]}")
+    for feed in run["feeds"]:
+        print(
+            f"  {feed['format']}: {feed['events_per_second']:.0f} events/s,"
+            f" acknowledged {format_percentiles(feed['acknowledgement_seconds'])} s,"
+            f" visible {format_percentiles(feed['visibility_seconds'])} s"
+        )
+    if load := run["nightly_load"]:
+        print(
+            "  " + ", ".join(f"{step} {load[f'{step}_seconds']:.1f} s" for step in ("staging", "commit", "compaction"))
+        )
+
+
+def run_bench(
+    cluster: Cluster, evidence_directory: Path, title: str, *options: object, has_shapes: bool = False
+) -> Record:
+    """Run `userseq bench`, print its summary and add a numbered file for `bench-verify` to `evidence_directory`."""
+    evidence_directory.mkdir(parents=True, exist_ok=True)
+    evidence_path = evidence_directory / f"{len(list(evidence_directory.iterdir())):03}.json"
+    start_cpu = cluster.read_cpu_seconds()
+    output = cluster.run_command("bench", *options, f"--dataset={DATASET}", f"--evidence={evidence_path}")
+    run: Record = output["run"] | {"node_cpu_seconds": cluster.read_cpu_seconds() - start_cpu}
+    print_run(title, run, has_shapes)
+    return run
