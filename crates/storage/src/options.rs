@@ -9,10 +9,10 @@ pub struct StoreOptions {
     pub block_rows: usize,
     /// The target row count of a run, whose blocks share dictionaries.
     pub run_rows: usize,
-    /// The most rows of a merged layer that is kept in memory. A larger one is written to disk at once.
+    /// The most rows of merged unflushed layers that are kept in memory. More are written to disk at once.
     pub max_memory_layer_rows: usize,
     /// The rows up to which flushed layers are merged in memory, without rewriting their files, however small the
-    /// store. The limit grows with the store, up to `max_memory_layer_rows`.
+    /// store. The limit grows with the store.
     pub min_cached_rows: usize,
 }
 

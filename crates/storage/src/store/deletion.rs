@@ -88,21 +88,25 @@ impl Layer {
         self.list_durable_layers().iter().any(|layer| layer.sequences[0] < sequence)
     }
 
-    /// Returns, for each run, its rows that match `filter`.
+    /// Returns, for each of [`Self::list_all_runs`], its rows that match `filter`.
     pub fn find_deleted_rows(&self, filter: &DeletionFilter, parallelism: usize) -> Result<Vec<Mask>> {
-        map_in_parallel(parallelism, &self.runs, |run| match filter {
+        let runs = self.list_all_runs();
+        match filter {
             DeletionFilter::Users(user_ids) => {
-                find_user_rows(&run.get_view(0), user_ids.iter().map(|id| Id::parse(id)))
+                let users: Vec<_> = user_ids.iter().map(|id| Id::parse(id)).map(|id| (id.hash_user(), id)).collect();
+                map_in_parallel(parallelism, &runs, |run| find_user_rows(&run.get_view(0), &users))
             }
-            DeletionFilter::Before(cutoff) => find_expired_rows(&run.get_view(0), *cutoff),
-        })
+            DeletionFilter::Before(cutoff) => {
+                map_in_parallel(parallelism, &runs, |run| find_expired_rows(&run.get_view(0), *cutoff))
+            }
+        }
     }
 }
 
-fn find_user_rows<'a>(view: &RunView, user_ids: impl Iterator<Item = Id<'a>>) -> Result<Mask> {
+/// `users` has the hash and the id of each user.
+fn find_user_rows(view: &RunView, users: &[(u64, Id)]) -> Result<Mask> {
     let mut mask = Mask::default();
-    for user_id in user_ids {
-        let hash = user_id.hash_user();
+    for &(hash, user_id) in users {
         let Some(range) = view.hash_range.intersect(HashRange::new(hash, hash)) else { continue };
         for block in view.run.find_blocks(range) {
             let stored_ids = block.user_ids()?;

@@ -38,12 +38,18 @@ impl Store {
         self.write_checkpoint().map(|_| self.durable_sequence())
     }
 
+    /// Returns whether a flush would delete files that no retained snapshot reads any more.
+    pub fn has_expired_files(&self) -> bool {
+        self.state.lock().has_expired_layers
+    }
+
     pub(super) fn write_checkpoint(&self) -> Result<Checkpoint> {
         let mut checkpoint = self.checkpoint.lock();
         let merge = Merge::claim(self, &mut self.state.lock(), |layer| !layer.is_flushed());
         merge.run(Destination::Disk)?;
 
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        state.has_expired_layers = false;
         let (sequences, mut layers) = (state.sequences.clone(), state.layers.clone());
         drop(state);
         layers.iter_mut().filter(|layer| !layer.is_flushed()).try_for_each(|layer| self.write_layer(layer))?;

@@ -67,15 +67,25 @@ pub(super) struct Layer {
     pub retired_at: Option<u64>,
     /// Whether a running merge has the layer as an input.
     pub is_claimed: bool,
+    /// What scans have spent on the smaller layers since this one was built, in users read.
+    pub scan_overhead: usize,
     pub runs: Vec<LayerRun>,
     /// For a cached layer, whose runs are in memory: layers on disk that have the same visible rows at every retained
-    /// sequence. The manifest lists these instead, and nothing reads them before a restart.
+    /// sequence. The manifest lists these instead, and no scan reads them before a restart.
     pub backing_layers: Arc<[Layer]>,
 }
 
 impl Layer {
     pub fn new(id: u64, sequences: Vec<u64>, runs: Vec<LayerRun>) -> Self {
-        Self { id, sequences, retired_at: None, is_claimed: false, runs, backing_layers: Arc::default() }
+        Self {
+            id,
+            sequences,
+            retired_at: None,
+            is_claimed: false,
+            scan_overhead: 0,
+            runs,
+            backing_layers: Arc::default(),
+        }
     }
 
     pub fn is_current(&self) -> bool {
@@ -115,8 +125,19 @@ impl Layer {
         self.iter_mask_sequences().chain(self.sequences.iter().copied()).fold(0, u64::max)
     }
 
+    /// Estimates the number of hidden rows that the layer's files hold.
     pub fn estimate_hidden_rows(&self) -> usize {
-        self.runs.iter().map(|run| run.estimate_rows().1).sum()
+        self.list_durable_layers().iter().flat_map(|layer| &layer.runs).map(|run| run.estimate_rows().1).sum()
+    }
+
+    /// Counts a user once for each block.
+    pub fn count_users(&self) -> usize {
+        self.runs.iter().flat_map(|run| run.run.blocks()).map(|block| block.user_count).sum()
+    }
+
+    /// Returns the layer's runs, followed by those of its backing layers.
+    pub fn list_all_runs(&self) -> Vec<&LayerRun> {
+        self.runs.iter().chain(self.backing_layers.iter().flat_map(|layer| &layer.runs)).collect()
     }
 
     /// Estimates the number of visible rows. It is exact unless the layer predates a split.
@@ -141,25 +162,29 @@ impl Layer {
         })
     }
 
-    /// Returns, for each run, its rows whose identity is also in `others`.
+    /// Returns, for each of [`Self::list_all_runs`], its rows whose identity is also in `others`.
     pub fn find_copies(&self, others: &[RunView], parallelism: usize) -> Result<Vec<Mask>> {
-        map_in_parallel(parallelism, &self.runs, |run| find_copies(&run.get_view(0), others))
+        map_in_parallel(parallelism, &self.list_all_runs(), |run| find_copies(&run.get_view(0), others))
     }
 
-    /// Hides the rows of `masks`, one for each run, from `sequence` on, which must not precede any earlier change.
+    /// Hides the rows of `masks`, one for each of [`Self::list_all_runs`], from `sequence` on, which must not precede
+    /// any earlier change.
     pub fn hide_rows(&mut self, sequence: u64, masks: Vec<Mask>) {
-        for (run, mut mask) in self.runs.iter_mut().zip(masks).filter(|(_, mask)| mask.hidden_count() > 0) {
+        let backing_runs = Arc::make_mut(&mut self.backing_layers).iter_mut().flat_map(|layer| &mut layer.runs);
+        let runs = self.runs.iter_mut().chain(backing_runs);
+        for (run, mut mask) in runs.zip(masks).filter(|(_, mask)| mask.hidden_count() > 0) {
             if let Some((_, previous)) = run.masks.last() {
                 mask.extend(previous);
             }
             run.masks.push((sequence, Arc::new(mask)));
-            // Backing layers lack this mask, so the next flush must write the layer itself.
-            self.backing_layers = Arc::default();
         }
     }
 
     /// Drops the masks and cached data that no snapshot from `floor` on reads.
     pub fn release_history(&mut self, floor: u64) {
+        if self.backing_layers.iter().flat_map(|layer| &layer.runs).any(|run| run.masks.len() > 1) {
+            Arc::make_mut(&mut self.backing_layers).iter_mut().for_each(|layer| layer.release_history(floor));
+        }
         for run in &mut self.runs {
             let superseded_count = run.masks.partition_point(|(sequence, _)| *sequence <= floor).saturating_sub(1);
             run.masks.drain(..superseded_count);

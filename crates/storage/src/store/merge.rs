@@ -5,9 +5,11 @@
 //! which it is visible, and drops its inputs. Any other merge keeps its inputs, as retired layers, until the floor
 //! passes them.
 
+use parking_lot::MutexGuard;
+
 use super::Store;
 use super::layer::{Layer, LayerRun};
-use super::policy::{MergeChoice, choose_disk_merge, choose_memory_merge};
+use super::policy::{MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge};
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
 use crate::{Result, RunView, StoreOptions};
@@ -21,6 +23,8 @@ pub(super) enum Destination {
     /// Small layers have about one row per user and take four times the bytes of large ones, so rewriting them on disk
     /// would dominate the bytes written.
     Cache,
+    /// Disk, in place of the small backing layers of the one input, which is cached and otherwise stays as it is.
+    Backing,
     Disk,
 }
 
@@ -63,20 +67,32 @@ impl<'a> Merge<'a> {
 
     /// Builds and publishes the output, unless it would only repeat the input.
     pub fn run(self, destination: Destination) -> Result<()> {
+        if destination == Destination::Backing {
+            return self.merge_backing_layers();
+        }
         if self.is_redundant() {
             return Ok(());
         }
         let is_replaceable = |layer: &Layer| !layer.is_flushed() && layer.has_static_masks(self.floor);
         let keeps_history = destination == Destination::Cache
             || (self.purge_sequence.is_none() && self.inputs.iter().all(is_replaceable));
-        let mut output = self.build_output(keeps_history, destination == Destination::Disk)?;
+        let mut output = self.build_output(&self.inputs, keeps_history, destination == Destination::Disk)?;
         if destination == Destination::Cache {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
         }
-        // Columns are verified only on their first use. Damage since then must not get a valid checksum in the output.
-        let mut input_files = self.inputs.iter().flat_map(|layer| &layer.runs).filter(|run| run.file.is_some());
-        input_files.try_for_each(|run| run.run.container.verify_columns())?;
         self.publish(output, keeps_history)
+    }
+
+    fn merge_backing_layers(&self) -> Result<()> {
+        let inputs: Vec<Layer> = choose_backing_layers(&self.inputs[0], self.floor).cloned().collect();
+        let mut output = self.build_output(&inputs, true, true)?;
+        let mut state = self.apply_missed_commits(&mut output)?;
+        let layer = state.find_layer(self.inputs[0].id).expect("claimed layers are never removed");
+        let kept_layers = layer.backing_layers.iter().filter(|kept| inputs.iter().all(|input| input.id != kept.id));
+        layer.backing_layers = kept_layers.cloned().chain([output]).collect();
+        // Masks that a commit has computed under the old id no longer match the layer's runs.
+        (layer.id, layer.is_claimed) = (self.output_id, false);
+        Ok(())
     }
 
     fn is_redundant(&self) -> bool {
@@ -89,36 +105,39 @@ impl<'a> Merge<'a> {
         }
     }
 
-    fn build_output(&self, keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
-        let mut sequences =
-            vec![self.inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(0, u64::max)];
-        let mut origin_maps = vec![Vec::new(); self.inputs.len()];
+    fn build_output(&self, inputs: &[Layer], keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
+        let mut sequences = vec![inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(0, u64::max)];
+        let mut origin_maps = vec![Vec::new(); inputs.len()];
         if keeps_history {
             // No snapshot is older than the floor, so all earlier sequences share one origin.
             let list_sequences =
                 |layer: &Layer| Vec::from_iter(layer.sequences.iter().map(|&first| first.max(self.floor)));
-            sequences = self.inputs.iter().flat_map(list_sequences).collect();
+            sequences = inputs.iter().flat_map(list_sequences).collect();
             sequences.sort_unstable();
             sequences.dedup();
             let find_origin = |sequence| sequences.partition_point(|&other| other < sequence) as u32;
             origin_maps =
-                self.inputs.iter().map(|layer| list_sequences(layer).into_iter().map(find_origin).collect()).collect();
+                inputs.iter().map(|layer| list_sequences(layer).into_iter().map(find_origin).collect()).collect();
         }
-        let views: Vec<Vec<RunView>> = self.inputs.iter().map(|layer| layer.iter_latest_views().collect()).collect();
+        let views: Vec<Vec<RunView>> = inputs.iter().map(|layer| layer.iter_latest_views().collect()).collect();
         let sources = views.iter().zip(&origin_maps).flat_map(|(views, map)| views.iter().map(|view| (view, &map[..])));
         let Store { hash_range, options, directory, .. } = self.store;
         let runs =
             BuildPlan::for_runs(sources).build_runs(*hash_range, options, is_output_on_disk.then_some(directory))?;
+        // Columns are verified only on their first use. Damage since then must not get a valid checksum in the output.
+        let mut input_files = inputs.iter().flat_map(|layer| &layer.runs).filter(|run| run.file.is_some());
+        input_files.try_for_each(|run| run.run.container.verify_columns())?;
         Ok(Layer::new(self.output_id, sequences, runs.into_iter().map(LayerRun::new).collect()))
     }
 
-    /// Hides the rows that were replaced or deleted during the merge, then swaps the inputs for `output`.
-    fn publish(&self, mut output: Layer, keeps_history: bool) -> Result<()> {
-        let mut state = loop {
+    /// Hides the rows of `output` that were replaced or deleted during the merge. Returns the lock under which no such
+    /// commit is left.
+    fn apply_missed_commits(&self, output: &mut Layer) -> Result<MutexGuard<'a, State>> {
+        loop {
             let mut state = self.store.state.lock();
             let commits = state.missed_commits.get_mut(&self.output_id).map(std::mem::take).unwrap_or_default();
             if commits.is_empty() {
-                break state;
+                return Ok(state);
             }
             drop(state);
             for (sequence, commit) in commits {
@@ -129,7 +148,12 @@ impl<'a> Merge<'a> {
                 };
                 output.hide_rows(sequence, masks);
             }
-        };
+        }
+    }
+
+    /// Swaps the inputs for `output`.
+    fn publish(&self, mut output: Layer, keeps_history: bool) -> Result<()> {
+        let mut state = self.apply_missed_commits(&mut output)?;
         let is_input = |layer: &Layer| self.inputs.iter().any(|input| input.id == layer.id);
         let index = state.layers.iter().position(is_input).expect("claimed layers are never removed");
         for layer in state.layers.iter_mut().filter(|layer| is_input(layer)) {
@@ -146,6 +170,18 @@ impl<'a> Merge<'a> {
 }
 
 impl Store {
+    /// Limits the size of a layer that is merged in memory only. Larger merges go to disk, and are rarer.
+    pub fn set_cache_byte_limit(&self, byte_limit: usize) {
+        self.state.lock().cache_byte_limit = Some(byte_limit);
+    }
+
+    /// Returns whether a merge is due after the scans since the last call or merge. It is quick and does not block.
+    pub fn is_merge_due_after_scans(&self) -> bool {
+        let mut state = self.state.lock();
+        charge_scans(&mut state)
+            && choose_memory_merge(&state, &self.options).or_else(|| choose_disk_merge(&state, &self.options)).is_some()
+    }
+
     /// Runs one merge of similarly sized unflushed layers, if one is due, and returns whether one was. It is short.
     pub fn merge_memory_layers(&self) -> Result<bool> {
         self.merge_chosen_layers(choose_memory_merge)
@@ -165,6 +201,7 @@ impl Store {
 
     fn merge_chosen_layers(&self, choose_merge: fn(&State, &StoreOptions) -> Option<MergeChoice>) -> Result<bool> {
         let mut state = self.state.lock();
+        charge_scans(&mut state);
         let Some(choice) = choose_merge(&state, &self.options).filter(|_| state.waiting_compaction_count == 0) else {
             return Ok(false);
         };

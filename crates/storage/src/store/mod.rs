@@ -154,18 +154,20 @@ impl Store {
         let mut state = self.state.lock();
         state.sequences.raise_floor(floor);
         let expired_layers = state.remove_expired_layers();
+        state.has_expired_layers |= !expired_layers.is_empty();
         drop(state);
         drop(expired_layers);
     }
 
     /// Returns the events of the commits up to `sequence`, which must be retained and must not lie inside a group of
-    /// commits that was applied together.
+    /// commits that was applied together. Each call counts as a scan, which makes merges more worthwhile.
     pub fn snapshot(&self, sequence: u64) -> Result<Snapshot> {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         if !state.sequences.contains(sequence) {
             let (floor, applied_sequence) = (state.sequences.floor(), state.sequences.applied());
             return Err(StorageError::SnapshotUnavailable { sequence, floor, applied_sequence });
         }
+        state.uncharged_scan_count += 1;
         let layers: Vec<Layer> = state.layers.iter().filter(|layer| layer.is_visible_at(sequence)).cloned().collect();
         drop(state);
         let runs = layers.iter().flat_map(|layer| layer.iter_views(sequence)).collect::<Result<_>>()?;

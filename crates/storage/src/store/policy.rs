@@ -1,7 +1,8 @@
 //! Chooses the layers to merge. Fewer layers make scans and probes cheaper; fewer merges cost less CPU and disk.
 //!
-//! A layer is merged with all smaller ones once they hold a given ratio of its rows. `journal/delta-merging.md` has the
-//! measurements behind the constants.
+//! A layer is merged with all smaller ones once they hold a given ratio of its rows. A merge that writes nothing also
+//! happens once scans have spent as much on the smaller layers as the merge would cost. `journal/delta-merging.md` has
+//! the measurements behind the constants.
 
 use std::cmp::Reverse;
 
@@ -25,10 +26,16 @@ const SWAP_HIDDEN_DIVISOR: usize = 64;
 /// The newest layers are not merged. Queries read a snapshot that trails the applied one slightly, and a merged layer
 /// that extends past a snapshot needs a mask.
 const UNMERGED_NEWEST_COUNT: usize = 2;
-/// A cached layer may hold one in this many of the store's rows.
-const CACHED_STORE_DIVISOR: usize = 32;
+/// A cached layer may hold one in this many of the store's rows, which is more than a day at the peak rate.
+const CACHED_STORE_DIVISOR: usize = 8;
 /// Bounds the files of a store, and the merging after a restart.
 const MAX_BACKING_LAYER_COUNT: usize = 256;
+/// A backing layer is not rewritten once it has one in this many of its cached layer's rows.
+const KEPT_BACKING_DIVISOR: usize = 32;
+/// Merging this many rows costs about as much as reading one user from one more layer in a scan.
+const MERGED_ROWS_PER_SCANNED_USER: usize = 2;
+/// A scan opens each layer once for every block of the base, which costs as much as one user per this many rows.
+const STORE_ROWS_PER_SCANNED_USER: usize = 1 << 15;
 
 /// The layers of a merge and where its output goes.
 pub(super) struct MergeChoice {
@@ -50,14 +57,44 @@ fn count_rows<'a>(layers: impl IntoIterator<Item = &'a Layer>) -> usize {
     layers.into_iter().map(Layer::estimate_visible_rows).sum()
 }
 
+/// Adds the scans since the last call to the overhead of each layer, and returns whether there were any.
+pub(super) fn charge_scans(state: &mut State) -> bool {
+    let scan_count = std::mem::take(&mut state.uncharged_scan_count);
+    if scan_count == 0 {
+        return false;
+    }
+    let opening_cost = count_rows(state.iter_current_layers()) / STORE_ROWS_PER_SCANNED_USER;
+    let mut layers: Vec<&mut Layer> = state.layers.iter_mut().filter(|layer| layer.is_current()).collect();
+    layers.sort_by_cached_key(|layer| layer.estimate_visible_rows());
+    // Flushed and unflushed layers never merge with each other.
+    let mut smaller_layer_costs = [0, 0];
+    for layer in layers {
+        let cost = &mut smaller_layer_costs[usize::from(layer.is_flushed())];
+        layer.scan_overhead += scan_count * *cost;
+        *cost += opening_cost + layer.count_users();
+    }
+    true
+}
+
+/// Returns whether scans have spent more on the smaller layers of `tier` than its merge would cost.
+fn is_amortized(tier: &[&Layer]) -> bool {
+    tier[0].scan_overhead * MERGED_ROWS_PER_SCANNED_USER > count_rows(tier.iter().copied())
+}
+
 /// Returns the merge of unflushed layers that is due.
 pub(super) fn choose_memory_merge(state: &State, options: &StoreOptions) -> Option<MergeChoice> {
     let mut layers = list_candidates(state, false);
     layers.truncate(layers.len().saturating_sub(UNMERGED_NEWEST_COUNT));
     let (min_ratio, max_ratio) = UNFLUSHED_RATIOS;
-    let inputs = choose_tier(layers, |rows| (rows as f64 / UNFLUSHED_ROWS_PER_RATIO).clamp(min_ratio, max_ratio))?;
-    let fits_memory = count_rows(inputs.iter().copied()) <= options.max_memory_layer_rows;
-    Some(MergeChoice::new(&inputs, if fits_memory { Destination::Memory } else { Destination::Disk }))
+    let fits_memory = |tier: &[&Layer]| count_rows(tier.iter().copied()) <= options.max_memory_layer_rows;
+    let inputs = choose_tier(layers, |tier| {
+        if fits_memory(tier) && is_amortized(tier) {
+            0.0
+        } else {
+            (tier[0].estimate_visible_rows() as f64 / UNFLUSHED_ROWS_PER_RATIO).clamp(min_ratio, max_ratio)
+        }
+    })?;
+    Some(MergeChoice::new(&inputs, if fits_memory(&inputs) { Destination::Memory } else { Destination::Disk }))
 }
 
 /// Returns the base swap, the trimming or the merge of flushed layers that is due.
@@ -69,13 +106,32 @@ pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option
     if let Some(layer) = layers.iter().find(|layer| needs_trimming(layer)) {
         return Some(MergeChoice::new(&[layer], Destination::Disk));
     }
-    let max_cached_rows =
-        (store_rows / CACHED_STORE_DIVISOR).max(options.min_cached_rows).min(options.max_memory_layer_rows);
-    let inputs = choose_tier(layers, |rows| if rows <= max_cached_rows { CACHED_RATIO } else { FLUSHED_RATIO })?;
-    let is_cached = count_rows(inputs.iter().copied()) <= max_cached_rows
-        && inputs.iter().flat_map(|layer| layer.list_durable_layers()).count() <= MAX_BACKING_LAYER_COUNT
-        && inputs.iter().all(|layer| layer.has_static_masks(state.sequences.floor()));
-    Some(MergeChoice::new(&inputs, if is_cached { Destination::Cache } else { Destination::Disk }))
+    let floor = state.sequences.floor();
+    let has_many_files = |layer: &&&Layer| choose_backing_layers(layer, floor).count() >= MAX_BACKING_LAYER_COUNT;
+    if let Some(layer) = layers.iter().find(has_many_files) {
+        return Some(MergeChoice::new(&[layer], Destination::Backing));
+    }
+    let max_cached_rows = (store_rows / CACHED_STORE_DIVISOR).max(options.min_cached_rows);
+    let is_cacheable = |tier: &[&Layer]| {
+        let byte_count: usize = tier.iter().flat_map(|layer| &layer.runs).map(|run| run.run.byte_count()).sum();
+        count_rows(tier.iter().copied()) <= max_cached_rows
+            && state.cache_byte_limit.is_none_or(|byte_limit| byte_count <= byte_limit)
+            && tier.iter().all(|layer| layer.has_static_masks(floor))
+    };
+    let inputs = choose_tier(layers, |tier| match (is_cacheable(tier), is_amortized(tier)) {
+        (true, true) => 0.0,
+        (true, false) => CACHED_RATIO,
+        (false, _) => FLUSHED_RATIO,
+    })?;
+    Some(MergeChoice::new(&inputs, if is_cacheable(&inputs) { Destination::Cache } else { Destination::Disk }))
+}
+
+/// Returns the backing layers of `layer` that [`Destination::Backing`] merges.
+pub(super) fn choose_backing_layers(layer: &Layer, floor: u64) -> impl Iterator<Item = &Layer> {
+    let max_rows = layer.estimate_visible_rows() / KEPT_BACKING_DIVISOR;
+    let is_input =
+        move |backing: &&Layer| backing.estimate_visible_rows() <= max_rows && backing.has_static_masks(floor);
+    layer.backing_layers.iter().filter(is_input)
 }
 
 /// Returns whether a split left a third of the rows in the layer's files to other stores. Rewriting the layer frees
@@ -85,12 +141,14 @@ fn needs_trimming(layer: &Layer) -> bool {
     layer.runs.iter().map(|run| run.run.estimate_rows(run.hash_range)).sum::<usize>() * 3 < stored_rows * 2
 }
 
-/// Returns the largest layer that is due, followed by all smaller ones. `get_ratio` takes a layer's row count.
-fn choose_tier(mut layers: Vec<&Layer>, get_ratio: impl Fn(usize) -> f64) -> Option<Vec<&Layer>> {
+/// Returns the largest layer that is due, followed by all smaller ones. `get_ratio` takes such a *tier*.
+fn choose_tier(mut layers: Vec<&Layer>, get_ratio: impl Fn(&[&Layer]) -> f64) -> Option<Vec<&Layer>> {
     layers.sort_by_cached_key(|layer| Reverse(layer.estimate_visible_rows()));
     let sizes: Vec<usize> = layers.iter().map(|layer| layer.estimate_visible_rows()).collect();
     let compute_urgency = |index: usize| {
-        sizes[index + 1..].iter().sum::<usize>() as f64 / sizes[index].max(1) as f64 / get_ratio(sizes[index])
+        sizes[index + 1..].iter().sum::<usize>().max(1) as f64
+            / sizes[index].max(1) as f64
+            / get_ratio(&layers[index..])
     };
     let candidates = 0..sizes.len().saturating_sub(1);
     let first_index = candidates.clone().find(|&index| compute_urgency(index) >= 1.0).or_else(|| {

@@ -82,6 +82,12 @@ pub(super) struct State {
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,
+    /// The snapshots that were taken since the layers' scan overhead was last updated.
+    pub uncharged_scan_count: usize,
+    /// The most bytes of a cached layer, if there is a limit.
+    pub cache_byte_limit: Option<usize>,
+    /// Whether the floor has passed a layer since the last flush, which would delete its files.
+    pub has_expired_layers: bool,
 }
 
 impl State {

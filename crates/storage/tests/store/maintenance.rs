@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, Schema};
 use userseq_storage::{LocalDisk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::model::{DIRECTORY, create_populated_store, open_store};
@@ -85,7 +85,7 @@ fn load_that_replaces_the_delta_triggers_a_swap_that_frees_the_disk() -> Result<
 }
 
 #[test]
-fn small_flushed_layers_merge_without_writing_until_a_load_replaces_their_rows() -> Result<()> {
+fn small_flushed_layers_merge_without_writing_and_stay_durable_when_a_load_replaces_their_rows() -> Result<()> {
     let (disk, store) = create_store_with_base(100_000, 50)?;
     let schema = Schema::default();
     for sequence in 2..7 {
@@ -103,6 +103,51 @@ fn small_flushed_layers_merge_without_writing_until_a_load_replaces_their_rows()
     store.apply_load(7, store.prepare_load(&schema, &create_slices(300_090..300_110, 50)?)?)?;
     store.flush()?;
     assert_eq!((count_recovered_events(4)?, count_recovered_events(7)?), (100_300, 100_510));
+    Ok(())
+}
+
+#[test]
+fn scans_cause_a_merge_only_if_it_writes_nothing() -> Result<()> {
+    let (_, store) = create_store_with_base(100_000, 50)?;
+    for (sequence, event_ids) in [(2, 100_000..110_000), (3, 110_000..110_100)] {
+        store.apply_live(sequence, &Schema::default(), &create_slices(event_ids, 50)?)?;
+        store.flush()?;
+    }
+    let is_due_after = |scan_count| {
+        (0..scan_count).try_for_each(|_| store.snapshot(3).map(drop)).map(|()| store.is_merge_due_after_scans())
+    };
+    assert!(!is_due_after(10)?);
+    store.set_cache_byte_limit(1000);
+    assert!(!is_due_after(100)?);
+    store.set_cache_byte_limit(1 << 20);
+    let written_bytes = store.statistics().written_bytes;
+    assert!(is_due_after(1)? && store.merge_disk_layers()?);
+    assert!(!is_due_after(10_000)?);
+    assert_eq!((store.statistics().layer_count, store.statistics().written_bytes), (2, written_bytes));
+    Ok(())
+}
+
+#[test]
+fn files_of_a_cached_layer_are_merged_between_the_preparation_and_the_commit_of_a_load() -> Result<()> {
+    let ((disk, store), schema) = (create_store_with_base(100_000, 50)?, Schema::default());
+    let get_event_ids = |sequence: u64| 100_000 + sequence * 10..100_010 + sequence * 10;
+    let count_recovered_events =
+        |sequence| open_store(&disk.fork().lose_power(), DIRECTORY)?.snapshot(sequence)?.count_events();
+    for sequence in 2..302 {
+        store.apply_live(sequence, &schema, &create_slices(get_event_ids(sequence), 50)?)?;
+        store.flush()?;
+    }
+    assert!(store.merge_disk_layers()?);
+    let load = store.prepare_load(&schema, &create_slices(get_event_ids(200), 50)?)?;
+    assert!(store.merge_disk_layers()? && !store.merge_disk_layers()?);
+    store.apply_load(302, load)?;
+    store.apply_deletion(303, &Arc::new(DeletionFilter::Before(get_event_ids(102).start as i64)))?;
+    store.flush()?;
+    assert_eq!((store.statistics().layer_count, disk.list_all_files().len()), (3, 4));
+    for (sequence, expected_count) in [(101, 101_000), (302, 103_000), (303, 2_000)] {
+        assert_eq!(store.snapshot(sequence)?.count_events()?, expected_count);
+        assert_eq!(count_recovered_events(sequence)?, expected_count);
+    }
     Ok(())
 }
 
