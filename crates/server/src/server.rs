@@ -15,7 +15,7 @@ use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
 use userseq_runtime::grpc::GrpcTransport;
 use userseq_runtime::{Environment, Rpc};
-use userseq_storage::LocalDisk;
+use userseq_storage::{LocalDisk, read_machine_memory_bytes};
 
 use crate::NodeConfig;
 use crate::http::{Api, create_router};
@@ -117,6 +117,9 @@ impl Server {
         let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config)), &server.address);
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
+        if let Some(Err(error)) = config.memory_limit.map(|limit| disk.limit_memory(limit)) {
+            tracing::warn!(%error, "--memory-limit does not cover the page cache, because /proc/self/io is unreadable");
+        }
         let node_config = create_node_config(&config);
         let node = Node::start(node_config.clone(), rpc.clone(), Arc::new(disk)).await?;
         let api = Api::new(environment.clone(), node, &node_config, secret, host, objects);
@@ -155,6 +158,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
         catalog,
         thread_count: config.thread_count.unwrap_or(core_count).max(1),
         memory_limit: config.memory_limit,
+        machine_memory_bytes: read_machine_memory_bytes().ok(),
         settings,
     }
 }

@@ -1,26 +1,34 @@
-//! Makes the allocator respect a node's memory limit.
-//!
-//! The allocator keeps freed memory for reuse, which saves page faults but can triple the size of a busy node.
+//! The global allocator, and what keeps it from holding more memory than the process needs.
 
 use std::time::Duration;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+use mimalloc::{Arena, MiMalloc, ReserveOptions, sys};
+use userseq_storage::read_heap_bytes;
 
-/// Returns freed memory to the system whenever the heap exceeds half of `limit_bytes`. Linux only.
+#[global_allocator]
+static ALLOCATOR: MiMalloc = MiMalloc;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SMALL_PAGE_HEAP_BYTES: usize = 64 << 20;
+
+/// Puts the start of the heap in small pages. An idle process touches it sparsely, so huge pages would double its size.
+/// Call it before the first allocation.
+pub fn reserve_small_page_heap() {
+    let huge_page_setting = mimalloc::option_get(sys::mi_option_allow_thp);
+    mimalloc::option_set(sys::mi_option_allow_thp, 0);
+    Arena::reserve_from_os(SMALL_PAGE_HEAP_BYTES, ReserveOptions { commit: true, ..ReserveOptions::default() });
+    mimalloc::option_set(sys::mi_option_allow_thp, huge_page_setting);
+}
+
+/// Returns freed memory to the system whenever the heap exceeds half of `limit_bytes`. The allocator keeps it for
+/// reuse, which saves page faults but can triple the size of a busy node.
 pub fn trim_heap_in_background(limit_bytes: u64) {
     std::thread::spawn(move || {
-        while let Some(heap_bytes) = read_anonymous_bytes() {
-            if heap_bytes > limit_bytes / 2 {
+        loop {
+            if read_heap_bytes().is_ok_and(|heap_bytes| heap_bytes > limit_bytes / 2) {
                 mimalloc::collect(true);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
     });
-}
-
-/// Returns the resident memory of this process that no file backs.
-fn read_anonymous_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
-    Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }

@@ -1,5 +1,6 @@
 //! The `userseq` command: nodes, local clusters and every client operation.
 
+mod allocator;
 mod commands;
 mod config_file;
 mod connection;
@@ -10,7 +11,6 @@ mod inputs;
 mod kafka;
 mod local_cluster;
 mod logging;
-mod memory_limit;
 mod output;
 mod progress;
 mod render;
@@ -19,10 +19,8 @@ mod upload;
 
 use std::process::ExitCode;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
+    allocator::reserve_small_page_heap();
     abort_on_panic();
     match commands::CommandLine::parse_with_config_file().and_then(run_command) {
         Ok(()) => ExitCode::SUCCESS,

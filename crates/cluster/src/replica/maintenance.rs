@@ -74,8 +74,7 @@ impl Replicas {
 
     /// Requests a flush if `store` exceeds its share of the node's memory, and waits for one if it exceeds it twice.
     pub(super) async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        let replica_count = self.get_table().replicas.len().max(1) as u64;
-        let byte_limit = self.context.config.get_unflushed_byte_limit() / replica_count;
+        let byte_limit = self.divide_among_replicas(self.context.config.get_unflushed_byte_limit());
         let memory_bytes = store.statistics().memory_bytes;
         if memory_bytes > 2 * byte_limit {
             self.flush_store(store).await?;
@@ -83,6 +82,10 @@ impl Replicas {
             store.flush_request.notify_one();
         }
         Ok(())
+    }
+
+    fn divide_among_replicas(&self, byte_count: u64) -> u64 {
+        byte_count / self.get_table().replicas.len().max(1) as u64
     }
 
     /// Runs the short merges, which must not queue behind the long ones.
@@ -101,6 +104,8 @@ impl Replicas {
     async fn merge_on_disk(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
             let permit = self.limits.disk_merges.acquire().await;
+            store
+                .set_cache_byte_limit(self.divide_among_replicas(self.context.config.get_cached_byte_limit()) as usize);
             let has_merged = match self.context.reserve_disk_space(store.statistics().disk_bytes).await {
                 Ok(_reservation) => store.run_job(&self.context, |store| store.merge_disk_layers()).await?,
                 Err(_) => false,
@@ -112,7 +117,7 @@ impl Replicas {
         }
     }
 
-    /// Releases, in all stores, the snapshots that no query may read any more.
+    /// Releases, in all stores, the snapshots that no query may read any more, and requests the work that is due.
     pub(super) async fn release_snapshots(self: Arc<Self>) {
         loop {
             tokio::time::sleep(self.context.config.catalog.epoch_interval).await;
@@ -125,6 +130,11 @@ impl Replicas {
                 let set_floors = || floors.into_iter().for_each(|(floor, store)| store.set_floor(floor));
                 self.context.environment().run_blocking(set_floors).await;
             }
+            table
+                .replicas
+                .values()
+                .filter_map(|replica| replica.get_store())
+                .for_each(|store| request_due_work(&store));
         }
     }
 
@@ -166,5 +176,16 @@ impl Replicas {
         result?;
         self.notify_change();
         Ok(store.hash_range())
+    }
+}
+
+/// Requests the flush that frees replaced files, and the merges that recent scans have made worthwhile.
+fn request_due_work(store: &OpenStore) {
+    if store.has_expired_files() {
+        store.flush_request.notify_one();
+    }
+    if store.is_merge_due_after_scans() {
+        store.memory_merge_request.notify_one();
+        store.disk_merge_request.notify_one();
     }
 }

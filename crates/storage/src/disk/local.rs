@@ -2,11 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use memmap2::Mmap;
 
+use super::page_cache::PageCache;
 use super::{Disk, DiskFile, split_path};
 
 /// Smaller files are copied into memory, because the number of mappings per process is limited.
@@ -16,6 +19,15 @@ const MIN_MAPPED_BYTES: u64 = 16 << 10;
 #[derive(Debug)]
 pub struct LocalDisk {
     root: PathBuf,
+    page_cache: Arc<PageCache>,
+}
+
+struct SharedMapping(Arc<Mmap>);
+
+impl AsRef<[u8]> for SharedMapping {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 impl LocalDisk {
@@ -24,7 +36,13 @@ impl LocalDisk {
         let root = root.into();
         fs::create_dir_all(&root)?;
         File::open(root.join(".."))?.sync_all()?;
-        Ok(Self { root })
+        Ok(Self { page_cache: Arc::new(PageCache::new(root.clone())), root })
+    }
+
+    /// From now on, evicts the disk's files from the page cache whenever they and the process's heap together approach
+    /// `limit_bytes`. Fails if the kernel does not count the I/O of processes.
+    pub fn limit_memory(&self, limit_bytes: u64) -> io::Result<()> {
+        self.page_cache.enforce_limit(limit_bytes)
     }
 }
 
@@ -64,11 +82,14 @@ impl Disk for LocalDisk {
     fn read(&self, path: &str) -> io::Result<Bytes> {
         let path = self.root.join(path);
         let file = File::open(&path)?;
-        if file.metadata()?.len() < MIN_MAPPED_BYTES {
+        let metadata = file.metadata()?;
+        if metadata.len() < MIN_MAPPED_BYTES {
             return Ok(fs::read(path)?.into());
         }
         // SAFETY: this process owns the directory, and `Disk` has no operation that truncates or overwrites a file.
-        Ok(Bytes::from_owner(unsafe { Mmap::map(&file)? }))
+        let mapping = Arc::new(unsafe { Mmap::map(&file)? });
+        self.page_cache.add_mapping(metadata.ino(), &mapping);
+        Ok(Bytes::from_owner(SharedMapping(mapping)))
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
@@ -103,5 +124,30 @@ impl Disk for LocalDisk {
     fn available_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(&self.root)?;
         Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trimming_evicts_mapped_files_in_turn_and_keeps_them_readable() -> io::Result<()> {
+        const FILE_BYTES: u64 = 1 << 20;
+        // The temporary directory may be on tmpfs, whose pages cannot be evicted.
+        let directory = tempfile::tempdir_in(std::env::current_exe()?.parent().expect("the path is absolute"))?;
+        let disk = LocalDisk::open(directory.path())?;
+        disk.create_directory("runs")?;
+        let mut contents = Vec::new();
+        for index in 0..4 {
+            disk.write_atomic(&format!("runs/{index}"), &vec![index; FILE_BYTES as usize])?;
+            contents.push(disk.read(&format!("runs/{index}"))?);
+        }
+        let is_intact = || contents.iter().zip(0..).all(|(bytes, index)| bytes.iter().all(|&byte| byte == index));
+        assert!(is_intact());
+        assert_eq!(disk.page_cache.trim(u64::MAX), 4 * FILE_BYTES);
+        assert!((1..=3 * FILE_BYTES).contains(&disk.page_cache.trim(3 * FILE_BYTES)));
+        assert!(is_intact());
+        Ok(())
     }
 }

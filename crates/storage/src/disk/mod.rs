@@ -5,6 +5,7 @@
 
 mod local;
 mod memory;
+mod page_cache;
 #[cfg(test)]
 mod tests;
 

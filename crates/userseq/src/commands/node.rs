@@ -10,10 +10,10 @@ use clap::Args;
 use userseq_s3::S3Url;
 use userseq_server::{NodeConfig, run_node};
 
+use crate::allocator::trim_heap_in_background;
 use crate::connection::parse_duration;
 use crate::directory_lock::lock_directory;
 use crate::logging::{LogFormat, start_logging};
-use crate::memory_limit::trim_heap_in_background;
 use crate::signals::TerminationSignals;
 
 #[derive(Args)]
@@ -40,7 +40,7 @@ pub struct NodeArguments {
     /// The number of threads that scan [default: the number of cores]
     #[arg(long, value_name = "T")]
     pub(super) threads: Option<NonZeroUsize>,
-    /// The memory that the node may use, such as 512MiB or 64GB
+    /// The memory that the node may use, the cached pages of its files included, such as 512MiB or 64GB
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
     memory_limit: Option<u64>,
     /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
