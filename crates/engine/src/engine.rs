@@ -9,7 +9,7 @@ use userseq_storage::Snapshot;
 use crate::analyses::attribution::AttributionScanner;
 use crate::analyses::count::CountScanner;
 use crate::analyses::frequency::FrequencyScanner;
-use crate::analyses::funnel::{BatchFunnelScanner, ChainScanner, SweepScanner};
+use crate::analyses::funnel::{BatchFunnelScanner, ChainScanner, ForwardJoinScanner, SweepScanner};
 use crate::analyses::paths::{PathCache, PathPartial, PathScanner};
 use crate::analyses::retention::RetentionScanner;
 use crate::analyses::{attribution, count, frequency, funnel, paths, retention};
@@ -74,6 +74,9 @@ impl Engine {
             Analysis::Count(_) => scan.scan_groups(CountScanner::new(&plan))?,
             Analysis::Frequency(analysis) => scan.scan_groups(FrequencyScanner::new(&plan, analysis, control))?,
             Analysis::Funnel(analysis) if let Some(scanner) = BatchFunnelScanner::new(&plan, analysis) => {
+                scan.scan_groups(scanner)?
+            }
+            Analysis::Funnel(analysis) if let Some(scanner) = ForwardJoinScanner::new(&plan, analysis) => {
                 scan.scan_groups(scanner)?
             }
             Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {

@@ -23,6 +23,14 @@ fn grow_to<T: Clone + Default>(states: &mut Vec<T>, len: usize) -> &mut [T] {
     states
 }
 
+/// Exchanges the states of two groups, as [`Grouper::align_codes`](crate::scan::Grouper::align_codes) asks.
+#[inline]
+fn swap_states<T: Clone + Default>(states: &mut Vec<T>, left: usize, right: usize) {
+    if !states.is_empty() {
+        grow_to(states, left.max(right) + 1).swap(left, right);
+    }
+}
+
 /// Converts a sum of the stored values of a numeric `field`.
 fn to_amount(sum: i128, field: &Field) -> Amount {
     if field.property_type == PropertyType::Decimal { Amount::from_millionths(sum) } else { Amount::from_integer(sum) }

@@ -49,6 +49,13 @@ impl<'a> Batch<'a> {
         self.users.update_and_retain(|user| cursors.has_user(*user));
     }
 
+    /// Removes the users who have no rows in the selection `selection_index`, and does the searches for `times` in it.
+    pub fn narrow_to(&mut self, selection_index: usize, times: &Range<Timestamp>) {
+        self.retain_users_with(selection_index);
+        let [starts, ends] = [times.start, times.end].map(|time| self.build_probes(time));
+        self.selections[selection_index].narrow_to(&starts, &ends);
+    }
+
     /// Returns a probe at `time` for each user.
     pub fn build_probes(&self, time: Timestamp) -> Vec<Probe> {
         self.users.iter().map(|&user| Probe { user, time }).collect()

@@ -5,6 +5,7 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 use userseq_storage::PackedColumn;
 
+use super::code_order::CodeOrder;
 use super::filter::MASK_ROWS;
 use super::source::{FieldColumn, Source};
 use super::{EventRef, Piece, simd};
@@ -99,13 +100,21 @@ impl<'a> Chunk<'a, '_> {
         rows
     }
 
-    /// Returns the ids of a text field.
+    /// Returns the digits that `order` gives the ids of a text field.
     #[inline]
-    pub(super) fn read_ids<'b>(&self, field: &FieldColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
+    pub(super) fn read_digits<'b>(
+        &self,
+        field: &FieldColumn,
+        order: &CodeOrder,
+        buffer: &'b mut ChunkBuffer<u32>,
+    ) -> &'b mut [u32] {
         match field {
-            FieldColumn::ConstantText(id) => buffer.get_slice(self).fill(*id),
+            FieldColumn::ConstantText(id) => buffer.get_slice(self).fill(order.get_digit(*id)),
             FieldColumn::Text { codes, ids } => {
-                self.read_codes(codes, buffer).iter_mut().for_each(|code| *code = ids[*code as usize]);
+                self.read_codes(codes, buffer);
+                if !order.is_aligned(ids) {
+                    order.translate_codes(ids, &mut *buffer.0, self.len);
+                }
             }
             FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
         }

@@ -241,6 +241,12 @@ impl<'a> Cursors<'a> {
         }
     }
 
+    /// Skips the rows before each of `starts`, and ends the cursors as [`Self::truncate_at`] does.
+    pub fn narrow_to(&mut self, starts: &[Probe], ends: &[Probe]) {
+        self.skip_before(starts);
+        self.truncate_at(ends);
+    }
+
     /// Ends at each probe the cursors that have a row before it.
     pub fn truncate_at(&mut self, probes: &[Probe]) {
         self.search_probes(probes);

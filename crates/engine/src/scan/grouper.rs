@@ -7,16 +7,18 @@ use std::sync::Arc;
 use hashbrown::HashTable;
 use userseq_model::Timestamp;
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
-use userseq_storage::PackedColumn;
 
+use super::code_order::CodeOrder;
 use super::source::{FieldColumn, Source};
-use super::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan};
+use super::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan, Series, simd};
 use crate::control::get_heap_bytes;
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
 /// Counters for more groups than this are not allocated in advance unless the data has as many rows.
 const MIN_DIRECT_GROUPS: usize = 4096;
+/// Translating this many codes costs about as much as moving the state of one group.
+const ROWS_PER_SWAP: usize = 4;
 
 /// A group in the terms of one scan: the number or text id of each field, and the index of the period.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -43,8 +45,9 @@ pub(crate) struct Grouper {
 
 #[derive(Clone)]
 enum Numbering {
-    /// The group is a mixed-radix number whose digits are the text ids and, last, the period.
-    Direct { radixes: Vec<u32> },
+    /// The group is a mixed-radix number whose digits are the text ids and, last, the period. `order` permutes the
+    /// first field's.
+    Direct { radixes: Vec<u32>, group_count: usize, order: CodeOrder },
     /// Groups are numbered as they occur.
     Hashed { keys: Vec<LocalKey>, groups: HashTable<u32>, hasher: foldhash::fast::RandomState },
 }
@@ -71,7 +74,11 @@ impl Grouper {
         let max_group_count = (max_bytes / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
         let numbering = match radixes {
             Some(radixes) if radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count => {
-                Numbering::Direct { radixes: radixes.into_iter().map(|radix| radix as u32).collect() }
+                Numbering::Direct {
+                    group_count: radixes.iter().product(),
+                    radixes: radixes.into_iter().map(|radix| radix as u32).collect(),
+                    order: CodeOrder::default(),
+                }
             }
             _ => Numbering::Hashed { keys: Vec::new(), groups: HashTable::new(), hasher: Default::default() },
         };
@@ -95,7 +102,7 @@ impl Grouper {
     #[inline]
     pub fn group_count(&self) -> usize {
         match &self.numbering {
-            Numbering::Direct { radixes } => radixes.iter().product::<u32>() as usize,
+            Numbering::Direct { group_count, .. } => *group_count,
             Numbering::Hashed { keys, .. } => keys.len(),
         }
     }
@@ -115,32 +122,30 @@ impl Grouper {
     /// Returns the group of each event of `chunk`.
     #[inline]
     pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {
-        if let Some((codes, ids)) = self.find_single_field(chunk.source) {
-            let group_count = self.group_count();
-            return Groups::from_codes(chunk.read_codes(codes, &mut self.groups), ids, group_count);
+        match (&self.numbering, &chunk.source.fields[self.fields.clone()]) {
+            (Numbering::Direct { order, .. }, [field]) if !self.has_period => {
+                _ = chunk.read_digits(field, order, &mut self.groups)
+            }
+            _ => self.combine_fields(chunk),
         }
-        self.combine_fields(chunk);
         let group_count = self.group_count();
         Groups::new(self.groups.get_slice(chunk), group_count)
     }
 
-    /// Returns the groups whose codes were read from `source` earlier.
+    /// May renumber the groups, so that reading those of most events of `series` and of the following users needs no
+    /// translation. It passes each pair of groups that exchange their numbers to `swap_groups`.
     #[inline]
-    pub fn restore_groups<'a>(&self, source: &'a Source, codes: &'a [u32]) -> Groups<'a> {
-        match self.find_single_field(source) {
-            Some((_, ids)) => Groups::from_codes(codes, ids, self.group_count()),
-            None => Groups::new(codes, self.group_count()),
-        }
-    }
-
-    /// Returns the codes and code map of the one text field whose id is the group, if there is one.
-    #[inline]
-    fn find_single_field<'a>(&self, source: &'a Source) -> Option<(&'a PackedColumn<'a>, &'a [u32])> {
-        match (&self.numbering, &source.fields[self.fields.clone()]) {
-            (Numbering::Direct { radixes }, [FieldColumn::Text { codes, ids }]) if radixes.len() == 1 => {
-                Some((codes, ids))
-            }
-            _ => None,
+    pub fn align_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
+        let Numbering::Direct { radixes, group_count, order } = &mut self.numbering else { return };
+        let Some(piece) = series.pieces.iter().max_by_key(|piece| piece.rows().len()) else { return };
+        let Some(FieldColumn::Text { ids, .. }) = piece.source.fields[self.fields.clone()].first() else { return };
+        order.unaligned_row_count =
+            if order.is_aligned(ids) { 0 } else { order.unaligned_row_count + piece.rows().len() };
+        if order.unaligned_row_count > ROWS_PER_SWAP * *group_count {
+            let stride = *group_count / radixes[0] as usize;
+            order.align(ids, radixes[0] as usize, |left, right| {
+                (0..stride).for_each(|offset| swap_groups(left * stride + offset, right * stride + offset));
+            });
         }
     }
 
@@ -151,17 +156,18 @@ impl Grouper {
         let get_period =
             |index: usize| calendar.map_or(fixed_period, |calendar| calendar.find_period(timestamps[index]) as u32);
         let fields = &chunk.source.fields[self.fields.clone()];
-        if let Numbering::Direct { radixes } = &self.numbering {
+        if let Numbering::Direct { radixes, order, .. } = &self.numbering {
             match fields.first() {
-                Some(field) => _ = chunk.read_ids(field, &mut self.groups),
+                Some(field) => _ = chunk.read_digits(field, order, &mut self.groups),
                 None => self.groups.get_slice(chunk).fill(0),
             }
             let groups = self.groups.get_slice(chunk);
-            for (field, radix) in fields.iter().zip(radixes).skip(1) {
-                groups
-                    .iter_mut()
-                    .zip(chunk.read_ids(field, &mut self.ids))
-                    .for_each(|(group, id)| *group = *group * radix + *id);
+            for (field, &radix) in fields.iter().zip(radixes).skip(1) {
+                let pairs = groups.iter_mut().zip(&*chunk.read_digits(field, &CodeOrder::default(), &mut self.ids));
+                simd::vectorize(
+                    #[inline(always)]
+                    || pairs.for_each(|(group, id)| *group = *group * radix + *id),
+                );
             }
             if let Some(calendar) = calendar {
                 calendar.append_periods(timestamps, groups);
@@ -199,12 +205,15 @@ impl Grouper {
     fn get_key(&self, group: usize) -> LocalKey {
         match &self.numbering {
             Numbering::Hashed { keys, .. } => keys[group],
-            Numbering::Direct { radixes } => {
+            Numbering::Direct { radixes, order, .. } => {
                 let (mut key, mut remainder) = (LocalKey::default(), group as u32);
                 for (index, radix) in radixes.iter().enumerate().rev() {
                     match remainder % radix {
                         period if index == self.fields.len() => key.period = period,
-                        id => key.set_value(index, (id != 0).then_some(id.into())),
+                        0 => {}
+                        digit => {
+                            key.set_value(index, Some(if index == 0 { order.get_id(digit) } else { digit }.into()))
+                        }
                     }
                     remainder /= radix;
                 }
@@ -215,7 +224,7 @@ impl Grouper {
 
     pub fn memory_bytes(&self) -> usize {
         match &self.numbering {
-            Numbering::Direct { .. } => 0,
+            Numbering::Direct { order, .. } => order.memory_bytes(),
             Numbering::Hashed { keys, groups, .. } => get_heap_bytes(keys) + groups.allocation_size(),
         }
     }
@@ -226,9 +235,10 @@ impl Numbering {
     fn get_group(&mut self, source: &Source, fields: Range<usize>, row: usize, period: u32) -> u32 {
         let values = source.fields[fields].iter().map(|field| field.get(row));
         match self {
-            Self::Direct { radixes } => {
-                let digits = values.map(|id| id.unwrap_or(0) as u32).chain([period]);
-                digits.zip(radixes).fold(0, |group, (digit, radix)| group * *radix + digit)
+            Self::Direct { radixes, order, .. } => {
+                let mut digits = values.map(|id| id.unwrap_or(0) as u32).chain([period]).zip(radixes);
+                let first_digit = digits.next().map_or(0, |(id, _)| order.get_digit(id));
+                digits.fold(first_digit, |group, (digit, radix)| group * *radix + digit)
             }
             Self::Hashed { keys, groups, hasher } => {
                 let mut key = LocalKey { period, ..LocalKey::default() };

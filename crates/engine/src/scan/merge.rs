@@ -65,6 +65,14 @@ impl<T: Copy> SortedRuns<T> {
         &mut self.items
     }
 
+    /// Like [`Self::merge`], but exchanges the result with the buffer `output` and leaves no runs.
+    #[inline]
+    pub fn swap_merged(&mut self, get_key: impl Fn(&T) -> i64, output: &mut Vec<T>) {
+        self.merge(get_key);
+        std::mem::swap(&mut self.items, output);
+        self.clear();
+    }
+
     pub fn memory_bytes(&self) -> usize {
         get_heap_bytes(&self.items) + get_heap_bytes(&self.merged)
     }

@@ -2,25 +2,20 @@
 
 use userseq_model::PropertyType;
 
-use super::super::grow_to;
+use super::super::{grow_to, swap_states};
 use super::credit::{FixedCredit, Rate, scale_rate};
+use super::touches::Touches;
 use crate::control::get_heap_bytes;
 use crate::scan::Groups;
-use crate::scan::simd::round_to_integer;
+use crate::scan::simd::{round_to_integer, vectorize};
 
-/// A narrow rate must have this many bits, so that rounding stays far below the tolerance of a result.
-const MIN_NARROW_RATE: f64 = (1u64 << 30) as f64;
-/// The limit of [`round_to_integer`].
-const MAX_NARROW_RATE: f64 = (1u64 << 50) as f64;
-/// A smaller weight would leave too few bits of a large value that is rounded and then shifted.
-const MIN_SHIFTED_WEIGHT: f64 = 1.0 / (1 << 16) as f64;
+/// Half the limit of [`round_to_integer`].
+const MAX_NARROW_CREDIT: f64 = (1u64 << 50) as f64;
+/// Leaves room for the credit of one more span, which has at most a chunk of touches.
 const NARROW_CAPACITY: f64 = (1u64 << 62) as f64;
-/// The narrow sums take at least this many additions.
-const NARROW_BATCH_LEN: usize = 2048;
 
-/// Weighted credit of ordinary size is summed in 64 bits, which is twice as fast as in 128. Whether a credit
-/// is narrow depends only on its rate, and narrow sums move exactly into the wide ones, so the total is the same
-/// whatever the order of the credits.
+/// Weighted credit of ordinary size is summed in 64 bits, which is twice as fast as in 128. Larger credit is rounded
+/// to the same unit, and narrow sums move exactly into the wide ones, so the total is the same whichever takes a credit.
 #[derive(Clone)]
 pub(super) struct CreditTable {
     wide: Vec<FixedCredit>,
@@ -58,50 +53,76 @@ impl CreditTable {
         groups.for_each(|group| credits[group] += credit);
     }
 
-    /// Adds `rate` times its weight to each of `groups`. `weights` holds the bits of floats from 0 to 1.
-    #[inline]
-    pub fn add_weighted(&mut self, groups: Groups, weights: &[i64], rate: Rate) {
-        let scaled = scale_rate(rate);
-        let narrow_rate = [0, 1].map(|index| scaled[index] / (1u64 << self.dropped_bits[index]) as f64);
-        if !narrow_rate.iter().all(|rate| *rate == 0.0 || (MIN_NARROW_RATE..MAX_NARROW_RATE).contains(&rate.abs())) {
-            return self.add_wide_weighted(groups, weights, scaled);
-        }
-        for (index, weights) in weights.chunks(NARROW_BATCH_LEN).enumerate() {
-            let groups = groups.slice(index * NARROW_BATCH_LEN..index * NARROW_BATCH_LEN + weights.len());
-            let bound = narrow_rate[0].max(narrow_rate[1].abs()) * weights.len() as f64;
-            if self.narrow_bound + bound > NARROW_CAPACITY {
-                self.wide = (0..groups.group_count).map(|group| self.get(group)).collect();
-                self.narrow.fill([0; 2]);
-                self.narrow_bound = 0.0;
-            }
-            self.narrow_bound += bound;
-            let sums = grow_to(&mut self.narrow, groups.group_count);
-            groups.for_each_with(weights, |group, weight| {
-                let sum = &mut sums[group];
-                *sum = [0, 1]
-                    .map(|index| sum[index] + round_to_integer(narrow_rate[index] * f64::from_bits(*weight as u64)));
-            });
-        }
+    /// Exchanges the credit of two groups.
+    pub fn swap_groups(&mut self, left: usize, right: usize) {
+        swap_states(&mut self.wide, left, right);
+        swap_states(&mut self.narrow, left, right);
     }
 
-    fn add_wide_weighted(&mut self, groups: Groups, weights: &[i64], scaled_rate: Rate) {
-        // Converting a float to 128 bits is slow. A 64-bit conversion and a shift do the same.
-        let shifts =
-            scaled_rate.map(|rate| ((rate.abs() / MAX_NARROW_RATE) as u128).checked_ilog2().map_or(0, |bits| bits + 1));
-        let mantissas = [0, 1].map(|index| scaled_rate[index] / (1u128 << shifts[index]) as f64);
-        let credits = grow_to(&mut self.wide, groups.group_count);
-        groups.for_each_with(weights, |group, weight| {
-            let weight = f64::from_bits(*weight as u64);
-            let mut counters =
-                [0, 1].map(|index| i128::from(round_to_integer(mantissas[index] * weight)) << shifts[index]);
-            if shifts[1] > self.dropped_bits[1] && weight < MIN_SHIFTED_WEIGHT {
-                counters[1] = (scaled_rate[1] * weight) as i128;
-            }
-            credits[group] += FixedCredit::from_counters(&counters);
-        });
+    /// Gives each of `touches` its weight times the rate of its segment, rounded to the unit of the narrow sums if
+    /// `is_narrow`.
+    #[inline]
+    pub fn add_weighted(&mut self, touches: &Touches, rates: &[Rate], is_narrow: bool) {
+        let dropped_bits = if is_narrow { self.dropped_bits } else { [0; 2] };
+        let scales = scale_rate(dropped_bits.map(|bits| 1.0 / f64::from(1u32 << bits)));
+        grow_to(&mut self.narrow, touches.group_count);
+        vectorize(
+            #[inline(always)]
+            || {
+                for span in touches.get_spans() {
+                    let (groups, weights) = (&touches.groups[span.get_indexes()], &touches.weights[span.get_indexes()]);
+                    let rate = [0, 1].map(|index| rates[span.segment as usize][index] * scales[index]);
+                    let max_credit = (rate[0].abs() + rate[1].abs()) * weights[weights.len() - 1];
+                    if is_narrow && max_credit < MAX_NARROW_CREDIT {
+                        add_narrow_credits(&mut self.narrow, groups, weights, rate);
+                        self.narrow_bound += (max_credit + 1.0) * f64::from(weights.len() as u32);
+                        if self.narrow_bound > NARROW_CAPACITY {
+                            self.widen_sums();
+                        }
+                    } else {
+                        add_wide_credits(
+                            grow_to(&mut self.wide, touches.group_count),
+                            groups,
+                            weights,
+                            rate,
+                            dropped_bits,
+                        );
+                    }
+                }
+            },
+        );
+    }
+
+    #[cold]
+    fn widen_sums(&mut self) {
+        self.wide = (0..self.wide.len().max(self.narrow.len())).map(|group| self.get(group)).collect();
+        self.narrow.fill([0; 2]);
+        self.narrow_bound = 0.0;
     }
 
     pub fn memory_bytes(&self) -> usize {
         get_heap_bytes(&self.wide) + get_heap_bytes(&self.narrow)
+    }
+}
+
+#[inline(always)]
+fn add_narrow_credits(sums: &mut [[i64; 2]], groups: &[u32], weights: &[f64], rate: Rate) {
+    for (group, weight) in groups.iter().zip(weights) {
+        let sum = &mut sums[*group as usize];
+        *sum = [sum[0] + round_to_integer(rate[0] * weight), sum[1] + round_to_integer(rate[1] * weight)];
+    }
+}
+
+#[inline(always)]
+fn add_wide_credits(sums: &mut [FixedCredit], groups: &[u32], weights: &[f64], rate: Rate, shifts: [u32; 2]) {
+    for (group, weight) in groups.iter().zip(weights) {
+        let mut counters = [0; 2];
+        for index in 0..2 {
+            let credit = (rate[index] * weight).round_ties_even();
+            // A conversion to 128 bits is a library call.
+            let is_small = credit.abs() < NARROW_CAPACITY;
+            counters[index] = (if is_small { (credit as i64).into() } else { credit as i128 }) << shifts[index];
+        }
+        sums[*group as usize] += FixedCredit::from_counters(&counters);
     }
 }

@@ -1,125 +1,114 @@
-//! Sums of exponentially decaying amounts that neither overflow nor cancel, with the same bits on every processor.
+//! Exponentially decaying weights and their exact sums, with the same bits on every processor.
 
-use std::ops::Range;
-
+use fearless_simd::prelude::*;
+use fearless_simd::{f64x8, i64x8};
 use userseq_model::Timestamp;
 
-use super::credit::Rate;
-use crate::control::get_heap_bytes;
-use crate::scan::simd::{ROUNDING_OFFSET, to_float};
+use crate::scan::simd::{ROUNDING_OFFSET, to_float, vectorize};
 
-/// Smaller weights are indistinguishable from 0 in any result.
-const MIN_EXPONENT: f64 = -1000.0;
-const EXP2_DEGREE: usize = 9;
-/// `ln(2)^n / n!`, by degree. On [-0.5, 0.5] the relative error is below 1e-11.
-const EXP2_COEFFICIENTS: [f64; EXP2_DEGREE + 1] = {
-    let mut coefficients = [1.0; EXP2_DEGREE + 1];
-    let mut degree = 1;
-    while degree <= EXP2_DEGREE {
-        coefficients[degree] = coefficients[degree - 1] * std::f64::consts::LN_2 / degree as f64;
-        degree += 1;
-    }
-    coefficients
-};
+/// Weights are computed and summed this many at a time.
+pub(super) const WEIGHT_LANES: usize = 8;
+/// A fixed-point weight is summed as two integers of this many bits.
+const LIMB_BITS: u32 = 48;
+/// The weight 1 in fixed point.
+pub(super) const UNIT_WEIGHT: i128 = 1 << (2 * LIMB_BITS);
+/// The minimax polynomial for `2^x` on [-0.5, 0.5] that is exact at 0, by degree. Its relative error is below 5e-11.
+const EXP2_COEFFICIENTS: [f64; 8] = [
+    1.0,
+    0.693_147_180_704_533_1,
+    0.240_226_510_665_617_34,
+    0.055_504_103_659_914_23,
+    0.009_618_038_131_979_794,
+    0.001_333_393_505_532_912_8,
+    0.000_154_667_563_404_400_22,
+    0.000_015_196_156_655_266_323,
+];
 
-/// Returns `2^exponent` for an `exponent` of at most 0, using only operations that IEEE 754 defines exactly.
+/// Returns `2^exponent` for an `exponent` from -1000 to 0, using only operations that IEEE 754 defines exactly.
 #[inline(always)]
 fn exp2(exponent: f64) -> f64 {
-    let exponent = if exponent > MIN_EXPONENT { exponent } else { MIN_EXPONENT };
     // The low bits of the sum hold the nearest whole number.
     let rounded = exponent + ROUNDING_OFFSET;
     let fraction = exponent - (rounded - ROUNDING_OFFSET);
-    let coefficients = EXP2_COEFFICIENTS[..EXP2_DEGREE].iter();
-    let power =
-        coefficients.rfold(EXP2_COEFFICIENTS[EXP2_DEGREE], |sum, coefficient| sum.mul_add(fraction, *coefficient));
+    let [coefficients @ .., highest] = EXP2_COEFFICIENTS;
+    let power = coefficients.iter().rfold(highest, |sum, coefficient| sum.mul_add(fraction, *coefficient));
     f64::from_bits(power.to_bits().wrapping_add(rounded.to_bits() << 52))
 }
 
-/// How fast weights fall with age.
+/// The weights of touches, relative to one at `reference_time`.
 #[derive(Clone, Copy)]
 pub(super) struct Decay {
-    halvings_per_micro: f64,
-}
-
-/// Amounts as they weigh at `time`. At a later time they weigh less.
-#[derive(Clone, Copy)]
-pub(super) struct Weighted {
-    pub time: Timestamp,
-    pub amounts: Rate,
+    pub reference_time: Timestamp,
+    exponent_per_micro: f64,
 }
 
 impl Decay {
-    /// Weights that never fall.
-    pub const NONE: Self = Self { halvings_per_micro: 0.0 };
-
-    pub fn from_half_life(half_life: i64) -> Self {
-        Self { halvings_per_micro: 1.0 / half_life as f64 }
+    #[inline]
+    pub fn new(half_life: i64, reference_time: Timestamp) -> Self {
+        Self { reference_time, exponent_per_micro: -1.0 / half_life as f64 }
     }
 
-    /// Returns the weight of a non-negative `age`.
+    /// Returns the weight of a touch at `time`, which is from 0 to 1,000 half-lives before the reference time.
     #[inline(always)]
-    pub fn get_weight(self, age: i64) -> f64 {
-        exp2(to_float(age as u64) * -self.halvings_per_micro)
+    pub fn get_weight(self, time: Timestamp) -> f64 {
+        exp2(to_float((self.reference_time - time) as u64) * self.exponent_per_micro)
     }
 
-    /// Returns the sum, as it weighs at the later of the two times. `None` is an empty sum.
+    /// Writes the weight of each of `times`.
     #[inline]
-    pub fn add(self, left: Option<Weighted>, right: Option<Weighted>) -> Option<Weighted> {
-        let (Some(left), Some(right)) = (left, right) else { return left.or(right) };
-        let (earlier, later) = if left.time < right.time { (left, right) } else { (right, left) };
-        let weight = self.get_weight(later.time - earlier.time);
-        Some(Weighted {
-            time: later.time,
-            amounts: [0, 1].map(|index| earlier.amounts[index] * weight + later.amounts[index]),
-        })
-    }
-}
-
-/// Sums a window that only moves forward over a list, in amortised constant time and without subtracting.
-#[derive(Clone, Default)]
-pub(super) struct SlidingSum {
-    /// Sums from each item to `split`, for the items of the window before `split`, last item first.
-    suffix_sums: Vec<Option<Weighted>>,
-    split: usize,
-    /// The sum of the items from `split` to `end`.
-    tail_sum: Option<Weighted>,
-    end: usize,
-}
-
-impl SlidingSum {
-    /// Prepares for another list.
-    pub fn reset(&mut self) {
-        (self.split, self.end, self.tail_sum) = (0, 0, None);
+    pub fn compute_weights(self, times: &[Timestamp], weights: &mut [f64]) {
+        vectorize(
+            #[inline(always)]
+            || self.compute_weight_vectors(times, &mut weights[..times.len()]),
+        );
     }
 
-    #[inline]
-    pub fn sum_window(
-        &mut self,
-        decay: Decay,
-        window: Range<usize>,
-        get_item: impl Fn(usize) -> Option<Weighted>,
-    ) -> Option<Weighted> {
-        if window.is_empty() {
-            return None;
-        }
-        if window.start > self.split {
-            self.suffix_sums.clear();
-            let mut sum = None;
-            for index in window.clone().rev() {
-                sum = decay.add(get_item(index), sum);
-                self.suffix_sums.push(sum);
+    #[inline(always)]
+    fn compute_weight_vectors(self, times: &[Timestamp], weights: &mut [f64]) {
+        let mut len = times.len();
+        // The last vector overlaps the one before it, which saves a scalar loop.
+        if let (Some(times), Some(weights)) = (times.last_chunk(), weights.last_chunk_mut::<WEIGHT_LANES>()) {
+            let times: [Timestamp; WEIGHT_LANES] = *times;
+            for lane in 0..WEIGHT_LANES {
+                weights[lane] = self.get_weight(times[lane]);
             }
-            (self.split, self.end, self.tail_sum) = (window.end, window.end, None);
+            len -= len % WEIGHT_LANES;
         }
-        self.tail_sum = (self.end..window.end).fold(self.tail_sum, |sum, index| decay.add(sum, get_item(index)));
-        self.end = window.end;
-        let head_sum = (self.split - window.start).checked_sub(1).and_then(|index| self.suffix_sums[index]);
-        decay.add(head_sum, self.tail_sum)
+        for (weight, time) in weights[..len].iter_mut().zip(times) {
+            *weight = self.get_weight(*time);
+        }
     }
+}
 
-    pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.suffix_sums)
+/// Converts `weight`, which is from 0 to 1, to fixed point.
+pub(super) fn to_fixed_weight(weight: f64) -> i128 {
+    (weight * UNIT_WEIGHT as f64) as i128
+}
+
+/// Sums the first `len` of `weights` in fixed point. `len` is from 1 to 2^15, and [`WEIGHT_LANES`] more elements follow.
+#[inline(always)]
+pub(super) fn sum_weights<S: Simd>(simd: S, weights: &[f64], len: usize) -> i128 {
+    /// Adding them to a weight leaves the high limb in the low bits, and adding them to the rest the low limb.
+    const OFFSETS: [f64; 2] = [ROUNDING_OFFSET / (1u64 << LIMB_BITS) as f64, ROUNDING_OFFSET / UNIT_WEIGHT as f64];
+    let (vectors, last_index) = (weights.as_chunks::<WEIGHT_LANES>().0, (len - 1) / WEIGHT_LANES);
+    let is_used = i64x8::from_fn(simd, |lane| lane as i64).simd_lt((len - last_index * WEIGHT_LANES) as i64);
+    let last_weights = is_used.select(f64x8::load_array_ref(simd, &vectors[last_index]), f64x8::splat(simd, 0.0));
+    let [mut high_sums, mut low_sums] = split_weights(last_weights, OFFSETS);
+    for weights in &vectors[..last_index] {
+        let [high, low] = split_weights(f64x8::load_array_ref(simd, weights), OFFSETS);
+        (high_sums, low_sums) = (high_sums + high, low_sums + low);
     }
+    let sum_offsets =
+        |limb: usize| (OFFSETS[limb].to_bits() as i64).wrapping_mul(len.next_multiple_of(WEIGHT_LANES) as i64);
+    (i128::from(high_sums.reduce_sum().wrapping_sub(sum_offsets(0))) << LIMB_BITS)
+        + i128::from(low_sums.reduce_sum().wrapping_sub(sum_offsets(1)))
+}
+
+/// Returns the high and the low limbs of `weights`, each plus the bits of its offset.
+#[inline(always)]
+fn split_weights<S: Simd>(weights: f64x8<S>, [high_offset, low_offset]: [f64; 2]) -> [i64x8<S>; 2] {
+    let high = weights + high_offset;
+    [high.bitcast(), ((weights - (high - high_offset)) + low_offset).bitcast()]
 }
 
 #[cfg(test)]
@@ -129,9 +118,17 @@ mod tests {
     #[test]
     fn exp2_is_accurate_and_exact_at_whole_numbers() {
         for exponent in (0..100_000).map(|step| f64::from(step) * -0.00997) {
-            assert!((exp2(exponent) / exponent.exp2() - 1.0).abs() < 1e-11, "{exponent}");
+            assert!((exp2(exponent) / exponent.exp2() - 1.0).abs() < 5e-11, "{exponent}");
         }
         assert_eq!([0.0, -0.0, -3.0].map(exp2), [1.0, 1.0, 0.125]);
-        assert!(exp2(-1e18) > 0.0);
+    }
+
+    #[test]
+    fn sums_keep_every_bit_of_small_weights() {
+        let weights: Vec<f64> = (0..40).map(|step| exp2(f64::from(step) * -1.03)).collect();
+        for len in 1..=weights.len() - WEIGHT_LANES {
+            let sum = fearless_simd::dispatch!(fearless_simd::Level::new(), simd => sum_weights(simd, &weights, len));
+            assert_eq!(sum, weights[..len].iter().copied().map(to_fixed_weight).sum::<i128>(), "{len}");
+        }
     }
 }

@@ -6,11 +6,14 @@ mod credit_table;
 mod decay;
 mod journeys;
 mod markov;
+mod passes;
 mod result;
 mod shapley;
 mod shares;
 mod tier;
+mod time_decay;
 mod touches;
+mod windows;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -25,9 +28,11 @@ pub(crate) use self::result::build_result;
 use self::shapley::Shapley;
 use self::shares::Shares;
 use self::tier::{Batch, Conversion, Tier, sort_touches};
+use self::time_decay::TimeDecay;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    EventRef, GroupSums, Grouper, KeySplit, ListedEvent, Plan, Reads, Scanner, Selection, Series, SortedRuns, User,
+    self, EventRef, GroupSums, Grouper, KeySplit, ListedEvent, Plan, Probe, Reads, Scanner, Selection, Series,
+    SortedRuns, User,
 };
 
 const CONVERSION: usize = 0;
@@ -70,6 +75,7 @@ pub(crate) struct AttributionScanner {
 struct Models {
     grouper: Grouper,
     shares: Shares,
+    time_decay: TimeDecay,
     shapley: Shapley,
     /// Present if the Markov model is asked for.
     journeys: Option<Journeys>,
@@ -84,6 +90,7 @@ impl AttributionScanner {
         let models = Models {
             grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()),
             shares: Shares::new(attribution),
+            time_decay: TimeDecay::new(attribution.half_life),
             shapley: Shapley::default(),
             journeys: attribution.models.contains(&AttributionModel::Markov).then(Journeys::default),
             tables: attribution
@@ -111,14 +118,17 @@ impl AttributionScanner {
         let earlier = self.reset_on_conversion.then(|| series.find_last(UNBOUNDED_RANGE.start..range.start)).flatten();
         let mut next_min_time = earlier.map_or(UNBOUNDED_RANGE.start, |event| event.time + 1);
         self.conversions.clear();
-        for &event in self.listed_conversions.list_events(series, range) {
+        if series.count_rows() > self.conversions.capacity() {
+            self.conversions.reserve(series.count_events(range));
+        }
+        self.listed_conversions.for_each_event(series, range, |event| {
             let value = operand.as_ref().and_then(|_| event.resolve(series).get_operand()).unwrap_or(0);
             self.conversions.push(Conversion { event, min_touch_time: next_min_time, value });
             self.models.totals.add_conversion(value);
             if self.reset_on_conversion {
                 next_min_time = event.time + 1;
             }
-        }
+        });
     }
 
     /// Attributes the conversions of each key to the touches that carry it.
@@ -174,8 +184,7 @@ impl Models {
     }
 
     fn run_models(&mut self, batch: Batch) {
-        let Self { grouper, shares, shapley, tables, totals, .. } = self;
-        shares.read_touches(batch, grouper);
+        let Self { grouper, shares, time_decay, shapley, tables, totals, .. } = self;
         // Every model attributes the same conversions.
         let mut attributed = FixedCredit::default();
         for (model, table) in tables {
@@ -186,7 +195,9 @@ impl Models {
                 // Its shares are known only once all journeys are counted.
                 AttributionModel::Markov => credit_one_touch(batch, AttributionModel::LastTouch, |_, _| ()),
                 AttributionModel::Shapley => shapley.share_credit(batch, grouper, table),
-                _ => shares.share_credit(*model, batch, grouper, table),
+                AttributionModel::Linear => shares.share_equally(batch, grouper, table),
+                AttributionModel::PositionBased => shares.share_by_position(batch, grouper, table),
+                AttributionModel::TimeDecay => time_decay.share_credit(batch, shares, grouper, table),
             };
         }
         totals.add_attributed(attributed);
@@ -221,6 +232,32 @@ fn credit_one_touch(
 impl Scanner for AttributionScanner {
     type Output = GroupSums;
 
+    fn narrow_batch(&self, batch: &mut scan::Batch) {
+        // Journeys that end without a conversion count too.
+        if self.models.journeys.is_some() {
+            return;
+        }
+        batch.retain_users_with(CONVERSION);
+        if !self.models.tables.iter().any(|(model, _)| model.is_fractional()) {
+            return;
+        }
+        let (range, tier) = (&self.plan.range, &self.tiers[0]);
+        if !self.reset_on_conversion {
+            batch.narrow_to(CONVERSION, range);
+        }
+        let find_bounds = |&user: &u32| {
+            let spans =
+                batch.selections[CONVERSION].iter_user(user).map(|cursor| (cursor.first_time, cursor.last_time));
+            let (first_time, last_time) =
+                spans.fold((range.end, range.start), |all, span| (all.0.min(span.0), all.1.max(span.1)));
+            (Probe { user, time: first_time - tier.lookbacks[0] }, Probe { user, time: last_time + 1 })
+        };
+        let (starts, ends): (Vec<Probe>, Vec<Probe>) = batch.users.iter().map(find_bounds).unzip();
+        for touches in &mut batch.selections[tier.first_selection..][..tier.lookbacks.len()] {
+            touches.narrow_to(&starts, &ends);
+        }
+    }
+
     fn prefetch(&self, user: User) {
         let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
         let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
@@ -242,6 +279,15 @@ impl Scanner for AttributionScanner {
     fn scan_user(&mut self, user: User) {
         let conversion_series = user.get_series(CONVERSION);
         self.collect_conversions(conversion_series);
+        // Journeys hold groups that cannot be swapped.
+        if let Models { grouper, tables, journeys: None, .. } = &mut self.models
+            && tables.iter().any(|(model, _)| model.is_fractional())
+        {
+            let touches = user.get_union(CONVERSION + 1..CONVERSION + 1 + self.tiers[0].lookbacks.len());
+            grouper.align_codes(touches, |left, right| {
+                tables.iter_mut().for_each(|(_, table)| table.swap_groups(left, right))
+            });
+        }
         if self.plan.key.is_some() && !self.conversions.is_empty() {
             return self.attribute_by_key(user);
         }
@@ -253,13 +299,14 @@ impl Scanner for AttributionScanner {
     }
 
     fn memory_bytes(&self) -> usize {
-        let Models { grouper, shares, shapley, journeys, tables, unattributed, .. } = &self.models;
+        let Models { grouper, shares, time_decay, shapley, journeys, tables, unattributed, .. } = &self.models;
         self.listed_conversions.memory_bytes()
             + get_heap_bytes(&self.conversions)
             + get_heap_bytes(unattributed)
             + self.key_split.memory_bytes()
             + grouper.memory_bytes()
             + shares.memory_bytes()
+            + time_decay.memory_bytes()
             + shapley.memory_bytes()
             + journeys.as_ref().map_or(0, Journeys::memory_bytes)
             + tables.iter().map(|(_, table)| table.memory_bytes()).sum::<usize>()

@@ -10,6 +10,7 @@ mod any_order;
 mod batch_search;
 mod chain_scanner;
 mod chains;
+mod forward_join;
 mod held_join;
 mod matching;
 mod search;
@@ -25,6 +26,7 @@ use userseq_model::{FunnelRow, Query, QueryResult, Timestamp};
 
 pub(crate) use self::batch_search::BatchFunnelScanner;
 pub(crate) use self::chain_scanner::ChainScanner;
+pub(crate) use self::forward_join::ForwardJoinScanner;
 pub(crate) use self::sweep::SweepScanner;
 use super::{accumulate_from_end, name_period};
 use crate::group_table::GroupTable;
