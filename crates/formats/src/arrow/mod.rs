@@ -3,6 +3,7 @@
 mod column;
 mod convert;
 mod ipc;
+mod page_limit;
 mod panic_guard;
 mod parquet;
 

@@ -13,7 +13,9 @@ use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
 
 use super::get_dictionary_type;
+use super::page_limit::PageLimit;
 use super::panic_guard::run_decoder;
+use crate::limits::MAX_BODY_BYTES;
 use crate::source::Source;
 use crate::{Error, Result};
 
@@ -45,8 +47,7 @@ impl ParquetFile {
     }
 
     pub(crate) fn count_decompressed_bytes(&self) -> u64 {
-        let chunks = self.row_groups().iter().flat_map(RowGroupMetaData::columns);
-        chunks.map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
+        count_decompressed_bytes(self.row_groups())
     }
 
     /// Returns the rows of one row group, in batches of `batch_row_count`.
@@ -59,7 +60,10 @@ impl ParquetFile {
             Source::File(path) => {
                 File::open(&**path).map_err(Into::into).and_then(|file| self.build_reader(file, index, batch_row_count))
             }
-            Source::Memory(bytes) => self.build_reader(bytes.clone(), index, batch_row_count),
+            Source::Memory(bytes) => {
+                let max_page_bytes = count_decompressed_bytes(&self.row_groups()[index..=index]).max(MAX_BODY_BYTES);
+                self.build_reader(PageLimit { bytes: bytes.clone(), max_page_bytes }, index, batch_row_count)
+            }
         });
         let input = self.input.clone();
         let describe =
@@ -91,6 +95,11 @@ impl ParquetFile {
             .with_batch_size(batch_row_count)
             .build()
     }
+}
+
+fn count_decompressed_bytes(row_groups: &[RowGroupMetaData]) -> u64 {
+    let chunks = row_groups.iter().flat_map(RowGroupMetaData::columns);
+    chunks.map(|chunk| chunk.uncompressed_size().unsigned_abs()).fold(0, u64::saturating_add)
 }
 
 fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {

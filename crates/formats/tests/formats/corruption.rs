@@ -69,3 +69,14 @@ fn compression_cannot_hide_the_size_of_a_body() {
     let result = read_body(compress_with_gzip(&compress_with_gzip(b"\n")).into(), Format::Csv, &build_schema());
     assert!(result.unwrap_err().to_string().contains("compressed twice"));
 }
+
+#[test]
+fn a_page_header_cannot_declare_more_than_the_body_limit() {
+    let csv = "user_id,timestamp,event_type\nuser,2026-11-01,click\n";
+    let batches = read_body(csv.into(), Format::Csv, &build_schema()).unwrap().batches;
+    let mut bytes = encode_events(&Vec::from_iter(batches[0].iter_events()), Format::Parquet);
+    // After the file's magic, the first page's type and the tag of its size: `i32::MAX` as a zigzag varint.
+    bytes[7..12].copy_from_slice(&[0xfe, 0xff, 0xff, 0xff, 0x0f]);
+    let error = read_body(bytes.into(), Format::Parquet, &build_schema()).unwrap_err().to_string();
+    assert!(error.contains("a page declares 2147483647 bytes"), "{error}");
+}
