@@ -6,7 +6,6 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType, Schema};
 use utoipa::ToSchema;
-use utoipa::openapi::{Object, ObjectBuilder, Type};
 
 /// The request header that makes a commit safe to repeat.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
@@ -21,13 +20,7 @@ pub const MAX_EVENT_BODY_BYTES: usize = 128 << 20;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     /// The code and message.
-    #[schema(schema_with = describe_error)]
     pub error: userseq_model::Error,
-}
-
-fn describe_error() -> Object {
-    let add_text = |object: ObjectBuilder, name| object.property(name, Object::with_type(Type::String)).required(name);
-    ["code", "message"].into_iter().fold(ObjectBuilder::new(), add_text).build()
 }
 
 /// The body of a response that has nothing to report.
@@ -40,7 +33,7 @@ pub struct Empty {}
 pub struct DatasetDefinition {
     /// The type of each property: `string`, `integer`, `decimal` or `boolean`. Existing ones may be left out.
     #[serde(default)]
-    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
     pub properties: IndexMap<String, PropertyType>,
     /// The order of event types that share a timestamp. It cannot change once the dataset exists.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -70,7 +63,7 @@ pub struct Dataset {
     /// The name in URLs.
     pub name: String,
     /// The type of each property, in the order of declaration.
-    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
     pub properties: IndexMap<String, PropertyType>,
     /// The event types that come first among events with one timestamp.
     pub event_order: Vec<String>,

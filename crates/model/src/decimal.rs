@@ -62,6 +62,7 @@ pub fn parse_fixed_point(text: &str, place_count: u32) -> Option<i128> {
 
 /// A sum or a credit in a result, in billionths. It is written as an exact JSON number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = f64, description = "An exact decimal number."))]
 pub struct Amount(pub i128);
 
 impl Amount {

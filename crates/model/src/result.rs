@@ -11,11 +11,13 @@ use crate::{Amount, Error, ErrorCode, Result, Timestamp, Value, format_timestamp
 
 /// One group and period of a count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct CountRow {
     /// The values of the breakdown.
     pub group: Vec<Value>,
     /// The first date of the period, if the query has an interval.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
     pub period: Option<Date>,
     /// The number of events.
     pub events: u64,
@@ -28,11 +30,13 @@ pub struct CountRow {
 
 /// One group and period of a funnel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FunnelRow {
     /// The values of the breakdown.
     pub group: Vec<Value>,
     /// The first date of the period, if the query has an interval.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
     pub period: Option<Date>,
     /// The number of users who reach each step.
     pub users: Vec<u64>,
@@ -43,6 +47,7 @@ pub struct FunnelRow {
 
 /// The durations from the first to the last step of a funnel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TimeToConvert {
     /// Their mean; `None` if nobody reaches the last step.
     pub mean_seconds: Option<Amount>,
@@ -52,6 +57,7 @@ pub struct TimeToConvert {
 
 /// The users whose duration is below a bound, and not below that of the previous bucket.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct DurationBucket {
     /// The bound; `None` in the last bucket.
     pub below_seconds: Option<Amount>,
@@ -61,6 +67,7 @@ pub struct DurationBucket {
 
 /// One group of a frequency analysis.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FrequencyRow {
     /// The values of the breakdown.
     pub group: Vec<Value>,
@@ -77,10 +84,12 @@ pub struct FrequencyRow {
 
 /// One group and cohort of a retention analysis.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct RetentionRow {
     /// The values of the breakdown.
     pub group: Vec<Value>,
     /// The first date of the cohort's period.
+    #[cfg_attr(feature = "openapi", schema(value_type = String, format = Date))]
     pub cohort: Date,
     /// The number of users in the cohort.
     pub cohort_size: u64,
@@ -92,6 +101,7 @@ pub struct RetentionRow {
 
 /// One path.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct PathRow {
     /// The labels, starting with the anchor's.
     pub path: Vec<String>,
@@ -101,6 +111,7 @@ pub struct PathRow {
 
 /// The credit of one group under one model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct AttributionRow {
     /// The model.
     pub model: AttributionModel,
@@ -108,6 +119,7 @@ pub struct AttributionRow {
     pub group: Vec<Value>,
     /// The first date of the conversions' period, if the query has an interval.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
     pub period: Option<Date>,
     /// The share of conversions.
     pub conversions: Amount,
@@ -117,6 +129,7 @@ pub struct AttributionRow {
 
 /// A number of conversions and their value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Credit {
     /// The number of conversions.
     pub conversions: Amount,
@@ -126,6 +139,7 @@ pub struct Credit {
 
 /// One of the heaviest users, or of a sample.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct UserRow {
     /// The id as text, whether or not it is a number.
     pub user_id: String,
@@ -136,6 +150,7 @@ pub struct UserRow {
 
 /// One event of a timeline.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TimelineRow {
     /// The time in RFC 3339.
     pub timestamp: String,
@@ -151,6 +166,7 @@ pub struct TimelineRow {
 ///
 /// Rows are ordered by model, then by the size of their group (largest first, ties by value), then by period.
 #[derive(Clone, Debug, PartialEq, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(untagged)]
 #[expect(missing_docs, reason = "`truncated` is whether `limit` removed rows; the other fields are named in full")]
 pub enum QueryResult {
@@ -166,6 +182,7 @@ pub enum QueryResult {
 
 /// What a query cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct QueryStats {
     /// Wall time on the coordinating node.
@@ -186,11 +203,13 @@ pub struct QueryStats {
 
 /// The response to a query.
 #[derive(Clone, Debug, PartialEq, Serialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct QueryResponse {
     /// The last sequence in the snapshot.
     pub snapshot: u64,
     /// Every commit acknowledged before this time is in the snapshot.
     #[serde(serialize_with = "serialize_timestamp")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, format = DateTime))]
     pub watermark: Timestamp,
     /// The time of the response minus the watermark.
     pub lag_seconds: f64,

@@ -17,6 +17,7 @@ const MAX_PROPERTY_NAME_BYTES: usize = 256;
 
 /// The type of a property. Every property is nullable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum PropertyType {
     /// UTF-8 text.

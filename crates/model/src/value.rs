@@ -80,3 +80,14 @@ impl<'de> Deserialize<'de> for Value {
         })
     }
 }
+
+#[cfg(feature = "openapi")]
+impl utoipa::PartialSchema for Value {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        use utoipa::openapi::schema::{Object, SchemaType, Type};
+        Object::with_type(SchemaType::from_iter([Type::String, Type::Number, Type::Boolean, Type::Null])).into()
+    }
+}
+
+#[cfg(feature = "openapi")]
+impl utoipa::ToSchema for Value {}

@@ -48,6 +48,7 @@ pub struct Touch {
 
 /// A rule for sharing a conversion among its touches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum AttributionModel {
     /// All to the first touch.

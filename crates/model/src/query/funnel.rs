@@ -41,6 +41,7 @@ pub struct Funnel {
 
 /// How the steps of a funnel follow each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum StepOrder {
     /// In order, with any events between them.
@@ -53,6 +54,7 @@ pub enum StepOrder {
 
 /// Which events can start a chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Attempts {
     /// Every match of the first step in the range.

@@ -56,9 +56,12 @@ pub enum Predicate {
     IsNotNull,
 }
 
+/// The `op` of a condition. Null passes `ne`, `not_in` and `is_null`, and fails the others.
 #[derive(Clone, Copy, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
-enum Operator {
+#[expect(missing_docs, reason = "`Predicate` describes each")]
+pub enum Operator {
     Eq,
     Ne,
     In,

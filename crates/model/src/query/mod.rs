@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use attribution::{Attribution, AttributionModel, MAX_MARKOV_GROUPS, Touch};
 pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};
 pub use lookup::{Sample, Timeline, Users};
-pub use matcher::{Condition, Matcher, Predicate};
+pub use matcher::{Condition, Matcher, Operator, Predicate};
 
 use crate::{PropertyType, Timestamp};
 
@@ -121,6 +121,7 @@ pub struct UserFilter {
 
 /// A kind of calendar period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Interval {
     /// A calendar day.
@@ -161,6 +162,7 @@ pub struct Retention {
 
 /// Which periods a return counts in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum RetentionMode {
     /// Only its own.
@@ -194,6 +196,7 @@ pub struct Paths {
 
 /// The direction of a path in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
     /// Towards later events.

@@ -26,7 +26,12 @@ use crate::security::Role;
     post,
     path = "/v1/datasets/{dataset}/events",
     params(("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
-    request_body(content_type = "*/*"),
+    request_body(content(
+        ("application/x-ndjson"),
+        ("text/csv"),
+        ("application/vnd.apache.arrow.stream"),
+        ("application/vnd.apache.parquet")
+    )),
     responses((status = OK, body = Commit))
 )]
 pub(super) async fn commit_events(

@@ -18,6 +18,7 @@ mod objects;
 mod offsets;
 mod openapi;
 mod queries;
+mod query_schema;
 mod revocations;
 
 use std::sync::Arc;

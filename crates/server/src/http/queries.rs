@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use userseq_client::wire::{Empty, QueryList, RunningQuery};
-use userseq_model::{Error, ErrorCode};
+use userseq_model::{Error, ErrorCode, QueryResponse};
 
 use super::ApiState;
 use super::access::{Caller, DatasetAccess};
@@ -19,6 +19,7 @@ use super::audit::AUDIT_TARGET;
 use super::body::read_text;
 use super::error::ApiResult;
 use super::extract::Path;
+use super::query_schema::Query;
 use crate::security::{Claims, Role};
 
 const MAX_LOGGED_QUERY_BYTES: usize = 4096;
@@ -72,8 +73,8 @@ impl RunningQueries {
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/query",
-    request_body = Object,
-    responses((status = OK, body = Object))
+    request_body = Query,
+    responses((status = OK, body = QueryResponse))
 )]
 pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body: Body) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?.to_owned();

@@ -6,6 +6,7 @@ mod events;
 mod harness;
 mod loads;
 mod offsets;
+mod openapi;
 mod queries;
 mod requests;
 mod security;

@@ -68,16 +68,3 @@ async fn put_is_idempotent_and_adds_properties() {
     let names: Vec<String> = cluster.client.list_datasets().await.unwrap().into_iter().map(|set| set.name).collect();
     assert_eq!(names, ["ads", "web"]);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_openapi_document_describes_routes_bodies_and_errors() {
-    let cluster = TestCluster::start_nodes(1, false).await;
-    let document = cluster.send(Method::GET, "/v1/openapi.json", "").await.expect_json();
-    let route = &document["paths"]["/v1/datasets/{dataset}/events"];
-    assert_eq!(route["parameters"][0]["name"], "dataset");
-    for (status, field) in [("200", "sequence"), ("default", "error")] {
-        let reference = &route["post"]["responses"][status]["content"]["application/json"]["schema"]["$ref"];
-        let schema = document.pointer(&reference.as_str().unwrap()[1..]).unwrap();
-        assert!(schema["properties"][field].is_object(), "{schema}");
-    }
-}
