@@ -3,6 +3,7 @@
 use std::fs;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -11,12 +12,14 @@ use userseq_client::wire::InitResponse;
 
 use super::hosts::{CheckArguments, LaunchArguments};
 use super::status::print_status;
-use crate::connection::ClientArguments;
+use crate::connection::{ClientArguments, wait_until};
 use crate::directory_lock::lock_directory;
 use crate::local_cluster::{ClusterOptions, LocalCluster, list_ports};
 use crate::output::{print_outcome, print_text};
 use crate::progress::start_spinner;
 use crate::signals::TerminationSignals;
+
+const FORMATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
@@ -51,13 +54,7 @@ impl ClusterCommand {
             Self::Start(start) => return start.run().await,
             Self::Launch(launch) => return launch.run().await,
             Self::Check(check) => return check.run(arguments).await,
-            // Failing over after a lost reply could found a second cluster on another node.
-            Self::Init { nodes } => {
-                let client = arguments.select_url(&arguments.get_urls()?[0]).create_writer()?;
-                let created = client.init_cluster(nodes.get()).await?;
-                let message = if created { "Founded the cluster." } else { "The cluster already exists." };
-                return print_outcome(arguments.format, &InitResponse { created }, message);
-            }
+            Self::Init { nodes } => return init_cluster(arguments, nodes.get()).await,
             Self::OverrideQuorum { .. } => arguments.create_reader()?.override_quorum().await?,
             Self::RemoveNode { node } => {
                 let _spinner = start_spinner("Draining the node");
@@ -66,6 +63,22 @@ impl ClusterCommand {
         }
         print_status(&arguments.create_writer()?, arguments.format).await
     }
+}
+
+/// Founds the cluster, and waits for it to form so that the next command of a script can use it. The other nodes may
+/// also start later, so a timeout is only a warning.
+async fn init_cluster(arguments: &ClientArguments, node_count: usize) -> Result<()> {
+    // Failing over after a lost reply could found a second cluster on another node.
+    let arguments = arguments.select_url(&arguments.get_urls()?[0]);
+    let created = arguments.create_writer()?.init_cluster(node_count).await?;
+    let (client, spinner) = (arguments.create_reader()?, start_spinner("Waiting for the nodes to join"));
+    let is_formed = wait_until(FORMATION_TIMEOUT, async || client.check_readiness().await.is_ok()).await;
+    drop(spinner);
+    if !is_formed {
+        eprintln!("warning: the cluster has not formed yet; `userseq status` shows what it is waiting for");
+    }
+    let message = if created { "Founded the cluster." } else { "The cluster already exists." };
+    print_outcome(arguments.format, &InitResponse { created }, message)
 }
 
 #[derive(Args)]

@@ -185,4 +185,27 @@ mod tests {
     fn argument_definitions_are_consistent() {
         CommandLine::command().debug_assert();
     }
+
+    /// This includes the examples that no test can run, such as those that need other machines.
+    #[test]
+    fn every_command_of_the_documentation_parses() {
+        let repository = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let paths = repository.join("docs").read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let mut command_count = 0;
+        for path in paths.filter(|path| path.is_file()).chain([repository.join("README.md")]) {
+            let text = std::fs::read_to_string(&path).unwrap().replace("\\\n", "");
+            let blocks = text.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix("sh\n"));
+            let commands = blocks.flat_map(str::lines).flat_map(|line| line.split(" | "));
+            for command in commands.filter(|command| command.starts_with("userseq ")) {
+                let words = shlex::split(command).unwrap().into_iter();
+                let words = words.take_while(|word| !word.starts_with(['<', '>', '&']));
+                let words = words.map(|word| if word.contains('$') { "1".to_owned() } else { word });
+                if let Err(error) = CommandLine::try_parse_from(words) {
+                    panic!("{}: {command}: {error}", path.display());
+                }
+                command_count += 1;
+            }
+        }
+        assert!(command_count > 30, "only {command_count} commands were found");
+    }
 }

@@ -6,6 +6,7 @@ mod cluster;
 #[cfg(feature = "kafka")]
 mod consume;
 mod deletion;
+mod documentation;
 mod ingest;
 mod load;
 mod objects;

@@ -25,6 +25,13 @@ impl Background {
         launcher
     }
 
+    /// Reads and discards the standard error of `process`, which would otherwise block on a full pipe.
+    pub fn discard_log(mut process: Child) -> Self {
+        let mut log = process.stderr.take().unwrap();
+        std::thread::spawn(move || std::io::copy(&mut log, &mut std::io::sink()));
+        Self(process)
+    }
+
     pub fn stop(mut self, signal: Signal) -> Option<i32> {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
         self.0.wait().unwrap().code()
@@ -71,10 +78,8 @@ impl Shell {
         let addresses: Vec<String> = (0..node_count).map(|index| format!("127.0.0.1:{}", first_port + index)).collect();
         let start_node = |(index, address)| {
             let identity = format!("--data-dir node-{index} --zone zone-{index} --listen {address}");
-            let mut process = self.spawn(&format!("node {identity} --join {} --threads 2 {options}", addresses[0]));
-            let mut log = process.stderr.take().unwrap();
-            std::thread::spawn(move || std::io::copy(&mut log, &mut std::io::sink()));
-            Background(process)
+            let arguments = format!("node {identity} --join {} --threads 2 {options}", addresses[0]);
+            Background::discard_log(self.spawn(&arguments))
         };
         let nodes = addresses.iter().enumerate().map(start_node).collect();
         self.run(&format!("cluster init --nodes {node_count} --url {} --retry-timeout 120s", addresses[0]));
@@ -105,8 +110,18 @@ impl Shell {
 
     /// Starts `userseq` with the words of `arguments`, and pipes for its three streams.
     pub fn spawn(&self, arguments: &str) -> Child {
-        let mut command = Command::new(BINARY);
-        command.args(arguments.split_whitespace()).current_dir(&self.directory).env("TMPDIR", self.directory.path());
+        self.spawn_command(Command::new(BINARY).args(arguments.split_whitespace()))
+    }
+
+    /// Starts a Bash script that has `userseq` on its `PATH` and ends at the first command that fails.
+    pub fn spawn_script(&self, script: &str) -> Child {
+        let path = format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let mut command = Command::new("bash");
+        self.spawn_command(command.args(["-euo", "pipefail", "-c", script]).env("PATH", path).env("no_proxy", "*"))
+    }
+
+    fn spawn_command(&self, command: &mut Command) -> Child {
+        command.current_dir(&self.directory).env("TMPDIR", self.directory.path());
         command.env_remove("USERSEQ_URL").env_remove("USERSEQ_TOKEN");
         for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"AWS_")) {
             command.env_remove(name);
