@@ -1,17 +1,16 @@
 //! Probes that must succeed: that work continues, and that in the end the data is exactly what was acknowledged.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, read_body};
-use userseq_model::{Event, OwnedId, QueryResponse};
-use userseq_reference::Dataset;
+use userseq_model::{EventBatch, OccurrenceCounter, QueryResponse, format_timestamp};
+use userseq_testkit::history::Export;
 
 use crate::reader::create_audit_query;
 use crate::record::{Operation, get_wall_time};
-use crate::session::{Node, Session};
+use crate::session::{Dataset, Node, Session};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -65,34 +64,27 @@ impl Session {
         Ok(())
     }
 
-    /// Checks that an export holds exactly the expected events.
-    pub async fn audit_export(&self, dataset_index: usize) -> Result<()> {
+    /// Records an export of the newest snapshot.
+    pub async fn record_export(&self, dataset_index: usize) -> Result<()> {
         let dataset = &self.datasets[dataset_index];
         let (snapshot, bytes) =
             self.retry_request(Operation::Export, |client| download_export(client, &dataset.name)).await?;
-        let exported_batches = read_body(bytes.into(), Format::Parquet, &dataset.domain.schema)?.batches;
-        let commits = self.record.lock().histories[dataset_index].list_commits();
-        let expected = Dataset::replay(&dataset.domain.schema, &commits);
-        let mut surpluses: HashMap<Event, i64> = HashMap::new();
-        let exported_events = exported_batches.iter().flat_map(|batch| batch.iter_events()).map(|event| (event, 1));
-        for (mut event, increment) in exported_events.chain(expected.iter_events(snapshot).map(|event| (event, -1))) {
-            if let OwnedId::Derived(occurrence) = &mut event.event_id {
-                *occurrence = 0;
-            }
-            *surpluses.entry(event).or_default() += increment;
-        }
-        surpluses.retain(|_, surplus| *surplus != 0);
-        ensure!(
-            surpluses.is_empty(),
-            "the export of snapshot {snapshot} has the wrong number of copies of {} events, such as (event, surplus) {:?}",
-            surpluses.len(),
-            surpluses.iter().next()
-        );
+        let source = format!("an export at {}", format_timestamp(get_wall_time()));
+        let export = Export { source, snapshot, batches: decode_export(bytes, dataset)?, answers: Vec::new() };
+        self.record.lock().histories[dataset_index].exports.push(export);
         Ok(())
     }
 }
 
-async fn download_export(client: Client, dataset: &str) -> Result<(u64, Vec<u8>), ClientError> {
+pub fn decode_export(bytes: Vec<u8>, dataset: &Dataset) -> Result<Vec<EventBatch>> {
+    let mut batches = read_body(bytes.into(), Format::Parquet, &dataset.domain.schema)?.batches;
+    let mut occurrences = OccurrenceCounter::default();
+    batches.iter_mut().for_each(|batch| occurrences.assign(batch));
+    Ok(batches)
+}
+
+/// Returns the newest snapshot and its Parquet file.
+pub async fn download_export(client: Client, dataset: &str) -> Result<(u64, Vec<u8>), ClientError> {
     let (mut export, mut bytes) = (client.export(dataset, None).await?, Vec::new());
     while let Some(chunk) = export.read_chunk().await? {
         bytes.extend_from_slice(&chunk);

@@ -25,8 +25,8 @@ pub enum Action {
     DamageFiles,
     /// The victim is drained and removed.
     Remove,
-    /// A new node joins in every zone.
-    AddNodes,
+    /// This many new nodes join, in one zone after the other.
+    AddNodes(usize),
     /// A new node joins, and the victim is drained and removed.
     Replace,
     /// SIGKILL for good; a new node joins, and the victim is removed.
@@ -42,7 +42,7 @@ pub struct Fault {
     pub(crate) victims: Victims,
 }
 
-const fn define_fault(name: &'static str, action: Action, victims: Victims) -> Fault {
+pub const fn define_fault(name: &'static str, action: Action, victims: Victims) -> Fault {
     Fault { name, action, victims }
 }
 
@@ -69,7 +69,7 @@ pub const FAULTS: [Fault; 23] = [
     define_fault("damage-files", Action::DamageFiles, Victims::FirstZone),
     define_fault("replace-node", Action::Replace, Victims::AnyNode),
     define_fault("destroy-node", Action::Destroy, Victims::AnyNode),
-    define_fault("add-nodes", Action::AddNodes, Victims::None),
+    define_fault("add-nodes", Action::AddNodes(3), Victims::None),
     define_fault("remove-node", Action::Remove, Victims::NodeOfLargestZone),
 ];
 
@@ -84,7 +84,7 @@ pub fn generate_faults(seed: u64, fault_count: usize) -> Vec<Fault> {
     let (mut random, mut added_node_count) = (create_random(seed), 0);
     let faults = std::iter::repeat_with(|| pick(&mut random, &FAULTS)).filter(|fault| {
         let growth = match fault.action {
-            Action::AddNodes => 3,
+            Action::AddNodes(node_count) => node_count as i32,
             Action::Remove => -1,
             _ => 0,
         };

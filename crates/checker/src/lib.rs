@@ -6,18 +6,22 @@
 
 mod audit;
 mod faults;
+mod files;
 mod injection;
 mod local;
 mod measurements;
+mod procedures;
 mod reader;
 mod record;
 mod report;
 mod session;
+mod status;
 mod victims;
 mod workload;
 mod writer;
 
-pub use faults::{FAULTS, Fault, find_fault, generate_faults};
-pub use local::check_local_cluster;
+pub use faults::{Fault, find_fault};
+pub use local::{LocalOptions, check_local_cluster};
+pub use procedures::Procedure;
 pub use report::Report;
 pub use workload::{Workload, WorkloadOptions};

@@ -1,28 +1,61 @@
 //! A whole run on one machine.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use userseq_testkit::cluster::LocalCluster;
 
+use crate::faults::{FAULTS, generate_faults};
 use crate::injection::inject_fault;
-use crate::{Fault, Report, Workload, WorkloadOptions};
+use crate::procedures::{run_procedure, upgrade_cluster};
+use crate::{Fault, Procedure, Report, Workload, WorkloadOptions, find_fault};
 
-/// Starts `node_count` nodes with the executable `binary`, and injects `faults` under load, each for at least
-/// `fault_duration`. After a violation the cluster's directory is kept, with its log and the record.
-pub fn check_local_cluster(
-    binary: &Path,
-    node_count: u16,
-    faults: &[Fault],
-    fault_duration: Duration,
-    options: WorkloadOptions,
-) -> Result<Report> {
-    let mut cluster = LocalCluster::start(binary, node_count)?;
-    let workload = Workload::start(&cluster.list_urls(), options)?;
-    if let Err(error) =
-        faults.iter().try_for_each(|fault| inject_fault(*fault, fault_duration, &mut cluster, &workload))
-    {
+/// Long enough for an earlier release to leave flushed runs, a catalog checkpoint and a truncated log.
+const EARLIER_RELEASE_DURATION: Duration = Duration::from_secs(100);
+
+/// A cluster on this machine, and what is done to it.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct LocalOptions {
+    /// The `userseq` executable.
+    pub binary: PathBuf,
+    /// The number of nodes at the start.
+    #[arg(long = "nodes", default_value_t = 6)]
+    pub node_count: u16,
+    /// Gives the cluster a secret, so that all traffic uses TLS and clients need tokens.
+    #[arg(long = "secure")]
+    pub is_secure: bool,
+    /// Starts with this executable of an earlier release, and upgrades under load before anything else.
+    #[arg(long = "upgrade-from")]
+    pub earlier_binary: Option<PathBuf>,
+    /// The procedures to run, in order, before the faults.
+    #[arg(long, value_delimiter = ',')]
+    pub procedures: Vec<Procedure>,
+    /// How long the procedure `soak` lasts.
+    #[arg(long, default_value_t = 1_200)]
+    pub soak_seconds: u64,
+    /// The faults in order; by default every kind once, or none if there are procedures.
+    #[arg(long, value_delimiter = ',', value_parser = find_fault)]
+    pub faults: Vec<Fault>,
+    /// Draws this many faults at random instead.
+    #[arg(long = "random-faults", conflicts_with = "faults")]
+    pub random_fault_count: Option<usize>,
+    /// The least time that each fault lasts.
+    #[arg(long, default_value_t = 8)]
+    pub fault_seconds: u64,
+}
+
+/// Starts a cluster, and runs procedures and faults under load. After a violation the cluster's directory is kept,
+/// with its log and the record.
+pub fn check_local_cluster(options: &LocalOptions, workload_options: WorkloadOptions) -> Result<Report> {
+    let first_binary = options.earlier_binary.as_ref().unwrap_or(&options.binary);
+    let (mut cluster, mut token) = (LocalCluster::start(first_binary, options.node_count)?, None);
+    if options.is_secure {
+        cluster.restart_with_secret()?;
+        token = Some(cluster.create_token(&["--role", "admin"])?);
+    }
+    let workload = Workload::start(&cluster.list_urls(), WorkloadOptions { token, ..workload_options })?;
+    if let Err(error) = run_steps(options, &mut cluster, &workload) {
         workload.session.report_violation(format!("{error:#}"));
     }
     let mut report = workload.finish(false);
@@ -34,4 +67,19 @@ pub fn check_local_cluster(
         eprintln!("the logs, data and record are in {}", cluster.directory().display());
     }
     Ok(report)
+}
+
+fn run_steps(options: &LocalOptions, cluster: &mut LocalCluster, workload: &Workload) -> Result<()> {
+    if options.earlier_binary.is_some() {
+        std::thread::sleep(EARLIER_RELEASE_DURATION);
+        upgrade_cluster(&options.binary, cluster, workload)?;
+    }
+    options.procedures.iter().try_for_each(|procedure| run_procedure(*procedure, options, cluster, workload))?;
+    let faults = match options.random_fault_count {
+        Some(fault_count) => generate_faults(workload.session.options.seed, fault_count),
+        None if options.faults.is_empty() && options.procedures.is_empty() => FAULTS.to_vec(),
+        None => options.faults.clone(),
+    };
+    let duration = Duration::from_secs(options.fault_seconds);
+    faults.into_iter().try_for_each(|fault| inject_fault(fault, duration, cluster, workload))
 }

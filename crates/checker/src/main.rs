@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use userseq_checker::{
-    FAULTS, Fault, Report, Workload, WorkloadOptions, check_local_cluster, find_fault, generate_faults,
-};
+use userseq_checker::{LocalOptions, Report, Workload, WorkloadOptions, check_local_cluster};
 
 /// Checks the guarantees of userseq on real processes, under load and faults.
 #[derive(Parser)]
@@ -25,22 +23,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Target {
     /// Starts a cluster on this machine and injects faults into it, one at a time.
-    Local {
-        /// The `userseq` executable.
-        binary: PathBuf,
-        /// The number of nodes at the start.
-        #[arg(long = "nodes", default_value_t = 6)]
-        node_count: u16,
-        /// The faults in order; by default, every kind once.
-        #[arg(long, value_delimiter = ',', value_parser = find_fault)]
-        faults: Vec<Fault>,
-        /// Draws this many faults at random instead.
-        #[arg(long = "random-faults", conflicts_with = "faults")]
-        random_fault_count: Option<usize>,
-        /// The least time that each fault lasts.
-        #[arg(long, default_value_t = 8)]
-        fault_seconds: u64,
-    },
+    Local(LocalOptions),
     /// Runs against an existing cluster while something else injects faults. Every node must be up again at the end.
     Remote {
         /// The URL of every node.
@@ -55,11 +38,7 @@ enum Target {
 fn main() -> Result<ExitCode> {
     let Arguments { target, options, record } = Arguments::parse();
     let report = match target {
-        Target::Local { binary, node_count, faults, random_fault_count, fault_seconds } => {
-            let faults = random_fault_count.map_or(faults, |count| generate_faults(options.seed, count));
-            let faults = if faults.is_empty() { &FAULTS[..] } else { &faults };
-            check_local_cluster(&binary, node_count, faults, Duration::from_secs(fault_seconds), options)?
-        }
+        Target::Local(local_options) => check_local_cluster(&local_options, options)?,
         Target::Remote { urls, seconds } => {
             let workload = Workload::start(&urls, options)?;
             std::thread::sleep(Duration::from_secs(seconds));

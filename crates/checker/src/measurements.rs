@@ -8,6 +8,7 @@ use userseq_testkit::history::{History, Read};
 
 use crate::reader::is_pinned;
 use crate::record::{Operation, Record};
+use crate::session::FAILOVER_PREFIX;
 
 pub fn to_seconds(micros: i64) -> f64 {
     micros as f64 / MICROS_PER_SECOND as f64
@@ -34,9 +35,13 @@ impl Measurements {
         let gaps = acknowledged_at.windows(2).filter(|pair| pair[1] > period.start && pair[0] < period.end);
         let is_measured = |node: &String, sent_at: Timestamp| period.contains(&sent_at) && !ignored_urls.contains(node);
         let reads = record.histories.iter().flat_map(|history| &history.reads);
-        // A query with `min_snapshot` also waits for visibility, which is measured apart.
-        let reads =
-            reads.filter(|read| is_measured(&read.node, read.sent_at) && !read.query_json.contains("min_snapshot"));
+        // A query with `min_snapshot` also waits for visibility, which is measured apart. A client that fails over
+        // may first wait for a victim.
+        let reads = reads.filter(|read| {
+            is_measured(&read.node, read.sent_at)
+                && !read.query_json.contains("min_snapshot")
+                && !read.node.starts_with(FAILOVER_PREFIX)
+        });
         let failures =
             record.failures.iter().filter(|failure| failure.operation == Operation::Query && failure.is_transient());
         let mut visibility_delays: Vec<f64> =

@@ -46,8 +46,8 @@ impl Session {
         Ok(Ok(response))
     }
 
-    /// Sends a random query to a random node.
-    pub async fn run_random_query(&self) -> Result<()> {
+    /// Sends a random query to `node`.
+    pub async fn run_random_query(&self, node: &Node) -> Result<()> {
         let (dataset_index, random) = (self.pick_dataset(), &mut self.fork_random());
         let domain = &self.datasets[dataset_index].domain;
         let mut query = if random.random_bool(0.3) { create_audit_query() } else { domain.generate_query(random) };
@@ -65,7 +65,7 @@ impl Session {
             _ => {}
         }
         let snapshot = query["snapshot"].clone();
-        if let Err(failure) = self.run_query(dataset_index, &self.pick_node(), query).await? {
+        if let Err(failure) = self.run_query(dataset_index, node, query).await? {
             let is_expired = failure.code == Some(ErrorCode::SnapshotExpired);
             let is_expiry_allowed = !snapshot.is_null() && failure.failed_at >= retained_until;
             ensure!(!is_expired || is_expiry_allowed, "snapshot {snapshot} was not kept for a minute: {failure:?}");

@@ -61,6 +61,8 @@ pub struct Record {
     pub windows: Vec<FaultWindow>,
     /// The violations that were evident at once.
     pub violations: Vec<String>,
+    /// What the procedures measured.
+    pub notes: Vec<String>,
 }
 
 impl Record {

@@ -52,10 +52,11 @@ impl Report {
         let row_counts: Vec<u64> =
             histories.iter().flat_map(History::iter_acknowledged).map(|(_, reply)| reply.event_count).collect();
         let answer_count: usize = histories.iter().map(|history| history.reads.len()).sum();
+        let export_count: usize = histories.iter().map(|history| history.exports.len()).sum();
         let (commit_count, row_count) = (row_counts.len(), row_counts.iter().sum::<u64>());
         writeln!(
             formatter,
-            "{commit_count} commits of {row_count} rows; {answer_count} answers compared with the reference"
+            "{commit_count} commits of {row_count} rows; {answer_count} answers and {export_count} exports compared with the reference"
         )?;
         let overall = Measurements::new(&self.record, Timestamp::MIN..Timestamp::MAX, &[]);
         let [median, p99, maximum] = [0.5, 0.99, 1.0].map(|quantile| overall.get_visibility_delay(quantile));
@@ -78,9 +79,13 @@ impl Report {
                 "{label:<28}{longest_write_gap:>7.1} s{slowest_query:>13.1} s{visibility_delay:>13.1} s{failed_query_count:>16}{recovery:>10}"
             )
         };
-        for window in &self.record.windows {
-            let measured = Measurements::new(&self.record, window.started_at..window.recovered_at, &window.victims);
-            write_row(window.name, measured, format!("{:.1} s", to_seconds(window.recovered_at - window.ended_at)))?;
+        // The faults of one procedure share a row.
+        for windows in self.record.windows.chunk_by(|left, right| left.name == right.name) {
+            let period = windows[0].started_at..windows[windows.len() - 1].recovered_at;
+            let victims: Vec<String> = windows.iter().flat_map(|window| window.victims.clone()).collect();
+            let recovery = windows.iter().map(|window| window.recovered_at - window.ended_at).fold(0, i64::max);
+            let measured = Measurements::new(&self.record, period, &victims);
+            write_row(windows[0].name, measured, format!("{:.1} s", to_seconds(recovery)))?;
         }
         let times = self.record.histories.iter().flat_map(|history| &history.writes).map(|write| write.sent_at);
         if let (true, Some(first), Some(last)) = (self.record.windows.is_empty(), times.clone().min(), times.max()) {
@@ -116,6 +121,7 @@ fn is_explained(record: &Record, failure: &Failure, has_outside_faults: bool) ->
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_table(formatter)?;
+        self.record.notes.iter().try_for_each(|note| writeln!(formatter, "{note}"))?;
         self.write_totals(formatter)?;
         for violation in self.violations.iter().take(MAX_SHOWN_VIOLATION_COUNT) {
             writeln!(formatter, "VIOLATION: {violation}")?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::{sleep, timeout};
 use userseq_client::{Client, ClientError, ClientOptions};
@@ -16,6 +17,10 @@ use crate::record::{Failure, Operation, Record, get_wall_time};
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than any fault.
+const CLIENT_RETRY_TIMEOUT: Duration = Duration::from_secs(3_600);
+/// Starts the name under which the record lists a client that fails over.
+pub const FAILOVER_PREFIX: &str = "failover client";
 const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 2_000, max_tick_count: 400, max_step_count: 6 };
 
 /// A client of exactly one node, without retries, so that the record shows every attempt.
@@ -86,6 +91,27 @@ impl Session {
     pub fn connect_node(&self, url: &str) -> Result<Node> {
         let options = ClientOptions { token: self.options.token.clone(), retry_timeout: Duration::ZERO };
         Ok(Node { url: url.to_owned(), client: Client::new(&[url], &options)? })
+    }
+
+    /// Returns a client that tries each node once, in random order. Its name is unique, because any node may answer.
+    pub fn connect_failover_client(&self) -> Result<Node> {
+        let (mut urls, random) = (self.list_urls(), &mut self.fork_random());
+        urls.shuffle(random);
+        let options = ClientOptions { token: self.options.token.clone(), retry_timeout: Duration::ZERO };
+        Ok(Node {
+            url: format!("{FAILOVER_PREFIX} {:x}", random.random::<u64>()),
+            client: Client::new(&urls, &options)?,
+        })
+    }
+
+    /// Returns a client that fails over and retries by itself.
+    pub fn connect_retrying_client(&self) -> Result<Client> {
+        let options = ClientOptions { token: self.options.token.clone(), retry_timeout: CLIENT_RETRY_TIMEOUT };
+        Ok(Client::new(&self.list_urls(), &options)?)
+    }
+
+    pub fn list_urls(&self) -> Vec<String> {
+        self.nodes.lock().iter().map(|node| node.url.clone()).collect()
     }
 
     pub fn list_nodes(&self) -> Vec<Node> {

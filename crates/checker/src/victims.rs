@@ -15,6 +15,7 @@ pub enum Victims {
     Zone,
     /// Always the same zone, so that damage that nothing has read yet never reaches two replicas.
     FirstZone,
+    NamedZone(&'static str),
     NodeOfLargestZone,
     /// As many nodes as possible without two replicas of any partition.
     OneReplicaOfEachPartition,
@@ -63,6 +64,7 @@ impl Victims {
             Self::AnyNode => all_urls[..1].to_vec(),
             Self::Zone => select_urls(&|node| node.zone == nodes[0].zone),
             Self::FirstZone => select_urls(&|node| nodes.iter().all(|other| node.zone <= other.zone)),
+            Self::NamedZone(zone) => select_urls(&|node| node.zone == zone),
             Self::NodeOfLargestZone => {
                 let zones = nodes.iter().map(|member| select_urls(&|node| node.zone == member.zone));
                 zones.max_by_key(Vec::len).context("the cluster has no nodes")?[..1].to_vec()

@@ -16,6 +16,12 @@ use userseq_testkit::history::History;
 use crate::Report;
 use crate::record::Operation;
 use crate::session::Session;
+use crate::status::wait_until_whole;
+
+/// The queries through a client that fails over, for each query to one node.
+const FAILOVER_QUERY_SHARE: f64 = 0.2;
+/// Exports per second.
+const EXPORT_RATE: f64 = 0.1;
 
 /// The rates and sizes of a [`Workload`].
 #[derive(Clone, Debug, clap::Args)]
@@ -61,12 +67,23 @@ impl Workload {
         *session.nodes.lock() = urls.iter().map(|url| session.connect_node(url)).collect::<Result<_>>()?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let mut workload = Self { session, runtime, is_stopping: watch::Sender::new(false), loops: Vec::new() };
+        workload.wait_for("the cluster is whole", wait_until_whole(&workload.session))?;
         workload.wait_for("the datasets are created", create_datasets(&workload.session))?;
         workload.repeat_task(options.batch_rate, 256, |session| async move {
             session.write_live_batch(session.pick_dataset()).await.map(drop)
         });
         workload.repeat_task(options.load_rate, 3, run_random_load);
-        workload.repeat_task(options.query_rate, 600, |session| async move { session.run_random_query().await });
+        workload.repeat_task(options.query_rate, 600, |session| async move {
+            session.run_random_query(&session.pick_node()).await
+        });
+        workload.repeat_task(options.query_rate * FAILOVER_QUERY_SHARE, 100, |session| async move {
+            session.run_random_query(&session.connect_failover_client()?).await
+        });
+        workload.repeat_task(
+            EXPORT_RATE,
+            1,
+            |session| async move { session.record_export(session.pick_dataset()).await },
+        );
         Ok(workload)
     }
 
@@ -117,7 +134,7 @@ impl Workload {
         let outcome = self.wait_for("every write is acknowledged", join_loops).and_then(|()| {
             self.wait_for("every node shows every write", self.session.audit_nodes())?;
             (0..self.session.datasets.len())
-                .try_for_each(|index| self.wait_for("the export is checked", self.session.audit_export(index)))
+                .try_for_each(|index| self.wait_for("the dataset is exported", self.session.record_export(index)))
         });
         outcome.unwrap_or_else(|error| self.session.report_violation(format!("{error:#}")));
         drop(self.runtime);
@@ -143,7 +160,8 @@ async fn create_datasets(session: &Session) -> Result<()> {
 async fn run_random_load(session: Arc<Session>) -> Result<()> {
     let (dataset_index, mut random) = (session.pick_dataset(), session.fork_random());
     if random.random_bool(0.15) {
-        return session.delete_events(dataset_index).await;
+        let filter = session.datasets[dataset_index].domain.generate_deletion(&mut random);
+        return session.delete_events(dataset_index, filter).await;
     }
     if random.random_bool(0.15) {
         return session.abort_bulk_load(dataset_index).await;

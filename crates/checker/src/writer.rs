@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use rand::Rng;
 use userseq_client::wire::{Commit, FinishedPart, SliceAddress};
-use userseq_client::{Client, ClientOptions, generate_idempotency_key};
+use userseq_client::{Client, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
-use userseq_model::{EventBatch, Timestamp};
+use userseq_model::{DeletionFilter, Event, EventBatch, Timestamp};
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, Write};
 use userseq_testkit::random::{Random, pick};
@@ -25,7 +25,7 @@ struct Body {
     bytes: Bytes,
 }
 
-fn generate_body(dataset: &Dataset, random: &mut Random, max_row_count: usize) -> Result<Body> {
+fn generate_rows(dataset: &Dataset, random: &mut Random, max_row_count: usize) -> Vec<Event> {
     let row_count = random.random_range(1..=max_row_count);
     let mut sent_rows = dataset.sent_rows.lock();
     let rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
@@ -35,8 +35,12 @@ fn generate_body(dataset: &Dataset, random: &mut Random, max_row_count: usize) -
             sent_rows.swap_remove(random.random_range(0..SAMPLED_ROW_COUNT));
         }
     }
-    drop(sent_rows);
-    let batch = EventBatch::from_events(&dataset.domain.schema, &rows);
+    rows
+}
+
+/// Encodes `rows` in a random format.
+fn encode_body(dataset: &Dataset, rows: &[Event], random: &mut Random) -> Result<Body> {
+    let batch = EventBatch::from_events(&dataset.domain.schema, rows);
     let format = pick(random, &[Format::Ndjson, Format::Arrow, Format::Parquet]);
     let bytes = encode_batches(std::slice::from_ref(&batch), format, &dataset.domain.schema, WriteOptions::default())?;
     Ok(Body { batch, content_type: format.content_type(), bytes: bytes.into() })
@@ -67,10 +71,16 @@ impl Session {
         self.record.lock().histories[index.dataset].writes[index.write].acknowledgements.push(acknowledgement);
     }
 
-    /// Commits one live batch to the dataset `dataset_index` and returns its sequence.
+    /// Commits one random live batch to the dataset `dataset_index` and returns its sequence.
     pub async fn write_live_batch(&self, dataset_index: usize) -> Result<u64> {
+        let rows = generate_rows(&self.datasets[dataset_index], &mut self.fork_random(), self.options.max_batch_rows);
+        self.write_live_rows(dataset_index, &rows).await
+    }
+
+    /// Commits `rows` as one live batch and returns its sequence.
+    pub async fn write_live_rows(&self, dataset_index: usize, rows: &[Event]) -> Result<u64> {
         let (dataset, random) = (&self.datasets[dataset_index], &mut self.fork_random());
-        let body = &generate_body(dataset, random, self.options.max_batch_rows)?;
+        let body = &encode_body(dataset, rows, random)?;
         let key = &generate_idempotency_key();
         let send = |client: Client| async move {
             client.send_events(&dataset.name, body.content_type, body.bytes.clone(), Some(key)).await
@@ -113,13 +123,10 @@ impl Session {
     }
 
     /// Erases some users or expires old events, through a client that fails over and retries by itself.
-    pub async fn delete_events(&self, dataset_index: usize) -> Result<()> {
+    pub async fn delete_events(&self, dataset_index: usize, filter: DeletionFilter) -> Result<()> {
         let dataset = &self.datasets[dataset_index];
-        let filter = dataset.domain.generate_deletion(&mut self.fork_random());
-        let urls: Vec<String> = self.list_nodes().into_iter().map(|node| node.url).collect();
-        let options = ClientOptions { token: self.options.token.clone(), retry_timeout: Duration::from_secs(3_600) };
         let index = self.record_write(dataset_index, CommitKind::Deletion(filter.clone()), Vec::new(), get_wall_time());
-        let commit = Client::new(&urls, &options)?.delete_events(&dataset.name, &filter).await;
+        let commit = self.connect_retrying_client()?.delete_events(&dataset.name, &filter).await;
         self.record_acknowledgement(
             index,
             Commit { sequence: commit.context("a deletion failed")?.sequence, event_count: 0 },
@@ -157,7 +164,8 @@ impl Session {
         let (attempt, slice_count) = (random.random(), random.random_range(1..=2));
         let mut batches = Vec::new();
         for slice_index in 0..slice_count {
-            let body = &generate_body(dataset, random, self.options.max_batch_rows * 10)?;
+            let body =
+                &encode_body(dataset, &generate_rows(dataset, random, self.options.max_batch_rows * 10), random)?;
             let address = SliceAddress { part, attempt, slice_index };
             let send = |client: Client| async move {
                 client.add_load_slice(&dataset.name, load_id, address, body.content_type, body.bytes.clone()).await

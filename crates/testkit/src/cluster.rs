@@ -68,6 +68,18 @@ pub struct LocalNode {
     child: Option<Child>,
 }
 
+impl LocalNode {
+    /// Returns the id of the process. Fails if the node has been killed.
+    pub fn get_pid(&self) -> Result<i32> {
+        self.pid.with_context(|| format!("{} is not running", self.url))
+    }
+
+    fn use_secret(&mut self, secret_path: &Path) {
+        self.argv.extend(["--secret-file".to_owned(), secret_path.display().to_string()]);
+        self.url = self.url.replace("http:", "https:");
+    }
+}
+
 #[derive(Deserialize)]
 struct ClusterFile {
     nodes: Vec<LocalNode>,
@@ -105,6 +117,39 @@ impl LocalCluster {
     /// Returns the directory that holds the data directories and the logs.
     pub fn directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    /// Returns the executable with which nodes start.
+    pub fn binary(&self) -> &Path {
+        Path::new(&self.nodes[0].argv[0])
+    }
+
+    /// Makes every node use the executable `binary` from its next start.
+    pub fn set_binary(&mut self, binary: &Path) {
+        self.nodes.iter_mut().for_each(|node| node.argv[0] = binary.display().to_string());
+    }
+
+    /// Creates a cluster secret and restarts every node with it. It does not wait until they are ready.
+    pub fn restart_with_secret(&mut self) -> Result<()> {
+        let secret_path = self.get_secret_path();
+        read_output(Command::new(self.binary()).args(["secret", "create"]).arg(&secret_path))?;
+        (0..self.nodes.len()).try_for_each(|index| self.kill_node(index))?;
+        self.nodes.iter_mut().for_each(|node| node.use_secret(&secret_path));
+        (0..self.nodes.len()).try_for_each(|index| self.restart_node(index))
+    }
+
+    /// Returns the output of `userseq token create` with `arguments`. The cluster must have a secret.
+    pub fn create_token(&self, arguments: &[&str]) -> Result<String> {
+        let mut command = Command::new(self.binary());
+        command.args(["token", "create", "--name", "test", "--secret-file"]).arg(self.get_secret_path());
+        read_output(command.args(arguments))
+    }
+
+    /// Returns a `userseq` command, without arguments, for the nodes at `urls`.
+    pub fn create_client_command(&self, urls: &[String], token: Option<&str>) -> Command {
+        let mut command = Command::new(self.binary());
+        command.env("USERSEQ_URL", urls.join(",")).env("USERSEQ_TOKEN", token.unwrap_or_default());
+        command
     }
 
     /// Keeps the directory after the cluster is dropped.
@@ -188,7 +233,7 @@ impl LocalCluster {
         let index = self.nodes.len();
         let address = format!("127.0.0.1:{}", reserve_ports(1, &mut self.port_reservations));
         let data_dir = self.directory().join(format!("added-{index}"));
-        let seeds = self.list_urls().join(",").replace("http://", "");
+        let seeds = self.list_urls().join(",").replace("http://", "").replace("https://", "");
         let argv = [
             [self.nodes[0].argv[0].as_str(), "node"],
             ["--data-dir", &data_dir.to_string_lossy()],
@@ -203,14 +248,21 @@ impl LocalCluster {
         .map(|argument| argument.to_string())
         .collect();
         let url = format!("http://{address}");
-        self.nodes.push(LocalNode { url, zone: zone.to_owned(), data_dir, argv, pid: None, child: None });
+        let mut node = LocalNode { url, zone: zone.to_owned(), data_dir, argv, pid: None, child: None };
+        if self.get_secret_path().exists() {
+            node.use_secret(&self.get_secret_path());
+        }
+        self.nodes.push(node);
         self.restart_node(index)?;
         Ok(index)
     }
 
+    fn get_secret_path(&self) -> PathBuf {
+        self.directory().join("cluster.secret")
+    }
+
     fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
-        let pid =
-            self.nodes[index].pid.and_then(Pid::from_raw).with_context(|| format!("node {index} is not running"))?;
+        let pid = Pid::from_raw(self.nodes[index].get_pid()?).context("the pid is 0")?;
         kill_process(pid, signal).with_context(|| format!("cannot send {signal:?} to node {index}"))
     }
 }
@@ -226,6 +278,14 @@ impl Drop for LocalCluster {
             let _ = self.launcher.wait();
         }
     }
+}
+
+/// Runs `command` and returns its standard output, trimmed. Fails with its standard error if it does.
+pub fn read_output(command: &mut Command) -> Result<String> {
+    let output = command.stdin(Stdio::null()).output()?;
+    let arguments = Vec::from_iter(command.get_args());
+    ensure!(output.status.success(), "{arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
 }
 
 fn spawn_logged(command: &mut Command, log_path: &Path) -> Result<Child> {

@@ -14,7 +14,6 @@ use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, History, Read, Write};
 use userseq_testkit::random::{Domain, DomainSize};
 
-use self::audit::Export;
 pub use self::load::LoadPlan;
 use crate::Cluster;
 
@@ -24,7 +23,6 @@ const REPEAT_PROBABILITY: f64 = 0.1;
 
 struct Record {
     history: History,
-    exports: Vec<Export>,
     /// Every row generated, from which later commits draw duplicates and corrections.
     generated_rows: Vec<Event>,
     /// Errors that no fault explains.
@@ -50,7 +48,6 @@ impl Client {
         let history = History::new(domain.schema.clone());
         let record = Record {
             history,
-            exports: Vec::new(),
             generated_rows: Vec::new(),
             unexpected_errors: Vec::new(),
             pending_write_count: 0,

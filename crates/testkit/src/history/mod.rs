@@ -4,6 +4,7 @@
 //! sequence. A write without an acknowledgement is one that must never commit, such as an aborted load. All times come
 //! from one clock.
 
+mod exports;
 mod reads;
 mod writes;
 
@@ -50,6 +51,19 @@ pub struct Read {
     pub response: QueryResponse,
 }
 
+/// A copy of one snapshot: an export or a restored backup.
+#[derive(Clone, Debug)]
+pub struct Export {
+    /// Where it was read.
+    pub source: String,
+    /// The snapshot that it claims to be.
+    pub snapshot: u64,
+    /// Its events, with identical ones numbered.
+    pub batches: Vec<EventBatch>,
+    /// Queries on the copy, and their responses.
+    pub answers: Vec<(String, QueryResponse)>,
+}
+
 /// A guarantee that a history can break.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Guarantee {
@@ -59,6 +73,8 @@ pub enum Guarantee {
     CommitOrder,
     /// An answer equals the reference over exactly its snapshot.
     ExactAnswer,
+    /// An export or a backup holds exactly the events of its snapshot.
+    ExactExport,
     /// A snapshot obeys `min_snapshot` and `snapshot`, and holds nothing that was sent after the response.
     SnapshotBounds,
     /// A snapshot is no older than any that the same node returned before the query began.
@@ -85,6 +101,8 @@ pub struct History {
     pub writes: Vec<Write>,
     /// The answered queries, in any order.
     pub reads: Vec<Read>,
+    /// The exports, in any order.
+    pub exports: Vec<Export>,
     /// How far a node's clock may be from the recorder's, in microseconds.
     pub clock_tolerance: i64,
 }
@@ -92,7 +110,7 @@ pub struct History {
 impl History {
     /// Starts an empty history whose nodes share the recorder's clock.
     pub fn new(schema: Schema) -> Self {
-        Self { schema, writes: Vec::new(), reads: Vec::new(), clock_tolerance: 0 }
+        Self { schema, writes: Vec::new(), reads: Vec::new(), exports: Vec::new(), clock_tolerance: 0 }
     }
 
     /// Returns the acknowledged writes as the reference's commits.
@@ -112,6 +130,7 @@ impl History {
         let mut violations = writes::check_writes(self);
         violations.par_extend(self.reads.par_iter().flat_map_iter(|read| reads::check_read(self, &dataset, read)));
         violations.extend(reads::check_monotonic_reads(self));
+        violations.extend(self.exports.iter().filter_map(|export| exports::check_export(self, &dataset, export)));
         violations
     }
 

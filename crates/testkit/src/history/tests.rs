@@ -82,3 +82,18 @@ fn reports_overstated_watermarks_and_understated_lag() {
     assert_reported(Guarantee::Watermark, |history| history.reads[1] = create_read(25, 1, 2));
     assert_reported(Guarantee::Watermark, |history| history.reads[1].response.watermark -= 3 * MICROS_PER_SECOND);
 }
+
+#[test]
+fn reports_exports_with_other_events_or_answers() {
+    let add_export = |history: &mut History, snapshot: u64, copy_count: usize, answered_count: u64| {
+        let batches = vec![history.writes[0].batches[0].clone(); copy_count];
+        let Read { query_json, response, .. } = create_read(15, 1, answered_count);
+        history.exports.push(Export { source: "a".into(), snapshot, batches, answers: vec![(query_json, response)] });
+    };
+    let mut history = create_valid_history();
+    add_export(&mut history, 1, 1, 2);
+    assert!(history.find_violations().is_empty());
+    assert_reported(Guarantee::ExactExport, |history| add_export(history, 2, 1, 3));
+    assert_reported(Guarantee::ExactExport, |history| add_export(history, 1, 2, 2));
+    assert_reported(Guarantee::ExactExport, |history| add_export(history, 1, 1, 3));
+}

@@ -4,11 +4,8 @@ mod dataset;
 mod documentation;
 mod recovery;
 
-use std::path::Path;
-use std::time::Duration;
-
 use anyhow::Result;
-use userseq_checker::{WorkloadOptions, check_local_cluster, find_fault};
+use userseq_checker::{LocalOptions, Procedure, WorkloadOptions, check_local_cluster, find_fault};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
 
 use crate::dataset::{ClusterDataset, get_shared_cluster};
@@ -47,7 +44,16 @@ fn the_guarantees_hold_under_faults() -> Result<()> {
         clock_tolerance_ms: 0,
         token: None,
     };
-    let report = check_local_cluster(Path::new(BINARY), 6, &faults, Duration::from_secs(1), options)?;
+    let local_options = LocalOptions {
+        binary: BINARY.into(),
+        node_count: 6,
+        is_secure: true,
+        procedures: vec![Procedure::CheckAccess, Procedure::RestartZones, Procedure::BackUp],
+        faults,
+        fault_seconds: 1,
+        ..LocalOptions::default()
+    };
+    let report = check_local_cluster(&local_options, options)?;
     assert!(report.violations.is_empty(), "{report}");
     Ok(())
 }

@@ -1,0 +1,49 @@
+//! The guarantee on exports and backups.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result, bail};
+use userseq_model::{Event, EventBatch, OwnedId, Query};
+use userseq_reference::Dataset;
+
+use super::{Export, Guarantee, History, Violation};
+use crate::check_result;
+
+pub(super) fn check_export(history: &History, dataset: &Dataset, export: &Export) -> Option<Violation> {
+    let error = check_events(dataset, export).and_then(|()| check_answers(history, dataset, export)).err()?;
+    let message = format!("snapshot {} from {}: {error:#}", export.snapshot, export.source);
+    Some(Violation { guarantee: Guarantee::ExactExport, message })
+}
+
+fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
+    let mut surplus_counts: HashMap<Event, i64> =
+        number_identical_events(dataset.iter_events(export.snapshot)).into_iter().map(|event| (event, -1)).collect();
+    for event in export.batches.iter().flat_map(EventBatch::iter_events) {
+        *surplus_counts.entry(event).or_default() += 1;
+    }
+    surplus_counts.retain(|_, count| *count != 0);
+    match surplus_counts.iter().map(|(event, count)| format!("{count:+} of {event:?}")).min() {
+        Some(example) => bail!("{} events have the wrong number of copies, such as {example}", surplus_counts.len()),
+        None => Ok(()),
+    }
+}
+
+/// Gives identical events without an id the occurrence numbers 0, 1 and so on, which the reference does not assign.
+fn number_identical_events(events: impl Iterator<Item = Event>) -> HashSet<Event> {
+    let mut occurrence_counts = HashMap::new();
+    let number_event = |event: Event| {
+        let OwnedId::Derived(_) = event.event_id else { return event };
+        let count = occurrence_counts.entry(Event { event_id: OwnedId::Derived(0), ..event.clone() }).or_insert(0);
+        *count += 1;
+        Event { event_id: OwnedId::Derived(*count - 1), ..event }
+    };
+    events.map(number_event).collect()
+}
+
+fn check_answers(history: &History, dataset: &Dataset, export: &Export) -> Result<()> {
+    export.answers.iter().try_for_each(|(json, response)| {
+        let query = Query::parse(json, &history.schema)?;
+        let expected = dataset.run_query(&query, export.snapshot, response.watermark)?;
+        check_result(&query, &expected, &response.result).with_context(|| format!("query {json}"))
+    })
+}
