@@ -1,7 +1,8 @@
 //! Replays commits: decides which copy of each event is in each snapshot.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
+use foldhash::HashMap;
 use userseq_model::{DeletionFilter, Event, EventBatch, Id, Query, QueryResult, Result, Schema, Timestamp};
 
 use crate::Accumulator;
@@ -64,7 +65,7 @@ impl<'a> Dataset<'a> {
     pub fn replay(schema: &Schema, commits: impl IntoIterator<Item = &'a Commit>) -> Self {
         let mut commits: Vec<&Commit> = commits.into_iter().collect();
         commits.sort_by_key(|commit| commit.sequence);
-        let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::new();
+        let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::default();
         let mut deletions = Vec::new();
         for commit in commits {
             if let CommitKind::Deletion(filter) = &commit.kind {

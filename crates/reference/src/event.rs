@@ -48,7 +48,12 @@ impl<'a> EventRef<'a> {
     }
 
     /// Orders two events of one user. They are equal if they have one identity, or are identical rows without an id.
+    #[inline]
     pub fn compare(self, other: Self, schema: &Schema) -> Ordering {
+        self.timestamp.cmp(&other.timestamp).then_with(|| self.compare_tied(other, schema))
+    }
+
+    fn compare_tied(self, other: Self, schema: &Schema) -> Ordering {
         let get_type_key = |event: Self| {
             let rank = schema.event_order.iter().position(|name| name == event.event_type());
             (rank.unwrap_or(usize::MAX), event.event_type())
@@ -57,9 +62,6 @@ impl<'a> EventRef<'a> {
             (None, None) => self.to_event().properties.cmp(&other.to_event().properties),
             (left, right) => left.cmp(&right),
         };
-        self.timestamp
-            .cmp(&other.timestamp)
-            .then_with(|| get_type_key(self).cmp(&get_type_key(other)))
-            .then_with(compare_ids)
+        get_type_key(self).cmp(&get_type_key(other)).then_with(compare_ids)
     }
 }

@@ -1,8 +1,8 @@
 //! The aggregate of every analysis: exact integer counters per group and period.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use jiff::civil::Date;
 use userseq_model::query::Interval;
 use userseq_model::{Query, Value};
@@ -11,7 +11,7 @@ use crate::calendar::Calendar;
 use crate::event::EventRef;
 
 /// Identifies a row of a result.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct RowKey {
     pub group: Vec<Value>,
     pub period: Option<Date>,
@@ -29,7 +29,7 @@ impl RowKey {
 /// Rows of counters. The size of a group is the sum of the first counters of its rows.
 #[derive(Default)]
 pub struct Table {
-    rows: BTreeMap<RowKey, Vec<i128>>,
+    rows: HashMap<RowKey, Vec<i128>>,
 }
 
 impl Table {
@@ -54,6 +54,7 @@ impl Table {
         }
     }
 
+    /// Returns the rows in no particular order.
     pub fn into_rows(self) -> impl Iterator<Item = (RowKey, Vec<i128>)> {
         self.rows.into_iter()
     }
@@ -61,7 +62,8 @@ impl Table {
     /// Converts the rows of the `limit` largest groups with `build_row`, in result order. Also returns whether any
     /// group was left out.
     pub fn select_rows<Row>(self, limit: usize, build_row: impl Fn(RowKey, &[i128]) -> Row) -> (Vec<Row>, bool) {
-        let rows: Vec<(RowKey, Vec<i128>)> = self.into_rows().collect();
+        let mut rows: Vec<(RowKey, Vec<i128>)> = self.into_rows().collect();
+        rows.sort_unstable();
         let mut groups: Vec<_> = rows.chunk_by(|(left, _), (right, _)| left.group == right.group).collect();
         // The sort is stable, so groups of one size stay ordered by value.
         groups.sort_by_cached_key(|rows| Reverse(rows.iter().map(|(_, counters)| counters[0]).sum::<i128>()));

@@ -59,18 +59,19 @@ pub fn get_match_value(attribution: &Attribution, event: EventRef) -> Option<Val
 
 /// Returns the touches among `events` by match value, each in one list per priority, the highest first.
 pub fn split_touches<'a>(attribution: &Attribution, events: &'a [EventRef<'a>]) -> BTreeMap<Value, Vec<TouchList<'a>>> {
-    let mut lookbacks: BTreeMap<(Value, Reverse<i32>), BTreeMap<usize, i64>> = BTreeMap::new();
+    let mut touches_by_list: BTreeMap<_, Vec<(i64, usize)>> = BTreeMap::new();
     for (index, &event) in events.iter().enumerate() {
         for entry in attribution.touches.iter().filter(|entry| is_match(&entry.matcher, event)) {
-            if let Some(value) = get_match_value(attribution, event) {
-                let lookback = lookbacks.entry((value, Reverse(entry.priority))).or_default().entry(index).or_default();
-                *lookback = entry.lookback.max(*lookback);
+            let Some(value) = get_match_value(attribution, event) else { continue };
+            let touches = touches_by_list.entry((value, Reverse(entry.priority))).or_default();
+            match touches.last_mut() {
+                Some((lookback, last_index)) if *last_index == index => *lookback = entry.lookback.max(*lookback),
+                _ => touches.push((entry.lookback, index)),
             }
         }
     }
     let mut lists: BTreeMap<Value, Vec<TouchList>> = BTreeMap::new();
-    for ((value, _), lookbacks) in lookbacks {
-        let touches = lookbacks.into_iter().map(|(index, lookback)| (lookback, index)).collect();
+    for ((value, _), touches) in touches_by_list {
         lists.entry(value).or_default().push(TouchList::new(events, touches));
     }
     lists

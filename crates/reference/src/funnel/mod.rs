@@ -9,8 +9,7 @@ mod sliding_minimum;
 mod starts;
 mod tie;
 
-use std::collections::BTreeMap;
-
+use foldhash::HashMap;
 use userseq_model::query::{Attempts, Funnel, StepOrder};
 use userseq_model::{Amount, DurationBucket, FunnelRow, Query, QueryResult, TimeToConvert, Timestamp, Value};
 
@@ -20,7 +19,7 @@ use crate::table::{RowKey, Table, to_user_counts};
 
 /// The best chain of one user in each row.
 #[derive(Default)]
-struct BestChains(BTreeMap<RowKey, Chain>);
+struct BestChains(HashMap<RowKey, Chain>);
 
 /// A valid sequence of events for the first `depth` steps, from the timestamp `start` to the timestamp `end`.
 #[derive(Clone, Copy)]

@@ -7,15 +7,16 @@
 use std::collections::BTreeMap;
 use std::slice;
 
-use userseq_model::query::Funnel;
+use userseq_model::query::{Funnel, MAX_FUNNEL_STEPS};
 use userseq_model::{Query, Timestamp, Value};
 
 use super::matching::Matching;
 use super::sliding_minimum::SlidingMinimum;
 use super::starts::list_latest_starts;
-use super::tie::{Tie, is_held, iter_ties};
+use super::tie::{Tie, is_held, split_ties};
 use super::{BestChains, Chain, get_step_limit, list_attempts};
 use crate::event::EventRef;
+use crate::matcher::is_match;
 use crate::table::RowKey;
 
 /// For each step, the earliest timestamp at which some chain reaches it.
@@ -24,18 +25,32 @@ const UNREACHED: Timestamp = Timestamp::MAX;
 
 pub(super) fn find_chains(query: &Query, funnel: &Funnel, events: &[EventRef], chains: &mut BestChains) {
     let mut search = BackwardSearch { query, funnel, continuations: vec![BTreeMap::new(); funnel.steps.len()] };
-    let attempts = list_attempts(query, funnel, events);
+    let mut is_attempt = vec![false; events.len()];
+    list_attempts(query, funnel, events).into_iter().for_each(|index| is_attempt[index] = true);
     let mut latest_starts =
         if funnel.breakdown_step_index > 0 { list_latest_starts(query, funnel, events) } else { Vec::new() };
     let mut tie_offset = events.len();
-    for tie in iter_ties(funnel, events).rev() {
-        tie_offset -= tie.events.len();
+    for tied_events in split_ties(events).rev() {
+        tie_offset -= tied_events.len();
+        if funnel.breakdown_step_index == 0 && !tied_events.iter().any(|event| affects_later_steps(funnel, *event)) {
+            for (event, _) in tied_events.iter().zip(&is_attempt[tie_offset..]).filter(|(_, is_attempt)| **is_attempt) {
+                search.add_chain_from_single_event(*event, chains);
+            }
+            continue;
+        }
+        let tie = Tie::new(funnel, tied_events);
         match latest_starts.pop() {
             Some(starts) => search.add_chains_through(&tie, &starts, chains),
-            None => search.add_chains_from(&tie, |index| attempts.binary_search(&(tie_offset + index)).is_ok(), chains),
+            None => search.add_chains_from(&tie, &is_attempt[tie_offset..], chains),
         }
         search.move_before(&tie);
     }
+}
+
+/// Returns whether `event` matches an exclusion or a step other than the first.
+fn affects_later_steps(funnel: &Funnel, event: EventRef) -> bool {
+    let exclusions = funnel.exclusions.iter().map(|exclusion| &exclusion.matcher);
+    funnel.steps[1..].iter().chain(exclusions).any(|matcher| is_match(matcher, event))
 }
 
 /// The part of a chain that lies in one tie.
@@ -57,8 +72,8 @@ struct BackwardSearch<'a> {
 }
 
 impl BackwardSearch<'_> {
-    /// Adds the best chain that starts at each event of `tie` that `is_attempt` accepts.
-    fn add_chains_from(&self, tie: &Tie, is_attempt: impl Fn(usize) -> bool, chains: &mut BestChains) {
+    /// Adds the best chain that starts at each event of `tie` that `is_attempt` marks.
+    fn add_chains_from(&self, tie: &Tie, is_attempt: &[bool], chains: &mut BestChains) {
         for ((_, own_value), events) in &tie.attempts {
             let held_values = if is_held(self.funnel, 0) { slice::from_ref(own_value) } else { &tie.held_values };
             let runs = held_values.iter().map(|held_value| Run {
@@ -69,11 +84,21 @@ impl BackwardSearch<'_> {
             });
             let best_chain =
                 runs.filter_map(|run| self.find_chain(tie, &run, tie.timestamp)).max_by_key(|chain| chain.depth);
-            for &index in events.iter().filter(|index| is_attempt(**index)) {
+            for &index in events.iter().filter(|index| is_attempt[**index]) {
                 let key = RowKey::from_event(self.query, self.funnel.interval, tie.events[index]);
                 chains.add_chain(key, best_chain.expect("an attempt fills the first step"));
             }
         }
+    }
+
+    /// Adds the best chain that starts at the attempt `event`, in whose tie no other step can be filled.
+    fn add_chain_from_single_event(&self, event: EventRef, chains: &mut BestChains) {
+        let held_value = self.funnel.hold_constant.as_ref().map_or(Value::Null, |hold| event.get_value(&hold.field));
+        let mut arrivals = [UNREACHED; MAX_FUNNEL_STEPS];
+        let arrivals = &mut arrivals[..self.funnel.steps.len()];
+        self.add_arrivals(arrivals, 0, event.timestamp, &held_value);
+        let chain = self.select_chain(arrivals, event.timestamp).expect("an attempt fills the first step");
+        chains.add_chain(RowKey::from_event(self.query, self.funnel.interval, event), chain);
     }
 
     /// Adds, for each group, the best chain whose breakdown step is an event of that group in `tie`.
@@ -95,7 +120,11 @@ impl BackwardSearch<'_> {
 
     /// Returns the deepest chain that starts at `start` and includes `run`.
     fn find_chain(&self, tie: &Tie, run: &Run, start: Timestamp) -> Option<Chain> {
-        let arrivals = self.compute_arrivals(tie, run);
+        self.select_chain(&self.compute_arrivals(tie, run), start)
+    }
+
+    /// Returns the chain from `start` to the last of `arrivals` that is within the window.
+    fn select_chain(&self, arrivals: &[Timestamp], start: Timestamp) -> Option<Chain> {
         let last_step = arrivals.iter().rposition(|arrival| *arrival <= start + self.funnel.window)?;
         Some(Chain { depth: last_step + 1, start, end: arrivals[last_step] })
     }
@@ -114,16 +143,21 @@ impl BackwardSearch<'_> {
             matching.add_step(if is_required { run.required_events } else { tie.get_candidates(*step, run.held_value) })
         });
         for step in filled_steps.filter(|step| *step >= run.required_step) {
-            arrivals[step] = tie.timestamp;
-            let carried_value = self.get_carried_value(step + 1, run.held_value);
-            if let Some(later) = self.continuations.get(step + 1).and_then(|by_value| by_value.get(carried_value)) {
-                let deadline = tie.timestamp + get_step_limit(self.funnel, step + 1);
-                for (arrival, later_arrivals) in arrivals.iter_mut().zip(later) {
-                    *arrival = later_arrivals.find_minimum(deadline).unwrap_or(UNREACHED).min(*arrival);
-                }
-            }
+            self.add_arrivals(&mut arrivals, step, tie.timestamp, run.held_value);
         }
         arrivals
+    }
+
+    /// Lowers `arrivals` to those of the chains that fill `step` at `timestamp` and every further step later.
+    fn add_arrivals(&self, arrivals: &mut [Timestamp], step: usize, timestamp: Timestamp, held_value: &Value) {
+        arrivals[step] = timestamp;
+        let carried_value = self.get_carried_value(step + 1, held_value);
+        if let Some(later) = self.continuations.get(step + 1).and_then(|by_value| by_value.get(carried_value)) {
+            let deadline = timestamp + get_step_limit(self.funnel, step + 1);
+            for (arrival, later_arrivals) in arrivals.iter_mut().zip(later) {
+                *arrival = later_arrivals.find_minimum(deadline).unwrap_or(UNREACHED).min(*arrival);
+            }
+        }
     }
 
     /// Updates the continuations from just after the timestamp of `tie` to just before it.

@@ -6,7 +6,7 @@ use userseq_model::{Query, Timestamp, Value};
 use super::get_step_limit;
 use super::matching::Matching;
 use super::sliding_minimum::SlidingMinimum;
-use super::tie::{Tie, iter_ties};
+use super::tie::{Tie, split_ties};
 use crate::event::EventRef;
 
 /// For each tie and each step up to the breakdown step, returns the latest start of a chain that can fill that step
@@ -33,5 +33,5 @@ pub fn list_latest_starts(query: &Query, funnel: &Funnel, events: &[EventRef]) -
         }
         starts
     };
-    iter_ties(funnel, events).map(visit_tie).collect()
+    split_ties(events).map(|tied_events| Tie::new(funnel, tied_events)).map(visit_tie).collect()
 }

@@ -13,9 +13,9 @@ pub fn is_held(funnel: &Funnel, step: usize) -> bool {
     funnel.hold_constant.as_ref().is_some_and(|hold| hold.step_indexes.contains(&step))
 }
 
-/// Iterates over the ties of the ordered `events`.
-pub fn iter_ties<'a>(funnel: &'a Funnel, events: &'a [EventRef<'a>]) -> impl DoubleEndedIterator<Item = Tie<'a>> {
-    events.chunk_by(|left, right| left.timestamp == right.timestamp).map(|events| Tie::new(funnel, events))
+/// Splits the ordered `events` by timestamp.
+pub fn split_ties<'a>(events: &'a [EventRef<'a>]) -> impl DoubleEndedIterator<Item = &'a [EventRef<'a>]> {
+    events.chunk_by(|left, right| left.timestamp == right.timestamp)
 }
 
 /// Events are named by their index among the tied events.
@@ -33,7 +33,7 @@ pub struct Tie<'a> {
 }
 
 impl<'a> Tie<'a> {
-    fn new(funnel: &'a Funnel, events: &'a [EventRef<'a>]) -> Self {
+    pub fn new(funnel: &'a Funnel, events: &'a [EventRef<'a>]) -> Self {
         let mut held_values = BTreeSet::from([Value::Null]);
         let mut attempts: BTreeMap<_, Vec<usize>> = BTreeMap::new();
         let mut candidates = vec![BTreeMap::<Value, Vec<usize>>::new(); funnel.steps.len()];
