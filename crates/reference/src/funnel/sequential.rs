@@ -82,8 +82,9 @@ impl BackwardSearch<'_> {
                 required_events: &events[..1],
                 held_value,
             });
-            let best_chain =
-                runs.filter_map(|run| self.find_chain(tie, &run, tie.timestamp)).max_by_key(|chain| chain.depth);
+            let best_chain = runs
+                .filter_map(|run| self.find_chain(tie, &run, tie.timestamp))
+                .max_by_key(|chain| (chain.depth, -chain.end));
             for &index in events.iter().filter(|index| is_attempt[**index]) {
                 let key = RowKey::from_event(self.query, self.funnel.interval, tie.events[index]);
                 chains.add_chain(key, best_chain.expect("an attempt fills the first step"));
