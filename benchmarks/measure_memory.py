@@ -76,7 +76,8 @@ def main() -> None:
         arguments.binary, directory, arguments.port, arguments.threads, 1, node_options=options
     ) as cluster:
         node = cluster.nodes[0]
-        print(f"idle: {node.read_process_bytes('status', 'VmRSS') / 1e6:.1f} MB resident")
+        resident_bytes, heap_bytes = (node.read_process_bytes("status", name) for name in ("VmRSS", "RssAnon"))
+        print(f"idle: {resident_bytes / 1e6:.1f} MB resident, of which {heap_bytes / 1e6:.1f} MB are heap")
         with measure_phase("load", node):
             cluster.run_command("bench", "load", f"--dataset={DATASET}", f"--events={event_count}")
         with measure_phase("each query twice", node):

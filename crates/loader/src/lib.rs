@@ -66,7 +66,7 @@ impl Loader<'_> {
     }
 
     async fn stage_slice(&self, address: SliceAddress, batches: Vec<EventBatch>) -> Result<u64, LoadError> {
-        let body = tokio::task::spawn_blocking(move || Slice::from_batches(&batches)).await??.as_bytes().clone();
+        let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
         Ok(self.client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }
 

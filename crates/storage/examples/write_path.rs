@@ -68,7 +68,7 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
         if part.is_empty() {
             break;
         }
-        let slice = stages.measure("slice", || Slice::from_batches(&part))?;
+        let slice = stages.measure("slice", || Slice::from_load_batches(&part))?;
         stages.measure("validate", || slice.validate(&schema))?;
         for (range, slices) in HashRange::FULL.split(PARTITION_COUNT).zip(&mut staged_slices) {
             let (cut, path) = (stages.measure("cut", || slice.cut(range))?, format!("{range}-{}", slices.len()));

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use userseq_model::{Id, PropertyType};
 
-use crate::{Result, Section};
+use crate::{IdBuffer, Result, Section};
 
 /// A non-null property value, borrowed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,7 +18,9 @@ pub(crate) enum Scalar<'a> {
 /// Derived ids are ordered by the rows' non-null (name, value) pairs in name order, then by occurrence.
 #[inline]
 pub fn compare_event_ids(left: (Section, usize), right: (Section, usize)) -> Result<Ordering> {
-    let (left_id, right_id) = (left.0.event_ids()?.get(left.1), right.0.event_ids()?.get(right.1));
+    let [left_buffer, right_buffer] = &mut [IdBuffer::default(); 2];
+    let left_id = left.0.event_ids()?.get(left.1, left_buffer);
+    let right_id = right.0.event_ids()?.get(right.1, right_buffer);
     match (left_id, right_id) {
         (Id::Derived(_), Id::Derived(_)) => Ok(compare_values(left, right)?.then(left_id.cmp(&right_id))),
         _ => Ok(left_id.cmp(&right_id)),

@@ -2,22 +2,27 @@
 
 use std::time::Duration;
 
-use mimalloc::{Arena, MiMalloc, ReserveOptions, sys};
+use mimalloc::MiMalloc;
 use userseq_storage::read_heap_bytes;
 
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PAGE_HEAP_BYTES: usize = 64 << 20;
 
-/// Puts the start of the heap in small pages. An idle process touches it sparsely, so huge pages would double its size.
-/// Call it before the first allocation.
-pub fn reserve_small_page_heap() {
-    let huge_page_setting = mimalloc::option_get(sys::mi_option_allow_thp);
-    mimalloc::option_set(sys::mi_option_allow_thp, 0);
-    Arena::reserve_from_os(SMALL_PAGE_HEAP_BYTES, ReserveOptions { commit: true, ..ReserveOptions::default() });
-    mimalloc::option_set(sys::mi_option_allow_thp, huge_page_setting);
+/// Keeps the start of the heap in small pages. An idle process touches it sparsely, so huge pages would make it several
+/// times larger. Call it first in `main`, while an allocation still comes from the start of the allocator's arena.
+pub fn start_heap_in_small_pages() {
+    #[cfg(target_os = "linux")]
+    {
+        let allocation = std::hint::black_box(Box::new(0u8));
+        let start = (&raw const *allocation).map_addr(|address| address - address % HUGE_PAGE_BYTES).cast_mut();
+        // SAFETY: this advice changes neither the content nor the validity of any memory. A failure only costs memory.
+        let _ =
+            unsafe { rustix::mm::madvise(start.cast(), SMALL_PAGE_HEAP_BYTES, rustix::mm::Advice::LinuxNoHugepage) };
+    }
 }
 
 /// Returns freed memory to the system whenever the heap exceeds half of `limit_bytes`. The allocator keeps it for

@@ -20,7 +20,7 @@ mod upload;
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    allocator::reserve_small_page_heap();
+    allocator::start_heap_in_small_pages();
     abort_on_panic();
     match commands::CommandLine::parse_with_config_file().and_then(run_command) {
         Ok(()) => ExitCode::SUCCESS,

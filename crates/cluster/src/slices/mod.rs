@@ -91,7 +91,8 @@ impl StoredFile {
         let mut pieces = self.pieces.lock();
         if pieces.is_none() && !self.is_damaged.load(Ordering::Relaxed) {
             let content = disk.read(&self.path).map_err(with_path(&self.path));
-            match content.and_then(|content| decode_file(&self.path, &content)) {
+            let decode = |content| decode_file(&self.path, &content).inspect(|_| disk.advise_scattered_reads(&content));
+            match content.and_then(decode) {
                 Ok(decoded) => *pieces = Some(decoded.into()),
                 Err(error) => {
                     tracing::warn!("{} will be read from another node: {error}", self.path);

@@ -117,7 +117,8 @@ fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, Stora
         encode_value(value, &mut encoded);
         values.push((index, encoded));
     }
-    let event_id = Some(section.event_ids()?.get(row)).filter(|id| !matches!(id, Id::Derived(_)));
+    let id_buffer = &mut Default::default();
+    let event_id = Some(section.event_ids()?.get(row, id_buffer)).filter(|id| !matches!(id, Id::Derived(_)));
     Ok(DecodedEvent {
         time: event.time,
         event_type: section.run().event_types()[section.type_code() as usize].clone(),

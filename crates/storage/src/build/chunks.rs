@@ -26,6 +26,9 @@ impl BuildPlan<'_> {
     ) -> Result<()> {
         // The margin lets a chunk of above-average size still fit one block.
         let (row_count, chunk_rows) = (self.estimate_rows(range)?, (block_rows * 3 / 4).max(1));
+        if row_count > chunk_rows {
+            self.sources.iter().try_for_each(|source| source.read_users_ahead(range))?;
+        }
         let chunks = self.plan_chunks(range.split(row_count.div_ceil(chunk_rows)), block_rows)?;
         table.reserve_rows(row_count.min(block_rows));
         let mut readers = self.open_readers(table, range)?;

@@ -30,7 +30,7 @@ impl Table {
             timestamps,
             properties,
             origins,
-            event_ids: IdsDescriptor::write(writer, id_words, &self.event_ids.texts),
+            event_ids: IdsDescriptor::write_event_ids(writer, id_words, &self.event_ids.texts),
         }
     }
 
@@ -38,8 +38,7 @@ impl Table {
     pub fn write_dictionaries(&self, writer: &mut ContainerWriter) -> Dictionaries {
         let write_dictionary = |column: &TableProperty| {
             let entries = column.dictionary.entries();
-            let texts = (0..entries.len()).map(|index| entries.get(index));
-            let dictionary = (!entries.is_empty()).then(|| TextsDescriptor::write(writer, texts));
+            let dictionary = (!entries.is_empty()).then(|| TextsDescriptor::write_column(writer, entries));
             StoredProperty { property: column.property.clone(), dictionary }
         };
         Dictionaries {

@@ -33,7 +33,8 @@ fn read_table(runs: &[RunView], range: HashRange) -> Result<Table> {
     Ok(table)
 }
 
-fn split_into_batches(mut table: Table) -> impl Iterator<Item = EventBatch> {
+/// Returns the rows of `table` that are not excluded, grouped by user.
+pub(crate) fn split_into_batches(mut table: Table) -> impl Iterator<Item = EventBatch> {
     let groups = table.take_user_groups();
     let row_count = groups.rows.len();
     (0..row_count)

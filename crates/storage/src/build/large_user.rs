@@ -53,11 +53,12 @@ pub(super) fn list_user_rows<'a>(source: &Source<'a>, hash: u64) -> Result<Vec<U
     match *source {
         Source::Slice(slice) | Source::CommittedSlice(slice) => {
             let (container, footer) = (&*slice.container, &*slice.footer);
-            for user in slice.find_users(range)? {
-                let rows = container.read_column(&footer.user_offsets)?.get_offset_range(user..user + 1);
+            let users = slice.read_users()?;
+            for user in users.find(range) {
+                let rows = users.offsets.get_offset_range(user..user + 1);
                 parts.push(UserRows {
                     hash,
-                    id: footer.user_ids.read(container)?.get(user),
+                    id: users.ids.get(user),
                     columns: &footer.rows,
                     type_codes: container.read_column(&footer.type_codes)?,
                     timestamps: container.read_column(&footer.rows.timestamps)?,

@@ -22,8 +22,9 @@ use std::sync::Arc;
 use userseq_model::{HashRange, Property, Schema};
 
 pub(crate) use block_builder::DuplicatePolicy;
-pub(crate) use export::read_batches;
+pub(crate) use export::{read_batches, split_into_batches};
 use run_writer::RunWriter;
+pub(crate) use sort::sort_by_spread_key;
 pub(crate) use source::{CodeMap, Source, SourceReader, map_properties};
 pub(crate) use table::Table;
 

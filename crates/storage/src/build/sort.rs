@@ -10,7 +10,7 @@ const MAX_SINGLE_PASS_LEN: usize = 1 << 14;
 const CACHE_FRIENDLY_BUCKET_BITS: u32 = 8;
 
 /// Sorts `items` by `get_key`, keeping the order of equal keys. `scratch` is reusable working memory.
-pub(super) fn sort_by_spread_key<T: Copy>(items: &mut [T], scratch: &mut Vec<T>, get_key: impl Fn(&T) -> u64 + Copy) {
+pub(crate) fn sort_by_spread_key<T: Copy>(items: &mut [T], scratch: &mut Vec<T>, get_key: impl Fn(&T) -> u64 + Copy) {
     if items.len() <= MAX_INSERTION_LEN {
         return sort_by_insertion(items, get_key);
     }

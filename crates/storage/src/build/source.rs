@@ -1,5 +1,6 @@
 //! Decodes a hash range of a slice or a run into a [`Table`].
 
+use std::convert::identity;
 use std::ops::Range;
 
 use userseq_model::{DictionaryBuilder, HashRange, IdColumn, Property};
@@ -8,7 +9,8 @@ use super::large_user::UserRows;
 use super::table::Table;
 use super::users::User;
 use crate::format::{Container, Dictionaries, RowColumns, TextsDescriptor};
-use crate::{Block, PackedColumn, Result, RunView, Section, Slice, StorageError, StoredIds};
+use crate::packed::Rows;
+use crate::{Block, EventIds, IdBuffer, PackedColumn, Result, RunView, Section, Slice, StorageError};
 
 /// The dictionary of a slice is interned whole if this many of its rows are read for each entry.
 const EAGER_ROWS_PER_ENTRY: usize = 3;
@@ -48,6 +50,14 @@ impl<'a> Source<'a> {
             Self::Run { view, .. } => view.run.event_count(),
         };
         Ok(byte_count * self.estimate_rows(range)? / row_count.max(1))
+    }
+
+    /// Starts to read from disk what [`Self::estimate_rows`] needs for the parts of `range`.
+    pub fn read_users_ahead(&self, range: HashRange) -> Result<()> {
+        if let Self::CommittedSlice(slice) = self {
+            slice.read_users()?.read_ahead(range);
+        }
+        Ok(())
     }
 
     pub fn dictionaries(&self) -> &'a Dictionaries {
@@ -139,6 +149,7 @@ impl<'a> SourceReader<'a> {
             // Interning in dictionary order avoids a cache miss per string but keeps unused ones. Merges drop those.
             if matches!(source, Source::CommittedSlice(_)) && dictionary.len() * EAGER_ROWS_PER_ENTRY <= row_count {
                 let builder = &mut table.properties[table_index].dictionary;
+                dictionary.read_ahead(0..dictionary.len());
                 code_map.translate_all(|index| builder.intern(dictionary.get(index)));
             }
             Ok((table_index, code_map))
@@ -160,13 +171,18 @@ impl<'a> SourceReader<'a> {
 
     fn read_slice(&mut self, slice: &Slice, range: HashRange, table: &mut Table) -> Result<()> {
         let (container, footer) = (&*slice.container, &*slice.footer);
-        let (hashes, ids) = (container.read_column(&footer.user_hashes)?, footer.user_ids.read(container)?);
-        let users = hashes.find_hashes(range);
-        let offsets = container.read_column(&footer.user_offsets)?;
-        let rows = visit_entries(offsets, users, slice.row_count(), table.timestamps.len(), |user, table_rows| {
-            let user = table.users.create_user(hashes.get(user) as u64, ids.get(user));
-            table.users.push(user, table_rows);
-        });
+        let (users, first_table_row) = (slice.read_users()?, table.timestamps.len());
+        let rows = visit_entries(
+            users.offsets,
+            users.read_ahead(range),
+            slice.row_count(),
+            first_table_row,
+            |user, table_rows| {
+                let (hash, id) = users.get(user);
+                let user = table.users.create_user(hash, id);
+                table.users.push(user, table_rows);
+            },
+        );
         self.read_types(container.read_column(&footer.type_codes)?, rows.clone(), table);
         self.read_rows(&footer.rows, rows, table)
     }
@@ -198,22 +214,18 @@ impl<'a> SourceReader<'a> {
                 rows.extend(section_rows.filter(|&row| hidden.get_raw(row) == 0));
                 find_user(entry).inspect(|&&user| table.users.push(user, start..first_table_row + rows.len()));
             });
-            self.read_section_rows(section, rows.iter().copied(), table)?;
+            self.read_section_rows(section, &rows[..], table)?;
         }
         Ok(())
     }
 
-    fn read_section_rows(
-        &mut self,
-        section: Section,
-        rows: impl ExactSizeIterator<Item = usize> + Clone,
-        table: &mut Table,
-    ) -> Result<()> {
-        if rows.len() == 0 {
+    fn read_section_rows(&mut self, section: Section, rows: impl Rows, table: &mut Table) -> Result<()> {
+        let row_count = rows.iter_indexes().len();
+        if row_count == 0 {
             return Ok(());
         }
         let type_code = self.translate_type(section.type_code(), &mut table.event_types);
-        table.type_codes.resize(table.timestamps.len() + rows.len(), type_code);
+        table.type_codes.resize(table.timestamps.len() + row_count, type_code);
         self.read_rows(&section.descriptor.rows, rows, table)
     }
 
@@ -224,14 +236,13 @@ impl<'a> SourceReader<'a> {
         }
         let (user, first_row) = (table.users.create_user(part.hash, part.id), table.timestamps.len());
         table.users.push(user, first_row..first_row + rows.len());
-        self.read_types(part.type_codes, rows.iter().copied(), table);
-        self.read_rows(part.columns, rows.iter().copied(), table)
+        self.read_types(part.type_codes, rows, table);
+        self.read_rows(part.columns, rows, table)
     }
 
-    fn read_types(&mut self, type_codes: PackedColumn, rows: impl Iterator<Item = usize>, table: &mut Table) {
-        table
-            .type_codes
-            .extend(rows.map(|row| self.translate_type(type_codes.get(row) as u32, &mut table.event_types)));
+    fn read_types(&mut self, type_codes: PackedColumn, rows: impl Rows, table: &mut Table) {
+        let translate = |type_code| self.translate_type(type_code as u32, &mut table.event_types);
+        rows.append_values(type_codes, &mut table.type_codes, translate);
     }
 
     #[inline]
@@ -242,55 +253,52 @@ impl<'a> SourceReader<'a> {
         self.type_map.translate(type_code.saturating_add(1), intern) - 1
     }
 
-    fn read_rows(
-        &mut self,
-        columns: &RowColumns,
-        rows: impl Iterator<Item = usize> + Clone,
-        table: &mut Table,
-    ) -> Result<()> {
+    fn read_rows(&mut self, columns: &RowColumns, rows: impl Rows, table: &mut Table) -> Result<()> {
         let container = self.source.container();
         let first_row = table.timestamps.len();
-        table.timestamps.extend(container.read_column(&columns.timestamps)?.gather(rows.clone()));
+        rows.append_values(container.read_column(&columns.timestamps)?, &mut table.timestamps, identity);
 
-        let origins = container.read_column(&columns.origins)?.gather(rows.clone());
+        let origins = container.read_column(&columns.origins)?;
         match *self.source {
             Source::CommittedSlice(_) | Source::Run { origins: [], .. } => {}
             Source::Slice(_) => {
                 table.origins.resize(first_row, 0);
-                table.origins.extend(origins.map(|origin| origin as u32));
+                rows.append_values(origins, &mut table.origins, |origin| origin as u32);
             }
             Source::Run { origins: origin_map, .. } => {
                 table.origins.resize(first_row, 0);
-                table.origins.extend(origins.map(|origin| origin_map.get(origin as usize).copied().unwrap_or(0)));
+                let map_origin = |origin| origin_map.get(origin as usize).copied().unwrap_or(0);
+                rows.append_values(origins, &mut table.origins, map_origin);
             }
         }
-        append_ids(&mut table.event_ids, columns.event_ids.read(container)?, rows.clone());
+        append_ids(&mut table.event_ids, columns.event_ids.read_event_ids(container)?, rows.clone());
 
         for descriptor in &columns.properties {
             let (table_index, code_map) = &mut self.property_maps[descriptor.index];
             let (property, view) = (&mut table.properties[*table_index], descriptor.read(container)?);
-            let values = view.values.gather(rows.clone());
             property.pad_to(first_row);
             if property.is_string() {
                 let dictionary = self.source.dictionaries().read_dictionary(container, descriptor.index)?;
-                let mut intern = |index| property.dictionary.intern(dictionary.get(index));
-                property.codes.extend(values.map(|code| code_map.translate(code as u32, &mut intern)));
+                rows.append_values(view.values, &mut property.codes, |code| {
+                    code_map.translate(code as u32, |index| property.dictionary.intern(dictionary.get(index)))
+                });
             } else {
-                property.codes.extend(view.validity.gather(rows.clone()).map(|flag| u32::from(flag != 0)));
-                property.numbers.extend(values);
+                rows.append_values(view.validity, &mut property.codes, |flag| u32::from(flag != 0));
+                rows.append_values(view.values, &mut property.numbers, identity);
             }
         }
         Ok(())
     }
 }
 
-fn append_ids(output: &mut IdColumn, ids: StoredIds, rows: impl Iterator<Item = usize>) {
-    if ids.texts.is_empty() {
-        // A malformed column may refer to a text that does not exist.
-        let drop_text_tag = |word: u64| if word & IdColumn::DERIVED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
-        output.words.extend(ids.words.gather(rows).map(|word| drop_text_tag(word as u64)));
-    } else {
-        rows.for_each(|row| output.push(ids.get(row)));
+fn append_ids(output: &mut IdColumn, ids: EventIds, rows: impl Rows) {
+    match ids {
+        EventIds::Plain(ids) if ids.texts.is_empty() => {
+            // A malformed column may refer to a text that does not exist.
+            let drop_text_tag = |word: u64| if word & IdColumn::DERIVED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
+            rows.append_values(ids.words, &mut output.words, |word| drop_text_tag(word as u64));
+        }
+        _ => rows.iter_indexes().for_each(|row| output.push(ids.get(row, &mut IdBuffer::default()))),
     }
 }
 

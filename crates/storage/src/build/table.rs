@@ -2,14 +2,10 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{
-    DictionaryBuilder, DictionaryColumn, EventBatch, IdColumn, Property, PropertyColumn, PropertyType,
-};
+use userseq_model::{DictionaryBuilder, IdColumn, Property, PropertyType};
 
-use super::source::CodeMap;
 use super::users::{UserGroups, UserSpans};
 use crate::identity::Scalar;
-use crate::{Result, StorageError};
 
 /// The values of one property. Rows past the end of `codes` are null.
 pub(super) struct TableProperty {
@@ -54,7 +50,7 @@ pub(crate) struct Table {
     pub(super) users: UserSpans,
     pub(super) event_types: DictionaryBuilder,
     /// Indexes into the entries of `event_types`.
-    pub type_codes: Vec<u32>,
+    pub(super) type_codes: Vec<u32>,
     pub(super) timestamps: Vec<i64>,
     /// Rows past its end have origin 0.
     pub(super) origins: Vec<u32>,
@@ -113,48 +109,6 @@ impl Table {
         self.properties.iter_mut().for_each(|property| property.pad_to(0));
     }
 
-    /// Appends `batch`, whose properties must be in the table with the same types.
-    pub fn append_batch(&mut self, batch: &EventBatch, origin: u32) -> Result<()> {
-        if batch.event_types.codes.contains(&0)
-            || batch.user_ids.words.iter().any(|&word| word >= IdColumn::DERIVED_TAG)
-        {
-            return Err(StorageError::Invalid("an event has no event_type or no user_id".into()));
-        }
-        let first_row = self.timestamps.len();
-        for row in 0..batch.len() {
-            let user_id = batch.user_ids.get(row);
-            let user = self.users.create_user(user_id.hash_user(), user_id);
-            self.users.push(user, first_row + row..first_row + row + 1);
-        }
-        append_codes(&batch.event_types, &mut self.event_types, &mut self.type_codes);
-        self.type_codes[first_row..].iter_mut().for_each(|code| *code -= 1);
-        self.timestamps.extend(&batch.timestamps);
-        if origin != 0 {
-            self.origins.resize(first_row, 0);
-            self.origins.resize(self.timestamps.len(), origin);
-        }
-        if batch.event_ids.texts.is_empty() {
-            self.event_ids.words.extend(&batch.event_ids.words);
-        } else {
-            (0..batch.len()).for_each(|row| self.event_ids.push(batch.event_ids.get(row)));
-        }
-        for property in &mut self.properties {
-            let Some(column) = batch.find_property(&property.property.name) else { continue };
-            property.pad_to(first_row);
-            property.codes.reserve(self.timestamps.capacity() - first_row);
-            match column {
-                PropertyColumn::String(texts) => append_codes(texts, &mut property.dictionary, &mut property.codes),
-                PropertyColumn::Integer(numbers)
-                | PropertyColumn::Decimal(numbers)
-                | PropertyColumn::Boolean(numbers) => {
-                    property.codes.extend(numbers.validity.iter().map(|&is_valid| u32::from(is_valid)));
-                    property.numbers.extend(&numbers.values);
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Leaves the rows whose origin satisfies `predicate` out of the output.
     pub fn exclude_origins(&mut self, predicate: impl Fn(u32) -> bool) {
         self.users.exclude_rows(|row| predicate(self.origins.get(row).copied().unwrap_or(0)));
@@ -173,10 +127,4 @@ impl Table {
         };
         iter_pairs(left_row).cmp(iter_pairs(right_row))
     }
-}
-
-fn append_codes(column: &DictionaryColumn, dictionary: &mut DictionaryBuilder, output: &mut Vec<u32>) {
-    let mut code_map = CodeMap::new(column.dictionary.len(), column.codes.len());
-    let mut intern = |index| dictionary.intern(column.dictionary.get(index));
-    output.extend(column.codes.iter().map(|&code| code_map.translate(code, &mut intern)));
 }

@@ -4,9 +4,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
 
-use super::Table;
 use super::sort::sort_by_spread_key;
-use super::users::User;
+use crate::format::ColumnDescriptor;
 use crate::{MemoryDisk, Result, Slice, Store, StoreOptions};
 
 /// Returns a slice in which each of `user_ids` has the same event and the same hash.
@@ -19,13 +18,9 @@ fn create_colliding_slice(user_ids: &[&str]) -> Result<Slice> {
         properties: Default::default(),
     };
     let events: Vec<Event> = user_ids.iter().map(create_event).collect();
-    let mut table = Table::new(Vec::new());
-    table.append_batch(&EventBatch::from_events(&Schema::default(), &events), 0)?;
-    let groups = table.take_user_groups();
-    for (&user, &row) in groups.users.iter().zip(&groups.rows).rev() {
-        table.users.push(User { hash: 42, ..user }, row as usize..row as usize + 1);
-    }
-    Slice::encode(&mut table, HashRange::FULL)
+    let mut slice = Slice::from_batches(&[EventBatch::from_events(&Schema::default(), &events)])?;
+    Arc::get_mut(&mut slice.footer).unwrap().user_hashes = ColumnDescriptor::constant(events.len(), 42);
+    Ok(slice)
 }
 
 #[test]

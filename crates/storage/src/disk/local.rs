@@ -92,6 +92,12 @@ impl Disk for LocalDisk {
         Ok(Bytes::from_owner(SharedMapping(mapping)))
     }
 
+    fn advise_scattered_reads(&self, content: &Bytes) {
+        if content.len() as u64 >= MIN_MAPPED_BYTES {
+            super::advice::disable_read_ahead(content);
+        }
+    }
+
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         let mut names: Vec<String> =
             ignore_not_found(fs::read_dir(self.root.join(path)).and_then(|entries| {

@@ -3,6 +3,7 @@
 //! Paths are relative to the disk's root and separated by `/`; the root itself is `""`. A file's bytes are durable
 //! after [`DiskFile::sync`]. Its name (creation, link, rename or removal) is durable after [`Disk::sync_directory`].
 
+mod advice;
 mod local;
 mod memory;
 mod page_cache;
@@ -14,6 +15,7 @@ use std::io;
 
 use bytes::Bytes;
 
+pub(crate) use advice::read_ahead;
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
 
@@ -36,6 +38,10 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Returns the file's current content without copying it. The bytes stay valid after the file is removed.
     fn read(&self, path: &str) -> io::Result<Bytes>;
+
+    /// Announces that `content`, a result of [`Self::read`], will be read in many small parts. The kernel would read up
+    /// to megabytes around each, and evict them again before their turn if memory is short.
+    fn advise_scattered_reads(&self, _content: &Bytes) {}
 
     /// Returns the sorted names of the files and directories in `path`; none if the directory is missing.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;

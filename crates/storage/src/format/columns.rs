@@ -1,11 +1,11 @@
-//! Columns of strings and of ids.
+//! Columns of strings.
 
 use std::iter;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Id, IdColumn, TextColumn};
+use userseq_model::TextColumn;
 
 use super::{ColumnDescriptor, Container, ContainerWriter};
 use crate::{PackedColumn, Result};
@@ -27,6 +27,10 @@ impl TextsDescriptor {
         });
         let offsets = writer.write_column(iter::once(0).chain(end_offsets));
         Self { offsets, bytes: writer.write_bytes(texts), is_utf8: false.into() }
+    }
+
+    pub fn write_column(writer: &mut ContainerWriter, texts: &TextColumn) -> Self {
+        Self::write(writer, (0..texts.len()).map(|index| texts.get(index)))
     }
 
     /// Returns the total length of the strings.
@@ -88,6 +92,12 @@ impl<'a> Dictionary<'a> {
         self.try_get(index).unwrap_or_default()
     }
 
+    /// Starts to read the entries at the indexes in `range` from disk.
+    pub(crate) fn read_ahead(&self, range: Range<usize>) {
+        self.offsets.read_ahead(range.clone());
+        crate::disk::read_ahead(self.text.as_bytes(), self.offsets.get_offset_range(range));
+    }
+
     /// Returns the encoded size.
     pub(crate) fn byte_count(&self) -> usize {
         self.text.len() + self.len() * self.offsets.width() as usize / 8
@@ -97,71 +107,5 @@ impl<'a> Dictionary<'a> {
     #[inline]
     pub(crate) fn try_get(&self, index: usize) -> Option<&'a str> {
         self.text.get(self.offsets.get_offset_range(index..index + 1))
-    }
-}
-
-/// A list of ids as the tagged words of [`IdColumn`]. If all are text, the words are constant and id `i` is text `i`.
-#[derive(Debug, Deserialize, Serialize)]
-pub(crate) struct IdsDescriptor {
-    words: ColumnDescriptor,
-    texts: Option<TextsDescriptor>,
-}
-
-impl IdsDescriptor {
-    /// Writes the ids of `words`, whose text indexes refer to `texts`.
-    pub fn write(writer: &mut ContainerWriter, words: impl Iterator<Item = u64>, texts: &TextColumn) -> Self {
-        if texts.is_empty() {
-            return Self { words: writer.write_column(words.map(|word| word as i64)), texts: None };
-        }
-        Self::write_with_texts(writer, words.map(|word| IdColumn::decode_word(word, |index| texts.get(index))))
-    }
-
-    /// Writes the ids at the indexes in `range`.
-    pub fn copy(writer: &mut ContainerWriter, ids: StoredIds, range: Range<usize>) -> Self {
-        if ids.texts.is_empty() {
-            Self { words: writer.copy_column(ids.words, range), texts: None }
-        } else if ids.texts.len() == ids.words.len() {
-            Self {
-                words: writer.copy_column(ids.words, range.clone()),
-                texts: Some(TextsDescriptor::copy(writer, ids.texts, range)),
-            }
-        } else {
-            Self::write_with_texts(writer, range.map(|index| ids.get(index)))
-        }
-    }
-
-    fn write_with_texts<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = Id<'a>>) -> Self {
-        let mut column = IdColumn::default();
-        ids.for_each(|id| column.push(id));
-        let words = if column.texts.len() == column.len() {
-            ColumnDescriptor::constant(column.len(), IdColumn::TEXT_TAG as i64)
-        } else {
-            writer.write_column(column.words.iter().map(|&word| word as i64))
-        };
-        let texts = (0..column.texts.len()).map(|index| column.texts.get(index));
-        Self { words, texts: Some(TextsDescriptor::write(writer, texts)) }
-    }
-
-    #[inline]
-    pub fn read<'a>(&self, container: &'a Container) -> Result<StoredIds<'a>> {
-        let texts = self.texts.as_ref().map_or(Ok(Dictionary::empty()), |texts| texts.read(container))?;
-        Ok(StoredIds { words: container.read_column(&self.words)?, texts })
-    }
-}
-
-/// A column of user ids or event ids.
-#[derive(Clone, Copy, Debug)]
-pub struct StoredIds<'a> {
-    pub(crate) words: PackedColumn<'a>,
-    pub(crate) texts: Dictionary<'a>,
-}
-
-impl<'a> StoredIds<'a> {
-    /// Returns the id at `index`.
-    #[inline]
-    pub fn get(&self, index: usize) -> Id<'a> {
-        IdColumn::decode_word(self.words.get(index) as u64, |text_index| {
-            self.texts.get(if self.texts.len() == self.words.len() { index } else { text_index })
-        })
     }
 }

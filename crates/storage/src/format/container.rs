@@ -20,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
 use crate::{Result, StorageError};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 only adds encodings, so one decoder reads both.
+const FORMAT_VERSION: u32 = 2;
 const TRAILER_BYTES: usize = 24;
 /// Writes that are aligned to this size let Linux cache and map the file in huge pages, which scans miss less often.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -74,7 +75,7 @@ impl Container {
         if crc32c(&bytes[column_bytes..bytes.len() - 4]) != checksum {
             return Err(StorageError::corrupt(name, "the footer checksum does not match"));
         }
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(StorageError::UnsupportedVersion { name: name.to_owned(), version });
         }
         let footer = postcard::from_bytes_exact(&bytes[column_bytes + PADDING_BYTES..footer_end])
@@ -150,6 +151,17 @@ impl ContainerWriter {
     pub fn write_column(&mut self, values: impl Iterator<Item = i64>) -> ColumnDescriptor {
         self.values.clear();
         self.values.extend(values);
+        self.pack_column()
+    }
+
+    /// Appends a packed column of `len` values, all of which `fill` must set.
+    pub fn fill_column(&mut self, len: usize, fill: impl FnOnce(&mut [i64])) -> ColumnDescriptor {
+        self.values.resize(len, 0);
+        fill(&mut self.values);
+        self.pack_column()
+    }
+
+    fn pack_column(&mut self) -> ColumnDescriptor {
         let start = self.buffer.len();
         let packing = pack_values(&mut self.values, &mut self.buffer);
         self.describe_column(start, packing)

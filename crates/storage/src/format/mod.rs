@@ -2,10 +2,15 @@
 
 mod columns;
 mod container;
+mod ids;
 mod rows;
+mod uuids;
 
-pub use columns::{Dictionary, StoredIds};
-pub(crate) use columns::{IdsDescriptor, TextsDescriptor};
+pub use columns::Dictionary;
+pub(crate) use columns::TextsDescriptor;
 pub(crate) use container::{ColumnDescriptor, Container, ContainerWriter, Magic};
+pub(crate) use ids::IdsDescriptor;
+pub use ids::{EventIds, StoredIds};
 pub use rows::PropertyView;
 pub(crate) use rows::{Dictionaries, PropertyDescriptor, RowColumns, StoredProperty};
+pub use uuids::{IdBuffer, Uuids};

@@ -3,6 +3,7 @@
 //! A value is `base + scale * raw` in wrapping arithmetic. Each `raw` takes `width` bits, least significant bit first,
 //! with no gaps. At least [`PADDING_BYTES`] readable bytes follow a column, so unaligned wide loads stay in bounds.
 
+mod decode;
 mod encode;
 #[cfg(test)]
 mod tests;
@@ -12,6 +13,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use userseq_model::HashRange;
 
+pub(crate) use decode::Rows;
 pub(crate) use encode::{copy_bits, pack_values};
 
 /// The number of readable bytes that follow every packed column.
@@ -136,12 +138,6 @@ impl<'a> PackedColumn<'a> {
     #[inline]
     pub fn iter_range(self, range: Range<usize>) -> impl ExactSizeIterator<Item = i64> + use<'a> {
         range.map(move |index| self.get(index))
-    }
-
-    /// Returns the values at `indexes`.
-    #[inline]
-    pub(crate) fn gather(self, indexes: impl Iterator<Item = usize>) -> impl Iterator<Item = i64> {
-        indexes.map(move |index| self.get(index))
     }
 
     /// Returns the first index in `range` whose value fails `predicate`, which must hold for a prefix of the range.

@@ -1,7 +1,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{PADDING_BYTES, PackedColumn, pack_values};
+use super::{PADDING_BYTES, PackedColumn, Rows, pack_values};
 
 fn with_packed<T>(values: &[i64], check: impl FnOnce(PackedColumn) -> T) -> T {
     let mut bytes = Vec::new();
@@ -16,11 +16,14 @@ fn values_of_every_width_and_scale_round_trip() {
     for width in 0..=64 {
         for scale in [1, 3, 1000, 1 << 20] {
             let base: i64 = rng.random();
-            let values: Vec<i64> = (0..rng.random_range(0..200))
+            let values: Vec<i64> = (0..rng.random_range(0..600))
                 .map(|_| rng.random::<u64>().checked_shr(64 - width).unwrap_or(0))
                 .map(|raw| base.wrapping_add(raw.wrapping_mul(scale) as i64))
                 .collect();
             assert_eq!(with_packed(&values, |column| Vec::from_iter(column.iter_range(0..column.len()))), values);
+            let (rows, mut decoded) = (rng.random_range(0..=values.len())..values.len(), Vec::new());
+            with_packed(&values, |column| rows.append_values(column, &mut decoded, |value| value));
+            assert_eq!(decoded, values[rows]);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use userseq_model::HashRange;
 
 use super::{BlockDescriptor, BlockInfo, Run, SectionDescriptor};
-use crate::{PackedColumn, PropertyView, Result, StoredIds};
+use crate::{EventIds, PackedColumn, PropertyView, Result, StoredIds};
 
 /// The events of consecutive users.
 ///
@@ -144,8 +144,8 @@ impl<'a> Section<'a> {
 
     /// Returns the event id of each row.
     #[inline]
-    pub fn event_ids(&self) -> Result<StoredIds<'a>> {
-        self.descriptor.rows.event_ids.read(&self.run.container)
+    pub fn event_ids(&self) -> Result<EventIds<'a>> {
+        self.descriptor.rows.event_ids.read_event_ids(&self.run.container)
     }
 
     /// Returns the entries whose block user index is in `users`.

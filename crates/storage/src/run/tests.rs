@@ -10,7 +10,7 @@ use userseq_testkit::scenario::{ScenarioSize, list_seeds};
 
 use super::{RUN_MAGIC, Run, RunFooter};
 use crate::format::ContainerWriter;
-use crate::{MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds};
+use crate::{IdBuffer, MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds};
 
 const MUTATIONS_PER_SEED: usize = 1_000;
 
@@ -47,7 +47,8 @@ fn read_every_column(run: &Run, property_count: usize) -> Result<()> {
         let users = block.find_users(HashRange::new(1 << 62, 1 << 63))?;
         for section in block.sections() {
             section.find_entries(users.clone())?;
-            read_ids(section.event_ids()?);
+            let ids = section.event_ids()?;
+            list_indexes(section.row_count()).for_each(|row| _ = black_box(ids.get(row, &mut IdBuffer::default())));
             let columns = [section.user_indexes()?, section.user_offsets()?, section.timestamps()?];
             columns.into_iter().chain([section.first_timestamps()?, section.last_timestamps()?]).for_each(read_values);
             for index in 0..property_count {

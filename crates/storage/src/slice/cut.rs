@@ -21,8 +21,8 @@ impl Slice {
         if range.covers(self.hash_range()) {
             return Ok(self.clone());
         }
-        let (container, footer, users) = (&*self.container, &*self.footer, self.find_users(range)?);
-        let offsets = container.read_column(&footer.user_offsets)?;
+        let (container, footer, all_users) = (&*self.container, &*self.footer, self.read_users()?);
+        let (users, offsets) = (all_users.find(range), all_users.offsets);
         let rows = offsets.get_offset_range(users.clone());
         container.require(rows.start <= rows.end && rows.end <= self.row_count(), "its user offsets are invalid")?;
 
@@ -35,7 +35,7 @@ impl Slice {
             hash_range: range.intersect(self.hash_range()).unwrap_or(range),
             dictionaries,
             user_hashes: writer.copy_column(container.read_column(&footer.user_hashes)?, users.clone()),
-            user_ids: IdsDescriptor::copy(&mut writer, footer.user_ids.read(container)?, users.clone()),
+            user_ids: IdsDescriptor::copy(&mut writer, all_users.ids, users.clone()),
             user_offsets: writer.write_column(
                 offsets.iter_range(users.start..users.end + 1).map(|offset| offset.wrapping_sub(rows.start as i64)),
             ),
@@ -44,7 +44,11 @@ impl Slice {
                 timestamps: copy_rows(&mut writer, &footer.rows.timestamps)?,
                 origins: copy_rows(&mut writer, &footer.rows.origins)?,
                 properties,
-                event_ids: IdsDescriptor::copy(&mut writer, footer.rows.event_ids.read(container)?, rows.clone()),
+                event_ids: IdsDescriptor::copy_event_ids(
+                    &mut writer,
+                    footer.rows.event_ids.read_event_ids(container)?,
+                    rows.clone(),
+                ),
             },
         };
         Self::open(writer.finish(SLICE_MAGIC, &footer))

@@ -1,29 +1,32 @@
 //! The form in which events travel and are logged: rows grouped by user in hash order, otherwise in input order.
 
 mod cut;
+mod encode;
+mod order;
+mod users;
 mod validate;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use userseq_model::{EventBatch, HashRange, Schema};
+use userseq_model::{EventBatch, HashRange};
 
-use crate::build::{Source, SourceReader, Table};
-use crate::format::{ColumnDescriptor, Container, ContainerWriter, Dictionaries, IdsDescriptor, Magic, RowColumns};
-use crate::{Result, StorageError};
+use self::encode::encode_batches;
+use crate::Result;
+use crate::build::{Source, SourceReader, Table, split_into_batches};
+use crate::format::{ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, RowColumns};
 
 /// The most rows of one slice.
 pub const MAX_SLICE_ROWS: usize = 1 << 25;
 
-const TYPICAL_ROW_BYTES: usize = 20;
 const SLICE_MAGIC: Magic = *b"USQS";
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct SliceFooter {
     pub hash_range: HashRange,
     pub dictionaries: Dictionaries,
+    /// Empty except in format 1.
     pub user_hashes: ColumnDescriptor,
     pub user_ids: IdsDescriptor,
     /// The first row of each user, followed by the row count.
@@ -42,20 +45,12 @@ pub struct Slice {
 impl Slice {
     /// Encodes `batches`. The rows of each user keep their order, and each row keeps the index of its batch.
     pub fn from_batches(batches: &[EventBatch]) -> Result<Self> {
-        let row_count: usize = batches.iter().map(EventBatch::len).sum();
-        if row_count > MAX_SLICE_ROWS {
-            return Err(StorageError::Invalid(format!("a slice of {row_count} rows exceeds {MAX_SLICE_ROWS} rows")));
-        }
-        let mut schema = Schema::default();
-        for (name, column) in batches.iter().flat_map(|batch| &batch.properties) {
-            schema.add_property(name, column.property_type()).map_err(|error| StorageError::Invalid(error.message))?;
-        }
-        let mut table = Table::new(schema.properties);
-        table.reserve_rows(row_count);
-        for (batch, batch_index) in batches.iter().zip(0..) {
-            table.append_batch(batch, batch_index)?;
-        }
-        Self::encode(&mut table, HashRange::FULL)
+        encode_batches(batches, HashRange::FULL, true)
+    }
+
+    /// Encodes a part of a bulk load: like [`Self::from_batches`], but as if the rows were one batch.
+    pub fn from_load_batches(batches: &[EventBatch]) -> Result<Self> {
+        encode_batches(batches, HashRange::FULL, false)
     }
 
     /// Opens encoded bytes without copying them, and verifies their checksums.
@@ -82,7 +77,8 @@ impl Slice {
 
     /// Returns the number of rows whose user hash is in `range`.
     pub fn count_rows(&self, range: HashRange) -> Result<usize> {
-        Ok(self.container.read_column(&self.footer.user_offsets)?.get_offset_range(self.find_users(range)?).len())
+        let users = self.read_users()?;
+        Ok(users.offsets.get_offset_range(users.find(range)).len())
     }
 
     /// Returns the slice without the rows of the batches at `batch_indexes` in [`Self::from_batches`].
@@ -95,11 +91,7 @@ impl Slice {
         SourceReader::new(&Source::Slice(self), &mut table, HashRange::FULL)?
             .read_range(HashRange::FULL, &mut table)?;
         table.exclude_origins(|origin| excluded.contains(&(origin as usize)));
-        Self::encode(&mut table, self.hash_range())
-    }
-
-    pub(crate) fn find_users(&self, range: HashRange) -> Result<Range<usize>> {
-        Ok(self.container.read_column(&self.footer.user_hashes)?.find_hashes(range))
+        encode_batches(&Vec::from_iter(split_into_batches(table)), self.hash_range(), false)
     }
 
     fn open(bytes: Bytes) -> Result<Self> {
@@ -107,26 +99,10 @@ impl Slice {
         container.is_verified = true;
         let is_consistent = footer.rows.is_valid(&footer.dictionaries)
             && footer.rows.row_count() <= MAX_SLICE_ROWS
-            && footer.user_hashes.packing.len <= footer.rows.row_count()
+            && footer.user_offsets.packing.len <= footer.rows.row_count() + 1
             && footer.hash_range.first <= footer.hash_range.last;
         container.require(is_consistent, "the footer is inconsistent")?;
         Ok(Self { container: Arc::new(container), footer: Arc::new(footer) })
-    }
-
-    pub(crate) fn encode(table: &mut Table, hash_range: HashRange) -> Result<Self> {
-        let groups = table.take_user_groups();
-        let mut writer = ContainerWriter::with_capacity(groups.rows.len() * TYPICAL_ROW_BYTES);
-        let (user_hashes, user_ids) = table.write_users(&mut writer, &groups.users);
-        let footer = SliceFooter {
-            hash_range,
-            user_hashes,
-            user_ids,
-            user_offsets: writer.write_column(groups.offsets.iter().map(|&offset| offset.into())),
-            type_codes: writer.write_column(groups.rows.iter().map(|&row| table.type_codes[row as usize].into())),
-            rows: table.write_rows(&mut writer, &groups.rows),
-            dictionaries: table.write_dictionaries(&mut writer),
-        };
-        Self::open(writer.finish(SLICE_MAGIC, &footer))
     }
 }
 

@@ -7,7 +7,7 @@ use userseq_model::{Id, MAX_TIMESTAMP, MIN_TIMESTAMP, PropertyType, Schema};
 use super::Slice;
 use crate::build::map_properties;
 use crate::format::PropertyDescriptor;
-use crate::{Dictionary, PackedColumn, Result, StorageError, StoredIds};
+use crate::{Dictionary, EventIds, PackedColumn, Result, StorageError, StoredIds};
 
 fn require(condition: bool, subject: &str) -> Result<()> {
     if condition { Ok(()) } else { Err(StorageError::Invalid(format!("the slice has invalid {subject}"))) }
@@ -46,7 +46,11 @@ impl Slice {
         let max_type_code = footer.dictionaries.event_types.len() as i64 - 1;
         require(self.is_within(container.read_column(&footer.type_codes)?, 0..=max_type_code), "event types")?;
         require(container.read_column(&footer.rows.origins)?.len() == self.row_count(), "batch indexes")?;
-        require(are_ids_valid(footer.rows.event_ids.read(container)?, self.row_count()), "event ids")?;
+        let are_event_ids_valid = match footer.rows.event_ids.read_event_ids(container)? {
+            EventIds::Plain(ids) => are_ids_valid(ids, self.row_count()),
+            EventIds::Uuids(uuids) => uuids.has_len(self.row_count()),
+        };
+        require(are_event_ids_valid, "event ids")?;
         footer.rows.properties.iter().try_for_each(|property| self.validate_property(property))
     }
 
@@ -55,25 +59,34 @@ impl Slice {
     }
 
     fn is_within(&self, column: PackedColumn, bounds: RangeInclusive<i64>) -> bool {
-        let are_values_within =
-            || column.iter_range(0..column.len()).fold(true, |all, value| all & bounds.contains(&value));
+        let are_values_within = || {
+            let mut outlier_count = 0;
+            column.visit_chunks(0..column.len(), |values| {
+                outlier_count +=
+                    values.iter().filter(|&value| (value < bounds.start()) | (value > bounds.end())).count();
+            });
+            outlier_count == 0
+        };
         column.len() == self.row_count() && (is_packing_within(column, &bounds) || are_values_within())
     }
 
     fn validate_users(&self) -> Result<()> {
-        let hashes = self.container.read_column(&self.footer.user_hashes)?;
-        let ids = self.footer.user_ids.read(&self.container)?;
-        require(are_ids_valid(ids, hashes.len()), "user ids")?;
-        let get_key = |user| (hashes.get(user) as u64, ids.get(user));
+        let users = self.read_users()?;
+        require(are_ids_valid(users.ids, users.count()), "user ids")?;
+        let stored_hash_count = self.footer.user_hashes.packing.len;
+        require([0, users.count()].contains(&stored_hash_count), "user hashes")?;
         let is_hash_valid = |(hash, id): (u64, Id)| {
-            !matches!(id, Id::Derived(_) | Id::Text("")) && id.hash_user() == hash && self.hash_range().contains(hash)
+            !matches!(id, Id::Derived(_) | Id::Text(""))
+                && (stored_hash_count == 0 || id.hash_user() == hash)
+                && self.hash_range().contains(hash)
         };
-        let keys = (0..hashes.len()).map(get_key);
-        require(keys.clone().all(is_hash_valid) && keys.is_sorted_by(|left, right| left < right), "user hashes")?;
+        let mut previous_key = None;
+        let is_key_valid = |key| is_hash_valid(key) && previous_key.replace(key) < Some(key);
+        require((0..users.count()).map(|user| users.get(user)).all(is_key_valid), "user hashes")?;
 
-        let offsets = self.container.read_column(&self.footer.user_offsets)?;
-        let are_offsets_valid = offsets.len() == hashes.len() + 1
-            && offsets.get_offset_range(0..hashes.len()) == (0..self.row_count())
+        let offsets = users.offsets;
+        let are_offsets_valid = offsets.len() == users.count() + 1
+            && offsets.get_offset_range(0..users.count()) == (0..self.row_count())
             && offsets.iter_range(0..offsets.len()).is_sorted();
         require(are_offsets_valid, "user offsets")
     }

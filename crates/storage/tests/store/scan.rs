@@ -65,7 +65,7 @@ fn read_event(run: &Run, block: Block, section: Section, user: usize, row: usize
         user_id: block.user_ids()?.get(user).into(),
         timestamp: section.timestamps()?.get(row),
         event_type: run.event_types()[section.type_code() as usize].clone(),
-        event_id: section.event_ids()?.get(row).into(),
+        event_id: section.event_ids()?.get(row, &mut Default::default()).into(),
         properties: Default::default(),
     };
     for (index, property) in create_full_schema().properties.into_iter().enumerate() {

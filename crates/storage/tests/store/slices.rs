@@ -1,10 +1,11 @@
 //! Cutting, filtering and validating slices.
 
 use anyhow::Result;
-use userseq_model::{EventBatch, HashRange, PropertyType, Schema};
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema};
 use userseq_storage::{MemoryDisk, Slice, Snapshot};
 
 use crate::model::{Commit, DIRECTORY, Model, create_full_schema, create_rng, open_store};
+use crate::scan::scan_snapshot;
 
 fn create_batches(commit: &Commit) -> Vec<EventBatch> {
     commit.batches.iter().map(|events| EventBatch::from_events(&create_full_schema(), events)).collect()
@@ -48,5 +49,42 @@ fn property_of_another_type_is_named_and_nothing_is_applied() -> Result<()> {
         assert_eq!(error.to_string(), "the dataset has no property \"page\" of type string");
     }
     assert_eq!(store.applied_sequence(), 0);
+    Ok(())
+}
+
+/// Returns events that differ only in their ids.
+pub fn create_tied_events(event_ids: &[String]) -> Vec<Event> {
+    let create_event = |event_id: &String| Event {
+        user_id: OwnedId::Integer(1),
+        timestamp: 5,
+        event_type: "click".into(),
+        event_id: OwnedId::parse(event_id),
+        properties: Default::default(),
+    };
+    event_ids.iter().map(create_event).collect()
+}
+
+#[test]
+fn uuids_take_16_bytes_and_keep_their_exact_spelling() -> Result<()> {
+    let (schema, mut rng) = (Schema::default(), create_rng(1));
+    let lowercase = Vec::from_iter((0..200).map(|_| uuid::Uuid::from_u128(rand::Rng::random(&mut rng)).to_string()));
+    let uppercase = Vec::from_iter(lowercase.iter().map(|id| id.to_uppercase()));
+    let other_ids = [&uppercase[0], "7", &lowercase[0].replace('-', ""), &lowercase[0].replace('-', "_")];
+    let mixed_cases = other_ids.map(|id| ([&lowercase[..], &[id.to_owned()]].concat(), false));
+    let (store, mut expected_ids) = (open_store(&MemoryDisk::new(), DIRECTORY)?, Vec::new());
+    for ((ids, is_compact), sequence) in [(lowercase, true), (uppercase, true)].into_iter().chain(mixed_cases).zip(1..)
+    {
+        let slice = Slice::from_batches(&[EventBatch::from_events(&schema, &create_tied_events(&ids))])?;
+        let slice = slice.cut(HashRange::new(1, u64::MAX))?;
+        slice.validate(&schema)?;
+        assert_eq!(slice.as_bytes().len() < 18 * ids.len(), is_compact);
+        store.apply_live(sequence, &schema, &[slice])?;
+        store.compact()?;
+        expected_ids.extend(ids.iter().map(|id| OwnedId::parse(id)));
+        expected_ids.sort();
+        expected_ids.dedup();
+        let stored_ids = scan_snapshot(&store.snapshot(sequence)?)?.into_iter().map(|event| event.event_id);
+        assert_eq!(Vec::from_iter(stored_ids), expected_ids);
+    }
     Ok(())
 }
