@@ -62,6 +62,12 @@ def test_overload_and_unavailability_are_retried(client: Client, proxy: Proxy, d
     assert proxy.statuses == []
 
 
+def test_overload_does_not_move_the_request_to_another_node(node_url: str, proxy: Proxy, dataset: str) -> None:
+    proxy.statuses = [429, 400]
+    with pytest.raises(RequestError, match="HTTP status 400"):
+        Client([proxy.url, node_url], retry_timeout=120).ingest(dataset, FRAME)
+
+
 def test_dead_and_silent_nodes_are_skipped(node_url: str) -> None:
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
         urls = [f"http://127.0.0.1:{port}" for port in (find_free_port(), silent_listener.getsockname()[1])]

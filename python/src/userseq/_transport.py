@@ -7,6 +7,7 @@ import ssl
 import time
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
+from http import HTTPStatus
 from typing import Any
 
 import urllib3
@@ -61,6 +62,9 @@ class Transport:
                 failures.append(f"{self._urls[index]}: {_parse_error(response)}")
                 retry_after = response.headers.get("Retry-After", "")
                 retry_after_seconds = max(retry_after_seconds, int(retry_after) if retry_after.isdigit() else 0)
+                if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+                    # Overload is cluster-wide: asking the next node at once would only add to it.
+                    break
             deadline = deadline or time.monotonic() + self._retry_timeout
             delay_seconds = max(retry_after_seconds, backoff_seconds * random.uniform(0.5, 1.0))
             if time.monotonic() + delay_seconds > deadline:
