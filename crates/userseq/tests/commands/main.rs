@@ -14,3 +14,4 @@ mod offline;
 mod operations;
 mod security;
 mod shell;
+mod upgrade;
