@@ -5,6 +5,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::inputs::read_text_file;
+
 const DEFAULT_ZONE: &str = "default";
 /// The number of hosts that a host asks for the cluster.
 const SEED_COUNT: usize = 3;
@@ -19,13 +21,12 @@ pub struct Host {
 
 /// Returns the hosts in the file at `path`. There is at least one, and their names are distinct.
 pub fn read_hosts(path: &Path) -> Result<Vec<Host>> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    parse_hosts(&text).with_context(|| path.display().to_string())
+    parse_hosts(&read_text_file(path)?).with_context(|| path.display().to_string())
 }
 
 fn parse_hosts(text: &str) -> Result<Vec<Host>> {
     let (mut hosts, mut names) = (Vec::new(), BTreeSet::new());
-    for (line, line_number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+    for (line, line_number) in text.lines().zip(1..) {
         let content = line.split_once('#').map_or(line, |(content, _)| content);
         let (name, zone) = match content.split_whitespace().collect::<Vec<_>>()[..] {
             [] => continue,
@@ -57,7 +58,7 @@ mod tests {
 
     #[test]
     fn comments_blank_lines_and_line_endings_are_ignored() {
-        let hosts = parse_hosts("\u{feff}# rack 1\r\na1 east # new\r\n\r\n  [::1]\n").unwrap();
+        let hosts = parse_hosts("# rack 1\r\na1 east # new\r\n\r\n  [::1]\n").unwrap();
         let hosts: Vec<_> = hosts.iter().map(|host| (host.name.as_str(), host.zone.as_str())).collect();
         assert_eq!(hosts, [("a1", "east"), ("[::1]", "default")]);
     }

@@ -95,6 +95,13 @@ impl InputArguments {
     }
 }
 
+/// Reads a whole text file, or standard input for `-`, without the byte-order mark that some editors write.
+pub fn read_text_file(path: &Path) -> Result<String> {
+    let text = if path == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
 /// Opens every file, so that a missing one is reported before any work is done.
 pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
     let files = paths.iter().map(|path| list_files(path)).collect::<Result<Vec<_>>>()?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,8 +12,8 @@ use userseq_client::Client;
 use userseq_client::deletions::DeletionCommit;
 use userseq_model::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, Timestamp, parse_timestamp};
 
-use super::query::read_json_text;
 use crate::connection::{ClientArguments, wait_until_visible};
+use crate::inputs::read_text_file;
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::escape_text;
@@ -65,12 +65,10 @@ pub struct EraseArguments {
 
 impl EraseArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let mut user_ids = BTreeSet::from_iter(self.user_ids);
-        if let Some(path) = &self.users_file {
-            let text = read_json_text(path)?;
-            user_ids.extend(text.lines().filter(|line| !line.is_empty()).map(str::to_owned));
-            ensure!(!user_ids.is_empty(), "{} lists no user", path.display());
-        }
+        let user_ids = match &self.users_file {
+            Some(path) => read_user_ids(path)?,
+            None => BTreeSet::from_iter(self.user_ids),
+        };
         let filter = self.before.map_or_else(|| DeletionFilter::Users(user_ids), DeletionFilter::Before);
         self.confirmation.confirm(&format!("{filter:?}"), &self.dataset)?;
         let (client, mut sequence) = (arguments.create_writer()?, 0);
@@ -81,6 +79,23 @@ impl EraseArguments {
         wait_until_visible(&client, sequence).await;
         print_json(&DeletionCommit { sequence })
     }
+}
+
+/// Reads one id from each line. An id that the dataset lacks is no error, so a line that is padded, quoted or has
+/// several fields would silently erase nobody, and is refused.
+fn read_user_ids(path: &Path) -> Result<BTreeSet<String>> {
+    let mut user_ids = BTreeSet::new();
+    for (line, line_number) in read_text_file(path)?.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty()) {
+        ensure!(
+            line == line.trim() && !line.starts_with(['"', '\'']) && !line.contains([',', ';', '\t', '\r']),
+            "{}: line {line_number} is {line:?}, expected one id without padding, quotes or separators; \
+             pass an id that has them as an argument",
+            path.display()
+        );
+        user_ids.insert(line.to_owned());
+    }
+    ensure!(!user_ids.is_empty(), "{} lists no user", path.display());
+    Ok(user_ids)
 }
 
 /// Returns filters that each fit one commit and together match the events of `filter`.

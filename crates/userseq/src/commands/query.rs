@@ -1,14 +1,14 @@
 //! `userseq query`.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use userseq_client::Client;
 use userseq_model::{Query, QueryResponse};
 
 use crate::connection::ClientArguments;
+use crate::inputs::read_text_file;
 use crate::output::{OutputFormat, print_text};
 use crate::progress::start_spinner;
 use crate::render::render_response;
@@ -58,13 +58,6 @@ pub async fn render_query(client: &Client, dataset: &str, query_json: &str, is_f
 pub fn read_query(argument: &Path) -> Result<String> {
     match argument.to_str() {
         Some(text) if text.trim_start().starts_with('{') && !argument.exists() => Ok(text.to_owned()),
-        _ => read_json_text(argument),
+        _ => read_text_file(argument),
     }
-}
-
-/// Reads a JSON file, or standard input for `-`, without the byte-order mark that some editors write.
-pub fn read_json_text(path: &Path) -> Result<String> {
-    let text = if path == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
-    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }

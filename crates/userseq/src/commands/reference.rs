@@ -12,8 +12,10 @@ use userseq_formats::Input;
 use userseq_model::{Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
-use super::query::{read_json_text, read_query};
-use crate::inputs::{InputArguments, count_cores, infer_schema, open_inputs, parse_inputs, start_input_bar};
+use super::query::read_query;
+use crate::inputs::{
+    InputArguments, count_cores, infer_schema, open_inputs, parse_inputs, read_text_file, start_input_bar,
+};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::render_response;
@@ -90,7 +92,7 @@ impl ReferenceArguments {
 }
 
 fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    serde_json::from_str(&read_json_text(path)?).with_context(|| format!("cannot parse {}", path.display()))
+    serde_json::from_str(&read_text_file(path)?).with_context(|| format!("cannot parse {}", path.display()))
 }
 
 fn read_commit_entries(path: &Path) -> Result<Vec<CommitEntry>> {

@@ -12,6 +12,8 @@ use rdkafka::message::OwnedMessage;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use userseq_model::OffsetUpdate;
 
+use crate::inputs::read_text_file;
+
 const BATCH_MESSAGE_COUNT: usize = 100_000;
 const BATCH_BYTE_COUNT: usize = 16 << 20;
 const METADATA_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,8 +32,7 @@ pub fn create_client_config(brokers: &str, path: Option<&Path>) -> Result<Client
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", brokers).set("client.id", "userseq");
     let Some(path) = path else { return Ok(config) };
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    for (index, line) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
+    for (index, line) in read_text_file(path)?.lines().map(str::trim).enumerate() {
         if !line.is_empty() && !line.starts_with('#') {
             // The line may hold a password, so the error does not quote it.
             let describe_error = || format!("{}: line {} is not NAME=VALUE", path.display(), index + 1);

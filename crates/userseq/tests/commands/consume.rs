@@ -91,17 +91,17 @@ fn consumers_that_are_killed_or_compete_lose_no_message() {
 #[test]
 fn a_paused_consumer_cannot_commit_messages_again() {
     let (shell, broker) = (start_cluster(1), Broker::start());
-    let zombie = Background(shell.spawn(&broker.format_command("")));
+    let paused_consumer = Background(shell.spawn(&broker.format_command("")));
     broker.produce_events(0..30);
     wait_for_event_count(&shell, 31);
-    send_signal(&zombie.0, Signal::STOP);
+    send_signal(&paused_consumer.0, Signal::STOP);
     broker.produce_events(30..60);
     assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 30);
     shell.run("erase ads --before 2026-12-01T00:00:00Z --yes");
     wait_until("the erasure is visible", || Ok(shell.count_events("ads") == 0)).unwrap();
 
     broker.produce_events(60..63);
-    send_signal(&zombie.0, Signal::CONT);
+    send_signal(&paused_consumer.0, Signal::CONT);
     wait_for_event_count(&shell, 3);
 }
 

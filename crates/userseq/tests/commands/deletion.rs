@@ -34,6 +34,10 @@ fn nothing_is_deleted_without_confirmation_or_beyond_the_request() {
     }
     shell.write_file("users.txt", "\n");
     assert_contains(&shell.run_failing("erase ads --users-file users.txt --yes"), &["lists no user"]);
+    for line in ["07 ", "\"07\"", "07,2026-11-01", "07\r8"] {
+        shell.write_file("users.txt", format!("7\n{line}\n"));
+        assert_contains(&shell.run_failing("erase ads --users-file users.txt --yes"), &["users.txt: line 2"]);
+    }
     assert_contains(&shell.run_failing("dataset time-to-live ads 30s --yes"), &["time_to_live", "60s"]);
     assert_eq!(shell.count_events("ads"), 5);
 
