@@ -1,5 +1,6 @@
 //! Counts events, distinct users and a sum per group.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use userseq_model::query::Count;
@@ -54,11 +55,11 @@ impl GroupCounts {
         let (group_count, user_number) = (groups.group_count, self.user_number);
         let last_user_numbers = &mut grow_to(&mut self.last_user_numbers, group_count)[..group_count];
         let packed_counts = &mut grow_to(&mut self.packed_counts, group_count)[..group_count];
+        // Knowing the constant, the compiler would choose between two increments with an unpredictable branch.
+        let one_event = black_box(1 << 32);
         groups.for_each_counted(|group, event_count| {
-            // A comparison would compile to an unpredictable branch.
-            let last_user_number = std::mem::replace(&mut last_user_numbers[group], user_number);
-            let new_user_count = u64::from(last_user_number).wrapping_sub(user_number.into()) >> 63;
-            packed_counts[group] += (event_count as u64) << 32 | new_user_count;
+            let is_new_user = std::mem::replace(&mut last_user_numbers[group], user_number) < user_number;
+            packed_counts[group] += event_count as u64 * one_event + u64::from(is_new_user);
         });
     }
 
