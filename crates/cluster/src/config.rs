@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use userseq_catalog::CatalogConfig;
+use userseq_engine::ScanRequest;
 use userseq_storage::StoreOptions;
 
 /// The memory for unflushed events on a node without a memory limit.
@@ -48,6 +49,11 @@ impl NodeConfig {
     /// Returns the memory that all running scans together may use.
     pub(crate) fn get_scan_byte_limit(&self) -> u64 {
         self.memory_limit.map_or(DEFAULT_SCAN_BYTES, |limit| limit / 2)
+    }
+
+    /// Returns the size beyond which the aggregate of a query is gathered in several rounds.
+    pub(crate) fn get_partial_byte_limit(&self) -> usize {
+        self.settings.max_partial_bytes.min(self.get_scan_byte_limit() as usize / 32)
     }
 
     /// Returns the number of events that may wait for their commit on this node.
@@ -123,6 +129,8 @@ pub struct Settings {
     pub reserved_disk_bytes: u64,
     /// In a cluster whose queries need a tree, one replica scans all of a group's events if they are fewer than this.
     pub min_divided_event_count: u64,
+    /// The most memory of one partial aggregate, or less if memory is short.
+    pub max_partial_bytes: usize,
     /// The width of the trees that carry log segments and requests to all nodes. At least 2.
     pub fan_out: usize,
     /// The options of every store.
@@ -152,6 +160,7 @@ impl Default for Settings {
             download_chunk_bytes: 2 << 20,
             export_page_event_count: 1 << 20,
             min_divided_event_count: 8_000_000,
+            max_partial_bytes: ScanRequest::DEFAULT_MAX_PARTIAL_BYTES,
             fan_out: 16,
             reserved_disk_bytes: 64 << 20,
             store: StoreOptions::default(),

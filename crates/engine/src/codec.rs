@@ -12,7 +12,7 @@ const COUNTER_BYTES: usize = size_of::<i128>();
 /// The header of a zero counter. It describes no other, since a counter has only 16 bytes.
 const ZERO_HEADER: u8 = u8::MAX;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stream {
     Plain(Bytes),
     Compressed { len: usize, frame: Bytes },

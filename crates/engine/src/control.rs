@@ -1,7 +1,7 @@
 //! Cancellation, memory budget and CPU accounting of one scan.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -23,12 +23,15 @@ pub enum ScanError {
 }
 
 /// Limits and observes a scan from another thread. Clones share their state.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ScanControl(Arc<State>);
 
-#[derive(Debug, Default)]
+/// A larger memory budget in bytes, and a guard that is dropped with the last clone of the [`ScanControl`].
+type Extension = Option<(usize, Box<dyn Send + Sync>)>;
+
 struct State {
     memory_budget_bytes: usize,
+    extension: LazyLock<Extension, Box<dyn FnOnce() -> Extension + Send>>,
     memory_bytes: AtomicUsize,
     cpu_nanos: AtomicU64,
     is_cancelled: AtomicBool,
@@ -37,7 +40,24 @@ struct State {
 impl ScanControl {
     /// Creates the control of a scan that may allocate `memory_budget_bytes`.
     pub fn new(memory_budget_bytes: usize) -> Self {
-        Self(Arc::new(State { memory_budget_bytes, ..State::default() }))
+        Self::with_extension(memory_budget_bytes, || None::<(usize, ())>)
+    }
+
+    /// Like [`Self::new`], but a scan that outgrows its budget calls `extend_budget` once. That may return a larger
+    /// budget, and a guard to hold while the scan runs.
+    pub fn with_extension<G: Send + Sync + 'static>(
+        memory_budget_bytes: usize,
+        extend_budget: impl FnOnce() -> Option<(usize, G)> + Send + 'static,
+    ) -> Self {
+        let extension = Box::new(|| extend_budget().map(|(byte_count, guard)| (byte_count, Box::new(guard) as _)));
+        let (memory_bytes, cpu_nanos, is_cancelled) = Default::default();
+        Self(Arc::new(State {
+            memory_budget_bytes,
+            extension: LazyLock::new(extension),
+            memory_bytes,
+            cpu_nanos,
+            is_cancelled,
+        }))
     }
 
     /// Stops the scan after the work units that are running.
@@ -61,8 +81,12 @@ impl ScanControl {
 
     /// Counts `byte_count` more bytes against the budget.
     pub(crate) fn charge_memory(&self, byte_count: usize) -> Result<(), ScanError> {
-        let budget = self.0.memory_budget_bytes;
-        if self.0.memory_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count <= budget {
+        let total_bytes = self.0.memory_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
+        let mut budget = self.0.memory_budget_bytes;
+        if total_bytes > budget {
+            budget = self.0.extension.as_ref().map_or(budget, |(extended_budget, _)| *extended_budget);
+        }
+        if total_bytes <= budget {
             return Ok(());
         }
         let message = format!(
@@ -72,10 +96,9 @@ impl ScanControl {
         Err(Error::new(ErrorCode::TooLarge, message).into())
     }
 
-    /// Fails if `byte_count` alone exceeds the budget. Every later [`Self::charge_memory`] then fails too.
-    #[inline]
-    pub(crate) fn check_buffer(&self, byte_count: usize) -> Result<(), ScanError> {
-        if byte_count <= self.0.memory_budget_bytes { Ok(()) } else { self.charge_memory(byte_count) }
+    /// Undoes charges of `byte_count` bytes.
+    pub(crate) fn release_memory(&self, byte_count: usize) {
+        self.0.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 
     /// Runs `work` and adds the CPU time that it used on this thread.

@@ -21,6 +21,17 @@ pub(crate) enum GroupValue<'a> {
     Text(&'a str),
 }
 
+impl<'a> From<&'a Value> for GroupValue<'a> {
+    fn from(value: &'a Value) -> Self {
+        match value {
+            Value::Null => Self::Null,
+            Value::Boolean(flag) => Self::Number((*flag).into()),
+            Value::Integer(number) | Value::Decimal(number) => Self::Number(*number),
+            Value::String(text) => Self::Text(text),
+        }
+    }
+}
+
 #[inline]
 pub(crate) fn encode_value(value: GroupValue, key: &mut Vec<u8>) {
     match value {
@@ -73,9 +84,22 @@ pub(crate) fn decode_value(encoded: &[u8], property_type: PropertyType) -> Value
         [NUMBER_TAG, bytes @ ..] => {
             bytes.try_into().map_or(Value::Null, |bytes| to_value(i64::from_be_bytes(bytes) ^ i64::MIN, property_type))
         }
-        [TEXT_TAG, bytes @ .., 0, 0] => Value::String(String::from_utf8_lossy(bytes).replace("\0\u{1}", "\0")),
+        [TEXT_TAG, bytes @ .., 0, 0] => Value::String(unescape_text(bytes)),
         _ => Value::Null,
     }
+}
+
+/// Iterates over the values of a `key` that holds only text.
+pub(crate) fn decode_texts(mut key: &[u8]) -> impl Iterator<Item = String> {
+    std::iter::from_fn(move || {
+        let [TEXT_TAG, bytes @ .., 0, 0] = key.split_off(..get_value_len(key))? else { return None };
+        Some(unescape_text(bytes))
+    })
+}
+
+fn unescape_text(bytes: &[u8]) -> String {
+    let text = String::from_utf8_lossy(bytes);
+    if bytes.contains(&0) { text.replace("\0\u{1}", "\0") } else { text.into_owned() }
 }
 
 /// Returns the value that a stored `number` of a property stands for.

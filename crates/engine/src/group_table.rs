@@ -9,6 +9,7 @@ use userseq_model::query::Field;
 
 use crate::codec::{PackedCounters, Stream, read_varint, write_varint};
 use crate::group_key::{decode_key, split_key};
+use crate::memory::{charge_growth, reserve_charged};
 
 /// Up to this many rows are sorted by comparing their whole keys.
 const MAX_COMPARISON_SORT_LEN: usize = 4;
@@ -115,7 +116,14 @@ impl GroupTableBuilder {
     /// Adds a row whose key is the bytes that `write_key` appends.
     #[inline]
     pub fn add_row(&mut self, write_key: impl FnOnce(&mut Vec<u8>), counters: &[i128]) {
-        write_key(&mut self.0.keys);
+        let GroupTable { ends, keys, counters: all_counters } = &mut self.0;
+        reserve_charged(ends, ends.len() + 1);
+        reserve_charged(all_counters, all_counters.len() + counters.len());
+        let key_capacity = keys.capacity();
+        write_key(keys);
+        if keys.capacity() > key_capacity {
+            charge_growth(keys.capacity() - key_capacity);
+        }
         self.0.push_row(&[], counters);
     }
 
@@ -211,6 +219,14 @@ impl GroupTable {
     /// Iterates over the key and the counters of each row.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[i128])> {
         (0..self.row_count()).map(|row| (self.get_key(row), self.get_counters(row)))
+    }
+
+    /// Returns the rows for whose index, key and counters `is_kept` is true.
+    pub fn filter_rows(&self, mut is_kept: impl FnMut(usize, &[u8], &[i128]) -> bool) -> Self {
+        let mut table = Self::default();
+        let rows = self.iter().enumerate().filter(|(row, (key, counters))| is_kept(*row, key, counters));
+        rows.for_each(|(_, (key, counters))| table.push_row(key, counters));
+        table
     }
 
     /// Adds the rows of `other`. The larger table usually has most keys already, so its counters change in place.

@@ -11,11 +11,15 @@ mod control;
 mod dictionary;
 mod engine;
 mod group_key;
+mod group_slices;
 mod group_table;
 mod lookups;
+mod memory;
 mod pool;
 mod request;
+mod round_cache;
 mod scan;
+mod scan_output;
 
 pub use control::{ScanControl, ScanError};
 pub use engine::Engine;

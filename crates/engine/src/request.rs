@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::query::Analysis;
+use userseq_model::query::{Analysis, AttributionModel};
 use userseq_model::{Query, QueryResult, Result, Schema, Timestamp, catch_panic};
 
-use crate::analyses::paths::{self, PathPartial, PathRound};
+use crate::analyses::paths::{self, PathPartial, PathRound, PathSearch};
 use crate::analyses::{attribution, count, frequency, funnel, retention};
+use crate::group_slices::{GroupSlice, Sampling, select_result_groups};
 use crate::group_table::{GroupTable, add_counters};
 use crate::lookups::{LookupPartial, heaviest, sample, timeline};
 
@@ -18,15 +19,30 @@ pub struct ScanRequest {
     pub(crate) query_id: u128,
     query_json: Arc<str>,
     pub(crate) schema: Arc<Schema>,
-    pub(crate) path_round: PathRound,
+    pub(crate) round: Round,
+    max_partial_bytes: usize,
+    /// Known to the coordinator alone.
+    #[serde(skip)]
+    path_search: Option<Arc<PathSearch>>,
     #[serde(skip)]
     parsed_query: Arc<OnceLock<Result<Query>>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Round {
+    First,
+    Paths(PathRound),
+    /// All groups, which fit the size budget only in this many slices.
+    AllSlices(u32),
+    Slice(GroupSlice),
 }
 
 /// The aggregate of the users in some hash ranges.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partial {
     pub(crate) groups: GroupTable,
+    /// Present in the first round, if `groups` may be a sample.
+    pub(crate) sampling: Option<Sampling>,
     /// Counters whose keys hold the values of two groups.
     pub(crate) group_pairs: GroupTable,
     /// Counters that belong to no group.
@@ -69,6 +85,9 @@ impl Partial {
     /// Adds the aggregate of other users for the same request. Counters wrap, so that a malformed reply cannot panic.
     pub fn merge(&mut self, other: Self) {
         self.groups.merge(other.groups);
+        if let Some((sampling, other_sampling)) = self.sampling.as_mut().zip(other.sampling) {
+            sampling.merge(other_sampling, &mut self.groups);
+        }
         self.group_pairs.merge(other.group_pairs);
         add_counters(&mut self.totals, &other.totals);
         self.paths.merge(other.paths);
@@ -79,6 +98,9 @@ impl Partial {
 }
 
 impl ScanRequest {
+    /// Holds about 200,000 groups.
+    pub const DEFAULT_MAX_PARTIAL_BYTES: usize = 16 << 20;
+
     /// Validates `query_json`. Nodes keep the work of a round for the next one under `query_id`, so it must differ
     /// between queries.
     pub fn new(query_id: u128, query_json: &str, schema: &Schema) -> Result<Self> {
@@ -86,11 +108,47 @@ impl ScanRequest {
             query_id,
             query_json: query_json.into(),
             schema: Arc::new(schema.clone()),
-            path_round: PathRound::default(),
+            round: Round::First,
+            max_partial_bytes: Self::DEFAULT_MAX_PARTIAL_BYTES,
+            path_search: None,
             parsed_query: Arc::default(),
         };
         request.parse_query()?;
         Ok(request)
+    }
+
+    /// Sets the approximate limit on the memory of a [`Partial`]. A query with more groups or paths takes more rounds.
+    pub fn with_max_partial_bytes(self, max_partial_bytes: usize) -> Self {
+        Self { max_partial_bytes, ..self }
+    }
+
+    /// Returns no request, unless the aggregate of this one would exceed the size limit. Then each request is for a
+    /// slice of the groups, and their merged [top groups](Self::keep_top_groups) can replace that aggregate.
+    pub fn list_slices(&self) -> Vec<Self> {
+        let count = if let Round::AllSlices(count) = self.round { count } else { 0 };
+        (0..count).map(|index| Self { round: Round::Slice(GroupSlice { index, count }), ..self.clone() }).collect()
+    }
+
+    /// Returns whether this request came from [`Self::list_slices`].
+    pub fn is_slice(&self) -> bool {
+        matches!(self.round, Round::Slice(_))
+    }
+
+    /// Drops the groups that cannot affect the result from `partial`, which aggregates some slices over all users.
+    pub fn keep_top_groups(&self, partial: Partial) -> Result<Partial> {
+        let query = self.parse_query()?;
+        catch_panic(|| {
+            // One more group shows that the result is truncated. No rank depends on the watermark.
+            let result = self.build_result(&Query { limit: query.limit + 1, ..query.clone() }, partial.clone(), 0)?;
+            Ok(Partial { groups: select_result_groups(&partial.groups, query.breakdown.len(), &result), ..partial })
+        })?
+    }
+
+    /// Returns `None` if the groups cannot be sliced. The Markov model relates every group to every other.
+    pub(crate) fn create_sampling(&self) -> Option<Sampling> {
+        let Query { breakdown, analysis, .. } = self.query();
+        let is_markov = matches!(analysis, Analysis::Attribution(attribution) if attribution.models.contains(&AttributionModel::Markov));
+        (!breakdown.is_empty() && !is_markov).then(|| Sampling::new(breakdown.len(), self.max_partial_bytes))
     }
 
     /// Returns the query of a request that was built by [`Self::new`].
@@ -120,6 +178,28 @@ impl ScanRequest {
         let event_count = partial.event_count;
         let result = match &query.analysis {
             _ if is_sample => sample::build_result(partial.lookup),
+            Analysis::Paths(_) => {
+                let search = self.path_search.as_deref().cloned();
+                let search = search.unwrap_or_else(|| PathSearch::new(query.limit, self.max_partial_bytes));
+                let round = if let Round::Paths(round) = &self.round { Some(round) } else { None };
+                match search.conclude_round(round, partial.paths) {
+                    paths::Conclusion::Done(result) => result,
+                    paths::Conclusion::NextRound(round, search) => {
+                        let (round, path_search) = (Round::Paths(round), Some(Arc::new(search)));
+                        return Ok(Outcome::NextRound(Self { round, path_search, ..self.clone() }));
+                    }
+                }
+            }
+            _ => match partial.sampling.and_then(|sampling| sampling.count_slices(&partial.groups)) {
+                Some(count) => return Ok(Outcome::NextRound(Self { round: Round::AllSlices(count), ..self.clone() })),
+                None => self.build_result(query, partial, watermark)?,
+            },
+        };
+        Ok(Outcome::Done { result, warnings, event_count })
+    }
+
+    fn build_result(&self, query: &Query, partial: Partial, watermark: Timestamp) -> Result<QueryResult> {
+        Ok(match &query.analysis {
             Analysis::Users(_) => heaviest::build_result(partial.lookup),
             Analysis::Timeline(analysis) => timeline::build_result(analysis, &self.schema, partial.lookup),
             Analysis::Count(analysis) => count::build_result(query, analysis, partial.groups),
@@ -127,14 +207,8 @@ impl ScanRequest {
             Analysis::Retention(analysis) => retention::build_result(query, analysis, &partial.groups, watermark),
             Analysis::Attribution(analysis) => attribution::build_result(query, analysis, partial)?,
             Analysis::Frequency(analysis) => frequency::build_result(query, analysis, partial.groups),
-            Analysis::Paths(_) => match self.path_round.conclude(partial.paths, query.limit) {
-                paths::Conclusion::Done(result) => result,
-                paths::Conclusion::NextRound(path_round) => {
-                    return Ok(Outcome::NextRound(Self { path_round, ..self.clone() }));
-                }
-            },
-        };
-        Ok(Outcome::Done { result, warnings, event_count })
+            Analysis::Paths(_) => unreachable!("the search for the top paths builds their result"),
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 //! The queries of a dashboard arrive at many nodes. The admission queue names the coordinator of the first copy, and
 //! the other coordinators forward theirs to it.
 
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::admission::{Admission, Permit};
 use super::health::FAILOVER_SILENCE;
 use super::protocol::{CALL_TIMEOUT, Cost, Round};
+use super::reducers::gather_slices;
 use super::scan_slots::Priority;
 use super::sharing::{RecentAnswers, SharedExecutions};
 use super::tree::Tree;
@@ -57,7 +58,7 @@ pub(super) struct Executor {
     recent_answers: Arc<RecentAnswers>,
     /// The rotation of the next execution, which exists while any runs. So a node that is rarely asked keeps to one
     /// tree of warm connections, and a busy one spreads its queries over all.
-    next_rotation: Mutex<Weak<AtomicU8>>,
+    next_rotation: Mutex<Weak<AtomicUsize>>,
 }
 
 impl Executor {
@@ -141,10 +142,10 @@ impl Executor {
         self.executions.join_or_start(pinned, pinned.snapshot, Box::pin(execution)).await
     }
 
-    fn get_rotation_counter(&self) -> Arc<AtomicU8> {
+    fn get_rotation_counter(&self) -> Arc<AtomicUsize> {
         let mut next_rotation = self.next_rotation.lock();
-        let first_rotation = xxh3_64(&self.context.node_id().0.to_le_bytes()) as u8;
-        let counter = next_rotation.upgrade().unwrap_or_else(|| Arc::new(first_rotation.into()));
+        let first_rotation = xxh3_64(&self.context.node_id().0.to_le_bytes()) as u16;
+        let counter = next_rotation.upgrade().unwrap_or_else(|| Arc::new(AtomicUsize::new(first_rotation.into())));
         *next_rotation = Arc::downgrade(&counter);
         counter
     }
@@ -164,10 +165,13 @@ impl Executor {
         };
         let mut stats = QueryStats::default();
         loop {
-            let aggregate = self.tree.gather_all(&round).await?;
-            add_round_cost(&mut stats, &aggregate.cost);
+            let (partial, cost) = match round.request.list_slices() {
+                slices if slices.is_empty() => self.tree.gather_all(&round).await?,
+                slices => gather_slices(&self.tree, &round, slices).await?,
+            };
+            add_round_cost(&mut stats, &cost);
             let request = Arc::clone(&round.request);
-            match self.context.environment().run_blocking(move || request.finish(aggregate.partial, watermark)).await? {
+            match self.context.environment().run_blocking(move || request.finish(partial, watermark)).await? {
                 Outcome::Done { result, warnings, event_count } => {
                     stats.event_count = event_count;
                     return Ok(QueryResponse {

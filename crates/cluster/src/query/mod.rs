@@ -13,6 +13,7 @@ mod health;
 mod plan;
 mod planner;
 mod protocol;
+mod reducers;
 mod scan_slots;
 mod scanner;
 mod sharing;
@@ -101,7 +102,11 @@ impl Coordinator {
     ) -> Result<(DatasetId, Arc<ScanRequest>)> {
         let (dataset, query_json) = (Arc::clone(state.get_dataset(dataset)?), Arc::clone(query_json));
         let [high, low] = [(); 2].map(|()| u128::from(self.context.environment().generate_random()));
-        let parse = move || Ok((dataset.id, ScanRequest::new(high << 64 | low, &query_json, &dataset.schema)?.into()));
+        let max_partial_bytes = self.context.config.get_partial_byte_limit();
+        let parse = move || {
+            let request = ScanRequest::new(high << 64 | low, &query_json, &dataset.schema)?;
+            Ok((dataset.id, request.with_max_partial_bytes(max_partial_bytes).into()))
+        };
         self.context.environment().run_blocking(parse).await
     }
 

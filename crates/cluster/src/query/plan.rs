@@ -12,7 +12,7 @@ use userseq_runtime::{NodeId, Peer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The most nodes that one node asks to scan. Beyond it, the node delegates.
-const FAN_OUT: usize = 16;
+pub(super) const FAN_OUT: usize = 16;
 /// The number of groups in a subtree whose replicas serve as its delegates. With few, their connections stay warm.
 const DELEGATE_GROUP_COUNT: usize = 4;
 const MAX_ALTERNATE_COUNT: usize = 2;
@@ -43,7 +43,7 @@ pub(super) struct Candidate {
 #[derive(Clone, Copy)]
 pub(super) struct Routing {
     /// Selects among equally good nodes.
-    pub rotation: u8,
+    pub rotation: usize,
     /// Whether the replicas of a range each scan a share of it.
     pub divides_ranges: bool,
 }
@@ -227,10 +227,10 @@ fn select_best_nodes(nodes: &[Candidate]) -> Vec<&Candidate> {
 }
 
 /// Returns the index of the node that `rotation` selects among the preferred `nodes`, or among all if none is preferred.
-fn choose_node(nodes: &[&Candidate], rotation: u8) -> Option<usize> {
+fn choose_node(nodes: &[&Candidate], rotation: usize) -> Option<usize> {
     let has_preferred = nodes.iter().any(|node| node.is_preferred);
     let indexes: Vec<usize> = (0..nodes.len()).filter(|index| nodes[*index].is_preferred == has_preferred).collect();
-    usize::from(rotation).checked_rem(indexes.len()).map(|offset| indexes[offset])
+    rotation.checked_rem(indexes.len()).map(|offset| indexes[offset])
 }
 
 #[cfg(test)]
@@ -343,7 +343,7 @@ mod tests {
             let (scans, _) = expand_tree(&create_placement(1000), &[HashRange::FULL], routing, None);
             assert_tiling(&scans);
             assert_eq!(scans.len(), 1000);
-            assert!(scans.iter().all(|scan| get_zone(scan.peer.id) == u64::from(rotation % 3)));
+            assert!(scans.iter().all(|scan| get_zone(scan.peer.id) == rotation as u64 % 3));
         }
     }
 

@@ -9,7 +9,7 @@ use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::NodeId;
 
 use super::health::HealthMonitor;
-use super::plan::{Call, Candidate, Layout, Rank, Routing};
+use super::plan::{Call, Candidate, FAN_OUT, Layout, Rank, Routing};
 use super::protocol::{DatasetSize, Round};
 use crate::context::Context;
 
@@ -60,7 +60,7 @@ impl Planner {
         let group_count = state.placement.groups.len().max(1) as u64;
         let min_event_count = self.context.settings().min_divided_event_count;
         let is_small = round.dataset_size.is_some_and(|size| size.event_count / group_count < min_event_count);
-        let routing = Routing { rotation: round.rotation, divides_ranges: delegate.is_none() || !is_small };
+        let routing = Routing { rotation: round.rotation, divides_ranges: state.members.len() <= FAN_OUT || !is_small };
         let layout = self.get_layout(&state, ranges, round.depth < MAX_TREE_DEPTH);
         layout.plan_calls(routing, describe_node).map_err(|range| describe_exhaustion(range, exclusions))
     }

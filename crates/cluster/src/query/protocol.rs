@@ -29,7 +29,7 @@ pub(super) struct Round {
     /// The newest size that the coordinator knows.
     pub dataset_size: Option<DatasetSize>,
     /// Selects among equally good delegates and replicas. It is the same in every round of a query.
-    pub rotation: u8,
+    pub rotation: usize,
     /// How many times the ranges have been delegated.
     pub depth: u8,
 }

@@ -3,6 +3,7 @@
 //! Cancellation: dropping the future of a scan stops the engine. The scan keeps its slot until the engine has returned.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
@@ -19,6 +20,9 @@ use crate::replica::Replicas;
 
 /// A snapshot is published once a majority has applied it, so the remaining replica is often slightly behind.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// The output of a scan is kept for a later round for one to two such periods.
+const OUTPUT_IDLE_PERIOD: Duration = Duration::from_secs(10);
 
 type Sources = Arc<[(Snapshot, HashRange)]>;
 
@@ -43,13 +47,16 @@ impl Drop for CancelOnDrop {
 
 impl Scanner {
     pub fn new(context: &Context, replicas: Arc<Replicas>) -> Self {
+        let memory_bytes = context.config.get_scan_byte_limit() as usize;
+        let engine = Arc::new(Engine::new(context.config.thread_count).with_cache_limit(memory_bytes / 4));
+        context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         Self {
             environment: context.environment().clone(),
             node_id: context.node_id(),
             replicas,
-            engine: Arc::new(Engine::new(context.config.thread_count)),
+            engine,
             slots: ScanSlots::new(),
-            memory_bytes: context.config.get_scan_byte_limit() as usize,
+            memory_bytes,
             large_scan_slot: Arc::new(Semaphore::new(1)),
         }
     }
@@ -62,10 +69,18 @@ impl Scanner {
     pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
         let sources = self.pin_sources(round, ranges).await?;
         let slot = self.slots.acquire_slot(round.priority).await.map_err(Failure::Node)?;
-        let mut outcome = self.run_engine(round, &sources, self.memory_bytes / 2 / MAX_RUNNING_SCANS, slot).await;
-        if matches!(&outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge) {
+        let large_budget = self.memory_bytes / 2;
+        let (large_scan_slot, was_slot_taken) = (Arc::clone(&self.large_scan_slot), Arc::new(AtomicBool::new(false)));
+        let is_slot_taken = Arc::clone(&was_slot_taken);
+        let control = ScanControl::with_extension(large_budget / MAX_RUNNING_SCANS, move || {
+            let large_slot = large_scan_slot.try_acquire_owned();
+            is_slot_taken.store(large_slot.is_err(), Ordering::Relaxed);
+            Some((large_budget, large_slot.ok()?))
+        });
+        let mut outcome = self.run_engine(round, &sources, control, slot).await;
+        if outcome.is_err() && was_slot_taken.load(Ordering::Relaxed) {
             let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;
-            outcome = self.run_engine(round, &sources, self.memory_bytes / 2, slot).await;
+            outcome = self.run_engine(round, &sources, ScanControl::new(large_budget), slot).await;
         }
         let (partial, cpu_seconds) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
@@ -87,10 +102,9 @@ impl Scanner {
         &self,
         round: &Round,
         sources: &Sources,
-        memory_budget: usize,
+        control: ScanControl,
         slot: impl Send + 'static,
     ) -> Result<(Partial, f64), ScanError> {
-        let control = ScanControl::new(memory_budget);
         let _cancellation = CancelOnDrop(control.clone());
         let (engine, request, sources) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
         let job = move || {
@@ -112,5 +126,12 @@ impl Scanner {
             }
             ScanError::Cancelled => Failure::Node(Error::new(ErrorCode::Internal, error.to_string())),
         }
+    }
+}
+
+async fn evict_idle_outputs(engine: Arc<Engine>) {
+    loop {
+        tokio::time::sleep(OUTPUT_IDLE_PERIOD).await;
+        engine.evict_idle_outputs();
     }
 }

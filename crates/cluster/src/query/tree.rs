@@ -14,13 +14,14 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
+use userseq_engine::Partial;
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{Peer, Request};
 
 use super::health::{ABANDON_SILENCE, FAILOVER_SILENCE, HealthMonitor};
 use super::plan::Call;
 use super::planner::{Exclusions, Planner};
-use super::protocol::{Aggregate, CALL_TIMEOUT, DatasetSize, Failure, Gather, Probe, Round};
+use super::protocol::{Aggregate, CALL_TIMEOUT, Cost, DatasetSize, Failure, Gather, Probe, Round};
 use super::scan_slots::Priority;
 use super::scanner::Scanner;
 use crate::context::Context;
@@ -56,11 +57,19 @@ impl Tree {
     }
 
     /// Returns the aggregate of all users.
-    pub async fn gather_all(&self, round: &Round) -> Result<Aggregate> {
+    pub async fn gather_all(&self, round: &Round) -> Result<(Partial, Cost)> {
         let aggregate = self.gather_ranges(round, &[HashRange::FULL], Exclusions::new()).await?;
         let size = DatasetSize { sequence: round.sequence, event_count: aggregate.partial.event_count() };
         self.planner.record_dataset_size(round.dataset_id, size);
-        Ok(aggregate)
+        Ok((aggregate.partial, aggregate.cost))
+    }
+
+    /// Returns the top groups of the slice that `round` asks for. `index` selects among the nodes that this one calls.
+    pub async fn call_reducer(&self, round: &Round, index: usize) -> Result<Aggregate> {
+        let mut calls = self.planner.plan_calls(round, &[HashRange::FULL], &Exclusions::new())?;
+        let call = calls.swap_remove(index.checked_rem(calls.len()).ok_or_else(describe_missing_placement)?);
+        let call = Call { ranges: vec![HashRange::FULL], is_delegation: true, ..call };
+        self.gather_calls(round, vec![call], Exclusions::new()).await
     }
 
     async fn serve_request(self: Arc<Self>, request: Gather) -> <Gather as Request>::Response {
@@ -70,7 +79,11 @@ impl Tree {
     }
 
     /// Runs `job`, whose time is linear in `byte_count`, on the blocking pool unless it is short.
-    async fn run_sized_job<T: Send + 'static>(&self, byte_count: usize, job: impl FnOnce() -> T + Send + 'static) -> T {
+    pub async fn run_sized_job<T: Send + 'static>(
+        &self,
+        byte_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         if byte_count <= MAX_INLINE_BYTES { job() } else { self.context.environment().run_blocking(job).await }
     }
 
@@ -89,7 +102,13 @@ impl Tree {
 
     async fn gather_ranges(&self, round: &Round, ranges: &[HashRange], exclusions: Exclusions) -> Result<Aggregate> {
         let calls = self.planner.plan_calls(round, ranges, &exclusions)?;
-        self.gather_calls(round, calls, exclusions).await?.check_tiling(ranges)
+        let mut aggregate = self.gather_calls(round, calls, exclusions).await?.check_tiling(ranges)?;
+        if round.request.is_slice() && ranges == [HashRange::FULL] {
+            let (request, partial) = (Arc::clone(&round.request), aggregate.partial);
+            aggregate.partial =
+                self.run_sized_job(partial.byte_count(), move || request.keep_top_groups(partial)).await?;
+        }
+        Ok(aggregate)
     }
 
     /// Returns the aggregate of the ranges of `call` from other nodes than its own, which failed for `reason`.
@@ -135,8 +154,7 @@ impl Tree {
                     None => reply,
                 });
             }
-            let no_placement = || Error::new(ErrorCode::PartitionUnavailable, "no partition is placed yet");
-            merged.ok_or_else(no_placement)
+            merged.ok_or_else(describe_missing_placement)
         })
     }
 
@@ -244,4 +262,8 @@ impl Tree {
         let encoded = reply.map_err(Failure::from_unavailable_node)??;
         self.run_sized_job(encoded.partial.len() * DECODING_GROWTH, || encoded.decode()).await
     }
+}
+
+fn describe_missing_placement() -> Error {
+    Error::new(ErrorCode::PartitionUnavailable, "no partition is placed yet")
 }

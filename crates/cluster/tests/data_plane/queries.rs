@@ -105,6 +105,20 @@ async fn queries_of_different_coordinators_wait_in_one_queue() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reducers_find_the_top_groups_of_a_large_aggregate_despite_a_dead_node() {
+    for node_count in [3, 18] {
+        let mut config = create_config();
+        config.settings.max_partial_bytes = 64;
+        let mut cluster = start_cluster_with(node_count, config).await;
+        let fields = r#""type": "count", "breakdown": ["version", "event_type"], "limit": 1"#;
+        assert_eq!(run_query(&cluster, 0, fields).await.unwrap().stats.round_count, 2);
+        cluster.cut_power(1).await;
+        assert_eq!(run_query(&cluster, 0, fields).await.unwrap().stats.event_count, 600);
+        cluster.shut_down().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_last_replica_answers_without_a_quorum_and_reports_the_lag() {
     let mut cluster = start_cluster(3).await;
     cluster.cut_power(0).await;

@@ -7,7 +7,7 @@ use userseq_model::query::Frequency;
 use userseq_model::{FrequencyRow, Query, QueryResult};
 
 use super::grow_to;
-use crate::control::{ScanControl, get_heap_bytes};
+use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
 use crate::scan::{Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
 
@@ -30,7 +30,6 @@ fn count_counters(max_frequency: usize) -> usize {
 #[derive(Clone)]
 pub(crate) struct FrequencyScanner {
     plan: Arc<Plan>,
-    control: ScanControl,
     max_frequency: usize,
     has_conversion: bool,
     grouper: Grouper,
@@ -43,10 +42,9 @@ pub(crate) struct FrequencyScanner {
 }
 
 impl FrequencyScanner {
-    pub fn new(plan: &Arc<Plan>, frequency: &Frequency, control: &ScanControl) -> Self {
+    pub fn new(plan: &Arc<Plan>, frequency: &Frequency) -> Self {
         Self {
             plan: plan.clone(),
-            control: control.clone(),
             max_frequency: frequency.max_frequency,
             has_conversion: frequency.conversion.is_some(),
             grouper: Grouper::for_breakdown(plan, count_counters(frequency.max_frequency) * size_of::<u64>()),
@@ -89,11 +87,6 @@ impl Scanner for FrequencyScanner {
         let (width, offset) =
             (count_counters(self.max_frequency), usize::from(conversion.is_some()) * self.max_frequency);
         let counter_count = self.frequencies.len() * width;
-        // A group has up to 16 kB of counters, so the groups of one user can exceed the budget many times over.
-        // The scan then fails at its next charge.
-        if counter_count > self.counters.len() && self.control.check_buffer(counter_count * size_of::<u64>()).is_err() {
-            return;
-        }
         let counters = grow_to(&mut self.counters, counter_count);
         for &group in &self.user_groups[..std::mem::take(&mut self.user_group_count)] {
             let frequency = std::mem::take(&mut self.frequencies[group as usize]) as usize;

@@ -13,11 +13,14 @@ use userseq_model::query::{Field, Interval};
 use userseq_model::{Amount, PropertyType};
 
 use crate::calendar::get_first_date;
+use crate::memory::reserve_charged;
 
-/// Returns `states` with at least `len` elements, since groups may be numbered while a scan runs.
+/// Returns `states` with at least `len` elements, since groups may be numbered while a scan runs. The scan fails
+/// here if they exceed its [memory budget](crate::memory).
 #[inline]
 fn grow_to<T: Clone + Default>(states: &mut Vec<T>, len: usize) -> &mut [T] {
     if states.len() < len {
+        reserve_charged(states, len);
         states.resize(len, T::default());
     }
     states

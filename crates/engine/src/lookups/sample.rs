@@ -14,6 +14,7 @@ use userseq_model::query::Sample;
 use super::LookupPartial;
 use super::ranking::UserRanking;
 use crate::engine::Scan;
+use crate::memory::MemoryAccount;
 use crate::scan::{Batch, BatchScanner, GroupSums, IdentifiedUser, OpenUnit, Plan, visit_units};
 use crate::{Outcome, Partial, ScanControl, ScanError, ScanRequest};
 
@@ -57,7 +58,7 @@ pub(crate) fn sample_users<S: BatchScanner>(
     let search_unit = move |unit: &OpenUnit| {
         let mut users = unit.identify_users()?;
         users.sort_unstable_by_key(|user| user.hash);
-        unit_sampler.search_users(&users)
+        unit_sampler.search_users(&users).map(|()| 0)
     };
     visit_units(scan.pool, scan.plan, scan.control, move |range| range_sampler.accepts_hash(range.first), search_unit)?;
     let users = std::mem::take(&mut *sampler.ranking.lock());
@@ -69,13 +70,13 @@ impl<S: BatchScanner> Sampler<S> {
         hash <= self.ranking.lock().get_max_rank()
     }
 
-    /// Ranks those of `users`, which are sorted by hash, who contribute. Returns the size of the largest scanner.
-    fn search_users(&self, users: &[IdentifiedUser]) -> Result<usize, ScanError> {
+    /// Ranks those of `users`, which are sorted by hash, who contribute.
+    fn search_users(&self, users: &[IdentifiedUser]) -> Result<(), ScanError> {
         if !users.first().is_some_and(|user| self.accepts_hash(user.hash)) {
-            return Ok(0);
+            return Ok(());
         }
         self.control.check_cancelled()?;
-        let (result, memory_bytes) = self.run_analysis(users)?;
+        let result = self.run_analysis(users)?;
         if self.sample.is_positive_in(&result)? {
             if let [user] = users {
                 self.ranking.lock().add_user(user.hash, user.id);
@@ -85,20 +86,24 @@ impl<S: BatchScanner> Sampler<S> {
                 self.search_users(upper_half)?;
             }
         }
-        Ok(memory_bytes)
+        Ok(())
     }
 
-    /// Returns the result for `users` alone, and the size of their scanner.
-    fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<(QueryResult, usize), ScanError> {
+    /// Returns the result for `users` alone.
+    fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<QueryResult, ScanError> {
         let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
         let batch = Batch::from_users(&Vec::from_iter(users.iter().map(|user| user.events)));
-        scanner.scan_batch(batch, &|bytes| self.control.check_buffer(bytes))?;
-        let memory_bytes = scanner.memory_bytes();
-        self.control.check_buffer(memory_bytes)?;
-        scanner.finish(&mut output);
+        let account = MemoryAccount::new(&self.control);
+        account.run_charged(|| scanner.scan_batch(batch, &|bytes| account.set_usage(bytes)))??;
+        account.set_usage(scanner.memory_bytes())?;
+        let partial = account.run_charged(|| {
+            scanner.finish(&mut output);
+            (self.into_partial)(output, &self.plan, &self.sample)
+        })?;
+        account.set_usage(0)?;
         // No count of users, events or conversions depends on the watermark.
-        match self.request.finish_analysis((self.into_partial)(output, &self.plan, &self.sample), 0)? {
-            Outcome::Done { result, .. } => Ok((result, memory_bytes)),
+        match self.request.finish_analysis(partial, 0)? {
+            Outcome::Done { result, .. } => Ok(result),
             Outcome::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
         }
     }

@@ -2,7 +2,6 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use userseq_model::{HashRange, Id};
@@ -12,6 +11,7 @@ use super::unit::{Unit, plan_units};
 use super::user_filter::apply_user_filters;
 use super::users::UnitSources;
 use super::{Batch, BatchScanner, Plan, User};
+use crate::memory::MemoryAccount;
 use crate::pool::Pool;
 use crate::{ScanControl, ScanError};
 
@@ -28,12 +28,16 @@ pub(crate) fn scan_users<S: BatchScanner>(
     let scan_unit = move |unit: &OpenUnit| {
         let mut scanner = shared_scanners[unit.thread_index].lock();
         let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
-        scanner.scan_batch(unit.read_batch()?, &|bytes| unit.scan.charge_thread_memory(unit.thread_index, bytes))?;
+        scanner.scan_batch(unit.read_batch()?, &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
         Ok(scanner.memory_bytes())
     };
     visit_units(pool, plan, control, |_| true, scan_unit)?;
-    let mut output = S::Output::default();
-    scanners.iter().filter_map(|scanner| scanner.lock().take()).for_each(|scanner| scanner.finish(&mut output));
+    let (mut output, account) = (S::Output::default(), MemoryAccount::new(control));
+    for scanner in scanners.iter().filter_map(|scanner| scanner.lock().take()) {
+        let scanner_bytes = scanner.memory_bytes();
+        account.run_charged(|| scanner.finish(&mut output))?;
+        control.release_memory(scanner_bytes);
+    }
     Ok(output)
 }
 
@@ -50,7 +54,7 @@ pub(crate) fn visit_units(
         plan: plan.clone(),
         units: plan_units(plan),
         control: control.clone(),
-        charged_bytes: (0..pool.worker_count()).map(|_| AtomicUsize::new(0)).collect(),
+        accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),
         is_parallel: pool.has_threads(),
     });
@@ -70,8 +74,8 @@ struct Scan {
     plan: Arc<Plan>,
     units: Vec<Unit>,
     control: ScanControl,
-    /// The peak memory of each thread so far.
-    charged_bytes: Vec<AtomicUsize>,
+    /// One per thread.
+    accounts: Vec<MemoryAccount>,
     error: Mutex<Option<ScanError>>,
     /// Whether units run on other threads than the caller's, whose CPU time is measured already.
     is_parallel: bool,
@@ -82,7 +86,7 @@ impl Scan {
         if self.error.lock().is_some() {
             return;
         }
-        let visit_unit = || self.visit_unit(unit, thread_index, visit);
+        let visit_unit = || self.accounts[thread_index].run_charged(|| self.visit_unit(unit, thread_index, visit))?;
         if let Err(error) = if self.is_parallel { self.control.measure_cpu(visit_unit) } else { visit_unit() } {
             self.error.lock().get_or_insert(error);
         }
@@ -97,13 +101,7 @@ impl Scan {
         if let Some(error) = error.into_inner() {
             return Err(error.into());
         }
-        self.charge_thread_memory(thread_index, memory_bytes)
-    }
-
-    /// Counts the growth of a thread's peak memory against the budget.
-    fn charge_thread_memory(&self, thread_index: usize, memory_bytes: usize) -> Result<(), ScanError> {
-        let charged_bytes = self.charged_bytes[thread_index].fetch_max(memory_bytes, Ordering::Relaxed);
-        self.control.charge_memory(memory_bytes.saturating_sub(charged_bytes))
+        self.accounts[thread_index].set_usage(memory_bytes)
     }
 }
 

@@ -13,6 +13,10 @@ use super::plan::FieldPlan;
 use crate::Partial;
 use crate::group_key::{GroupValue, encode_period, encode_value, to_value};
 use crate::group_table::{GroupTableBuilder, add_in_place};
+use crate::memory::{charge_growth, reserve_charged};
+
+/// The key and value of a group, with its hash and its index in the map.
+const GROUP_ENTRY_BYTES: usize = size_of::<(LocalKey, Range<usize>, u64, usize)>();
 
 /// The counters of all threads of one scan.
 #[derive(Default)]
@@ -27,9 +31,15 @@ pub(crate) struct GroupSums {
 impl GroupSums {
     #[inline]
     pub(super) fn add_row(&mut self, key: LocalKey, addends: &[i128]) {
+        if self.groups.len() == self.groups.capacity() {
+            let group_count = self.groups.len().max(1);
+            charge_growth(group_count * GROUP_ENTRY_BYTES);
+            self.groups.reserve(group_count);
+        }
         let range = self.groups.entry(key).or_default();
         if range.len() < addends.len() {
             let start = self.counters.len();
+            reserve_charged(&mut self.counters, start + addends.len());
             self.counters.extend_from_within(range.clone());
             self.counters.resize(start + addends.len(), 0);
             *range = start..self.counters.len();

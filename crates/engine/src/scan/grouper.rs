@@ -12,6 +12,7 @@ use super::code_order::CodeOrder;
 use super::source::{FieldColumn, Source};
 use super::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan, Series, simd};
 use crate::control::get_heap_bytes;
+use crate::memory::reserve_charged;
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
@@ -245,6 +246,7 @@ impl Numbering {
                 values.enumerate().for_each(|(index, value)| key.set_value(index, value));
                 let hash = hasher.hash_one(key);
                 groups.find(hash, |group| keys[*group as usize] == key).copied().unwrap_or_else(|| {
+                    reserve_charged(keys, keys.len() + 1);
                     keys.push(key);
                     *groups
                         .insert_unique(hash, keys.len() as u32 - 1, |group| hasher.hash_one(keys[*group as usize]))

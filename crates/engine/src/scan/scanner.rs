@@ -5,7 +5,7 @@ use crate::ScanError;
 
 /// How many users ahead of the scan [`Scanner::prefetch`] runs.
 const PREFETCH_DISTANCE: usize = 4;
-/// The number of users between two checks of the memory budget. One unit can create a million groups.
+/// The number of users between two measurements of a scanner. They add the buffers that are not charged as they grow.
 const MEMORY_CHECK_INTERVAL: usize = 1024;
 
 /// Fails if a scanner of the given size exceeds the memory budget.

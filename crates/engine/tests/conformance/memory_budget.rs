@@ -42,3 +42,13 @@ fn the_frequency_counters_of_one_user_are_refused() -> Result<()> {
     assert!(memory_bytes > BUDGET_BYTES);
     Ok(())
 }
+
+#[test]
+fn the_budget_is_checked_within_one_user() -> Result<()> {
+    let attribution = r#""attribution", "conversion": {}, "touches": [{"lookback": "1d"}], "models": ["linear"]"#;
+    for analysis in [r#""count", "sum": "page""#, r#""funnel", "steps": [{}, {}]"#, attribution] {
+        let memory_bytes = exceed_budget(&format!(r#"{{"type": {analysis}, "breakdown": "page"}}"#), 1)?;
+        assert!(memory_bytes <= 2 * BUDGET_BYTES, "{analysis} asked for {memory_bytes} bytes");
+    }
+    Ok(())
+}

@@ -12,6 +12,8 @@ use userseq_storage::Snapshot;
 use userseq_testkit::random::Random;
 
 const MAX_ROUND_COUNT: usize = 40;
+/// A few groups exceed it, so they are gathered in slices.
+const SMALL_PARTIAL_BYTES: usize = 200;
 const MEMORY_BUDGET_BYTES: usize = 1 << 30;
 
 static ENGINES: LazyLock<[Engine; 3]> = LazyLock::new(|| [0, 0, 3].map(Engine::new));
@@ -44,20 +46,18 @@ pub fn scatter_query(
 ) -> Result<Answer> {
     let query_id = NEXT_QUERY_ID.fetch_add(1, Ordering::Relaxed).into();
     let mut request = ScanRequest::new(query_id, &question.json, &question.schema)?;
+    if random.random_bool(0.25) {
+        request = request.with_max_partial_bytes(SMALL_PARTIAL_BYTES);
+    }
     let mut assignments = assign_ranges(snapshots, user_hashes, random);
     for _ in 0..MAX_ROUND_COUNT {
-        let received_request: ScanRequest = copy_through_wire(&request)?;
-        let mut partials: Vec<Partial> = Vec::new();
-        for (engine_index, ranges) in &assignments {
-            let control = ScanControl::new(MEMORY_BUDGET_BYTES);
-            partials.push(copy_through_wire(&ENGINES[*engine_index].scan(&received_request, ranges, &control)?)?);
+        let mut top_groups: Option<Partial> = None;
+        for slice in request.list_slices() {
+            let partial = slice.keep_top_groups(gather_partials(&slice, &assignments, random)?)?;
+            top_groups.get_or_insert_default().merge(partial);
         }
-        while partials.len() > 1 {
-            partials.shuffle(random);
-            let other = partials.swap_remove(1);
-            partials[0].merge(other);
-        }
-        match request.finish(partials.swap_remove(0), question.watermark)? {
+        let partial = top_groups.map_or_else(|| gather_partials(&request, &assignments, random), Ok)?;
+        match request.finish(partial, question.watermark)? {
             Outcome::Done { result, warnings, event_count } => return Ok(Answer { result, warnings, event_count }),
             Outcome::NextRound(next_request) => request = next_request,
         }
@@ -67,6 +67,21 @@ pub fn scatter_query(
         }
     }
     bail!("the query did not finish in {MAX_ROUND_COUNT} rounds")
+}
+
+fn gather_partials(request: &ScanRequest, assignments: &[Assignment], random: &mut Random) -> Result<Partial> {
+    let received_request: ScanRequest = copy_through_wire(request)?;
+    let mut partials: Vec<Partial> = Vec::new();
+    for (engine_index, ranges) in assignments {
+        let control = ScanControl::new(MEMORY_BUDGET_BYTES);
+        partials.push(copy_through_wire(&ENGINES[*engine_index].scan(&received_request, ranges, &control)?)?);
+    }
+    while partials.len() > 1 {
+        partials.shuffle(random);
+        let other = partials.swap_remove(1);
+        partials[0].merge(other);
+    }
+    Ok(partials.swap_remove(0))
 }
 
 fn copy_through_wire<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> Result<T> {

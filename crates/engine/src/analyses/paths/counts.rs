@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
+use super::partial::MAX_FIRST_ROUND_PATHS;
 use crate::control::get_heap_bytes;
 use crate::dictionary::SharedDictionary;
 
@@ -12,24 +13,22 @@ use crate::dictionary::SharedDictionary;
 #[derive(Clone, Default)]
 pub(crate) struct PathCounts {
     pub labels: SharedDictionary,
-    /// The labels of all distinct paths, one path after another.
-    label_ids: Vec<u32>,
-    paths: HashTable<CountedPath>,
+    /// For each distinct path: its number of users, its length and its labels.
+    records: Vec<u32>,
+    /// The start of each record.
+    offsets: HashTable<usize>,
     hasher: foldhash::fast::FixedState,
 }
 
-#[derive(Clone)]
-struct CountedPath {
-    offset: usize,
-    len: u32,
-    user_count: u32,
-}
+/// The paths of all threads of a scan. Large tables are not merged, since most of their paths are never listed.
+#[derive(Default)]
+pub(crate) struct ScannedPaths(pub(super) Vec<PathCounts>);
 
-impl CountedPath {
-    #[inline]
-    fn get_labels<'a>(&self, label_ids: &'a [u32]) -> &'a [u32] {
-        &label_ids[self.offset..][..self.len as usize]
-    }
+const HEADER_LEN: usize = 2;
+
+#[inline]
+fn get_path(records: &[u32], offset: usize) -> &[u32] {
+    &records[offset + HEADER_LEN..][..records[offset + 1] as usize]
 }
 
 impl PathCounts {
@@ -39,23 +38,41 @@ impl PathCounts {
 
     #[inline]
     pub fn add_path(&mut self, path: &[u32], user_count: u32) {
-        let Self { label_ids, paths, hasher, .. } = self;
-        let is_equal = |counted: &CountedPath| counted.get_labels(label_ids) == path;
-        match paths.entry(hasher.hash_one(path), is_equal, |counted| hasher.hash_one(counted.get_labels(label_ids))) {
-            Entry::Occupied(entry) => entry.into_mut().user_count += user_count,
+        let Self { records, offsets, hasher, .. } = self;
+        let is_equal = |offset: &usize| get_path(records, *offset) == path;
+        match offsets.entry(hasher.hash_one(path), is_equal, |offset| hasher.hash_one(get_path(records, *offset))) {
+            Entry::Occupied(entry) => records[*entry.get()] += user_count,
             Entry::Vacant(entry) => {
-                entry.insert(CountedPath { offset: label_ids.len(), len: path.len() as u32, user_count });
-                label_ids.extend_from_slice(path);
+                entry.insert(records.len());
+                records.extend([user_count, path.len() as u32]);
+                records.extend_from_slice(path);
             }
         }
     }
 
-    /// Iterates over the distinct paths and their user counts, in no particular order.
-    pub fn iter_paths(&self) -> impl ExactSizeIterator<Item = (&[u32], u32)> {
-        self.paths.iter().map(|counted| (counted.get_labels(&self.label_ids), counted.user_count))
+    /// Iterates over the distinct paths and their user counts.
+    pub fn iter_paths(&self) -> impl Iterator<Item = (&[u32], u32)> {
+        let mut offset = 0;
+        std::iter::from_fn(move || {
+            let (user_count, path) = (*self.records.get(offset)?, get_path(&self.records, offset));
+            offset += HEADER_LEN + path.len();
+            Some((path, user_count))
+        })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.label_ids) + self.paths.allocation_size()
+        get_heap_bytes(&self.records) + self.offsets.allocation_size()
+    }
+}
+
+impl ScannedPaths {
+    pub fn add_table(&mut self, table: PathCounts) {
+        let is_small = |table: &PathCounts| table.offsets.len() <= MAX_FIRST_ROUND_PATHS;
+        match &mut self.0[..] {
+            [first] if is_small(first) && is_small(&table) => {
+                table.iter_paths().for_each(|(path, user_count)| first.add_path(path, user_count));
+            }
+            _ => self.0.push(table),
+        }
     }
 }

@@ -1,14 +1,21 @@
 //! Paths: [`walk`] follows each user's path, [`counts`] counts them on a node, and [`rounds`] finds the exact top
-//! paths of the cluster without sending them all.
+//! paths of the cluster without sending them all. [`replies`] is a node's side of those rounds.
 
+mod buckets;
 mod counts;
+mod partial;
+mod replies;
 mod rounds;
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use userseq_model::Query;
 use userseq_model::query::{Direction, Paths};
 
-pub(crate) use self::rounds::{Conclusion, PathCache, PathPartial, PathRound};
+pub(crate) use self::partial::PathPartial;
+pub(crate) use self::replies::HashedPaths;
+pub(crate) use self::rounds::{Conclusion, PathRound, PathSearch};
 pub(crate) use self::walk::PathScanner;
 use crate::scan::{Reads, Selection};
 

@@ -1,199 +1,178 @@
-//! Finds the exact top paths in at most three rounds.
+//! Finds the exact top paths in rounds of bounded size.
 //!
-//! While paths are few, nodes list them all. Otherwise they send counters of users by path hash. A counter bounds
-//! every path in its bucket, so the next round lists only the buckets at or above a threshold. If the last of the top
-//! paths then reaches the threshold, no unlisted path can equal it. If not, its count is a threshold that will do.
+//! While paths are few, the first round lists them all. Otherwise it counts users by [bucket](super::buckets). A count
+//! bounds every path in its bucket, so the search goes from the highest buckets down. It lists their paths, or first
+//! splits them into finer buckets if they hold many. It drops the buckets that cannot reach the top paths found so far,
+//! and those with one user: unique paths rank by their labels, so a last round that lists the first paths finds them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use userseq_model::{HashRange, PathRow, QueryResult};
-use userseq_storage::Snapshot;
-use xxhash_rust::xxh3::xxh3_64;
+use userseq_model::{PathRow, QueryResult};
 
-use super::counts::PathCounts;
-use crate::{ScanError, ScanRequest};
+use super::buckets::{BucketCount, BucketList};
+use super::partial::{FIRST_ROUND_BITS, PathPartial, get_user_count};
+use crate::group_key::decode_texts;
+use crate::group_table::GroupTable;
 
-/// The most paths that the first round lists.
-const MAX_LISTED_PATHS: usize = 4096;
-const BUCKET_BITS: u32 = 17;
-const BUCKET_COUNT: usize = 1 << BUCKET_BITS;
-/// The second round lists this many buckets per requested path, which usually makes a third round unnecessary.
-const BUCKETS_PER_PATH: usize = 16;
-/// The number of queries whose paths a node keeps for their next round.
-const CACHED_QUERY_COUNT: usize = 8;
+/// The assumed size in memory of a listed path.
+const PATH_BYTES: usize = 256;
+/// Listing up to this many needless paths costs less than another round.
+const MAX_NEEDLESS_PATH_COUNT: usize = 8192;
+/// A split creates this many buckets per path, so that few unique paths share one.
+const BUCKETS_PER_PATH: f64 = 256.0;
+/// Buckets with less noise are not split, since they hold little besides the paths that made them candidates.
+const MIN_SPLIT_NOISE: f64 = 1.0 / 16.0;
 
-/// What a round asks of the nodes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PathRound {
-    /// The sorted buckets whose paths to list; `None` in the first round.
-    buckets: Option<Arc<[u32]>>,
-    /// Known to the coordinator alone: the counters of the first round, and the threshold of `buckets`.
-    #[serde(skip)]
-    pruning: Option<(Arc<[u64]>, u64)>,
-}
-
-/// Each user is in either `listed_paths` or `bucket_counts`, or in a later round possibly in neither.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct PathPartial {
-    total_users: u64,
-    listed_paths: BTreeMap<Vec<String>, u64>,
-    /// Empty, or one counter per bucket.
-    bucket_counts: Vec<u64>,
-    is_first_round: bool,
+/// What a later round asks of the nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PathRound {
+    /// List the paths in these buckets.
+    List { buckets: BucketList, bits: u32 },
+    /// Count the users of these buckets by the finer buckets of `child_bits`.
+    Split { buckets: BucketList, bits: u32, child_bits: u32 },
+    /// List this many paths, in the order of their labels.
+    ListFirst(usize),
 }
 
 pub(crate) enum Conclusion {
     Done(QueryResult),
-    NextRound(PathRound),
+    NextRound(PathRound, PathSearch),
 }
 
-/// Returns the bucket of a path, given the hashes of the text of its labels.
-#[inline]
-fn find_bucket(label_hashes: impl Iterator<Item = u64>) -> usize {
-    const ODD_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let hash =
-        label_hashes.fold(0u64, |hash, label_hash| (hash.rotate_left(23) ^ label_hash).wrapping_mul(ODD_MULTIPLIER));
-    (hash >> (64 - BUCKET_BITS)) as usize
+/// The coordinator's state between two rounds.
+#[derive(Clone, Debug)]
+pub(crate) struct PathSearch {
+    limit: usize,
+    max_partial_bytes: usize,
+    /// The top `limit` of the paths that were listed so far.
+    top_paths: GroupTable,
+    /// Each level has resulted from splitting some buckets of the level before it.
+    levels: Vec<Level>,
+    /// The number of buckets, empty ones included, that the current round counts.
+    counted_bucket_count: f64,
 }
 
-impl PathPartial {
-    /// Lists every path of `counts`, however many there are.
-    pub fn from_counts(counts: PathCounts) -> Self {
-        BucketedPaths::new(counts).list_paths(|_| true)
-    }
-
-    pub fn byte_count(&self) -> usize {
-        self.listed_paths.len() * size_of::<PathRow>() + size_of_val(&self.bucket_counts[..])
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        let add_count = |sum: &mut u64, count| *sum = sum.wrapping_add(count);
-        add_count(&mut self.total_users, other.total_users);
-        self.is_first_round |= other.is_first_round;
-        for (path, user_count) in other.listed_paths {
-            add_count(self.listed_paths.entry(path).or_default(), user_count);
-        }
-        self.bucket_counts.resize(self.bucket_counts.len().max(other.bucket_counts.len()), 0);
-        self.bucket_counts.iter_mut().zip(other.bucket_counts).for_each(|(sum, count)| add_count(sum, count));
-        if self.is_first_round && (self.listed_paths.len() > MAX_LISTED_PATHS || !self.bucket_counts.is_empty()) {
-            self.bucket_counts.resize(BUCKET_COUNT, 0);
-            for (path, user_count) in std::mem::take(&mut self.listed_paths) {
-                let bucket = find_bucket(path.iter().map(|label| xxh3_64(label.as_bytes())));
-                add_count(&mut self.bucket_counts[bucket], user_count);
-            }
-        }
-    }
+/// The buckets of one round that are yet to be searched.
+#[derive(Clone, Debug)]
+struct Level {
+    bits: u32,
+    buckets: Vec<BucketCount>,
+    /// The typical count of a bucket, which estimates its number of rare paths.
+    noise: f64,
 }
 
-impl PathRound {
-    /// Returns the result, or the round that is needed to find it.
-    pub fn conclude(&self, partial: PathPartial, limit: usize) -> Conclusion {
-        let PathPartial { total_users, listed_paths, bucket_counts, .. } = partial;
-        if !bucket_counts.is_empty() {
-            let rank = (limit * BUCKETS_PER_PATH).min(bucket_counts.len() - 1);
-            let threshold = *bucket_counts.clone().select_nth_unstable_by_key(rank, |count| Reverse(*count)).1;
-            return Conclusion::NextRound(Self::list_buckets(bucket_counts.into(), threshold));
-        }
-        let mut rows: Vec<PathRow> = listed_paths.into_iter().map(|(path, users)| PathRow { path, users }).collect();
-        rows.sort_by_key(|row| Reverse(row.users));
-        rows.truncate(limit);
-        let min_count = rows.get(limit - 1).map_or(1, |row| row.users);
-        if let Some((bucket_counts, _)) = self.pruning.as_ref().filter(|(_, threshold)| min_count < *threshold) {
-            return Conclusion::NextRound(Self::list_buckets(bucket_counts.clone(), min_count));
-        }
-        let truncated = rows.iter().map(|row| row.users).sum::<u64>() < total_users;
-        Conclusion::Done(QueryResult::Paths { rows, truncated, total_users })
+impl Level {
+    fn new(bits: u32, mut buckets: Vec<BucketCount>, bucket_count: f64) -> Self {
+        let median = find_ranked_count(&mut buckets, (bucket_count / 2.0) as usize);
+        let noise = (median as f64).max(buckets.len() as f64 / bucket_count);
+        Self { bits, buckets, noise }
     }
 
-    fn list_buckets(bucket_counts: Arc<[u64]>, threshold: u64) -> Self {
-        let buckets =
-            (0..).zip(&*bucket_counts).filter(|(_, count)| **count >= threshold.max(1)).map(|(bucket, _)| bucket);
-        Self { buckets: Some(buckets.collect()), pruning: Some((bucket_counts, threshold)) }
+    fn estimate_path_count(&self, count: &BucketCount) -> usize {
+        count.user_count.min((1.0 + self.noise + self.noise.sqrt()).ceil() as u64) as usize
+    }
+
+    /// Guesses a count that the last of `limit` top paths reaches. A wrong guess costs a round.
+    fn guess_threshold(&mut self, limit: usize) -> u64 {
+        let margin = (self.noise + 2.0 * self.noise.sqrt()).round() as u64;
+        find_ranked_count(&mut self.buckets, limit + limit / 4 + 8).saturating_sub(margin)
+    }
+
+    /// Removes the highest buckets from `min_count` up, until they have about `max_path_count` paths.
+    fn take_buckets(&mut self, min_count: u64, max_path_count: usize) -> Vec<u64> {
+        let mut candidates: Vec<_> = self.buckets.extract_if(.., |count| count.user_count >= min_count).collect();
+        candidates.sort_unstable_by_key(|count| count.user_count);
+        let (mut buckets, mut path_count) = (Vec::new(), 0);
+        while let Some(count) = candidates.pop_if(|_| path_count <= max_path_count) {
+            path_count += self.estimate_path_count(&count);
+            buckets.push(count.bucket);
+        }
+        self.buckets.append(&mut candidates);
+        buckets.sort_unstable();
+        buckets
     }
 }
 
-/// The paths of one scan, each with its bucket.
-struct BucketedPaths {
-    counts: PathCounts,
-    /// In the iteration order of `counts`.
-    buckets: Vec<u32>,
-}
-
-/// The query, and the sequence and range of each input.
-type CacheKey = (u128, Vec<(u64, HashRange)>);
-
-/// Keeps the paths of recent first rounds, so that later rounds need not scan again.
-#[derive(Default)]
-pub(crate) struct PathCache {
-    entries: Mutex<VecDeque<(CacheKey, Arc<BucketedPaths>)>>,
-}
-
-impl PathCache {
-    /// Returns this node's reply to the round of `request`, calling `scan_paths` unless the paths are cached.
-    pub fn answer_round(
-        &self,
-        request: &ScanRequest,
-        inputs: &[(Snapshot, HashRange)],
-        scan_paths: impl FnOnce() -> Result<PathCounts, ScanError>,
-    ) -> Result<PathPartial, ScanError> {
-        let key = (request.query_id, inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect());
-        if let Some(buckets) = &request.path_round.buckets {
-            let cached = self.entries.lock().iter().rfind(|entry| entry.0 == key).map(|entry| entry.1.clone());
-            let paths = cached.map_or_else(|| scan_paths().map(|counts| Arc::new(BucketedPaths::new(counts))), Ok)?;
-            let mut is_listed = vec![false; BUCKET_COUNT];
-            buckets.iter().for_each(|bucket| is_listed[*bucket as usize % BUCKET_COUNT] = true);
-            return Ok(paths.list_paths(|bucket| is_listed[bucket as usize]));
-        }
-        let paths = Arc::new(BucketedPaths::new(scan_paths()?));
-        let partial =
-            if paths.buckets.len() <= MAX_LISTED_PATHS { paths.list_paths(|_| true) } else { paths.count_buckets() };
-        let mut entries = self.entries.lock();
-        if entries.len() == CACHED_QUERY_COUNT {
-            entries.pop_front();
-        }
-        entries.push_back((key, paths));
-        Ok(PathPartial { is_first_round: true, ..partial })
+/// Returns the count of the bucket that has `rank` higher ones, or 0 if there is none.
+fn find_ranked_count(buckets: &mut [BucketCount], rank: usize) -> u64 {
+    if rank >= buckets.len() {
+        return 0;
     }
+    buckets.select_nth_unstable_by_key(rank, |count| Reverse(count.user_count)).1.user_count
 }
 
-impl BucketedPaths {
-    fn new(counts: PathCounts) -> Self {
-        let labels = counts.labels.read();
-        let mut label_hashes = vec![0; labels.entries().len() + 1];
-        let mut hash_label = |id: &u32| {
-            let hash = &mut label_hashes[*id as usize];
-            if *hash == 0 {
-                *hash = xxh3_64(labels.entries().get(*id as usize - 1).as_bytes());
-            }
-            *hash
+impl PathSearch {
+    pub fn new(limit: usize, max_partial_bytes: usize) -> Self {
+        let counted_bucket_count = f64::from(1 << FIRST_ROUND_BITS);
+        Self { limit, max_partial_bytes, top_paths: GroupTable::default(), levels: Vec::new(), counted_bucket_count }
+    }
+
+    /// Takes the aggregate of `round`, which is `None` for the first. Returns the result or the next round.
+    pub fn conclude_round(mut self, round: Option<&PathRound>, partial: PathPartial) -> Conclusion {
+        let PathPartial { total_users, mut listed_paths, bucket_counts, .. } = partial;
+        let is_last_round = match round {
+            None => bucket_counts.0.is_empty(),
+            Some(round) => matches!(round, PathRound::ListFirst(_)),
         };
-        let buckets =
-            counts.iter_paths().map(|(path, _)| find_bucket(path.iter().map(&mut hash_label)) as u32).collect();
-        drop(labels);
-        Self { counts, buckets }
-    }
-
-    fn list_paths(&self, is_listed: impl Fn(u32) -> bool) -> PathPartial {
-        let labels = self.counts.labels.read();
-        let spell_path =
-            |path: &[u32]| path.iter().map(|id| labels.entries().get(*id as usize - 1).to_owned()).collect();
-        let paths = self.counts.iter_paths().zip(&self.buckets).filter(|(_, bucket)| is_listed(**bucket));
-        PathPartial {
-            total_users: self.counts.iter_paths().map(|(_, user_count)| u64::from(user_count)).sum(),
-            listed_paths: paths.map(|((path, user_count), _)| (spell_path(path), user_count.into())).collect(),
-            ..PathPartial::default()
+        if round.is_some() {
+            // A path can be listed both by its bucket and as one of the first, and must be added once.
+            listed_paths = listed_paths.filter_rows(|_, _, counters| (get_user_count(counters) == 1) == is_last_round);
+        }
+        let last_count = self.add_paths(listed_paths);
+        if !bucket_counts.0.is_empty() {
+            let bits =
+                if let Some(PathRound::Split { child_bits, .. }) = round { *child_bits } else { FIRST_ROUND_BITS };
+            self.levels.push(Level::new(bits, bucket_counts.0, self.counted_bucket_count));
+        }
+        let needs_unique_paths = !is_last_round && last_count < Some(2);
+        match self.plan_round(last_count).or(needs_unique_paths.then_some(PathRound::ListFirst(self.limit))) {
+            Some(round) => Conclusion::NextRound(round, self),
+            None => Conclusion::Done(self.build_result(total_users)),
         }
     }
 
-    fn count_buckets(&self) -> PathPartial {
-        let mut bucket_counts = vec![0; BUCKET_COUNT];
-        for ((_, user_count), bucket) in self.counts.iter_paths().zip(&self.buckets) {
-            bucket_counts[*bucket as usize] += u64::from(user_count);
+    /// Adds paths that were not listed before. Returns the count of the last top path, once there are `limit`.
+    fn add_paths(&mut self, paths: GroupTable) -> Option<u64> {
+        self.top_paths.merge(paths);
+        let mut counts: Vec<u64> = self.top_paths.iter().map(|(_, counters)| get_user_count(counters)).collect();
+        counts.sort_unstable_by_key(|count| Reverse(*count));
+        let last_count = *counts.get(self.limit - 1)?;
+        let mut tied_ranks = counts.partition_point(|count| *count > last_count)..self.limit;
+        self.top_paths = self.top_paths.filter_rows(|_, _, counters| {
+            let count = get_user_count(counters);
+            count > last_count || (count == last_count && tied_ranks.next().is_some())
+        });
+        Some(last_count)
+    }
+
+    /// Returns `None` once no bucket can hold a further top path with several users.
+    fn plan_round(&mut self, last_count: Option<u64>) -> Option<PathRound> {
+        let threshold = last_count.unwrap_or(0).max(2);
+        self.levels.iter_mut().for_each(|level| level.buckets.retain(|count| count.user_count >= threshold));
+        self.levels.retain(|level| !level.buckets.is_empty());
+        let level = self.levels.last_mut()?;
+        let (bits, min_count) = (level.bits, last_count.unwrap_or_else(|| level.guess_threshold(self.limit)));
+        let candidates = level.buckets.iter().filter(|count| count.user_count >= min_count);
+        let path_count: usize = candidates.map(|count| level.estimate_path_count(count)).sum();
+        let max_listed_count = self.max_partial_bytes / PATH_BYTES;
+        let is_list_short = path_count <= 2 * self.limit + max_listed_count.min(MAX_NEEDLESS_PATH_COUNT);
+        if is_list_short || level.noise < MIN_SPLIT_NOISE || bits == u64::BITS {
+            let buckets = level.take_buckets(min_count, 2 * self.limit + max_listed_count);
+            return Some(PathRound::List { buckets: BucketList::encode(buckets.into_iter()), bits });
         }
-        PathPartial { total_users: bucket_counts.iter().sum(), bucket_counts, ..PathPartial::default() }
+        let buckets = level.take_buckets(min_count, self.max_partial_bytes / size_of::<BucketCount>());
+        let child_bits = (bits + ((level.noise + 1.0) * BUCKETS_PER_PATH).log2().ceil() as u32).min(u64::BITS);
+        self.counted_bucket_count = buckets.len() as f64 * f64::from(child_bits - bits).exp2();
+        Some(PathRound::Split { buckets: BucketList::encode(buckets.into_iter()), bits, child_bits })
+    }
+
+    fn build_result(&self, total_users: u64) -> QueryResult {
+        let create_row =
+            |(key, counters)| PathRow { path: decode_texts(key).collect(), users: get_user_count(counters) };
+        let mut rows: Vec<PathRow> = self.top_paths.iter().map(create_row).collect();
+        rows.sort_by_key(|row| Reverse(row.users));
+        let truncated = rows.iter().map(|row| row.users).sum::<u64>() < total_users;
+        QueryResult::Paths { rows, truncated, total_users }
     }
 }

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use userseq_model::Timestamp;
 use userseq_model::query::{Direction, Paths};
 
-use super::counts::PathCounts;
+use super::counts::{PathCounts, ScannedPaths};
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
 use crate::group_key::to_value;
@@ -249,7 +249,7 @@ impl PathScanner {
 }
 
 impl BatchScanner for PathScanner {
-    type Output = PathCounts;
+    type Output = ScannedPaths;
 
     fn scan_batch(&mut self, batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
         simd::vectorize(
@@ -267,11 +267,7 @@ impl BatchScanner for PathScanner {
             + self.number_labels.as_ref().map_or(0, |labels| labels.capacity() * size_of::<(i64, u32)>())
     }
 
-    fn finish(self, output: &mut PathCounts) {
-        if output.iter_paths().len() == 0 {
-            *output = self.counts;
-        } else {
-            self.counts.iter_paths().for_each(|(path, user_count)| output.add_path(path, user_count));
-        }
+    fn finish(self, output: &mut ScannedPaths) {
+        output.add_table(self.counts);
     }
 }

@@ -1,0 +1,43 @@
+//! Gathers an aggregate with very many groups in slices.
+//!
+//! Each slice has a *reducer*: a node that gathers the slice from all users and returns only its top groups. So no node
+//! holds more than a few slices, and the coordinator merges little more than the result.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use userseq_catalog::REPLICA_COUNT;
+use userseq_engine::{Partial, ScanRequest};
+use userseq_model::Result;
+
+use super::protocol::{Cost, Round};
+use super::tree::Tree;
+
+/// The number of slices of one query that are gathered at a time.
+const MAX_REDUCER_COUNT: usize = 4;
+
+/// Returns the top groups of the `slices` of `round`.
+pub(super) async fn gather_slices(tree: &Tree, round: &Round, slices: Vec<ScanRequest>) -> Result<(Partial, Cost)> {
+    let reduce_slice = |(index, slice): (usize, ScanRequest)| async move {
+        // This selects other delegates in the same zone, whose replicas have kept the output of the first round.
+        let rotation = round.rotation + REPLICA_COUNT * index;
+        tree.call_reducer(&Round { request: Arc::new(slice), rotation, ..round.clone() }, index).await
+    };
+    let mut replies = futures::stream::iter(slices).enumerate().map(reduce_slice).buffer_unordered(MAX_REDUCER_COUNT);
+    let (mut merged, mut cost, mut reduced_bytes) = (Partial::default(), Cost::default(), 0);
+    while let Some(reply) = replies.try_next().await? {
+        cost.add(reply.cost);
+        reduced_bytes = reduced_bytes.max(reply.partial.byte_count());
+        let byte_count = merged.byte_count() + reply.partial.byte_count();
+        let (request, needs_reduction) = (Arc::clone(&round.request), byte_count > 4 * reduced_bytes);
+        let merge_reply = move || {
+            merged.merge(reply.partial);
+            if needs_reduction { request.keep_top_groups(merged) } else { Ok(merged) }
+        };
+        merged = tree.run_sized_job(byte_count, merge_reply).await?;
+        if needs_reduction {
+            reduced_bytes = merged.byte_count();
+        }
+    }
+    Ok((merged, cost))
+}

@@ -1,0 +1,63 @@
+//! Enforces a scan's memory budget where its state grows.
+//!
+//! State grows deep in loops that cannot afford to return errors. So growth is charged to the account of the current
+//! thread, and a refused charge unwinds to [`MemoryAccount::run_charged`] before anything is allocated.
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::{ScanControl, ScanError};
+
+thread_local! {
+    static CURRENT_ACCOUNT: RefCell<Option<MemoryAccount>> = const { RefCell::new(None) };
+}
+
+/// The share of one thread in the memory of a scan. Clones share their state.
+#[derive(Clone)]
+pub(crate) struct MemoryAccount {
+    control: ScanControl,
+    charged_bytes: Arc<AtomicUsize>,
+}
+
+impl MemoryAccount {
+    pub fn new(control: &ScanControl) -> Self {
+        Self { control: control.clone(), charged_bytes: Arc::default() }
+    }
+
+    /// Runs `work` with this as the thread's account. After an error, the state that `work` changed is unusable.
+    pub fn run_charged<T>(&self, work: impl FnOnce() -> T) -> Result<T, ScanError> {
+        let previous_account = CURRENT_ACCOUNT.replace(Some(self.clone()));
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        CURRENT_ACCOUNT.set(previous_account);
+        outcome.map_err(|payload| *payload.downcast().unwrap_or_else(|panic| resume_unwind(panic)))
+    }
+
+    /// Replaces the charges so far by the measured size of the state.
+    pub fn set_usage(&self, byte_count: usize) -> Result<(), ScanError> {
+        let charged_bytes = self.charged_bytes.swap(byte_count, Ordering::Relaxed);
+        self.control.release_memory(charged_bytes.saturating_sub(byte_count));
+        self.control.charge_memory(byte_count.saturating_sub(charged_bytes))
+    }
+}
+
+/// Charges `byte_count` bytes that are about to be allocated to the thread's account, if it has one.
+#[cold]
+pub(crate) fn charge_growth(byte_count: usize) {
+    if let Some(account) = CURRENT_ACCOUNT.with_borrow(Clone::clone)
+        && let Err(error) = account.set_usage(account.charged_bytes.load(Ordering::Relaxed) + byte_count)
+    {
+        resume_unwind(Box::new(error));
+    }
+}
+
+/// Gives `vector` the capacity for `len` elements, and charges its growth.
+#[inline]
+pub(crate) fn reserve_charged<T>(vector: &mut Vec<T>, len: usize) {
+    if len > vector.capacity() {
+        let capacity = len.max(2 * vector.capacity());
+        charge_growth((capacity - vector.capacity()) * size_of::<T>());
+        vector.reserve_exact(capacity - vector.len());
+    }
+}
