@@ -6,7 +6,7 @@ use userseq_model::query::{Analysis, MAX_FUNNEL_STEPS};
 use userseq_model::{HashRange, catch_panic};
 use userseq_storage::Snapshot;
 
-use crate::analyses::attribution::AttributionScanner;
+use crate::analyses::attribution::{AttributionScanner, SingleTouchScanner};
 use crate::analyses::count::CountScanner;
 use crate::analyses::frequency::FrequencyScanner;
 use crate::analyses::funnel::{BatchFunnelScanner, ChainScanner, ForwardJoinScanner, SweepScanner};
@@ -122,6 +122,9 @@ impl Engine {
                 _ => scan.scan_groups(SweepScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
             },
             Analysis::Retention(analysis) => scan.scan_groups(RetentionScanner::new(&plan, analysis))?,
+            Analysis::Attribution(analysis) if let Some(scanner) = SingleTouchScanner::new(&plan, analysis) => {
+                scan.scan_groups(scanner)?
+            }
             Analysis::Attribution(analysis) => scan.scan_groups(AttributionScanner::new(&plan, analysis))?,
             Analysis::Paths(analysis) if let Some(sample) = &query.sample => {
                 let into_partial = |counts, _: &Plan, _: &_| Partial {

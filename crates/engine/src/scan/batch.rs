@@ -35,8 +35,9 @@ impl<'a> Batch<'a> {
         let selections = (0..users[0].selection_count()).map(|index| {
             let mut cursors = Cursors::new(users.len(), users.len());
             for (user, number) in users.iter().zip(0..) {
-                let pieces = user.get_series(index).pieces.iter().rev();
-                cursors.add_pieces(pieces.map(|piece| (number, piece.clone())), &UNBOUNDED_RANGE);
+                for piece in user.get_series(index).pieces.iter().rev() {
+                    cursors.add_pieces(piece.source, std::iter::once((number, piece.clone())), &UNBOUNDED_RANGE);
+                }
             }
             cursors
         });

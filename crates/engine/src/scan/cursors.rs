@@ -3,24 +3,22 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd::{Level, dispatch};
 use userseq_model::Timestamp;
 use userseq_model::query::UNBOUNDED_RANGE;
 
-use super::bracket::{Bracket, BracketSearch};
 use super::byte_codes::{IdSet, IdSetReader};
-use super::simd::{prefetch_row, vectorize};
+use super::simd::prefetch_row;
 use super::source::{FieldColumn, Source};
 use super::work_list::WorkList;
-use super::{EventRef, Piece, Series};
+use super::{EventRef, Piece, Seek, Series, seek_all};
 
 /// The time of an event that does not exist. It exceeds any time plus any duration.
 pub(crate) const NEVER: Timestamp = 2 * UNBOUNDED_RANGE.end;
-const NO_CURSOR: u32 = u32::MAX;
+/// The index of an empty cursor that ends every list, so that a user without rows needs no branch.
+const END_INDEX: u32 = 0;
 /// How many items ahead a loop over a batch loads the rows that it will read.
 pub(crate) const PREFETCH_DISTANCE: usize = 12;
-/// The processor's own prefetcher follows longer ranges of codes.
-const MAX_PREFETCH_ROWS: u32 = 1024;
 
 /// The rows of a piece that searches have not skipped. The cursors of one user form a linked list.
 #[derive(Clone, Copy)]
@@ -41,6 +39,12 @@ impl<'a> Cursor<'a> {
     #[inline]
     pub fn rows(&self) -> Range<usize> {
         self.start as usize..self.end as usize
+    }
+
+    /// Returns whether every row matches.
+    #[inline]
+    pub fn is_unfiltered(&self) -> bool {
+        self.source.test.accepts_all()
     }
 
     /// The cursor must have a row.
@@ -67,49 +71,65 @@ struct Visit {
 #[derive(Default)]
 pub(crate) struct Cursors<'a> {
     cursors: Vec<Cursor<'a>>,
-    /// Per user: the index of the first cursor, or [`NO_CURSOR`].
+    /// Per user: the index of the first cursor.
     head_indexes: Vec<u32>,
     /// Per user: the time of the earliest row that was added.
     min_times: Vec<Timestamp>,
     /// Whether a row of some cursor may fail its source's test.
     is_filtered: bool,
+    /// Whether some cursor has a field that is not constant.
+    has_stored_fields: bool,
     row_count: usize,
     visits: Vec<Visit>,
-    brackets: Vec<Bracket<'a>>,
-    search: BracketSearch,
-    moved_indexes: Vec<u32>,
+    seeks: Vec<Seek>,
+    /// The index and the previous first row of the cursors that a search has advanced.
+    moves: Vec<(u32, u32)>,
 }
 
 impl<'a> Cursors<'a> {
     pub(super) fn new(user_count: usize, capacity: usize) -> Self {
         Self {
-            cursors: Vec::with_capacity(capacity),
-            head_indexes: vec![NO_CURSOR; user_count],
+            cursors: Vec::with_capacity(capacity + 1),
+            head_indexes: vec![END_INDEX; user_count],
             min_times: vec![Timestamp::MAX; user_count],
             ..Self::default()
         }
     }
 
-    /// Puts each piece that overlaps `times` at the front of its user's list. Searches are fastest if the earliest
-    /// pieces are added last.
+    /// Puts each piece that overlaps `times` at the front of its user's list. All `pieces` have `source`. Searches are
+    /// fastest if the earliest pieces are added last.
     #[inline]
-    pub(super) fn add_pieces(&mut self, pieces: impl Iterator<Item = (u32, Piece<'a>)>, times: &Range<Timestamp>) {
-        let (mut cursors, head_indexes) = (std::mem::take(&mut self.cursors), &mut self.head_indexes[..]);
-        let min_times = &mut self.min_times[..head_indexes.len()];
-        let (mut is_filtered, mut row_count) = (self.is_filtered, self.row_count);
+    pub(super) fn add_pieces(
+        &mut self,
+        source: &'a Source<'a>,
+        pieces: impl Iterator<Item = (u32, Piece<'a>)>,
+        times: &Range<Timestamp>,
+    ) {
+        let (mut len, max_count) =
+            (self.cursors.len().max(1), pieces.size_hint().1.expect("pieces has a known length"));
+        let (first_time, last_time, rest_time) = (NEVER, NEVER, Timestamp::MAX);
+        self.cursors.resize(
+            len + max_count,
+            Cursor { source, first_time, last_time, rest_time, start: 0, end: 0, next_index: END_INDEX, user: 0 },
+        );
+        let (cursors, head_indexes) = (&mut self.cursors[..], &mut self.head_indexes[..]);
+        let (min_times, mut row_count) = (&mut self.min_times[..head_indexes.len()], self.row_count);
         for (user, piece) in pieces {
-            let Piece { source, first_time, last_time, .. } = piece;
+            let Piece { first_time, last_time, .. } = piece;
             let (start, end) = (piece.rows().start as u32, piece.rows().end as u32);
             let is_needed = (first_time < times.end) & (last_time >= times.start);
             let (next_index, rest_time) = (head_indexes[user as usize], min_times[user as usize]);
-            head_indexes[user as usize] = select_unpredictable(is_needed, cursors.len() as u32, next_index);
+            head_indexes[user as usize] = select_unpredictable(is_needed, len as u32, next_index);
             min_times[user as usize] = select_unpredictable(is_needed, rest_time.min(first_time), rest_time);
-            cursors
-                .push_if(is_needed, Cursor { source, first_time, last_time, rest_time, start, end, next_index, user });
-            is_filtered |= !piece.is_unfiltered();
+            cursors[len] = Cursor { source, first_time, last_time, rest_time, start, end, next_index, user };
+            len += usize::from(is_needed);
             row_count += (end - start) as usize;
         }
-        (self.cursors, self.is_filtered, self.row_count) = (cursors, is_filtered, row_count);
+        self.cursors.truncate(len);
+        if std::mem::replace(&mut self.row_count, row_count) < row_count {
+            self.is_filtered |= !source.test.accepts_all();
+            self.has_stored_fields |= source.fields.iter().any(|field| !matches!(field, FieldColumn::ConstantText(_)));
+        }
     }
 
     /// Returns the number of rows of all pieces, needed or not.
@@ -119,9 +139,12 @@ impl<'a> Cursors<'a> {
 
     /// Returns whether reading some event takes another column than the timestamps.
     pub fn reads_values(&self) -> bool {
-        let is_stored = |field: &FieldColumn| !matches!(field, FieldColumn::ConstantText(_));
-        let mut sources = self.cursors.chunk_by(|left, right| std::ptr::eq(left.source, right.source));
-        self.is_filtered || sources.any(|cursors| cursors[0].source.fields.iter().any(is_stored))
+        self.is_filtered || self.has_stored_fields
+    }
+
+    /// Returns whether some row may fail to match.
+    pub fn is_filtered(&self) -> bool {
+        self.is_filtered
     }
 
     /// Returns the first row of each cursor and its time.
@@ -134,7 +157,7 @@ impl<'a> Cursors<'a> {
         self.cursors.iter_mut().zip(positions).for_each(|(cursor, saved)| (cursor.start, cursor.first_time) = *saved);
     }
 
-    /// Returns the cursors of all users, in the order in which they were added.
+    /// Returns the cursors of all users, in the order in which they were added. Some have no rows.
     pub fn as_slice(&self) -> &[Cursor<'a>] {
         &self.cursors
     }
@@ -142,14 +165,23 @@ impl<'a> Cursors<'a> {
     /// Returns whether a piece was added for `user`.
     #[inline]
     pub fn has_user(&self, user: u32) -> bool {
-        self.head_indexes[user as usize] != NO_CURSOR
+        self.head_indexes[user as usize] != END_INDEX
     }
 
     /// Iterates over the cursors of `user`, including those that have no rows left.
     #[inline]
     pub fn iter_user(&self, user: u32) -> impl Iterator<Item = &Cursor<'a>> {
+        self.enumerate_user(user).map(|(_, cursor)| cursor)
+    }
+
+    /// Like [`Self::iter_user`], with the index of each cursor in [`Self::as_slice`].
+    #[inline]
+    pub fn enumerate_user(&self, user: u32) -> impl Iterator<Item = (u32, &Cursor<'a>)> {
         let mut index = self.head_indexes[user as usize];
-        std::iter::from_fn(move || self.cursors.get(index as usize).inspect(|cursor| index = cursor.next_index))
+        std::iter::from_fn(move || {
+            let cursor = (index != END_INDEX).then(|| &self.cursors[index as usize])?;
+            Some((std::mem::replace(&mut index, cursor.next_index), cursor))
+        })
     }
 
     /// Returns the remaining rows of `user`, stored in `pieces`.
@@ -163,7 +195,7 @@ impl<'a> Cursors<'a> {
     /// Returns the events that the latest [`Self::find_first`] found for `probes`, and starts loading their fields.
     pub fn list_found_events(&self, probes: &[Probe]) -> Vec<EventRef<'a>> {
         let events = probes.iter().map(|probe| self.get_found_event(*probe));
-        events.inspect(|event| event.source.prefetch_values(event.row..event.row)).collect()
+        events.inspect(|event| event.prefetch_fields(event.source.fields.len())).collect()
     }
 
     #[inline]
@@ -184,61 +216,57 @@ impl<'a> Cursors<'a> {
     /// Advances each probe to the time of its user's first event at or after it, or to [`NEVER`]. Earlier rows are
     /// skipped, so later searches do not find them.
     pub fn find_first(&mut self, probes: &mut [Probe]) {
+        if self.cursors.is_empty() {
+            return probes.iter_mut().for_each(|probe| probe.time = NEVER);
+        }
         self.skip_before(probes);
-        dispatch!(Level::new(), simd => {
-            self.start_visits(probes);
-            probes.iter_mut().for_each(|probe| probe.time = NEVER);
-            while !self.visits.is_empty() {
-                if self.is_filtered {
-                    self.skip_mismatches(simd);
-                }
-                let cursors = &self.cursors[..];
-                self.visits.update_and_retain(#[inline(always)] |visit| {
-                    let (cursor, probe) = (&cursors[visit.cursor_index as usize], &mut probes[visit.probe_index as usize]);
-                    (probe.time, visit.cursor_index) = (probe.time.min(cursor.first_time), cursor.next_index);
-                    cursor.rest_time <= probe.time
-                });
+        let Self { cursors, head_indexes, visits, moves, .. } = self;
+        let (cursors, head_indexes) = (&mut cursors[..], &head_indexes[..]);
+        if self.is_filtered {
+            skip_mismatches(cursors, probes.iter().map(|probe| head_indexes[probe.user as usize]), moves);
+        }
+        visits.assign_selected(probes.iter_mut().enumerate().map(|(probe_index, probe)| {
+            let cursor = &cursors[head_indexes[probe.user as usize] as usize];
+            probe.time = cursor.first_time;
+            (cursor.rest_time <= probe.time, Visit { probe_index: probe_index as u32, cursor_index: cursor.next_index })
+        }));
+        while !visits.is_empty() {
+            if self.is_filtered {
+                skip_mismatches(cursors, visits.iter().map(|visit| visit.cursor_index), moves);
             }
-        });
+            visits.update_and_retain(|visit| {
+                let (cursor, probe) = (&cursors[visit.cursor_index as usize], &mut probes[visit.probe_index as usize]);
+                (probe.time, visit.cursor_index) = (probe.time.min(cursor.first_time), cursor.next_index);
+                cursor.rest_time <= probe.time
+            });
+        }
     }
 
     /// Skips the rows before each probe.
     pub fn skip_before(&mut self, probes: &[Probe]) {
-        self.take_before(probes, |_, _| {});
+        self.advance_cursors(probes, |_, _, _| {});
     }
 
     /// Skips the rows before each probe, and passes them to `visit` with their cursor.
-    pub fn take_before(&mut self, probes: &[Probe], visit: impl FnMut(&Cursor<'a>, Range<usize>)) {
-        self.search_probes(probes);
-        self.advance_to_brackets(visit);
+    #[inline]
+    pub fn take_before(&mut self, probes: &[Probe], mut visit: impl FnMut(&Cursor<'a>, Range<usize>)) {
+        self.record_moves(probes);
+        self.iter_moves().for_each(|(cursor, rows)| visit(cursor, rows));
     }
 
     /// Skips the rows before each probe, and adds the groups of their events to `groups`, which is indexed by user.
     /// The breakdown must be one field that fits an [`IdSet`].
     pub fn collect_groups_before(&mut self, probes: &[Probe], groups: &mut [IdSet]) {
-        self.search_probes(probes);
-        let (cursors, mut reader) = (&self.cursors[..], None::<(&Source, IdSetReader)>);
-        dispatch!(Level::new(), simd => for (index, bracket) in self.brackets.iter().enumerate() {
-            if let Some(later) = self.brackets.get(index + PREFETCH_DISTANCE) {
-                let cursor = &cursors[later.cursor_index as usize];
-                cursor.source.prefetch_values(cursor.start as usize..later.high_row.min(cursor.start + MAX_PREFETCH_ROWS) as usize);
+        self.record_moves(probes);
+        let (mut later_moves, mut reader) = (self.iter_moves().skip(PREFETCH_DISTANCE), None::<(&Source, IdSetReader)>);
+        dispatch!(Level::new(), simd => for (&Cursor { source, user, .. }, rows) in self.iter_moves() {
+            if let Some((cursor, rows)) = later_moves.next() {
+                cursor.source.prefetch_codes(rows.start);
             }
-            let &Cursor { source, start, user, .. } = &cursors[bracket.cursor_index as usize];
             reader.take_if(|(read_source, _)| !std::ptr::eq(*read_source, source));
             let (_, reader) = reader.get_or_insert_with(|| (source, IdSetReader::new(&source.fields[0])));
-            groups[user as usize] |= reader.read_ids(simd, start as usize..bracket.high_row as usize, &source.test);
+            groups[user as usize] |= reader.read_ids(simd, rows, &source.test);
         });
-        self.advance_to_brackets(|_, _| {});
-    }
-
-    #[inline]
-    fn advance_to_brackets(&mut self, mut visit: impl FnMut(&Cursor<'a>, Range<usize>)) {
-        let cursors = &mut self.cursors[..];
-        for bracket in &self.brackets {
-            let cursor = &mut cursors[bracket.cursor_index as usize];
-            visit(cursor, cursor.start as usize..bracket.high_row as usize);
-            (cursor.start, cursor.first_time) = (bracket.high_row, bracket.high_time);
-        }
     }
 
     /// Skips the rows before each of `starts`, and ends the cursors as [`Self::truncate_at`] does.
@@ -249,70 +277,117 @@ impl<'a> Cursors<'a> {
 
     /// Ends at each probe the cursors that have a row before it.
     pub fn truncate_at(&mut self, probes: &[Probe]) {
-        self.search_probes(probes);
-        for bracket in &self.brackets {
-            let cursor = &mut self.cursors[bracket.cursor_index as usize];
-            (cursor.end, cursor.last_time) = (bracket.high_row, bracket.low_time);
+        self.seek_probes(probes, |_, _, _| {});
+        let cursors = &mut self.cursors[..];
+        for seek in &self.seeks {
+            let cursor = &mut cursors[seek.cursor_index as usize];
+            (cursor.end, cursor.last_time) = (seek.row, cursor.source.timestamps.get(seek.row as usize - 1));
         }
     }
 
-    /// Sets `self.brackets` to the position of each probe in those cursors that have a row before it.
-    fn search_probes(&mut self, probes: &[Probe]) {
-        self.start_visits(probes);
-        let (mut brackets, cursors) = (std::mem::take(&mut self.brackets), &self.cursors[..]);
-        brackets.clear();
-        while !self.visits.is_empty() {
-            self.visits.update_and_retain(|visit| {
-                let (cursor, target) = (&cursors[visit.cursor_index as usize], probes[visit.probe_index as usize].time);
-                let is_inside = target <= cursor.last_time;
-                let bracket = Bracket {
-                    timestamps: &cursor.source.timestamps,
-                    target,
-                    low_time: select_unpredictable(is_inside, cursor.first_time, cursor.last_time),
-                    high_time: select_unpredictable(is_inside, cursor.last_time, NEVER),
-                    low_row: select_unpredictable(is_inside, cursor.start, cursor.end - 1),
-                    high_row: cursor.end - u32::from(is_inside),
-                    cursor_index: std::mem::replace(&mut visit.cursor_index, cursor.next_index),
-                };
-                brackets.push_if(cursor.first_time < target, bracket);
-                cursor.rest_time < target
+    /// Skips the rows before each probe, for [`Self::iter_moves`].
+    fn record_moves(&mut self, probes: &[Probe]) {
+        let mut moves = std::mem::take(&mut self.moves);
+        moves.clear();
+        self.advance_cursors(probes, |index, cursor, time| {
+            moves.push_if(cursor.first_time < time, (index, cursor.start))
+        });
+        self.moves = moves;
+    }
+
+    /// Iterates over the cursors that [`Self::record_moves`] advanced, and the rows that they skipped.
+    #[inline]
+    fn iter_moves(&self) -> impl Iterator<Item = (&Cursor<'a>, Range<usize>)> {
+        self.moves.iter().map(|&(index, start)| {
+            let cursor = &self.cursors[index as usize];
+            (cursor, start as usize..cursor.start as usize)
+        })
+    }
+
+    /// Skips the rows before each probe. `inspect` first sees every cursor that has such rows, and some others.
+    #[inline]
+    fn advance_cursors(&mut self, probes: &[Probe], mut inspect: impl FnMut(u32, &Cursor, Timestamp)) {
+        self.seek_probes(probes, |index, cursor, time| {
+            inspect(index, cursor, time);
+            cursor.start = select_unpredictable(time > cursor.last_time, cursor.end, cursor.start);
+            cursor.first_time = select_unpredictable(time > cursor.last_time, NEVER, cursor.first_time);
+        });
+        let cursors = &mut self.cursors[..];
+        for seek in &self.seeks {
+            let cursor = &mut cursors[seek.cursor_index as usize];
+            (cursor.start, cursor.first_time) = (seek.row, cursor.source.timestamps.get(seek.row as usize));
+        }
+    }
+
+    /// Sets `self.seeks` to the row of each probe in those cursors that have rows on both sides of it. `visit` gets
+    /// the index of every cursor with a row before the probe, and of some others, that cursor, and the probe's time.
+    #[inline]
+    fn seek_probes(&mut self, probes: &[Probe], mut visit: impl FnMut(u32, &mut Cursor, Timestamp)) {
+        let Self { cursors, head_indexes, visits, seeks, .. } = self;
+        let (cursors, head_indexes) = (&mut cursors[..], &head_indexes[..]);
+        let probes = if cursors.is_empty() { &[] } else { probes };
+        let mut build_seek = |cursor_index: u32, cursor: &mut Cursor, time: Timestamp| {
+            let is_inside = (cursor.first_time < time) & (time <= cursor.last_time);
+            visit(cursor_index, cursor, time);
+            (is_inside, Seek { time, cursor_index, row: 0 })
+        };
+        let mut has_later_cursors = false;
+        seeks.assign_selected(probes.iter().map(|probe| {
+            let index = head_indexes[probe.user as usize];
+            has_later_cursors |= cursors[index as usize].rest_time < probe.time;
+            build_seek(index, &mut cursors[index as usize], probe.time)
+        }));
+        if has_later_cursors {
+            visits.assign_selected(probes.iter().enumerate().map(|(probe_index, probe)| {
+                let cursor = &cursors[head_indexes[probe.user as usize] as usize];
+                (
+                    cursor.rest_time < probe.time,
+                    Visit { probe_index: probe_index as u32, cursor_index: cursor.next_index },
+                )
+            }));
+        }
+        while !visits.is_empty() {
+            visits.update_and_retain(|visit| {
+                let (cursor, time) =
+                    (&mut cursors[visit.cursor_index as usize], probes[visit.probe_index as usize].time);
+                let (is_inside, seek) = build_seek(visit.cursor_index, cursor, time);
+                seeks.push_if(is_inside, seek);
+                visit.cursor_index = cursor.next_index;
+                cursor.rest_time < time
             });
         }
-        vectorize(
-            #[inline(always)]
-            || self.search.close_brackets(&mut brackets),
-        );
-        self.brackets = brackets;
+        seek_all(cursors, seeks);
     }
+}
 
-    fn start_visits(&mut self, probes: &[Probe]) {
-        let (mut visits, head_indexes) = (std::mem::take(&mut self.visits), &self.head_indexes[..]);
-        for (probe, probe_index) in probes.iter().zip(0..) {
-            let cursor_index = head_indexes[probe.user as usize];
-            visits.push_if(cursor_index != NO_CURSOR, Visit { probe_index, cursor_index });
-        }
-        self.visits = visits;
+/// Advances the cursors at `indexes` to their first match.
+fn skip_mismatches(
+    cursors: &mut [Cursor],
+    indexes: impl ExactSizeIterator<Item = u32> + Clone,
+    moves: &mut Vec<(u32, u32)>,
+) {
+    let mut later_indexes = indexes.clone();
+    for index in later_indexes.by_ref().take(2 * PREFETCH_DISTANCE) {
+        cursors[index as usize].prefetch_test(cursors[index as usize].start as usize);
     }
-
-    /// Advances the visited cursors to their first match.
-    #[inline(always)]
-    fn skip_mismatches<S: Simd>(&mut self, simd: S) {
-        let cursors = &mut self.cursors[..];
-        for visit in &self.visits {
-            let cursor = &cursors[visit.cursor_index as usize];
-            cursor.source.test.prefetch_row(cursor.start as usize);
-        }
-        for visit in &self.visits {
-            let cursor = &mut cursors[visit.cursor_index as usize];
+    dispatch!(Level::new(), simd => {
+        let mut new_moves = std::mem::take(moves);
+        new_moves.clear();
+        for index in indexes {
+            if let Some(later) = later_indexes.next().map(|index| &cursors[index as usize]) {
+                later.prefetch_test(later.start as usize);
+            }
+            let cursor = &mut cursors[index as usize];
             let row = cursor.source.test.find_match(simd, cursor.rows());
-            prefetch_row(&cursor.source.timestamps, row);
-            self.moved_indexes.push_if(row != cursor.start as usize, visit.cursor_index);
+            prefetch_row(&cursor.source.timestamps, select_unpredictable(row == cursor.start as usize, 0, row));
+            new_moves.push_if(row != cursor.start as usize, (index, cursor.start));
             cursor.start = row as u32;
         }
-        for index in self.moved_indexes.drain(..) {
-            let cursor = &mut cursors[index as usize];
+        for (index, _) in &new_moves {
+            let cursor = &mut cursors[*index as usize];
             let time = cursor.source.timestamps.get(cursor.start as usize);
             cursor.first_time = select_unpredictable(cursor.start < cursor.end, time, NEVER);
         }
-    }
+        *moves = new_moves;
+    });
 }

@@ -9,7 +9,6 @@
 //! so that their cache misses overlap.
 
 mod batch;
-mod bracket;
 mod byte_codes;
 mod chunk;
 mod code_order;
@@ -29,6 +28,7 @@ mod plan;
 mod prefetch;
 mod ranks;
 mod scanner;
+mod seeker;
 mod series;
 pub(crate) mod simd;
 mod source;
@@ -52,6 +52,7 @@ pub(crate) use piece::{EventId, EventRef, Piece};
 pub(crate) use plan::{Plan, Reads, Selection};
 pub(crate) use ranks::rank_times;
 pub(crate) use scanner::{BatchScanner, MemoryCheck, Scanner};
+pub(crate) use seeker::{Seek, seek_all};
 pub(crate) use series::Series;
 pub(crate) use users::User;
 pub(crate) use work_list::WorkList;

@@ -11,7 +11,7 @@ use userseq_storage::PackedColumn;
 use super::filter::{MASK_ROWS, RowTest};
 use super::simd::{interpolate_row, prefetch_row, prefetch_rows};
 use super::source::{FieldColumn, Source};
-use super::{Cursor, Piece, Series};
+use super::{Cursor, EventRef, Piece, Series};
 
 /// The rows to load on each side of the guessed result of a search.
 const MIN_SEARCH_MARGIN_ROWS: usize = 20;
@@ -20,6 +20,8 @@ const MAX_SEARCH_MARGIN_ROWS: usize = 96;
 const ROWS_PER_MARGIN_ROW: usize = 64;
 /// The rows to load at the start of a stream. The processor's own prefetcher follows longer ones.
 const STREAM_ROWS: usize = 256;
+/// About one cache line of timestamps.
+const OUTER_ROWS: usize = 16;
 
 impl Series<'_> {
     /// Prepares for a search for `time`, and for reading the event found.
@@ -57,7 +59,43 @@ impl Series<'_> {
     }
 }
 
+impl EventRef<'_> {
+    /// Prepares for reading the first `field_count` fields.
+    #[inline]
+    pub fn prefetch_fields(&self, field_count: usize) {
+        for field in &self.source.fields[..field_count] {
+            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
+                prefetch_row(column, self.row);
+            }
+        }
+    }
+}
+
 impl Cursor<'_> {
+    /// Prepares for a search for a match near `row`.
+    #[inline(always)]
+    pub fn prefetch_test(&self, row: usize) {
+        self.source.test.prefetch_row(row);
+    }
+
+    /// Prepares for reading the first or the last few events, after a search has found the outermost one.
+    #[inline(always)]
+    pub fn prefetch_outer_rows<const IS_FIRST: bool>(&self, reads_values: bool) {
+        let Range { start, end } = self.rows();
+        let rows = if IS_FIRST { start..start + OUTER_ROWS } else { end.saturating_sub(OUTER_ROWS)..end };
+        prefetch_row(&self.source.timestamps, rows.start);
+        prefetch_row(&self.source.timestamps, rows.end);
+        if reads_values {
+            self.source.prefetch_values(rows);
+        } else {
+            // Repeats of a constant are skipped by searches.
+            prefetch_row(
+                &self.source.timestamps,
+                if IS_FIRST { rows.end + OUTER_ROWS } else { rows.start.saturating_sub(OUTER_ROWS) },
+            );
+        }
+    }
+
     /// Prepares for reading the timestamps from the first row on.
     #[inline]
     pub fn prefetch_timestamps(&self) {
@@ -86,6 +124,15 @@ impl Piece<'_> {
 }
 
 impl Source<'_> {
+    /// Prepares for streaming the first field, which has narrow codes, from `row` on.
+    #[inline(always)]
+    pub fn prefetch_codes(&self, row: usize) {
+        if let FieldColumn::Text { codes, .. } = &self.fields[0] {
+            (0..3).for_each(|index| prefetch_row(codes, row + index * STREAM_ROWS / 2));
+        }
+        self.test.prefetch_row(row);
+    }
+
     /// Loads the fields of `rows`, and the columns that decide whether they match.
     #[inline]
     pub fn prefetch_values(&self, rows: Range<usize>) {
@@ -114,6 +161,7 @@ impl RowTest<'_> {
         };
         match self {
             Self::ByteCodes(test) => prefetch_column(&test.codes),
+            Self::Constant(_) => {}
             _ => self.for_each_column(&prefetch_column),
         }
     }

@@ -164,16 +164,18 @@ impl<'a> UnitSources<'a> {
         });
         let times = &self.plan.selections[bound.selection_index].times;
         match &bound.unmasked {
-            None => cursors.add_pieces(pieces, times),
+            None => cursors.add_pieces(&bound.source, pieces, times),
             Some((hidden_rows, unmasked)) => {
-                let visible_pieces = pieces.filter_map(|(user, mut piece)| {
+                let mut masked_pieces = Vec::new();
+                let unmasked_pieces = pieces.filter(|(user, piece)| {
                     let hidden_count = hidden_rows.count_ones(piece.rows());
-                    if hidden_count == 0 {
-                        piece.source = unmasked;
+                    if (1..piece.rows().len()).contains(&hidden_count) {
+                        masked_pieces.push((*user, piece.clone()));
                     }
-                    (hidden_count < piece.rows().len()).then_some((user, piece))
+                    hidden_count == 0
                 });
-                cursors.add_pieces(visible_pieces, times);
+                cursors.add_pieces(unmasked, unmasked_pieces, times);
+                cursors.add_pieces(&bound.source, masked_pieces.into_iter(), times);
             }
         }
         Ok(())

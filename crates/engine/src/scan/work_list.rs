@@ -4,6 +4,9 @@
 pub(crate) trait WorkList<T> {
     fn push_if(&mut self, condition: bool, item: T);
 
+    /// Replaces the contents by those of `candidates` that come with `true`.
+    fn assign_selected(&mut self, candidates: impl ExactSizeIterator<Item = (bool, T)>);
+
     /// Equals [`Vec::retain_mut`].
     fn update_and_retain(&mut self, update: impl FnMut(&mut T) -> bool);
 }
@@ -14,6 +17,19 @@ impl<T: Copy> WorkList<T> for Vec<T> {
         let len = self.len() + usize::from(condition);
         self.push(item);
         self.truncate(len);
+    }
+
+    #[inline(always)]
+    fn assign_selected(&mut self, candidates: impl ExactSizeIterator<Item = (bool, T)>) {
+        self.clear();
+        self.reserve(candidates.len());
+        let (slots, mut len) = (self.spare_capacity_mut(), 0);
+        for (is_selected, item) in candidates {
+            slots[len].write(item);
+            len += usize::from(is_selected);
+        }
+        // SAFETY: every slot below `len` was written.
+        unsafe { self.set_len(len) };
     }
 
     #[inline(always)]

@@ -7,12 +7,17 @@
 
 use std::sync::Arc;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i64x4};
 use userseq_model::Timestamp;
 use userseq_model::query::{Attempts, Funnel, StepOrder};
 
 use super::Steps;
 use crate::ScanError;
 use crate::scan::{Batch, BatchScanner, Cursors, GroupSums, Grouper, IdSet, MemoryCheck, Plan, Probe, WorkList};
+
+/// The number of steps whose bounds are raised together.
+const LANE_COUNT: usize = 4;
 
 /// A set of steps, each by its rank in the order of rarity.
 type RankSet = u32;
@@ -51,8 +56,8 @@ impl BatchFunnelScanner {
 
     fn count_users(&mut self, mut search: BatchSearch, mut starts: Vec<Probe>) {
         for (counts, depth) in self.user_counts.iter_mut().zip(1..) {
-            search.retain_users_with_chain(depth, &mut starts);
-            starts.iter_mut().for_each(|start| start.time = self.steps.start_times.start);
+            search.enqueue_users(search.ranks[depth - 1], &mut starts);
+            search.find_chains(depth, &mut starts);
             counts[0] += starts.len() as u64;
         }
     }
@@ -65,19 +70,20 @@ impl BatchFunnelScanner {
         let positions: Vec<_> = search.selections.iter().map(Cursors::save_positions).collect();
         for (counts, depth) in self.user_counts.iter_mut().zip(1..) {
             let (mut groups, mut probes) = (vec![0; user_count], starts.clone());
-            while !probes.is_empty() {
-                if depth == 1 {
-                    probes.iter_mut().for_each(|probe| probe.time = end_time);
-                } else {
-                    search.retain_users_with_chain(depth, &mut probes);
-                    probes
-                        .iter_mut()
-                        .for_each(|probe| probe.time = end_time.min(search.get_min_time(probe.user, 1) + 1));
-                }
+            if depth == 1 {
+                probes.iter_mut().for_each(|probe| probe.time = end_time);
                 search.selections[0].collect_groups_before(&probes, &mut groups);
-                probes.update_and_retain(|&mut Probe { user, time }| {
-                    (groups[user as usize] != possible_groups[user as usize]) & (time < end_time)
-                });
+            } else {
+                search.enqueue_users(search.list_steps(depth).trailing_zeros() as usize, &mut probes);
+            }
+            while search.find_next_rank().is_some() {
+                search.find_chains(depth, &mut probes);
+                probes
+                    .iter_mut()
+                    .for_each(|probe| probe.time = end_time.min(search.get_min_time(probe.user, search.ranks[1]) + 1));
+                search.selections[0].collect_groups_before(&probes, &mut groups);
+                probes.update_and_retain(|probe| groups[probe.user as usize] != possible_groups[probe.user as usize]);
+                search.raise_bounds(&mut probes, search.ranks[0], 0, search.list_steps(depth));
             }
             for (group, count) in counts.iter_mut().enumerate().take(self.grouper.group_count()) {
                 *count += u64::from(groups.iter().map(|groups| u32::from(groups >> group & 1)).sum::<u32>());
@@ -130,9 +136,9 @@ struct BatchSearch<'a> {
     ranked_steps: Vec<usize>,
     ranks: Vec<usize>,
     /// Indexed by two ranks: how much later than the second step the first can be.
-    max_leads: Vec<i64>,
+    max_leads: Vec<[i64; LANE_COUNT]>,
     /// Indexed by user, then rank: no chain of the depth sought has the step before this time.
-    min_times: Vec<Timestamp>,
+    min_times: Vec<[Timestamp; LANE_COUNT]>,
     /// Per user: the steps whose bound is not known to be the time of an event.
     unsettled_steps: Vec<RankSet>,
     /// Indexed by rank: the users whose next search is for that step. The last queue holds those who have a chain.
@@ -148,31 +154,53 @@ impl<'a> BatchSearch<'a> {
             let limits = (other_step + 1..=step).map(|step| steps.limits[step].unwrap_or(steps.window));
             limits.fold(0, |sum, limit| steps.window.min(sum + limit))
         };
-        let max_leads =
-            ranked_steps.iter().flat_map(|step| ranked_steps.iter().map(|other| find_max_lead(*step, *other)));
+        let vector_count = steps.count.div_ceil(LANE_COUNT);
+        let mut max_leads = vec![[0; _]; steps.count * vector_count];
+        for (leads, step) in max_leads.chunks_mut(vector_count).zip(&ranked_steps) {
+            leads
+                .as_flattened_mut()
+                .iter_mut()
+                .zip(&ranked_steps)
+                .for_each(|(lead, other)| *lead = find_max_lead(*step, *other));
+        }
         Self {
             steps: steps.clone(),
             selections,
-            max_leads: max_leads.collect(),
+            max_leads,
             ranked_steps,
             ranks,
-            min_times: vec![steps.start_times.start; user_count * steps.count],
+            // The time of a user in the last queue is read from past that user's steps, and never used.
+            min_times: vec![[steps.start_times.start; _]; user_count * vector_count + 1],
             unsettled_steps: vec![RankSet::MAX; user_count],
             queues: (0..=steps.count).map(|_| Vec::with_capacity(user_count)).collect(),
         }
     }
 
     fn reset_bounds(&mut self) {
-        self.min_times.fill(self.steps.start_times.start);
+        self.min_times.fill([self.steps.start_times.start; _]);
         self.unsettled_steps.fill(RankSet::MAX);
     }
 
-    /// Keeps the users of `starts` who have a chain of `depth` steps that starts at or after their probe.
-    fn retain_users_with_chain(&mut self, depth: usize, starts: &mut Vec<Probe>) {
-        let sought_steps = self.ranks[..depth].iter().fold(0, |steps, rank| steps | 1 << rank);
-        let probes = starts;
-        self.raise_bounds(probes, self.ranks[0], 0, sought_steps);
-        while let Some(rank) = self.queues[..self.steps.count].iter().position(|queue| !queue.is_empty()) {
+    /// Returns the steps of a chain of `depth`.
+    fn list_steps(&self, depth: usize) -> RankSet {
+        self.ranks[..depth].iter().fold(0, |steps, rank| steps | 1 << rank)
+    }
+
+    /// Returns the rarest step that some user waits for.
+    fn find_next_rank(&self) -> Option<usize> {
+        self.queues[..self.steps.count].iter().position(|queue| !queue.is_empty())
+    }
+
+    /// Moves the users of `probes` to the queue of the step `rank`, which must be empty.
+    fn enqueue_users(&mut self, rank: usize, probes: &mut Vec<Probe>) {
+        probes.iter_mut().for_each(|probe| probe.time = self.get_min_time(probe.user, rank));
+        std::mem::swap(probes, &mut self.queues[rank]);
+    }
+
+    /// Empties the queues, and moves the users who have a chain of `depth` steps to `probes`, which must be empty.
+    fn find_chains(&mut self, depth: usize, probes: &mut Vec<Probe>) {
+        let sought_steps = self.list_steps(depth);
+        while let Some(rank) = self.find_next_rank() {
             std::mem::swap(probes, &mut self.queues[rank]);
             self.selections[self.ranked_steps[rank]].find_first(probes);
             self.raise_bounds(probes, rank, 1 << rank, sought_steps);
@@ -183,25 +211,35 @@ impl<'a> BatchSearch<'a> {
     /// Applies `probes` as bounds of the step `rank`, and moves each user who may still have a chain to the queue of
     /// the rarest of `sought_steps` that is unsettled.
     fn raise_bounds(&mut self, probes: &mut Vec<Probe>, rank: usize, settled_steps: RankSet, sought_steps: RankSet) {
-        let (step_count, start_rank, end_time) = (self.steps.count, self.ranks[0], self.steps.start_times.end);
-        let max_leads = &self.max_leads[rank * step_count..][..step_count];
-        for Probe { user, time } in probes.drain(..) {
-            let min_times = &mut self.min_times[user as usize * step_count..][..step_count];
-            let mut raised_steps = 0;
-            for (min_time, max_lead) in min_times.iter_mut().zip(max_leads).rev() {
-                raised_steps = 2 * raised_steps + RankSet::from(time - max_lead > *min_time);
-                *min_time = (time - max_lead).max(*min_time);
+        let (step_count, vector_count) = (self.steps.count, self.steps.count.div_ceil(LANE_COUNT));
+        let max_leads = &self.max_leads[rank * vector_count..][..vector_count];
+        let end_time = self.steps.start_times.end + max_leads.as_flattened()[self.ranks[0]];
+        probes.update_and_retain(|probe| probe.time < end_time);
+        let (min_times, unsettled_steps, queues) =
+            (&mut self.min_times[..], &mut self.unsettled_steps[..], &mut self.queues[..]);
+        dispatch!(Level::new(), simd => {
+            for &Probe { user, time } in &*probes {
+                let mut raised_steps = 0;
+                for (index, max_leads) in max_leads.iter().enumerate() {
+                    let min_times = &mut min_times[user as usize * vector_count + index];
+                    let (old_times, new_times) = (i64x4::load_array_ref(simd, min_times), time - i64x4::load_array_ref(simd, max_leads));
+                    let is_raised = new_times.simd_gt(old_times);
+                    is_raised.select(new_times, old_times).store_array(min_times);
+                    raised_steps |= (is_raised.to_bitmask() as RankSet) << (index * LANE_COUNT);
+                }
+                unsettled_steps[user as usize] = (unsettled_steps[user as usize] | raised_steps) & !settled_steps;
             }
-            let unsettled_steps = &mut self.unsettled_steps[user as usize];
-            *unsettled_steps = (*unsettled_steps | raised_steps) & !settled_steps;
-            let next_rank = step_count.min((*unsettled_steps & sought_steps).trailing_zeros() as usize);
-            let probe = Probe { user, time: min_times[next_rank.min(step_count - 1)] };
-            self.queues[next_rank].push_if(min_times[start_rank] < end_time, probe);
-        }
+            for &Probe { user, .. } in &*probes {
+                let next_rank = step_count.min((unsettled_steps[user as usize] & sought_steps).trailing_zeros() as usize);
+                let time = min_times.as_flattened()[user as usize * vector_count * LANE_COUNT + next_rank];
+                queues[next_rank].push(Probe { user, time });
+            }
+        });
+        probes.clear();
     }
 
     #[inline]
-    fn get_min_time(&self, user: u32, step: usize) -> Timestamp {
-        self.min_times[user as usize * self.steps.count + self.ranks[step]]
+    fn get_min_time(&self, user: u32, rank: usize) -> Timestamp {
+        self.min_times.as_flattened()[user as usize * self.steps.count.next_multiple_of(LANE_COUNT) + rank]
     }
 }

@@ -161,11 +161,12 @@ impl PathScanner {
         let mut merge = Merge::<IS_FORWARD> { heads: Vec::new() };
         let reads_values = events.reads_values();
         for (index, (probe, anchor)) in probes.iter().zip(anchors).enumerate() {
-            if reads_values && let Some(later) = probes.get(index + PREFETCH_DISTANCE) {
+            if let Some(later) = probes.get(index + PREFETCH_DISTANCE / 2) {
                 for cursor in events.iter_user(later.user) {
-                    let row =
-                        if IS_FORWARD { cursor.rows().start } else { cursor.rows().end.saturating_sub(self.max_len) };
-                    cursor.source.prefetch_values(row..row + self.max_len);
+                    cursor.prefetch_outer_rows::<IS_FORWARD>(reads_values);
+                    if cursor.rest_time > later.time {
+                        break;
+                    }
                 }
             }
             let ends = batch.selections.get(END).map(|ends| ends.build_series(probe.user, &mut end_pieces));
