@@ -9,7 +9,7 @@ use userseq_storage::Snapshot;
 use crate::analyses::attribution::{AttributionScanner, SingleTouchScanner};
 use crate::analyses::count::CountScanner;
 use crate::analyses::frequency::FrequencyScanner;
-use crate::analyses::funnel::{BatchFunnelScanner, ChainScanner, ForwardJoinScanner, SweepScanner};
+use crate::analyses::funnel::{BatchFunnelScanner, ForwardJoinScanner, FunnelScanner};
 use crate::analyses::paths::{HashedPaths, PathScanner};
 use crate::analyses::retention::RetentionScanner;
 use crate::analyses::{attribution, count, frequency, funnel, paths, retention};
@@ -113,13 +113,10 @@ impl Engine {
             Analysis::Funnel(analysis) if let Some(scanner) = ForwardJoinScanner::new(&plan, analysis) => {
                 scan.scan_groups(scanner)?
             }
-            Analysis::Funnel(analysis) if !funnel::needs_sweep(query, analysis) => {
-                scan.scan_groups(ChainScanner::new(&plan, analysis))?
-            }
             Analysis::Funnel(analysis) => match analysis.steps.len() {
-                ..=4 => scan.scan_groups(SweepScanner::<4>::new(&plan, analysis))?,
-                5..=8 => scan.scan_groups(SweepScanner::<8>::new(&plan, analysis))?,
-                _ => scan.scan_groups(SweepScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
+                ..=4 => scan.scan_groups(FunnelScanner::<4>::new(&plan, analysis))?,
+                5..=8 => scan.scan_groups(FunnelScanner::<8>::new(&plan, analysis))?,
+                _ => scan.scan_groups(FunnelScanner::<MAX_FUNNEL_STEPS>::new(&plan, analysis))?,
             },
             Analysis::Retention(analysis) => scan.scan_groups(RetentionScanner::new(&plan, analysis))?,
             Analysis::Attribution(analysis) if let Some(scanner) = SingleTouchScanner::new(&plan, analysis) => {

@@ -1,7 +1,5 @@
 //! The groups of a batch of events.
 
-use std::ops::Range;
-
 use super::simd::vectorize;
 
 /// Below this many events, visiting each one costs less than first finding the distinct groups.
@@ -21,11 +19,6 @@ impl<'a> Groups<'a> {
     #[inline]
     pub fn new(groups: &'a [u32], group_count: usize) -> Self {
         Self { groups, group_count }
-    }
-
-    #[inline]
-    pub fn slice(self, indexes: Range<usize>) -> Self {
-        Self { groups: &self.groups[indexes], ..self }
     }
 
     #[inline]

@@ -283,24 +283,6 @@ pub(super) fn prefetch_address(_address: *const u8) {
     }
 }
 
-/// Returns the number of sorted `values` below `limit`, in time linear in that number.
-#[inline]
-pub(crate) fn count_before(values: &[i64], limit: i64) -> usize {
-    const STRIDE: usize = 64;
-    let mut start = 0;
-    while values.get(start + STRIDE - 1).is_some_and(|value| *value < limit) {
-        start += STRIDE;
-    }
-    match values[start..].first_chunk::<STRIDE>() {
-        // Two rounds of independent comparisons are faster than six dependent ones.
-        Some(window) => {
-            let offset = 8 * (0..7).filter(|index| window[8 * index + 7] < limit).count();
-            start + offset + window[offset..][..8].iter().filter(|value| **value < limit).count()
-        }
-        None => start + values[start..].partition_point(|value| *value < limit),
-    }
-}
-
 /// Returns a bit for each of 64 periods of `length` from `start`: whether it holds one of `timestamps`.
 pub(crate) fn find_occupied_periods(timestamps: &[i64], start: i64, length: i64) -> u64 {
     let periods = timestamps.iter().map(build_period_finder(start, length));

@@ -161,10 +161,8 @@ fn check_options(fields: &Fields, funnel: &Funnel, breakdown: &[Field]) -> Resul
         &[breakdown, interval, exclude, hold, within, first],
     )?;
     fields.reject_combinations("order adjacent", funnel.order == StepOrder::Adjacent, &[exclude])?;
-    fields.reject_combinations(
-        hold.0,
-        hold.1 && funnel.order == StepOrder::Sequential,
-        &[within, first, later_step, time],
-    )?;
+    let unheld_limits = funnel.hold_constant.iter().flat_map(|hold| &funnel.step_limits[..=hold.step_indexes.start]);
+    let early_within = ("within on or before the first held step", unheld_limits.flatten().next().is_some());
+    fields.reject_combinations(hold.0, hold.1 && funnel.order == StepOrder::Sequential, &[early_within, later_step])?;
     fields.reject_combinations(later_step.0, later_step.1, &[first, time, interval])
 }

@@ -11,7 +11,7 @@ use crate::{PropertyType, Result, Value};
 const MAX_CONDITIONS: usize = 64;
 
 /// Selects the events that have one of the types and pass all conditions.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Matcher {
     /// The accepted types; `None` accepts any.
     pub event_types: Option<Vec<String>>,
@@ -20,7 +20,7 @@ pub struct Matcher {
 }
 
 /// A test of one field.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Condition {
     /// The field to test.
     pub field: Field,
@@ -54,6 +54,24 @@ pub enum Predicate {
     IsNull,
     /// `is_not_null`.
     IsNotNull,
+}
+
+impl PartialEq for Predicate {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::In(left), Self::In(right)) | (Self::NotIn(left), Self::NotIn(right)) => left == right,
+            (Self::Less(left), Self::Less(right))
+            | (Self::LessOrEqual(left), Self::LessOrEqual(right))
+            | (Self::Greater(left), Self::Greater(right))
+            | (Self::GreaterOrEqual(left), Self::GreaterOrEqual(right)) => left == right,
+            (Self::Contains(left), Self::Contains(right)) | (Self::StartsWith(left), Self::StartsWith(right)) => {
+                left == right
+            }
+            (Self::Regex(left), Self::Regex(right)) => left.as_str() == right.as_str(),
+            (Self::IsNull, Self::IsNull) | (Self::IsNotNull, Self::IsNotNull) => true,
+            _ => false,
+        }
+    }
 }
 
 /// The `op` of a condition. Null passes `ne`, `not_in` and `is_null`, and fails the others.

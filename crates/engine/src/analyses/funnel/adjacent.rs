@@ -1,55 +1,123 @@
 //! Funnels whose steps are consecutive events. A start then has exactly one chain.
+//!
+//! If the first or the second step is rare, the events around each of its matches are searched for. Otherwise all
+//! events are read in order.
 
 use super::Steps;
-use super::chains::{BestChains, Chain};
-use crate::scan::{EventRef, Grouper, User};
+use super::costs::estimate_search_cost;
+use super::counts::{Chain, FunnelCounts};
+use super::items::{Item, ItemReader};
+use super::slab::SlabReader;
+use super::steps::Roles;
+use crate::scan::{EventRef, Series, User};
 
-/// Records the chain of every start event.
-pub(super) fn add_all_chains(steps: &Steps, user: User, grouper: &mut Grouper, chains: &mut BestChains) {
-    let (starts, seconds) = (user.get_series(0), user.get_series(1));
-    if starts.count_rows() <= seconds.count_rows() {
-        return starts.for_each_chunk(&steps.start_times, |chunk| {
-            chunk.iter_events().for_each(|start| add_chain(steps, user, start, grouper, chains));
-        });
-    }
-    // Only the starts just before an event of the second step get past the first.
-    if steps.breakdown_step == 0 {
-        starts.for_each_chunk(&steps.start_times, |chunk| {
-            grouper
-                .read_groups(chunk)
-                .for_each_distinct(|group| chains.add(group, Chain { depth: 1, ..Chain::default() }));
-        });
-    }
-    seconds.for_each_chunk(&(steps.start_times.start..steps.start_times.end + steps.window), |chunk| {
-        let previous_events =
-            chunk.iter_events().filter_map(|second| steps.get_all_events(user).find_preceding(&second));
-        for start in previous_events.filter(|event| steps.start_times.contains(&event.time) && starts.contains(event)) {
-            add_chain(steps, user, start, grouper, chains);
-        }
-    });
-}
-
-/// Records the chain from `start`, if it reaches the step of the breakdown.
-pub(super) fn add_chain<'a>(
+/// Records the chains of `user`: all of them, or the one from `only_start`.
+pub(super) fn add_chains<'a>(
     steps: &Steps,
     user: User<'a>,
-    start: EventRef<'a>,
-    grouper: &mut Grouper,
-    chains: &mut BestChains,
+    only_start: Option<EventRef<'a>>,
+    slabs: &mut SlabReader,
+    counts: &mut FunnelCounts,
 ) {
-    let (mut last, mut depth) = (start, 1);
-    let mut grouped_event = (steps.breakdown_step == 0).then_some(start);
+    let (starts, seconds, events) = (steps.get_series(user, 0), steps.get_series(user, 1), steps.get_all_events(user));
+    let (start_count, second_count) = (starts.count_rows(), seconds.count_rows());
+    let reader = &mut slabs.item_reader;
+    reader.begin_user();
+    if let Some(start) = only_start {
+        search_chain(steps, user, start, reader, counts);
+    } else if start_count.min(second_count) * steps.count * estimate_search_cost(events) > events.count_rows() {
+        read_all_chains(steps, user, slabs, counts);
+    } else if start_count <= second_count {
+        starts.for_each_chunk(&steps.start_times, |chunk| {
+            chunk.iter_events().for_each(|start| search_chain(steps, user, start, reader, counts));
+        });
+    } else {
+        // Only the starts just before an event of the second step get past the first.
+        seconds.for_each_chunk(&steps.find_chain_times(user), |chunk| {
+            let previous_events = chunk.iter_events().filter_map(|second| events.find_preceding(&second));
+            previous_events
+                .filter(|event| steps.start_times.contains(&event.time) && starts.contains(event))
+                .for_each(|start| search_chain(steps, user, start, reader, counts));
+        });
+        if steps.breakdown_step == 0 {
+            starts.pieces.iter().for_each(|piece| counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0));
+        }
+    }
+}
+
+/// Returns the chain from `start` and its group, if it reaches the breakdown step. `find_next` returns the next
+/// event if it matches the given step.
+#[inline(always)]
+fn follow_chain(
+    steps: &Steps,
+    start: Item,
+    mut find_next: impl FnMut(usize) -> Option<Item>,
+) -> Option<(usize, Chain)> {
+    let (mut last, mut depth, mut group) = (start, 1, start.group);
     while depth < steps.count
-        && let Some(event) = steps.get_all_events(user).find_following(&last)
-        && event.time - start.time <= steps.window
-        && steps.limits[depth].is_none_or(|limit| event.time - last.time <= limit)
-        && user.get_series(depth).contains(&event)
-        && (!steps.continues_hold(depth) || event.get_key() == last.get_key())
+        && let Some(item) = find_next(depth)
+        && item.time - start.time <= steps.window
+        && steps.limits[depth].is_none_or(|limit| item.time - last.time <= limit)
+        && (!steps.continues_hold(depth) || item.value == last.value)
     {
-        grouped_event = grouped_event.or((depth == steps.breakdown_step).then_some(event));
-        (last, depth) = (event, depth + 1);
+        group = if depth == steps.breakdown_step { item.group } else { group };
+        (last, depth) = (item, depth + 1);
     }
-    if let Some(event) = grouped_event {
-        chains.add(grouper.get_group(&event), Chain { depth, start: start.time, finish: last.time });
+    (depth > steps.breakdown_step).then_some((group as usize, Chain { depth, start: start.time, finish: last.time }))
+}
+
+fn search_chain<'a>(
+    steps: &Steps,
+    user: User<'a>,
+    mut event: EventRef<'a>,
+    reader: &mut ItemReader,
+    counts: &mut FunnelCounts,
+) {
+    let start = reader.read_event(&event, Roles::for_step(0), &mut counts.grouper);
+    let find_next = |step: usize| {
+        event = steps.get_all_events(user).find_following(&event)?;
+        let is_match = steps.get_series(user, step).contains(&event);
+        is_match.then(|| reader.read_event(&event, Roles::for_step(step), &mut counts.grouper))
+    };
+    if let Some((group, chain)) = follow_chain(steps, start, find_next) {
+        counts.add_chain(group, chain);
     }
+}
+
+fn read_all_chains(steps: &Steps, user: User, slabs: &mut SlabReader, counts: &mut FunnelCounts) {
+    let (mut times, mut later_items) = (steps.find_chain_times(user), Vec::new());
+    slabs.begin_user(user, |_, roles| Some(roles));
+    while let Some(slab_times) = slabs.split_last_slab(user, &mut times) {
+        slabs.read_slab(user, &slab_times, &mut counts.grouper);
+        let (item_count, items) = (slabs.items.len(), &mut slabs.items);
+        for tied_items in items.chunk_by_mut(|left, right| left.time == right.time).filter(|items| items.len() > 1) {
+            sort_tied_items(tied_items, steps.get_all_events(user));
+        }
+        items.append(&mut later_items);
+        for (index, start) in items[..item_count].iter().enumerate().filter(|(_, item)| item.roles.has_step(0)) {
+            let find_next = |step: usize| items.get(index + step).copied().filter(|item| item.roles.has_step(step));
+            if let Some((group, chain)) = follow_chain(steps, *start, find_next) {
+                counts.add_chain(group, chain);
+            }
+        }
+        if times.is_empty() || counts.is_user_final(steps, user, steps.find_max_depth(user)) {
+            return;
+        }
+        later_items.extend(items.iter().take(steps.count));
+    }
+}
+
+/// Puts `items` of one timestamp, which belong to `events`, in event order.
+fn sort_tied_items(items: &mut [Item], events: Series) {
+    let time = items[0].time;
+    let pieces: Vec<_> =
+        events.pieces.iter().filter(|piece| (piece.first_time..=piece.last_time).contains(&time)).collect();
+    let resolve = |item: &Item| {
+        let event = pieces.iter().find_map(|piece| {
+            let row = item.event.checked_sub(EventRef { source: piece.source, row: 0, time }.id())? as usize;
+            piece.rows().contains(&row).then_some(EventRef { source: piece.source, row, time })
+        });
+        event.expect("the series holds every event")
+    };
+    items.sort_by(|left, right| resolve(left).compare(&resolve(right)));
 }

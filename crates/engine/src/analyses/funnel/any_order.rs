@@ -2,62 +2,104 @@
 //!
 //! From a given start, taking events in time order whenever they can fill one more step fills each number of steps
 //! as early as possible. If the next step comes too late for the window, the start jumps forward until it does not.
+//! Where the jumps are too short to pay, a backward pass tries every event as the start.
 
 use userseq_model::Timestamp;
 
 use super::Steps;
-use super::chains::Chain;
+use super::costs::SearchBudget;
+use super::counts::{Chain, FunnelCounts};
+use super::items::{Item, merge_duplicates};
 use super::matching::Matching;
-use crate::scan::{EventId, User};
+use super::slab::SlabReader;
+use super::steps::iter_steps;
+use crate::scan::User;
 
 #[derive(Clone, Default)]
 pub(super) struct AnyOrderSearch {
-    /// The time, event and step of the first few matches of each step.
-    candidates: Vec<(Timestamp, EventId, usize)>,
-    /// With the roles exchanged: events take distinct steps.
+    /// The events from the current start on that may fill a step, in time order.
+    items: Vec<Item>,
+    /// Gives events distinct steps.
     matching: Matching,
 }
 
 impl AnyOrderSearch {
-    /// Returns the first of the deepest chains.
-    pub fn find_chain(&mut self, steps: &Steps, user: User) -> Chain {
-        let (mut best, mut min_time) = (Chain::default(), steps.start_times.start);
-        while best.depth < steps.count {
-            self.collect_candidates(steps, user, min_time);
-            let Some(&(start, ..)) = self.candidates.first().filter(|first| first.0 < steps.start_times.end) else {
-                break;
-            };
-            self.matching.clear();
-            let events = self.candidates.chunk_by(|left, right| left.1 == right.1);
-            let added_events =
-                events.filter(|matches| self.matching.add_step(matches.iter().map(|entry| entry.2 as u64), usize::MAX));
-            let mut late_time = None;
-            for (depth, finish) in (1..).zip(added_events.map(|matches| matches[0].0)).skip(best.depth) {
-                if finish > start + steps.window {
-                    late_time = Some(finish);
-                    break;
-                }
-                best = Chain { depth, start, finish };
-            }
-            let Some(late_time) = late_time else { break };
-            min_time = late_time - steps.window;
+    /// Records the first of the deepest chains of `user`.
+    pub fn add_chain(&mut self, steps: &Steps, user: User, slabs: &mut SlabReader, counts: &mut FunnelCounts) {
+        match self.find_chain(steps, user) {
+            Some(chain) => counts.add_chain(0, chain),
+            None => self.read_all_chains(steps, user, slabs, counts),
         }
-        best
     }
 
-    fn collect_candidates(&mut self, steps: &Steps, user: User, min_time: Timestamp) {
-        self.candidates.clear();
-        for step in 0..steps.count {
-            let series = user.get_series(step);
+    /// Returns `None` if the searches exceed their budget.
+    fn find_chain(&mut self, steps: &Steps, user: User) -> Option<Chain> {
+        let (mut budget, mut best) = (SearchBudget::new(steps, user), Chain::default());
+        let mut min_time = steps.start_times.start;
+        loop {
+            self.find_first_items(steps, user, min_time, &mut budget)?;
+            let Some(chain) = self.fill_steps(steps) else { return Some(best) };
+            best = if chain.is_better(&best) { chain } else { best };
+            let Some(late_item) = self.items.get(best.depth) else { return Some(best) };
+            min_time = late_item.time - steps.window;
+        }
+    }
+
+    /// Sets `items` to the first few matches of each step from `min_time` on.
+    fn find_first_items(
+        &mut self,
+        steps: &Steps,
+        user: User,
+        min_time: Timestamp,
+        budget: &mut SearchBudget,
+    ) -> Option<()> {
+        self.items.clear();
+        let overlapping_step_count = steps.overlaps_other.iter().filter(|overlaps| **overlaps).count();
+        for (selection, &roles) in steps.roles.iter().enumerate() {
+            let series = user.get_series(selection);
             // Other steps can take all but one of this many events.
-            let count = if steps.overlaps_other[step] { steps.count } else { 1 };
-            let mut event = series.find_first(min_time..Timestamp::MAX);
+            let is_overlapping = steps.overlaps_other[roles.steps.trailing_zeros() as usize];
+            let count = if is_overlapping { overlapping_step_count } else { 1 };
+            let mut event = budget.charge_search(series)?.find_first(min_time..Timestamp::MAX);
             for index in 1..=count {
                 let Some(found) = event else { break };
-                self.candidates.push((found.time, found.id(), step));
-                event = (index < count).then(|| series.find_following(&found)).flatten();
+                self.items.push(Item { time: found.time, event: found.id(), roles, ..Item::default() });
+                event = if index < count { budget.charge_search(series)?.find_following(&found) } else { None };
             }
         }
-        self.candidates.sort_unstable();
+        self.items.sort_unstable_by_key(|item| (item.time, item.event));
+        merge_duplicates(&mut self.items);
+        Some(())
+    }
+
+    /// Keeps the `items` that each fill one more step. Returns the chain from the first, if that is in the range.
+    fn fill_steps(&mut self, steps: &Steps) -> Option<Chain> {
+        self.matching.reset(steps.count);
+        self.items.retain(|item| self.matching.add_vertex(iter_steps(item.roles.steps)));
+        let start = self.items.first().map(|item| item.time).filter(|start| *start < steps.start_times.end)?;
+        let depth = self.items.iter().filter(|item| item.time <= start + steps.window).count();
+        Some(Chain { depth, start, finish: self.items[depth - 1].time })
+    }
+
+    /// An event that fills no step from one start fills none from an earlier one, so `items` stays short.
+    fn read_all_chains(&mut self, steps: &Steps, user: User, slabs: &mut SlabReader, counts: &mut FunnelCounts) {
+        let (mut times, mut min_depth) = (steps.start_times.start..steps.start_times.end + steps.window, 1);
+        self.items.clear();
+        slabs.begin_user(user, |_, roles| Some(roles));
+        while let Some(slab_times) = slabs.split_last_slab(user, &mut times)
+            && !counts.is_user_final(steps, user, steps.count)
+        {
+            slabs.read_slab(user, &slab_times, &mut counts.grouper);
+            for item in slabs.items.iter().rev() {
+                self.items.insert(0, *item);
+                self.items.retain(|other| other.time <= item.time + steps.window);
+                if self.items.len() >= min_depth
+                    && let Some(chain) = self.fill_steps(steps)
+                {
+                    min_depth = min_depth.max(chain.depth + 1).min(steps.count);
+                    counts.add_chain(0, chain);
+                }
+            }
+        }
     }
 }

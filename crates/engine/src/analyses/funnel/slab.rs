@@ -1,200 +1,127 @@
-//! Collects, for a span of time, the events that the sweep needs, in time order.
-//!
-//! A chain takes the first event of a step that it can, unless an exclusion or a held value can make a later one
-//! better. So where the previous step has few events, only their successors are looked up and the rest is not read.
+//! Merges a user's events into time order, in spans of time that hold a bounded number of them: the *slabs*.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::Timestamp;
+use userseq_model::query::StepOrder;
 
 use super::Steps;
-use super::starts::Starts;
-use super::sweep_state::ValueNumbers;
+use super::items::{Item, ItemReader};
+use super::steps::Roles;
 use crate::control::get_heap_bytes;
-use crate::scan::{EventId, Piece, Plan, Series, SortedRuns, User};
+use crate::scan::{EventId, Grouper, Piece, Plan, SortedRuns, User};
 
-/// A slab takes about this many rows from each piece at most.
-const SLAB_ROWS: usize = 4096;
-/// Looking up one successor costs about as much as sweeping this many rows.
-const LOOK_UP_COST_ROWS: usize = 3;
-/// The value of an item whose step is not held, and of a chain that has not reached a held step.
-pub(super) const NO_VALUE: u32 = u32::MAX;
-
-/// An event in the role of one step, or of an exclusion after that step.
-#[derive(Clone, Copy)]
-pub(super) struct Item {
-    pub time: Timestamp,
-    pub event: EventId,
-    /// The number of the held value, or [`NO_VALUE`].
-    pub value: u32,
-    /// The group of a start event.
-    pub group: u32,
-    pub step: u8,
-    pub is_exclusion: bool,
-}
-
-/// The time of an event of a step, and the time by which every chain through it has left its window.
-type Predecessor = (Timestamp, Timestamp);
+/// A slab takes about this many rows from each piece at most. It never divides a timestamp.
+const SLAB_ROWS: usize = 2048;
+const NO_EVENT: EventId = EventId::MAX;
 
 #[derive(Clone)]
-pub(super) struct Slab {
+pub(super) struct SlabReader {
     steps: Arc<Steps>,
-    items: SortedRuns<Item>,
-    /// The events of the step that was collected last, if the next one is looked up from them.
-    predecessors: SortedRuns<Predecessor>,
-    successors: Vec<Predecessor>,
-    /// By type id: whether such start events take part in the sweep, because another step accepts them too.
-    pub is_swept_start: Vec<bool>,
-    pub has_swept_starts: bool,
+    pub item_reader: ItemReader,
+    /// Sorted, which brings together those that have the same rows.
+    pieces: Vec<SelectedPiece>,
+    /// One per row of the pieces that are being combined.
+    row_items: Vec<Item>,
+    runs: SortedRuns<Item>,
+    /// The slab that was read last.
+    pub items: Vec<Item>,
 }
 
-impl Slab {
-    pub fn new(plan: &Plan, steps: &Arc<Steps>) -> Self {
-        let is_swept =
-            |type_id| plan.accepts_type(0, type_id) && (1..steps.count).any(|step| plan.accepts_type(step, type_id));
-        let is_swept_start: Vec<bool> = (0..=plan.event_types.len() as u32).map(is_swept).collect();
-        Self {
-            steps: steps.clone(),
-            items: SortedRuns::default(),
-            predecessors: SortedRuns::default(),
-            successors: Vec::new(),
-            has_swept_starts: is_swept_start.contains(&true),
-            is_swept_start,
-        }
+#[derive(Clone, Copy)]
+struct SelectedPiece {
+    row_count: usize,
+    first_event: EventId,
+    /// Among the pieces of all selections.
+    index: usize,
+    roles: Roles,
+}
+
+impl SlabReader {
+    pub fn new(plan: &Arc<Plan>, steps: &Arc<Steps>) -> Self {
+        let (pieces, row_items, runs, items) = Default::default();
+        Self { steps: steps.clone(), item_reader: ItemReader::new(plan, steps), pieces, row_items, runs, items }
     }
 
-    /// Returns the items of the last part of `times`, and shortens `times` to what precedes that part.
+    /// Selects the pieces of `user` to read. `choose_roles` gets each with the roles of its selection.
     #[inline]
-    pub fn collect<const N: usize>(
-        &mut self,
-        user: User,
-        times: &mut Range<Timestamp>,
-        values: &mut ValueNumbers,
-        starts: &mut Starts<N>,
-    ) -> &mut [Item] {
-        // No chain passes a step that has no events.
-        let step_count = (0..self.steps.count).take_while(|step| !user.get_series(*step).has_no_rows()).count();
-        let steps = usize::from(!self.has_swept_starts)..step_count;
-        let slab_times = self.find_start(user, steps.clone(), times)..times.end;
-        times.end = slab_times.start;
-        self.items.clear();
-        let mut is_looked_up = false;
-        for step in steps {
-            let (series, exclusions) = (user.get_series(step), self.steps.get_exclusions(user, step));
-            let first_item = self.items.as_slice().len();
-            if is_looked_up {
-                self.look_up_successors(series, step, &slab_times);
-            } else {
-                self.read_items(series, step, false, &slab_times, values, starts);
-            }
-            let items = &self.items.as_slice()[first_item..];
-            let was_looked_up = is_looked_up;
-            // Each look-up thins the events, which pays off over several further steps.
-            let is_far_from_end = step + LOOK_UP_COST_ROWS < step_count;
-            is_looked_up = step > 0
-                && step + 1 < step_count
-                && self.steps.takes_first_event(step + 1)
-                && (is_far_from_end || user.get_series(step + 1).count_rows() > LOOK_UP_COST_ROWS * items.len());
-            if is_looked_up {
-                self.predecessors.clear();
-                if was_looked_up {
-                    self.predecessors.add_run(self.successors.iter().copied());
-                } else {
-                    for run in items.chunk_by(|left, right| left.time <= right.time) {
-                        self.predecessors.add_run(run.iter().map(|item| (item.time, item.time + self.steps.window)));
-                    }
+    pub fn begin_user(&mut self, user: User, choose_roles: impl Fn(&Piece, Roles) -> Option<Roles>) {
+        self.item_reader.begin_user();
+        self.pieces.clear();
+        let mut index = 0;
+        for (selection, roles) in self.steps.roles.iter().enumerate() {
+            for piece in user.get_series(selection).pieces {
+                if let Some(roles) = choose_roles(piece, *roles) {
+                    let first_event = piece.get_event(piece.rows().start).id();
+                    self.pieces.push(SelectedPiece { row_count: piece.rows().len(), first_event, index, roles });
                 }
+                index += 1;
             }
-            self.read_items(exclusions, step, true, &slab_times, values, starts);
         }
-        self.items.merge(|item| item.time)
+        self.pieces.sort_unstable_by_key(|piece| (piece.row_count, piece.first_event));
     }
 
-    /// Returns the start of a slab that ends with `times`.
+    fn get_pieces<'a>(&self, user: User<'a>) -> &'a [Piece<'a>] {
+        user.get_union(0..self.steps.roles.len()).pieces
+    }
+
+    /// Removes the times of the last slab from `times` and returns them.
     #[inline]
-    fn find_start(&self, user: User, steps: Range<usize>, times: &Range<Timestamp>) -> Timestamp {
-        let pieces = user.get_union(steps).pieces.iter().chain(self.steps.get_all_exclusions(user).pieces);
-        let starts = pieces.filter(|piece| piece.rows().len() > SLAB_ROWS).filter_map(|piece| {
+    pub fn split_last_slab(&self, user: User, times: &mut Range<Timestamp>) -> Option<Range<Timestamp>> {
+        if times.is_empty() {
+            return None;
+        }
+        let long_pieces = self.pieces.iter().rev().take_while(|piece| piece.row_count > SLAB_ROWS);
+        let starts = long_pieces.map(|piece| &self.get_pieces(user)[piece.index]).filter_map(|piece| {
             let row = piece.seek(times.end).checked_sub(SLAB_ROWS).filter(|row| *row > piece.rows().start)?;
             Some(piece.get_event(row).time)
         });
-        starts.fold(times.start, Timestamp::max)
+        let start = starts.fold(times.start, Timestamp::max);
+        Some(start..std::mem::replace(&mut times.end, start))
     }
 
-    /// Adds every event of `series` in `times`.
-    #[inline]
-    fn read_items<const N: usize>(
-        &mut self,
-        series: Series,
-        step: usize,
-        is_exclusion: bool,
-        times: &Range<Timestamp>,
-        values: &mut ValueNumbers,
-        starts: &mut Starts<N>,
-    ) {
-        let (is_start, is_held) = (step == 0 && !is_exclusion, self.steps.held.contains(&step) && !is_exclusion);
-        let times = times.start..if is_start { times.end.min(self.steps.start_times.end) } else { times.end };
-        let is_needed = |piece: &&Piece| !is_start || self.is_swept_start[piece.source.type_id as usize];
-        for piece in series.pieces.iter().filter(is_needed) {
-            piece.for_each_chunk(piece.find_rows(&times), |chunk| {
-                let [groups, held_groups] = starts.read_groups(chunk, is_start, is_held);
-                self.items.extend(chunk.iter_events().enumerate().map(|(index, event)| Item {
-                    time: event.time,
-                    event: event.id(),
-                    value: held_groups.map_or(NO_VALUE, |groups| values.get_number(groups.get(index) as usize)),
-                    group: groups.map_or(0, |groups| groups.get(index)),
-                    step: step as u8,
-                    is_exclusion,
-                }));
-            });
-            self.items.end_run();
-        }
-    }
-
-    /// Adds the events of `series` in `times` that are the first after a predecessor, or tied with one.
-    fn look_up_successors(&mut self, series: Series, step: usize, times: &Range<Timestamp>) {
-        let Self { steps, items, predecessors, successors, .. } = self;
-        // The slab's first event may follow an event of an earlier slab.
-        let earlier_slab = (times.start, times.start + steps.window);
-        let is_shared = steps.overlaps_other[step];
-        successors.clear();
-        for &(mut time, deadline) in std::iter::once(&earlier_slab).chain(&*predecessors.merge(|(time, _)| *time)) {
-            // An event at the predecessor's own time may be taken by another step, and the next one is then needed.
-            for may_be_taken in [is_shared, false] {
-                let known_index =
-                    successors.len() - successors.iter().rev().take_while(|known| known.0 >= time).count();
-                if known_index == successors.len() {
-                    let Some(event) = series.find_first(time..times.end.min(deadline + 1)) else { break };
-                    let build_item = |id| Item {
-                        time: event.time,
-                        event: id,
-                        value: NO_VALUE,
-                        group: 0,
-                        step: step as u8,
-                        is_exclusion: false,
-                    };
-                    if is_shared {
-                        items.extend(
-                            series.iter_events_at(event.time).take(steps.count).map(|event| build_item(event.id())),
-                        );
-                    } else {
-                        items.extend([build_item(event.id())].into_iter());
-                    }
-                    successors.push((event.time, deadline));
-                }
-                let successor = &mut successors[known_index];
-                successor.1 = successor.1.max(deadline);
-                if !may_be_taken || successor.0 > time {
-                    break;
-                }
-                time += 1;
+    /// Sets [`Self::items`] to one item for each selected event in `times`, sorted by time.
+    pub fn read_slab(&mut self, user: User, times: &Range<Timestamp>, grouper: &mut Grouper) {
+        let user_pieces = self.get_pieces(user);
+        let Self { steps, item_reader, pieces, row_items, runs, items } = self;
+        for same_rows in pieces.chunk_by(|left, right| left.first_event == right.first_event) {
+            let first_piece = &user_pieces[same_rows[0].index];
+            let rows = first_piece.find_rows(times);
+            if rows.is_empty() {
+                continue;
             }
+            // A long run is merged only once if the shorter ones are merged before.
+            if rows.len() > runs.as_slice().len() {
+                runs.merge(|item| item.time);
+            }
+            if let [piece] = same_rows {
+                first_piece
+                    .for_each_chunk(rows, |chunk| runs.extend(item_reader.read_chunk(chunk, piece.roles, grouper)));
+            } else {
+                let first_event = first_piece.get_event(rows.start).id();
+                row_items.resize(rows.len(), Item { event: NO_EVENT, ..Item::default() });
+                for piece in same_rows {
+                    user_pieces[piece.index].for_each_chunk(rows.clone(), |chunk| {
+                        let items = item_reader.read_chunk(chunk, piece.roles, grouper);
+                        items.for_each(|item| row_items[(item.event - first_event) as usize].merge_roles(&item));
+                    });
+                }
+                runs.extend(row_items.drain(..).filter(|item| item.event != NO_EVENT));
+            }
+            runs.end_run();
         }
-        items.end_run();
+        runs.swap_merged(|item| item.time, items);
+        if steps.order != StepOrder::Any {
+            let late_items = items.iter_mut().rev().take_while(|item| item.time >= steps.start_times.end);
+            late_items.for_each(|item| item.roles.steps &= !1);
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.items.memory_bytes() + self.predecessors.memory_bytes() + get_heap_bytes(&self.successors)
+        self.item_reader.memory_bytes()
+            + self.runs.memory_bytes()
+            + get_heap_bytes(&self.row_items)
+            + get_heap_bytes(&self.items)
     }
 }

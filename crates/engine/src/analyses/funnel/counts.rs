@@ -1,0 +1,231 @@
+//! Counts users by their best chain in each group.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+
+use userseq_model::query::Funnel;
+use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
+
+use super::super::grow_to;
+use super::Steps;
+use crate::control::get_heap_bytes;
+use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, User};
+
+/// Events that fill the first `depth` steps. The times matter only if they fill all.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Chain {
+    pub depth: usize,
+    pub start: Timestamp,
+    pub finish: Timestamp,
+}
+
+impl Chain {
+    /// Returns whether it is deeper than `other`, or else earlier.
+    #[inline]
+    pub fn is_better(&self, other: &Self) -> bool {
+        (Reverse(self.depth), self.start, self.finish) < (Reverse(other.depth), other.start, other.finish)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct FunnelCounts {
+    pub grouper: Grouper,
+    step_count: usize,
+    user_depths: UserDepths,
+    /// Per group: the users at each depth from 1.
+    user_counts: Vec<u32>,
+    /// The groups in which the current user may still get deeper, once [`Self::is_user_final`] has listed them.
+    open_groups: Option<u64>,
+    durations: Option<Durations>,
+    timestamps: ChunkBuffer<Timestamp>,
+}
+
+/// The depths of the current user.
+#[derive(Clone, Default)]
+struct UserDepths {
+    /// Per group.
+    depths: Vec<u8>,
+    /// The first `group_count` are the groups whose depth is not 0.
+    groups: Vec<u32>,
+    group_count: usize,
+}
+
+#[derive(Clone, Default)]
+struct Durations {
+    bounds: Vec<i64>,
+    /// Per group: the current user's earliest complete chain.
+    chains: Vec<Chain>,
+    /// The groups in which the current user has one.
+    user_groups: Vec<usize>,
+    /// Per group: the sum of the durations, then the users in each bucket.
+    counters: Vec<i128>,
+}
+
+impl FunnelCounts {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+        let step_count = funnel.steps.len();
+        let durations = funnel.time_to_convert.clone().map(|bounds| Durations { bounds, ..Durations::default() });
+        let duration_bytes = durations.as_ref().map_or(0, |durations| durations.get_width() * size_of::<i128>());
+        let grouper = Grouper::for_breakdown(plan, (step_count + 1) * size_of::<u32>() + duration_bytes);
+        let (user_depths, user_counts, timestamps) = Default::default();
+        Self { grouper, step_count, user_depths, user_counts, open_groups: None, durations, timestamps }
+    }
+
+    pub fn has_durations(&self) -> bool {
+        self.durations.is_some()
+    }
+
+    /// Records a chain of the current user.
+    #[inline(always)]
+    pub fn add_chain(&mut self, group: usize, chain: Chain) {
+        self.user_depths.raise_depths(Groups::new(&[group as u32], group + 1), chain.depth);
+        if let Some(durations) = &mut self.durations
+            && chain.depth == self.step_count
+        {
+            durations.add_chain(group, chain);
+        }
+    }
+
+    /// Records a chain of `depth` that ends at `finish` for every match among `rows`.
+    #[inline]
+    pub fn add_starts(&mut self, piece: &Piece, rows: Range<usize>, depth: usize, finish: Timestamp) {
+        if self.grouper.is_trivial() {
+            if let Some(start) = piece.find_next(rows.start).filter(|event| event.row < rows.end) {
+                self.add_chain(0, Chain { depth, start: start.time, finish });
+            }
+            return;
+        }
+        piece.for_each_chunk(rows, |chunk| {
+            let groups = self.grouper.read_groups(chunk);
+            self.user_depths.raise_depths(groups, depth);
+            if let Some(durations) = self.durations.as_mut().filter(|_| depth == self.step_count) {
+                groups.for_each_with(chunk.read_timestamps(&mut self.timestamps), |group, &start| {
+                    durations.add_chain(group, Chain { depth, start, finish });
+                });
+            }
+        });
+    }
+
+    /// Returns whether `user` has reached `max_depth` in all their groups, so that no further chain can change the
+    /// counts. With many groups that is too unlikely to check, and the answer is false.
+    pub fn is_user_final(&mut self, steps: &Steps, user: User, max_depth: usize) -> bool {
+        let has_many_groups = |grouper: &Grouper| grouper.group_count() > u64::BITS as usize;
+        if self.has_durations() || has_many_groups(&self.grouper) {
+            return false;
+        }
+        let open_groups = self.open_groups.get_or_insert_with(|| list_user_groups(steps, user, &mut self.grouper));
+        let is_final = |group: usize| self.user_depths.depths.get(group) == Some(&(max_depth as u8));
+        while *open_groups != 0 && is_final(open_groups.trailing_zeros() as usize) {
+            *open_groups &= *open_groups - 1;
+        }
+        // Listing the groups may have numbered new ones.
+        *open_groups == 0 && !has_many_groups(&self.grouper)
+    }
+
+    #[inline]
+    pub fn end_user(&mut self) {
+        self.open_groups = None;
+        let UserDepths { depths, groups, group_count } = &mut self.user_depths;
+        let user_counts = grow_to(&mut self.user_counts, depths.len() * self.step_count);
+        for &group in &groups[..std::mem::take(group_count)] {
+            let depth = std::mem::take(&mut depths[group as usize]);
+            user_counts[group as usize * self.step_count + usize::from(depth) - 1] += 1;
+        }
+        if let Some(durations) = &mut self.durations {
+            durations.end_user();
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let duration_bytes =
+            self.durations.as_ref().map_or(0, |Durations { chains, user_groups, counters, .. }| {
+                get_heap_bytes(chains) + get_heap_bytes(user_groups) + get_heap_bytes(counters)
+            });
+        self.grouper.memory_bytes()
+            + get_heap_bytes(&self.user_depths.depths)
+            + get_heap_bytes(&self.user_depths.groups)
+            + get_heap_bytes(&self.user_counts)
+            + duration_bytes
+    }
+
+    /// Adds, per group, the users at each depth and then the counters of the durations.
+    pub fn finish(self, output: &mut GroupSums) {
+        let mut counters = Vec::new();
+        for (group, row) in self.user_counts.chunks(self.step_count).enumerate() {
+            let Some(last_index) = row.iter().rposition(|count| *count > 0) else { continue };
+            counters.splice(.., row[..=last_index].iter().map(|count| i128::from(*count)));
+            if let Some(durations) = self.durations.as_ref().filter(|_| counters.len() == self.step_count) {
+                counters.extend(&durations.counters[group * durations.get_width()..][..durations.get_width()]);
+            }
+            self.grouper.add_to_sums(group, &counters, output);
+        }
+    }
+}
+
+/// Returns a bit for the group, modulo 64, of each event that can give a chain of `user` its group.
+fn list_user_groups(steps: &Steps, user: User, grouper: &mut Grouper) -> u64 {
+    if grouper.is_trivial() {
+        return 1;
+    }
+    let times = if steps.breakdown_step == 0 { steps.start_times.clone() } else { steps.find_chain_times(user) };
+    let mut groups = 0;
+    steps.get_series(user, steps.breakdown_step).for_each_chunk(&times, |chunk| {
+        grouper.read_groups(chunk).for_each_distinct(|group| groups |= 1u64.wrapping_shl(group as u32));
+    });
+    groups
+}
+
+impl UserDepths {
+    /// Whether a group is new is unpredictable, so both cases take the same instructions.
+    #[inline(always)]
+    fn raise_depths(&mut self, groups: Groups, depth: usize) {
+        let depths = grow_to(&mut self.depths, groups.group_count);
+        let (user_groups, mut group_count) = (grow_to(&mut self.groups, depths.len() + 1), self.group_count);
+        groups.for_each_distinct(|group| {
+            user_groups[group_count] = group as u32;
+            group_count += usize::from((depths[group] == 0) & (depth > 0));
+            depths[group] = depths[group].max(depth as u8);
+        });
+        self.group_count = group_count;
+    }
+}
+
+impl Durations {
+    fn get_width(&self) -> usize {
+        self.bounds.len() + 2
+    }
+
+    #[inline]
+    fn add_chain(&mut self, group: usize, chain: Chain) {
+        let best = &mut grow_to(&mut self.chains, group + 1)[group];
+        if chain.is_better(best) && std::mem::replace(best, chain).depth == 0 {
+            self.user_groups.push(group);
+        }
+    }
+
+    fn end_user(&mut self) {
+        let width = self.get_width();
+        let counters = grow_to(&mut self.counters, self.chains.len() * width);
+        for group in self.user_groups.drain(..) {
+            let Chain { start, finish, .. } = std::mem::take(&mut self.chains[group]);
+            counters[group * width] += i128::from(finish - start);
+            counters[group * width + 1 + self.bounds.partition_point(|bound| *bound <= finish - start)] += 1;
+        }
+    }
+}
+
+/// Builds the distribution from the counters that follow those of the depths. Missing ones are 0.
+pub(super) fn build_time_to_convert(bounds: &[i64], counters: &[i128]) -> TimeToConvert {
+    let get_counter = |index: usize| counters.get(index).copied().unwrap_or(0);
+    let user_count: i128 = counters.iter().skip(1).sum();
+    let bounds = bounds.iter().map(|bound| Some(Amount::from_millionths((*bound).into()))).chain([None]);
+    TimeToConvert {
+        mean_seconds: (user_count > 0)
+            .then(|| Amount((Amount::from_millionths(get_counter(0)).0 + user_count / 2) / user_count)),
+        buckets: bounds
+            .zip(1..)
+            .map(|(below_seconds, index)| DurationBucket { below_seconds, users: get_counter(index) as u64 })
+            .collect(),
+    }
+}

@@ -1,0 +1,104 @@
+//! Scans a funnel with any options, one user at a time.
+
+use std::sync::Arc;
+
+use userseq_model::query::{Attempts, Funnel, StepOrder};
+
+use super::any_order::AnyOrderSearch;
+use super::counts::FunnelCounts;
+use super::search::ChainSearch;
+use super::slab::SlabReader;
+use super::sweep::Sweep;
+use super::{Steps, adjacent};
+use crate::scan::{Batch, GroupSums, Plan, Scanner, User};
+
+/// Takes funnels of up to `N` steps.
+#[derive(Clone)]
+pub(crate) struct FunnelScanner<const N: usize> {
+    steps: Arc<Steps>,
+    attempts: Attempts,
+    /// Whether a user has a single chain that matters, with no held value.
+    is_searchable: bool,
+    counts: FunnelCounts,
+    slabs: SlabReader,
+    search: ChainSearch,
+    sweep: Sweep<N>,
+    any_order: AnyOrderSearch,
+}
+
+impl<const N: usize> FunnelScanner<N> {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+        let (steps, counts) = (Arc::new(Steps::new(plan, funnel)), FunnelCounts::new(plan, funnel));
+        Self {
+            attempts: funnel.attempts,
+            is_searchable: steps.held.is_empty() && (counts.grouper.is_trivial() || funnel.attempts == Attempts::First),
+            counts,
+            slabs: SlabReader::new(plan, &steps),
+            search: ChainSearch::default(),
+            sweep: Sweep::new(plan, funnel, &steps),
+            any_order: AnyOrderSearch::default(),
+            steps,
+        }
+    }
+
+    fn add_chains(&mut self, user: User) {
+        let Self { steps, counts, slabs, .. } = self;
+        let only_start = match self.attempts {
+            Attempts::All => None,
+            Attempts::First => match steps.get_series(user, 0).find_first(steps.start_times.clone()) {
+                None => return,
+                start => start,
+            },
+        };
+        match steps.order {
+            StepOrder::Any => self.any_order.add_chain(steps, user, slabs, counts),
+            StepOrder::Adjacent => adjacent::add_chains(steps, user, only_start, slabs, counts),
+            StepOrder::Sequential => {
+                let start_times = only_start.map_or(steps.start_times.clone(), |start| start.time..start.time + 1);
+                if self.is_searchable
+                    && let Some(chain) = self.search.find_chain(steps, user, start_times)
+                {
+                    let group = only_start.map_or(0, |start| counts.grouper.get_group(&start));
+                    counts.add_chain(group, chain);
+                } else {
+                    self.sweep.add_chains(steps, user, only_start, slabs, counts);
+                }
+            }
+        }
+    }
+}
+
+impl<const N: usize> Scanner for FunnelScanner<N> {
+    type Output = GroupSums;
+
+    fn narrow_batch(&self, batch: &mut Batch) {
+        if self.steps.order != StepOrder::Any {
+            batch.retain_users_with(self.steps.selections[self.steps.breakdown_step]);
+        }
+    }
+
+    fn prefetch(&self, user: User) {
+        let Steps { start_times, roles, breakdown_step, .. } = &*self.steps;
+        if self.is_searchable {
+            let series = (0..roles.len()).map(|selection| user.get_series(selection));
+            series
+                .take_while(|series| !series.has_no_rows())
+                .for_each(|series| series.prefetch_search(start_times.start));
+        } else {
+            self.steps.get_series(user, *breakdown_step).prefetch_stream(start_times, true);
+        }
+    }
+
+    fn scan_user(&mut self, user: User) {
+        self.add_chains(user);
+        self.counts.end_user();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.counts.memory_bytes() + self.slabs.memory_bytes() + self.sweep.memory_bytes()
+    }
+
+    fn finish(self, output: &mut GroupSums) {
+        self.counts.finish(output);
+    }
+}
