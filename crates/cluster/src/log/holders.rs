@@ -1,8 +1,8 @@
 //! Chooses the holders of a segment and writes it to them.
 //!
 //! Invariant: a segment gets [`REPLICA_COUNT`] copies, in different zones and on different machines as far as these
-//! exist. It gets fewer only if every other node has failed or is overdue, never fewer than the catalog's minimum,
-//! and never in only one zone of three.
+//! exist and respond. It gets fewer only if every other node has failed or is overdue, never fewer than the catalog's
+//! minimum, and never in only one zone of three.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,6 +19,8 @@ use crate::slices::{SliceFiles, WriteFile};
 
 /// The number of nodes beyond [`REPLICA_COUNT`] that a segment is offered to.
 const MAX_STAND_IN_COUNT: usize = 3;
+/// A zone with this many unresponsive nodes is probably cut off, so each further stand-in there would time out too.
+const SILENT_ZONE_NODE_COUNT: usize = 2;
 /// The timeouts of a write grow by its duration at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 10e6;
 
@@ -74,7 +76,10 @@ pub(super) async fn replicate_segment(
             Ok(Some(Err(_)) | None) => break,
             // If nobody has answered, this node is the likelier cause.
             Err(_) if replication.holders.is_empty() => replication.awaited_nodes.clear(),
-            Err(_) => replication.awaited_nodes.drain(..).for_each(|node_id| context.record_answer(node_id, false)),
+            Err(_) => {
+                replication.awaited_nodes.iter().for_each(|node_id| context.record_answer(*node_id, false));
+                replication.overdue_nodes.append(&mut replication.awaited_nodes);
+            }
         }
     }
     replication.finish()
@@ -89,6 +94,7 @@ struct Replication<'a> {
     remaining_attempt_count: usize,
     /// The nodes whose write is in progress and not overdue.
     awaited_nodes: Vec<NodeId>,
+    overdue_nodes: Vec<NodeId>,
     holders: Vec<NodeId>,
     failure: Error,
 }
@@ -103,6 +109,7 @@ impl<'a> Replication<'a> {
             suspects,
             remaining_attempt_count: REPLICA_COUNT + MAX_STAND_IN_COUNT,
             awaited_nodes: Vec::new(),
+            overdue_nodes: Vec::new(),
             holders: Vec::new(),
             failure: create_unavailable_error("too few nodes are up"),
         }
@@ -115,10 +122,28 @@ impl<'a> Replication<'a> {
             return None;
         }
         let needs_suspect = !self.are_enough(expected_holders.iter().chain(&self.candidates));
-        let nodes = if needs_suspect { &mut self.suspects } else { &mut self.candidates };
-        let node_id = take_next_holder(self.state, nodes, &expected_holders)?;
+        let node_id = match needs_suspect {
+            true => take_next_holder(self.state, &mut self.suspects, &expected_holders)?,
+            false => self.take_candidate(&expected_holders)?,
+        };
         self.remaining_attempt_count -= 1;
         self.awaited_nodes.push(node_id);
+        Some(node_id)
+    }
+
+    /// Removes the best candidate outside the silent zones or, if those cannot complete the segment, the best of all.
+    fn take_candidate(&mut self, holders: &[NodeId]) -> Option<NodeId> {
+        let get_zone = |node_id: &NodeId| &self.state.members[node_id].zone;
+        let is_in_live_zone = |node_id: &NodeId| {
+            let silent_nodes = self.suspects.iter().chain(&self.overdue_nodes);
+            silent_nodes.filter(|silent_id| get_zone(silent_id) == get_zone(node_id)).count() < SILENT_ZONE_NODE_COUNT
+        };
+        let mut preferred: VecDeque<NodeId> = self.candidates.iter().copied().filter(is_in_live_zone).collect();
+        if preferred.is_empty() || !self.are_enough(holders.iter().chain(&preferred)) {
+            return take_next_holder(self.state, &mut self.candidates, holders);
+        }
+        let node_id = take_next_holder(self.state, &mut preferred, holders)?;
+        self.candidates.retain(|candidate| *candidate != node_id);
         Some(node_id)
     }
 
