@@ -1,21 +1,30 @@
 //! Routes commands and linearizable reads to the Raft leader.
+//!
+//! Requests that every node may make at once travel up the tree, so that the leader needs no connection to each node.
+//! If that fails, and for all other requests, the node calls the voters itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 use userseq_runtime::{Peer, Request, frame};
 
 use crate::context::Context;
 use crate::raft::{NotLeader, Outcome};
-use crate::{CatalogError, CatalogState, Command, Position, Proposal};
+use crate::{CatalogError, CatalogState, Command, Position, Proposal, tree};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Ends a cycle among nodes whose views of the tree differ.
+const MAX_RELAY_COUNT: u8 = 6;
+/// While a voter does not answer, the others are asked whether they lead at intervals of this many heartbeats.
+const LEADER_POLL_HEARTBEAT_COUNT: u32 = 3;
 
 /// A command for the leader, or a request for its position if `command` is `None`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Submit {
     command: Option<Command>,
 }
@@ -25,7 +34,22 @@ impl Request for Submit {
     type Response = Result<Outcome, NotLeader>;
 }
 
+/// Asks a parent to submit `request`, through at most `relay_count` further relays.
+#[derive(Serialize, Deserialize)]
+struct Relay {
+    request: Submit,
+    relay_count: u8,
+}
+
+impl Request for Relay {
+    const SERVICE: &'static str = "catalog.submit.relay";
+    type Response = Option<Outcome>;
+}
+
 pub(crate) fn start(context: &Arc<Context>) {
+    context.serve(|context, Relay { request, relay_count }| async move {
+        submit(&context, request, relay_count, Instant::now() + context.config.failure_timeout).await.ok()
+    });
     context.serve(|context, request: Submit| async move {
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
         match request.command {
@@ -37,7 +61,8 @@ pub(crate) fn start(context: &Arc<Context>) {
 
 pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Result<P::Reply, CatalogError> {
     let deadline = Instant::now() + context.config.proposal_timeout;
-    let outcome = submit(context, Submit { command: Some(command.into()) }, deadline).await?;
+    let relay_count = if P::IS_RELAYED { MAX_RELAY_COUNT } else { 0 };
+    let outcome = submit(context, Submit { command: Some(command.into()) }, relay_count, deadline).await?;
     if P::WAITS_FOR_LOCAL_STATE {
         wait_for_position(context, outcome.position, deadline).await?;
     }
@@ -47,7 +72,7 @@ pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Resul
 
 pub(crate) async fn read_linearizable(context: &Context) -> Result<Arc<CatalogState>, CatalogError> {
     let deadline = Instant::now() + context.config.proposal_timeout;
-    let outcome = submit(context, Submit { command: None }, deadline).await?;
+    let outcome = submit(context, Submit { command: None }, MAX_RELAY_COUNT, deadline).await?;
     wait_for_position(context, outcome.position, deadline).await
 }
 
@@ -60,8 +85,25 @@ async fn wait_for_position(
     state.map_err(|_| CatalogError::NoQuorum("this node does not receive the leader's changes".to_owned()))
 }
 
+async fn submit(
+    context: &Context,
+    request: Submit,
+    relay_count: u8,
+    deadline: Instant,
+) -> Result<Outcome, CatalogError> {
+    if let Some(relay_count) = relay_count.checked_sub(1)
+        && let Some(parent) = tree::find_relay(context)
+    {
+        let relay = Relay { request: request.clone(), relay_count };
+        if let Ok(Some(outcome)) = context.rpc.call_address(&parent, &relay, context.config.failure_timeout).await {
+            return Ok(outcome);
+        }
+    }
+    submit_to_voters(context, request, deadline).await
+}
+
 /// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`.
-async fn submit(context: &Context, request: Submit, deadline: Instant) -> Result<Outcome, CatalogError> {
+async fn submit_to_voters(context: &Context, request: Submit, deadline: Instant) -> Result<Outcome, CatalogError> {
     let mut failures = BTreeMap::new();
     let mut candidates: Vec<Peer> = Vec::new();
     while Instant::now() < deadline {
@@ -83,6 +125,10 @@ async fn submit(context: &Context, request: Submit, deadline: Instant) -> Result
                 candidates.clear();
                 continue;
             }
+            new_leader = find_other_leader(context, &peer) => {
+                candidates.push(new_leader);
+                continue;
+            }
         };
         let reason = match response {
             Ok(Ok(outcome)) => return Ok(outcome),
@@ -97,4 +143,25 @@ async fn submit(context: &Context, request: Submit, deadline: Instant) -> Result
     }
     let failures: Vec<String> = failures.iter().map(|(peer, reason)| format!("{}: {reason}", peer.address)).collect();
     Err(CatalogError::NoQuorum(failures.join("; ")))
+}
+
+/// Returns once a voter other than `silent_peer` leads. The tree would tell this node too, but only after its own repair.
+async fn find_other_leader(context: &Context, silent_peer: &Peer) -> Peer {
+    let config = &context.config;
+    let wait_until_leading = |peer: Peer| async move {
+        loop {
+            sleep(config.heartbeat_interval * LEADER_POLL_HEARTBEAT_COUNT).await;
+            if let Ok(Ok(_)) = context.rpc.call(&peer, &Submit { command: None }, config.failure_timeout).await {
+                return peer;
+            }
+        }
+    };
+    let mut polls = FuturesUnordered::new();
+    for peer in context.get_known_voters().iterate_peers().filter(|peer| peer.id != silent_peer.id) {
+        polls.push(wait_until_leading(context.addresses.resolve(peer)));
+    }
+    match polls.next().await {
+        Some(leader) => leader,
+        None => std::future::pending().await,
+    }
 }

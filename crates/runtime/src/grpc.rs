@@ -23,6 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection whose peer lost power is replaced after an unanswered ping. Only connections in use are pinged.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Keeps the path of an idle connection open through address translators and on-demand tunnels.
+const TCP_KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 /// A connection closes once it has started no call for one to two such periods and its calls have ended.
 const IDLE_PERIOD: Duration = Duration::from_secs(120);
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
@@ -105,6 +107,7 @@ impl GrpcTransport {
         };
         let channel = endpoint
             .connect_timeout(CONNECT_TIMEOUT)
+            .tcp_keepalive(Some(TCP_KEEPALIVE_TIME))
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_SIZE)

@@ -81,6 +81,8 @@ struct Network {
     endpoints: BTreeMap<String, Rpc>,
     blocked_links: BTreeSet<(String, String)>,
     received_counts: BTreeMap<String, u64>,
+    /// The destinations of each address.
+    peers: BTreeMap<String, BTreeSet<String>>,
 }
 
 impl MemoryNetwork {
@@ -92,6 +94,7 @@ impl MemoryNetwork {
             endpoints: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             received_counts: BTreeMap::new(),
+            peers: BTreeMap::new(),
         })))
     }
 
@@ -125,8 +128,14 @@ impl MemoryNetwork {
         std::mem::take(&mut self.0.lock().received_counts)
     }
 
+    /// Returns the number of addresses that each address has sent to since the previous call, reachable or not.
+    pub fn take_peer_counts(&self) -> BTreeMap<String, usize> {
+        std::mem::take(&mut self.0.lock().peers).into_iter().map(|(address, peers)| (address, peers.len())).collect()
+    }
+
     /// Completes when a message arrives, and never if the link is blocked.
     async fn transmit(&self, source: &str, destination: &str) {
+        self.0.lock().peers.entry(source.to_owned()).or_default().insert(destination.to_owned());
         tokio::time::sleep(ONE_WAY_LATENCY).await;
         if self.0.lock().blocked_links.contains(&(source.to_owned(), destination.to_owned())) {
             return std::future::pending().await;

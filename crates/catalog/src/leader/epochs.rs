@@ -44,9 +44,11 @@ impl Leader<'_> {
 
     pub(super) async fn publish_snapshots(&self) {
         let mut reports = self.context.tree.reports.table.subscribe();
+        let mut lagging_index = 0;
         loop {
             let state = self.context.feed.wait_until(|state| state.closed_sequence > state.published.sequence).await;
-            let sequence = progress::find_publishable_sequence(&state, &reports.borrow_and_update());
+            let sequence =
+                progress::find_publishable_sequence(&state, &reports.borrow_and_update(), &mut lagging_index);
             if let Some(sequence) = sequence {
                 self.propose(PublishSnapshot { sequence }).await;
                 continue;

@@ -1,4 +1,6 @@
-//! Declares a node down after its parent missed its heartbeats and the leader's direct probes failed.
+//! Declares a node down after its parent missed its heartbeats and direct probes failed.
+//!
+//! The leader probes a few suspects itself. It divides more among its children, which do the same.
 //!
 //! A wrong verdict costs time only: the node registers again when it sees it.
 
@@ -9,7 +11,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use userseq_runtime::Request;
+use userseq_runtime::{NodeId, Peer, Request};
 
 use super::Leader;
 use crate::context::Context;
@@ -18,6 +20,8 @@ use crate::{Lifecycle, MarkDown, Member, invitation};
 /// The attempts are sequential, so a pause of the leader itself can fail only one.
 const PROBE_COUNT: u32 = 2;
 const MAX_CONCURRENT_PROBES: usize = 256;
+/// A node that is given more suspects passes them on to its children.
+const MAX_OWN_SUSPECT_COUNT: usize = 16;
 const INVITATIONS_PER_ROUND: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -29,7 +33,17 @@ impl Request for Probe {
     type Response = bool;
 }
 
+#[derive(Serialize, Deserialize)]
+struct ProbeSuspects(Vec<Peer>);
+
+impl Request for ProbeSuspects {
+    const SERVICE: &'static str = "catalog.probe_suspects";
+    /// The suspects that failed their probes.
+    type Response = Vec<NodeId>;
+}
+
 pub(crate) fn register_services(context: &Arc<Context>) {
+    context.serve(|context, ProbeSuspects(suspects)| async move { find_failed_nodes(&context, suspects).await });
     context.serve(|context, _: Probe| async move { context.out_of_service_reason.get().is_none() });
 }
 
@@ -42,18 +56,14 @@ impl Leader<'_> {
         while receiver.wait_for(|suspects| !suspects.is_empty()).await.is_ok() {
             let state = self.get_state();
             let suspects = sender.send_replace(BTreeSet::new()).into_iter();
-            let suspects: Vec<Member> = suspects
-                .filter_map(|node_id| state.members.get(&node_id).filter(|member| member.is_up()).cloned())
-                .collect();
-            let probes = futures::stream::iter(suspects).map(|member| async move {
-                let is_down = !self.probe(&member).await;
-                is_down.then(|| {
-                    tracing::warn!(node = %member.peer, "declaring the node down");
-                    (member.peer.id, member.boot_id)
-                })
-            });
-            let boots: Vec<_> =
-                probes.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await;
+            let suspects = suspects.filter(|node_id| state.is_up(*node_id));
+            let suspects = suspects.map(|node_id| state.members[&node_id].peer.clone()).collect();
+            let mut boots = Vec::new();
+            for node_id in find_failed_nodes(self.context, suspects).await {
+                let member = &state.members[&node_id];
+                tracing::warn!(node = %member.peer, "declaring the node down");
+                boots.push((node_id, member.boot_id));
+            }
             if !boots.is_empty() {
                 self.propose(MarkDown { boots }).await;
             }
@@ -72,15 +82,35 @@ impl Leader<'_> {
             join_all(members.map(|member| invitation::invite_node(self.context, &state, &member.peer.address))).await;
         }
     }
+}
 
-    async fn probe(&self, member: &Member) -> bool {
-        let config = &self.context.config;
-        for _ in 0..PROBE_COUNT {
-            if self.context.rpc.call(&member.peer, &Probe, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
-                return true;
-            }
-            sleep(config.heartbeat_interval).await;
-        }
-        false
+/// Returns the `suspects` that fail their probes. Those given to a child that does not answer are left out; their
+/// parents report them again.
+async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>) -> Vec<NodeId> {
+    let (state, failure_timeout) = (context.feed.get_state(), context.config.failure_timeout);
+    let children = context.tree.reports.list_live_children(failure_timeout / 2);
+    let children: Vec<&Peer> = children.into_iter().filter_map(|node_id| state.get_peer(node_id)).collect();
+    if suspects.len() <= MAX_OWN_SUSPECT_COUNT || children.len() < 2 {
+        let probes = futures::stream::iter(suspects)
+            .map(|peer| async move { (!probe_node(context, &peer).await).then_some(peer.id) });
+        return probes.buffer_unordered(MAX_CONCURRENT_PROBES).filter_map(std::future::ready).collect().await;
     }
+    let mut calls = Vec::new();
+    for (share, child) in suspects.chunks(suspects.len().div_ceil(children.len())).zip(children) {
+        let request = ProbeSuspects(share.to_vec());
+        calls.push(async move { context.rpc.call(child, &request, 2 * failure_timeout).await.unwrap_or_default() });
+    }
+    join_all(calls).await.concat()
+}
+
+/// Returns whether `peer` answers and is in service.
+async fn probe_node(context: &Context, peer: &Peer) -> bool {
+    let config = &context.config;
+    for _ in 0..PROBE_COUNT {
+        if context.rpc.call(peer, &Probe, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
+            return true;
+        }
+        sleep(config.heartbeat_interval).await;
+    }
+    false
 }

@@ -23,6 +23,9 @@ use crate::context::Context;
 use crate::raft::RunningVoter;
 use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RetireMember};
 
+/// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
+const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
+
 struct Leader<'a> {
     context: &'a Arc<Context>,
     voter: &'a RunningVoter,
@@ -104,7 +107,8 @@ impl Leader<'_> {
             }
             self.collect_garbage(&mut retirements).await;
             self.expire_events().await;
-            sleep(config.epoch_interval.min(config.failure_timeout) / 4).await;
+            let interval_count = 1 + self.get_state().placement.partitions.len() / PLANNED_PARTITIONS_PER_INTERVAL;
+            sleep(config.epoch_interval.min(config.failure_timeout) / 4 * interval_count as u32).await;
         }
     }
 

@@ -33,7 +33,14 @@ pub(super) fn is_lost(state: &CatalogState, node_id: NodeId, delay: Duration) ->
 }
 
 /// Returns the highest sequence that a majority of every partition's replicas has applied, if that includes a new epoch.
-pub(super) fn find_publishable_sequence(state: &CatalogState, reports: &ReportTable) -> Option<Sequence> {
+///
+/// The search starts at the partition `lagging_index`, and leaves it at the first that is behind. Repeated calls thus
+/// read each partition about twice per epoch, however many reports arrive.
+pub(super) fn find_publishable_sequence(
+    state: &CatalogState,
+    reports: &ReportTable,
+    lagging_index: &mut usize,
+) -> Option<Sequence> {
     let next_sequence = state.iterate_epochs(state.published.sequence).next()?.sequence;
     let find_majority_sequence = |partition: &Partition| {
         let get_applied =
@@ -42,9 +49,16 @@ pub(super) fn find_publishable_sequence(state: &CatalogState, reports: &ReportTa
         sequences.sort_unstable();
         sequences[(sequences.len() - 1) / 2]
     };
-    let mut sequences = state.placement.partitions.iter().map(find_majority_sequence);
-    sequences
-        .try_fold(state.closed_sequence, |lowest, sequence| (sequence >= next_sequence).then(|| lowest.min(sequence)))
+    let (partitions, mut lowest_sequence) = (&state.placement.partitions, state.closed_sequence);
+    for _ in 0..partitions.len() {
+        *lagging_index %= partitions.len();
+        lowest_sequence = lowest_sequence.min(find_majority_sequence(&partitions[*lagging_index]));
+        if lowest_sequence < next_sequence {
+            return None;
+        }
+        *lagging_index += 1;
+    }
+    Some(lowest_sequence)
 }
 
 /// Raises the floor to what every partition has flushed. Every replica and move target holds it until it is lost, so

@@ -14,6 +14,8 @@ pub trait Proposal: Into<Command> + Send {
     type Reply: Serialize + DeserializeOwned + Send;
     /// Whether [`crate::Catalog::propose`] waits until the local state includes the command.
     const WAITS_FOR_LOCAL_STATE: bool = true;
+    /// Whether the command travels up the tree, because every node may propose it at once.
+    const IS_RELAYED: bool = false;
 
     /// Applies the command. If it fails, the caller discards `state`.
     fn apply(&self, state: &mut CatalogState) -> Result<Self::Reply, Rejection>;

@@ -82,9 +82,14 @@ impl CatalogState {
         self.loads.get(&id).map_or(id.0 <= self.last_id, |load| load.is_below(self.log_floor))
     }
 
+    /// Returns the time since the last command that concerned `load`.
+    pub fn get_load_idle_time(&self, load: &Load) -> Duration {
+        self.clock - load.last_activity
+    }
+
     /// Returns whether [`ExpireLoads`] with `timeout` would remove `load`.
     pub(crate) fn is_load_expired(&self, load: &Load, timeout: Duration) -> bool {
-        let idle_time = self.clock - load.last_activity;
+        let idle_time = self.get_load_idle_time(load);
         match load.status {
             LoadStatus::Open | LoadStatus::Sealed => idle_time > timeout,
             LoadStatus::Committed(_) => idle_time > COMMITTED_LOAD_RETENTION && load.is_below(self.log_floor),
@@ -110,6 +115,7 @@ pub struct BeginLoad {
 
 impl Proposal for BeginLoad {
     type Reply = Arc<Load>;
+    const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
         let &Self { dataset_id, key } = self;
@@ -139,6 +145,7 @@ pub struct FinishPart {
 impl Proposal for FinishPart {
     /// The winning attempt.
     type Reply = LoadPart;
+    const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<LoadPart, Rejection> {
         let &Self { load_id, part_number, part } = self;
@@ -160,6 +167,7 @@ pub struct TouchLoad {
 
 impl Proposal for TouchLoad {
     type Reply = ();
+    const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.touch_load(self.load_id)?;

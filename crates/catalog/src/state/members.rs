@@ -156,6 +156,7 @@ pub struct RegisterMember {
 
 impl Proposal for RegisterMember {
     type Reply = ();
+    const IS_RELAYED: bool = true;
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         let node_id = self.peer.id;

@@ -1,7 +1,7 @@
 //! The downward direction: a child long-polls its parent for changes.
 //!
 //! The leader commits an entry at least once per epoch, so a parent with nothing to send for longer is cut off, or no
-//! leader exists. Only the voters' children then move at once. Deeper nodes wait for their parents to do so, since an
+//! leader exists. Only the voters' children then move soon. Deeper nodes wait for their parents to do so, since an
 //! election would otherwise send the whole cluster to the voters.
 
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use userseq_runtime::Request;
 
-use super::{AVOIDANCE_FACTOR, avoid_parent, choose_parent, get_topology};
+use super::{AVOIDANCE_FACTOR, avoid_parent, choose_parent, get_call_interval, get_topology};
 use crate::context::Context;
 use crate::feed::Update;
 use crate::{CatalogConfig, Position};
@@ -21,6 +21,8 @@ use crate::{CatalogConfig, Position};
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A parent that is no voter is left after this many consecutive polls without a change.
 const MAX_EMPTY_POLL_COUNT: u32 = 5;
+/// The same for a voter. It outlasts an election, after which the next voter might be one of those that were lost.
+const MAX_EMPTY_VOTER_POLL_COUNT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Follow {
@@ -77,14 +79,14 @@ async fn follow_parents(context: Arc<Context>) {
             Ok(None) => {
                 empty_poll_count += 1;
                 let is_voter = state.voters.iterate_peers().any(|voter| voter.address == parent);
-                let is_inner_node = !is_voter && get_topology(&context, &state).parents.contains(&parent);
-                if !is_inner_node || empty_poll_count >= MAX_EMPTY_POLL_COUNT {
+                let max_count = if is_voter { MAX_EMPTY_VOTER_POLL_COUNT } else { MAX_EMPTY_POLL_COUNT };
+                if empty_poll_count >= max_count || !get_topology(&context, &state).parents.contains(&parent) {
                     stale_parents.insert(parent);
                     (empty_poll_count, last_stale_time) = (0, Instant::now());
                 }
             }
             Err(_) => avoid_parent(&context, parent),
         }
-        sleep(MIN_POLL_INTERVAL).await;
+        sleep(get_call_interval(&state, MIN_POLL_INTERVAL)).await;
     }
 }

@@ -9,6 +9,7 @@ mod topology;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,6 +22,8 @@ use crate::context::Context;
 
 /// A parent that failed is avoided for this many failure timeouts.
 const AVOIDANCE_FACTOR: u32 = 3;
+const CALL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
+const MAX_CALL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Tree {
@@ -35,6 +38,20 @@ pub(crate) struct Tree {
 pub(crate) fn start(context: &Arc<Context>) {
     follow::start(context);
     reports::start(context);
+}
+
+/// Returns the parent that passes this node's requests towards the leader, unless the node is next to the voters.
+pub(crate) fn find_relay(context: &Context) -> Option<String> {
+    let (state, voters) = (context.feed.get_state(), context.get_known_voters());
+    let parent = choose_parent(context, &state, &BTreeSet::new()).filter(|_| !voters.contains(context.node_id))?;
+    let is_closer =
+        get_topology(context, &state).parents.contains(&parent) || context.tree.introducer.get() == Some(&parent);
+    (is_closer && voters.iterate_peers().all(|voter| voter.address != parent)).then_some(parent)
+}
+
+/// Returns the pause between two calls to the parent. In a larger cluster, more travels with each call.
+fn get_call_interval(state: &CatalogState, min_interval: Duration) -> Duration {
+    (CALL_INTERVAL_PER_MEMBER * state.members.len() as u32).clamp(min_interval, MAX_CALL_INTERVAL)
 }
 
 fn get_topology(context: &Context, state: &CatalogState) -> Arc<Topology> {

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use userseq_runtime::{NodeId, Request};
 
-use super::{avoid_parent, choose_parent, get_topology};
+use super::{avoid_parent, choose_parent, get_call_interval, get_topology};
 use crate::context::Context;
 use crate::{BootId, CatalogState, Progress};
 
@@ -70,13 +70,19 @@ impl Request for Heartbeat {
     type Response = ();
 }
 
+/// When a child was last heard from or, before its first heartbeat, when it became a child.
+#[derive(Clone, Copy)]
+struct Contact {
+    time: Instant,
+    is_heartbeat: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Reports {
     own: Mutex<Option<Report>>,
     outbox: Mutex<Findings>,
     has_news: Notify,
-    /// When each child was last heard from, or became a child.
-    last_contacts: Mutex<BTreeMap<NodeId, Instant>>,
+    last_contacts: Mutex<BTreeMap<NodeId, Contact>>,
     /// What has reached this node as the leader of its current term.
     pub table: watch::Sender<ReportTable>,
     /// The nodes that this node, as the leader, has yet to probe.
@@ -107,9 +113,16 @@ impl Reports {
     /// Returns the `children` that have been silent for `timeout`.
     fn find_silent_children(&self, children: &[NodeId], timeout: Duration) -> BTreeSet<NodeId> {
         let mut last_contacts = self.last_contacts.lock();
-        let get_contact = |child: &NodeId| (*child, last_contacts.get(child).copied().unwrap_or_else(Instant::now));
+        let adoption = Contact { time: Instant::now(), is_heartbeat: false };
+        let get_contact = |child: &NodeId| (*child, last_contacts.get(child).copied().unwrap_or(adoption));
         *last_contacts = children.iter().map(get_contact).collect();
-        last_contacts.iter().filter(|(_, contact)| contact.elapsed() > timeout).map(|(child, _)| *child).collect()
+        last_contacts.iter().filter(|(_, contact)| contact.time.elapsed() > timeout).map(|(child, _)| *child).collect()
+    }
+
+    /// Returns the children that have been heard from within `max_age`.
+    pub fn list_live_children(&self, max_age: Duration) -> Vec<NodeId> {
+        let is_live = |contact: &Contact| contact.is_heartbeat && contact.time.elapsed() < max_age;
+        self.last_contacts.lock().iter().filter(|(_, contact)| is_live(contact)).map(|(child, _)| *child).collect()
     }
 
     /// Hands `findings` to this node's leader tasks.
@@ -135,7 +148,8 @@ impl Reports {
 pub(super) fn start(context: &Arc<Context>) {
     context.serve(|context, heartbeat: Heartbeat| async move {
         let reports = &context.tree.reports;
-        reports.last_contacts.lock().entry(heartbeat.sender).and_modify(|contact| *contact = Instant::now());
+        let contact = Contact { time: Instant::now(), is_heartbeat: true };
+        reports.last_contacts.lock().entry(heartbeat.sender).and_modify(|previous| *previous = contact);
         reports.enqueue(heartbeat.findings);
     });
     context.environment().spawn(send_heartbeats(context.clone()));
@@ -164,7 +178,7 @@ async fn send_heartbeats(context: Arc<Context>) {
             findings.reports.insert((context.node_id, context.boot_id), report.number, report.progress);
         }
         send_findings(&context, &state, findings).await;
-        sleep(MIN_SEND_INTERVAL).await;
+        sleep(get_call_interval(&state, MIN_SEND_INTERVAL)).await;
         tokio::select! {
             biased;
             () = reports.has_news.notified() => {}

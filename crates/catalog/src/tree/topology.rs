@@ -1,18 +1,24 @@
 //! The shape of the tree.
 //!
-//! The leader is the parent of the other voters. All members form a heap below the voters in join order, including
-//! those that are down or vote, so that a failure or a new voter moves only that node's children.
+//! The leader is the parent of the other voters. Below the voters, the members of each zone form a heap of their own,
+//! so that the loss of a zone takes no parent from a node outside it. A heap is in join order and includes the members
+//! that are down or vote, so that a failure or a new voter moves only that node's children.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use userseq_runtime::NodeId;
 
 use crate::{CatalogState, Lifecycle, Member, Position};
 
 pub(super) const FAN_OUT: usize = 16;
+/// The number of nodes directly below the voters, over all zones.
+const TOP_LEVEL_SIZE: usize = 3 * FAN_OUT;
 
 /// One node's view of the tree.
 pub(super) struct Topology {
     version: (u64, Position, Option<NodeId>),
-    /// The addresses of the possible parents that are up, best first. All are closer to the root than this node.
+    /// The addresses of the possible parents, best first. All are closer to the root than this node.
     pub parents: Vec<String>,
     /// The nodes that are up and have this node as their best parent.
     pub children: Vec<NodeId>,
@@ -20,20 +26,20 @@ pub(super) struct Topology {
 
 impl Topology {
     pub fn new(state: &CatalogState, node_id: NodeId) -> Self {
-        let heap = Heap::new(state);
-        let own_index = heap.members.iter().position(|member| member.peer.id == node_id);
-        let parents = own_index.into_iter().flat_map(|index| heap.iterate_parents(index));
-        let is_child = |(index, member): &(usize, &&Member)| {
-            let is_second_entry = *index >= heap.voter_count && state.voters.contains(member.peer.id);
-            !is_second_entry
-                && member.is_up()
-                && heap.iterate_parents(*index).next().is_some_and(|parent| parent.peer.id == node_id)
-        };
-        Self {
-            version: get_version(state),
-            parents: parents.map(|member| member.peer.address.clone()).collect(),
-            children: heap.members.iter().enumerate().filter(is_child).map(|(_, member)| member.peer.id).collect(),
+        let (mut parents, mut children) = (Vec::new(), Vec::new());
+        for heap in create_heaps(state) {
+            for (index, member) in heap.members.iter().enumerate() {
+                if member.peer.id == node_id {
+                    // When a zone returns, its nodes keep their parents, which are about to register as well.
+                    let usable = heap.iterate_parents(index).filter(|parent| parent.is_up() || !member.is_up());
+                    parents.extend(usable.map(|parent| parent.peer.address.clone()));
+                } else if member.is_up() {
+                    let parent = heap.iterate_parents(index).find(|parent| parent.is_up());
+                    children.extend(parent.filter(|parent| parent.peer.id == node_id).map(|_| member.peer.id));
+                }
+            }
         }
+        Self { version: get_version(state), parents, children }
     }
 
     pub fn is_current(&self, state: &CatalogState) -> bool {
@@ -45,36 +51,64 @@ fn get_version(state: &CatalogState) -> (u64, Position, Option<NodeId>) {
     (state.member_version, state.voters.position, state.leader)
 }
 
+/// The members of one zone.
 struct Heap<'a> {
-    /// The voters, then all members. The second entry of a voter has children but no parent.
+    state: &'a CatalogState,
     members: Vec<&'a Member>,
-    voter_count: usize,
-    leader: Option<&'a Member>,
+    top_level_size: usize,
+}
+
+fn create_heaps(state: &CatalogState) -> impl Iterator<Item = Heap<'_>> {
+    let mut members_by_zone: BTreeMap<&str, Vec<&Member>> = BTreeMap::new();
+    for member in state.members.values() {
+        if matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining) {
+            members_by_zone.entry(&member.zone).or_default().push(member);
+        }
+    }
+    let top_level_size = TOP_LEVEL_SIZE.div_ceil(members_by_zone.len().max(1));
+    members_by_zone.into_values().map(move |mut members| {
+        members.sort_by_cached_key(|member| member.join_order);
+        Heap { state, members, top_level_size }
+    })
 }
 
 impl<'a> Heap<'a> {
-    fn new(state: &'a CatalogState) -> Self {
-        let is_voter = |member: &Member| state.voters.contains(member.peer.id);
-        let is_present = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
-        let mut members: Vec<&Member> = state.members.values().filter(is_present).collect();
-        members.sort_by_key(|member| member.join_order);
-        let voters: Vec<&Member> = members.iter().copied().filter(|member| is_voter(member)).collect();
-        let (voter_count, members) = (voters.len(), [voters, members].concat());
-        Self { members, voter_count, leader: state.leader.and_then(|node_id| state.members.get(&node_id)) }
+    /// Returns the indexes of the level above that of `index`, and the parent's offset within them. A level is dealt to
+    /// the one above in turn, so that a partly filled one spreads over all parents.
+    fn find_parent(&self, index: usize) -> Option<(Range<usize>, usize)> {
+        let get_next_level = |level: &Range<usize>| Some(level.end..level.end + level.len() * FAN_OUT);
+        let levels = std::iter::successors(Some(0..self.top_level_size), get_next_level);
+        let level = levels.take_while(|level| level.end <= index).last()?;
+        let offset = (index - level.end) % level.len();
+        Some((level, offset))
     }
 
-    /// The first level is dealt to the voters in turn, so that a small cluster spreads over all of them.
-    fn find_parent_index(&self, index: usize) -> Option<usize> {
-        let offset = index.checked_sub(self.voter_count).filter(|_| self.voter_count > 0)?;
-        Some(if offset < self.voter_count * FAN_OUT { offset % self.voter_count } else { offset / FAN_OUT })
+    /// Returns each ancestor within the zone, followed by the next node of its level that is on another machine.
+    fn iterate_ancestors(&self, index: usize) -> impl Iterator<Item = &'a Member> {
+        let ancestors =
+            std::iter::successors(self.find_parent(index), |(level, offset)| self.find_parent(level.start + offset));
+        ancestors.flat_map(|(level, offset)| {
+            let (earlier, later) = self.members[level].split_at(offset);
+            let substitute = later.iter().chain(earlier).find(|member| member.machine != later[0].machine);
+            std::iter::once(later[0]).chain(substitute.copied())
+        })
     }
 
-    /// Returns each ancestor followed by the node before it, then the leader, leaving out those that are down.
+    /// Returns the voters in the order in which `member` prefers them: those of its zone first.
+    fn list_voters(&self, member: &Member) -> Vec<&'a Member> {
+        let state = self.state;
+        let mut voters: Vec<&Member> =
+            state.voters.iterate_peers().filter_map(|peer| state.members.get(&peer.id)).collect();
+        voters.sort_by_key(|voter| (voter.zone != member.zone, voter.peer.id.0 ^ member.peer.id.0));
+        voters
+    }
+
+    /// Returns the possible parents of the member at `index`, best first, whether or not they are up.
     fn iterate_parents(&self, index: usize) -> impl Iterator<Item = &'a Member> {
-        let ancestors = std::iter::successors(self.find_parent_index(index), |index| self.find_parent_index(*index));
-        let candidates = ancestors.flat_map(|index| [Some(index), index.checked_sub(1)]).flatten();
-        let own_id = self.members[index].peer.id;
-        let candidates = candidates.map(|index| self.members[index]).filter(|member| member.is_up());
-        candidates.chain(self.leader.filter(move |leader| leader.peer.id != own_id))
+        let (state, member) = (self.state, self.members[index]);
+        let voters = std::iter::once(member).flat_map(|member| self.list_voters(member));
+        let candidates = (!state.voters.contains(member.peer.id)).then(|| self.iterate_ancestors(index).chain(voters));
+        let leader = state.leader.into_iter().filter(|leader| *leader != member.peer.id);
+        candidates.into_iter().flatten().chain(leader.filter_map(|leader| state.members.get(&leader)))
     }
 }

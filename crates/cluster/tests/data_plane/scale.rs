@@ -2,18 +2,31 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
+use userseq_catalog::Member;
 use userseq_cluster::NodeConfig;
 
 use crate::harness::*;
 
 const FEED_SECONDS: u64 = 10;
+const OUTAGE_SECONDS: u64 = 20;
 const COUNT_QUERY: &str = r#"{"type": "count"}"#;
 
 fn create_relay_config(fan_out: usize) -> NodeConfig {
     let mut config = create_config();
     config.settings.fan_out = fan_out;
     config
+}
+
+fn cut_off_zone(cluster: &Cluster, zone_index: usize) {
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..cluster.disks.len()).partition(|index| index % 3 == zone_index);
+    for inside_address in inside.into_iter().map(Cluster::get_address) {
+        for outside_address in outside.iter().copied().map(Cluster::get_address) {
+            cluster.network.block_link(&inside_address, &outside_address);
+            cluster.network.block_link(&outside_address, &inside_address);
+        }
+    }
 }
 
 async fn check_event_count(cluster: &Cluster, index: usize, expected_count: u64) {
@@ -27,13 +40,7 @@ async fn check_event_count(cluster: &Cluster, index: usize, expected_count: u64)
 async fn relays_carry_loads_and_the_log_while_a_zone_is_cut_off() {
     let mut cluster = Cluster::start(27, create_relay_config(2)).await;
     cluster.load(4, 0..300).await;
-    let addresses: Vec<String> = (0..27).map(Cluster::get_address).collect();
-    for isolated in addresses.iter().step_by(3) {
-        for other in &addresses {
-            cluster.network.block_link(isolated, other);
-            cluster.network.block_link(other, isolated);
-        }
-    }
+    cut_off_zone(&cluster, 0);
     cluster.ingest(1, 250..400).await;
     cluster.load(2, 350..600).await;
     check_event_count(&cluster, 5, 600).await;
@@ -106,4 +113,57 @@ async fn measure_peak_loads() {
         let relayed = measure_peak_load(node_count, 16).await;
         assert!(relayed.per_feed_second <= direct.per_feed_second * 3 / 2);
     }
+}
+
+/// The worst figures of the live batches that were sent while a zone was cut off and while it returned.
+#[derive(Debug, Default)]
+struct ZoneOutage {
+    acknowledgement_time: Duration,
+    visibility_time: Duration,
+    /// The most nodes that one node exchanged messages with.
+    peer_count: usize,
+}
+
+/// Cuts off `zone_count` zones in turn. The first has the leader.
+async fn measure_zone_outage(node_count: usize, zone_count: usize) -> ZoneOutage {
+    let cluster = Cluster::start(node_count, create_config()).await;
+    let mut outage = ZoneOutage::default();
+    for zone_index in 0..zone_count {
+        sleep(Duration::from_secs(FEED_SECONDS)).await;
+        cluster.network.take_peer_counts();
+        cut_off_zone(&cluster, zone_index);
+        let entry_indexes = (0..node_count).rev().filter(|index| index % 3 != zone_index);
+        let batches = entry_indexes.zip(0..OUTAGE_SECONDS).map(async |(index, second)| {
+            sleep(Duration::from_secs(second)).await;
+            let (node, start_time) = (cluster.node(index), Instant::now());
+            let receipt = retry(async || node.ingest(DATASET, vec![create_batch(0..10, 0)], None).await).await;
+            let acknowledgement_time = start_time.elapsed();
+            node.catalog().wait_until(|state| state.published.sequence >= receipt.sequence).await;
+            (acknowledgement_time, start_time.elapsed() - acknowledgement_time)
+        });
+        for (acknowledgement_time, visibility_time) in join_all(batches).await {
+            outage.acknowledgement_time = outage.acknowledgement_time.max(acknowledgement_time);
+            outage.visibility_time = outage.visibility_time.max(visibility_time);
+        }
+        cluster.network.unblock_links();
+        wait_until("every node is up", async || cluster.get_state().members.values().all(Member::is_up)).await;
+        outage.peer_count = cluster.network.take_peer_counts().into_values().fold(outage.peer_count, usize::max);
+    }
+    println!("{node_count} nodes: {outage:.1?}");
+    cluster.shut_down().await;
+    outage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_zone_leaves_and_returns_without_stalling_commits_or_flooding_the_voters() {
+    let node_count = 240;
+    let outage = measure_zone_outage(node_count, 1).await;
+    assert!(outage.acknowledgement_time.max(outage.visibility_time) < Duration::from_secs(5), "{outage:?}");
+    assert!(outage.peer_count < node_count / 2, "{outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a measurement that takes minutes; see journal/fleet.md"]
+async fn measure_large_zone_outage() {
+    assert!(measure_zone_outage(999, 3).await.acknowledgement_time < Duration::from_secs(10));
 }
