@@ -51,9 +51,12 @@ impl Loader<'_> {
         report_progress: impl Fn(u64),
     ) -> Result<FinishedPart, E> {
         let attempt = rand::random();
+        // The node that receives a slice cuts and distributes it, so the URLs take turns.
+        let clients: Vec<Client> = (0..concurrency).map(|index| self.client.prefer_url(index)).collect();
         let uploads = groups.zip(stream::iter(0..)).map(|(group, slice_index)| {
             let address = SliceAddress { part, attempt, slice_index };
-            group.map(|batches| async move { Ok(self.stage_slice(address, batches).await?) })
+            let client = &clients[slice_index as usize % concurrency];
+            group.map(|batches| async move { Ok(self.stage_slice(client, address, batches).await?) })
         });
         let mut row_counts = pin!(uploads.try_buffer_unordered(concurrency));
         let mut totals = FinishedPart { attempt, slice_count: 0, event_count: 0 };
@@ -65,9 +68,14 @@ impl Loader<'_> {
         Ok(totals)
     }
 
-    async fn stage_slice(&self, address: SliceAddress, batches: Vec<EventBatch>) -> Result<u64, LoadError> {
+    async fn stage_slice(
+        &self,
+        client: &Client,
+        address: SliceAddress,
+        batches: Vec<EventBatch>,
+    ) -> Result<u64, LoadError> {
         let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
-        Ok(self.client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
+        Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }
 
     /// Adds a staged part to the load.

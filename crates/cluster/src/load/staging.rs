@@ -18,6 +18,9 @@ use crate::context::{Context, create_unavailable_error};
 use crate::multicast::{Multicast, call_targets};
 use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
 
+/// A command reaches every node, so not every slice restarts the inactivity timeout of its load.
+const TOUCHES_PER_LOAD_TIMEOUT: u32 = 60;
+
 type NodeWrites = Vec<(NodeId, Arc<WriteFile>)>;
 
 /// Validates and stages the encoded slice `bytes`. Returns its row count.
@@ -28,10 +31,12 @@ pub(crate) async fn stage_slice(
     address: SliceAddress,
     bytes: Bytes,
 ) -> Result<u64> {
-    // Afterwards the local state has the load, and every property that was added before this call.
-    context.catalog.propose(TouchLoad { load_id }).await?;
-    let state = context.catalog.get_state();
+    // This state has the load, and every property that was added before this call.
+    let state = context.catalog.read_linearizable().await?;
     let load = state.get_load(load_id)?;
+    if state.get_load_idle_time(load) >= context.config.catalog.load_timeout / TOUCHES_PER_LOAD_TIMEOUT {
+        context.catalog.propose(TouchLoad { load_id }).await?;
+    }
     let is_part_finished = load.parts.contains_key(&address.part);
     if load.status != LoadStatus::Open && !is_part_finished {
         let message = format!("part {} cannot be added: the commit of load {load_id} has begun", address.part);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, Lifecycle, Load, LoadId, Member, Segment};
+use userseq_catalog::{CatalogState, Lifecycle, Load, LoadId, LoadPart, Member, Segment};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::Slice;
@@ -19,6 +19,8 @@ use crate::context::create_unavailable_error;
 
 /// The number of staged slices that one replica copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
+/// The number of staged files that one job reads. Live segments wait for a read slot behind such a job.
+const STAGED_READ_BATCH_SIZE: usize = 16;
 
 /// Returns, for each key, a piece that covers `range` if the recipient has an intact one.
 #[derive(Serialize, Deserialize)]
@@ -141,19 +143,26 @@ impl SliceFiles {
     /// Returns the slices of the finished parts of `load` for `range`, in input order and backed by local files.
     /// Those that this node missed are copied from peers first, so afterwards it is a durable copy of the range.
     pub async fn fetch_load(self: &Arc<Self>, load: &Load, range: HashRange) -> Result<Vec<Slice>, FetchError> {
+        let mut addresses = load.parts.clone().into_iter().flat_map(|(part, LoadPart { attempt, slice_count, .. })| {
+            (0..slice_count).map(move |slice_index| SliceAddress { part, attempt, slice_index })
+        });
         let mut slices = Vec::new();
-        for (&part, finished_part) in &load.parts {
-            let pieces = stream::iter(0..finished_part.slice_count).map(|slice_index| {
-                self.fetch_staged_piece(
-                    load.id,
-                    SliceAddress { part, attempt: finished_part.attempt, slice_index },
-                    range,
-                )
+        loop {
+            let batch: Vec<SliceAddress> = addresses.by_ref().take(STAGED_READ_BATCH_SIZE).collect();
+            if batch.is_empty() {
+                return Ok(slices);
+            }
+            let keys: Vec<FileKey> = batch.iter().map(|address| FileKey::Staged(load.id, *address)).collect();
+            let local_pieces = batch.into_iter().zip(self.read_pieces(&keys, range).await);
+            let pieces = stream::iter(local_pieces).map(|(address, local_piece)| async move {
+                match local_piece {
+                    Some(piece) => Ok(piece),
+                    None => self.fetch_staged_piece(load.id, address, range).await,
+                }
             });
             let pieces: Vec<Piece> = pieces.buffered(CONCURRENT_COPY_COUNT).try_collect().await?;
             slices.extend(pieces.into_iter().filter_map(|piece| piece.slice));
         }
-        Ok(slices)
     }
 
     async fn fetch_staged_piece(

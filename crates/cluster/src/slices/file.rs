@@ -6,11 +6,14 @@
 //!
 //! The frame carries the format version and the index's checksum; each slice carries its own. A range without rows
 //! has an entry of zero bytes, so that "no rows" differs from "not stored here".
+//!
+//! A *bundle* has the same layout, with keys in place of hash ranges and whole slice files in place of slices.
 
 use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, LeaseId, LoadId, Placement, SegmentId};
 use userseq_model::HashRange;
@@ -102,31 +105,44 @@ impl From<Slice> for Piece {
 
 /// Returns the content of a file that holds `pieces`.
 pub(crate) fn encode_file<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Bytes {
-    let pieces: Vec<&Piece> = pieces.into_iter().collect();
-    let index: Vec<(HashRange, usize)> = pieces.iter().map(|piece| (piece.range, piece.as_bytes().len())).collect();
-    let index = frame::encode(&index);
-    let index_length = (index.len() as u32).to_le_bytes();
-    let mut sections = vec![&index_length[..], &index];
-    sections.extend(pieces.iter().map(|piece| piece.as_bytes()));
-    sections.concat().into()
+    encode_sections(pieces.into_iter().map(|piece| (piece.range, piece.as_bytes())))
 }
 
 /// Verifies and returns the pieces of `file`. `name` is for error messages.
 pub(super) fn decode_file(name: &str, file: &Bytes) -> Result<Vec<Piece>, StorageError> {
+    let decode_piece = |(range, bytes): (HashRange, Bytes)| {
+        Ok(Piece { range, slice: (!bytes.is_empty()).then(|| Slice::decode(bytes)).transpose()? })
+    };
+    decode_sections(name, file)?.into_iter().map(decode_piece).collect()
+}
+
+/// Returns the index of `sections`, followed by their bytes.
+pub(super) fn encode_sections<'a, Label: Serialize>(sections: impl Iterator<Item = (Label, &'a [u8])>) -> Bytes {
+    let (index, contents): (Vec<_>, Vec<_>) = sections.map(|(label, bytes)| ((label, bytes.len()), bytes)).unzip();
+    let index = frame::encode(&index);
+    let index_length = (index.len() as u32).to_le_bytes();
+    let mut parts = vec![&index_length[..], &index];
+    parts.extend(contents);
+    parts.concat().into()
+}
+
+/// Reverses [`encode_sections`]. It verifies the index, but not the sections' bytes.
+pub(super) fn decode_sections<Label: DeserializeOwned>(
+    name: &str,
+    file: &Bytes,
+) -> Result<Vec<(Label, Bytes)>, StorageError> {
     let create_error = |reason: String| StorageError::Corrupt { name: name.to_owned(), reason };
     let create_truncation_error = || create_error(format!("it ends after {} bytes", file.len()));
     let (index_length, rest) = file.split_first_chunk().ok_or_else(create_truncation_error)?;
     let index_length = u32::from_le_bytes(*index_length) as usize;
     let (index, mut rest) = rest.split_at_checked(index_length).ok_or_else(create_truncation_error)?;
-    let index: Vec<(HashRange, usize)> = frame::decode(index).map_err(|error| create_error(error.to_string()))?;
-    let mut pieces = Vec::new();
-    for (range, byte_count) in index {
-        let bytes = rest.split_off(..byte_count).ok_or_else(create_truncation_error)?;
-        let slice = (byte_count > 0).then(|| Slice::decode(file.slice_ref(bytes))).transpose()?;
-        pieces.push(Piece { range, slice });
+    let index: Vec<(Label, usize)> = frame::decode(index).map_err(|error| create_error(error.to_string()))?;
+    let mut sections = Vec::new();
+    for (label, byte_count) in index {
+        sections.push((label, file.slice_ref(rest.split_off(..byte_count).ok_or_else(create_truncation_error)?)));
     }
     if !rest.is_empty() {
         return Err(create_error(format!("it has {} bytes after its last slice", rest.len())));
     }
-    Ok(pieces)
+    Ok(sections)
 }

@@ -7,36 +7,36 @@
 //!
 //! A key can have several files (`slices/<key>.<nonce>`): a repair or a retry adds one and overwrites none.
 
+mod bundling;
 mod fetch;
 mod file;
 mod relay;
+mod stored;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 use userseq_catalog::LoadId;
 use userseq_model::{HashRange, Result};
 use userseq_runtime::{NodeId, Request};
-use userseq_storage::{Disk, StorageError};
 
+use self::bundling::{MAX_BUNDLED_FILE_BYTES, QueuedFile};
 pub(crate) use self::fetch::FetchError;
-use self::file::decode_file;
 pub(crate) use self::file::{FileKey, Piece, encode_file};
 use self::relay::RelayCache;
 pub(crate) use self::relay::get_relay_prefix_bits;
+use self::stored::{DIRECTORY, KeyedFiles, StoredFile, open_files, parse_file_name, write_files};
 use crate::context::{Context, create_unavailable_error, with_path};
 use crate::multicast::{Multicast, register_relay};
 
-const DIRECTORY: &str = "slices";
 const MIN_STAGING_SLOT_COUNT: usize = 4;
 
 /// Durably stores a slice file.
@@ -73,37 +73,6 @@ impl Request for ReadFile {
     type Response = Result<Bytes>;
 }
 
-/// One durable file.
-struct StoredFile {
-    path: String,
-    is_damaged: AtomicBool,
-    /// The verified pieces, while the node's partitions are reading them. Locked during the verification.
-    pieces: Mutex<Option<Arc<[Piece]>>>,
-}
-
-impl StoredFile {
-    fn new(path: String) -> Arc<Self> {
-        Arc::new(Self { path, is_damaged: AtomicBool::new(false), pieces: Mutex::default() })
-    }
-
-    /// Returns the verified pieces, or `None` if the file is damaged. Blocks.
-    fn read_pieces(&self, disk: &dyn Disk) -> Option<Arc<[Piece]>> {
-        let mut pieces = self.pieces.lock();
-        if pieces.is_none() && !self.is_damaged.load(Ordering::Relaxed) {
-            let content = disk.read(&self.path).map_err(with_path(&self.path));
-            let decode = |content| decode_file(&self.path, &content).inspect(|_| disk.advise_scattered_reads(&content));
-            match content.and_then(decode) {
-                Ok(decoded) => *pieces = Some(decoded.into()),
-                Err(error) => {
-                    tracing::warn!("{} will be read from another node: {error}", self.path);
-                    self.is_damaged.store(true, Ordering::Relaxed);
-                }
-            }
-        }
-        pieces.clone()
-    }
-}
-
 #[derive(Default)]
 struct Index {
     files: BTreeMap<FileKey, Vec<Arc<StoredFile>>>,
@@ -113,6 +82,12 @@ struct Index {
     staged_bytes: BTreeMap<LoadId, u64>,
 }
 
+impl Index {
+    fn add_files(&mut self, files: KeyedFiles) {
+        files.into_iter().for_each(|(key, file)| self.files.entry(key).or_default().push(file));
+    }
+}
+
 pub(crate) struct SliceFiles {
     context: Arc<Context>,
     index: Mutex<Index>,
@@ -120,20 +95,24 @@ pub(crate) struct SliceFiles {
     read_slots: Semaphore,
     /// Every loader may send a slice at once. Each would otherwise take a thread to wait for the same disk.
     staging_slots: Semaphore,
+    bundle_queue: mpsc::UnboundedSender<QueuedFile>,
     relay_cache: RelayCache,
 }
 
 impl SliceFiles {
     /// Indexes the files on disk, serves them and starts their garbage collection.
     pub async fn start(context: Arc<Context>) -> Result<Arc<Self>> {
-        let index = Mutex::new(context.run_storage_job(read_index).await?);
+        let mut index = Index::default();
+        index.add_files(context.run_storage_job(|context| open_files(&*context.disk)).await?);
+        let (bundle_queue, queued_files) = mpsc::unbounded_channel();
         let read_slots = Semaphore::new(2 * context.config.get_job_limit());
         let staging_slots = Semaphore::new(MIN_STAGING_SLOT_COUNT.max(context.config.thread_count));
         let files = Arc::new(Self {
             context: context.clone(),
-            index,
+            index: Mutex::new(index),
             read_slots,
             staging_slots,
+            bundle_queue,
             relay_cache: RelayCache::default(),
         });
         context.register(&files, |files, WriteFile { key, content }| async move { files.write(key, content).await });
@@ -142,12 +121,13 @@ impl SliceFiles {
         context.register(&files, Self::relay_pieces);
         register_relay::<WriteFile>(&context);
         context.environment().spawn(files.clone().collect_garbage());
+        context.environment().spawn(files.clone().write_bundles(queued_files));
         Ok(files)
     }
 
     /// Returns whether this node has a file of `key` that is not known to be damaged.
     pub fn contains(&self, key: FileKey) -> bool {
-        self.index.lock().files.get(&key).into_iter().flatten().any(|file| !file.is_damaged.load(Ordering::Relaxed))
+        self.index.lock().files.get(&key).into_iter().flatten().any(|file| !file.is_damaged())
     }
 
     /// Returns whether the disk has a file that nobody needs any more.
@@ -172,30 +152,42 @@ impl SliceFiles {
 
     /// Durably adds a file. Fails with `overloaded` if the disk is too full.
     pub async fn write(self: &Arc<Self>, key: FileKey, content: Bytes) -> Result<()> {
-        let byte_count = content.len() as u64;
-        let _permit = match key {
-            FileKey::Segment(_) => None,
-            FileKey::Staged(..) => Some(self.staging_slots.acquire().await),
-        };
-        let required_bytes = match key {
-            FileKey::Segment(_) if self.contains(key) => return Ok(()),
-            FileKey::Segment(_) => byte_count,
+        match key {
+            FileKey::Segment(_) if self.contains(key) => Ok(()),
+            FileKey::Segment(_) => self.store_files(vec![(key, content)]).await,
+            FileKey::Staged(..) if content.len() <= MAX_BUNDLED_FILE_BYTES => self.write_in_bundle(key, content).await,
+            FileKey::Staged(..) => {
+                let _permit = self.staging_slots.acquire().await;
+                self.store_files(vec![(key, content)]).await
+            }
+        }
+    }
+
+    async fn store_files(self: &Arc<Self>, contents: Vec<(FileKey, Bytes)>) -> Result<()> {
+        let mut required_bytes = 0;
+        let mut bytes_by_load: BTreeMap<LoadId, u64> = BTreeMap::new();
+        for (key, content) in &contents {
+            required_bytes += content.len() as u64;
+            if let FileKey::Staged(load_id, _) = key {
+                *bytes_by_load.entry(*load_id).or_default() += content.len() as u64;
+            }
+        }
+        for (load_id, byte_count) in &bytes_by_load {
             // The replicas will write the staged rows once more, as a run.
-            FileKey::Staged(load_id, _) => 2 * byte_count + self.index.lock().staged_bytes.get(&load_id).unwrap_or(&0),
-        };
+            required_bytes += byte_count + self.index.lock().staged_bytes.get(load_id).unwrap_or(&0);
+        }
         self.context.check_disk_space(required_bytes).await?;
         let (files, nonce) = (self.clone(), self.context.environment().generate_random());
-        let write_file = move |context: &Context| {
-            let path = format!("{DIRECTORY}/{key}.{nonce}");
-            context.disk.write_atomic(&path, &content).map_err(with_path(&path))?;
+        let write_and_index = move |context: &Context| {
+            let stored_files = write_files(&*context.disk, &contents, nonce)?;
             let mut index = files.index.lock();
-            index.files.entry(key).or_default().push(StoredFile::new(path));
-            if let FileKey::Staged(load_id, _) = key {
+            index.add_files(stored_files);
+            for (load_id, byte_count) in bytes_by_load {
                 *index.staged_bytes.entry(load_id).or_default() += byte_count;
             }
             Ok(())
         };
-        Ok(self.context.run_storage_job(write_file).await?)
+        Ok(self.context.run_storage_job(write_and_index).await?)
     }
 
     /// Returns the verified content of a local file of `key`.
@@ -234,13 +226,8 @@ impl SliceFiles {
             self.relay_cache.remove_expired(self.context.settings().rpc_timeout);
             let (unused_files, garbage) = self.remove_garbage_from_index();
             let release_files = move |context: &Context| {
-                unused_files.iter().for_each(|file| *file.pieces.lock() = None);
-                garbage.iter().try_for_each(|file| {
-                    let _pieces = file.pieces.lock();
-                    // A reader that already has the handle must not mistake the deletion for damage.
-                    file.is_damaged.store(true, Ordering::Relaxed);
-                    context.disk.remove_file(&file.path).map_err(with_path(&file.path))
-                })
+                unused_files.iter().for_each(|file| file.release_pieces());
+                garbage.iter().try_for_each(|file| file.remove(&*context.disk))
             };
             if self.context.run_storage_job(release_files).await.is_err() {
                 return;
@@ -262,26 +249,4 @@ impl SliceFiles {
         let unused_keys = use_times.extract_if(.., |key, use_time| use_time.elapsed() >= get_timeout(key));
         (unused_keys.filter_map(|(key, _)| files.get(&key)).flatten().cloned().collect(), garbage)
     }
-}
-
-fn parse_file_name(name: &str) -> Option<FileKey> {
-    name.split_once('.').and_then(|(key, _nonce)| FileKey::parse(key))
-}
-
-/// Lists the files on disk and removes those whose write was interrupted.
-fn read_index(context: &Context) -> Result<Index, StorageError> {
-    let disk = &context.disk;
-    disk.create_directory(DIRECTORY).map_err(with_path(DIRECTORY))?;
-    // A process that was killed may have renamed a file without syncing the name.
-    disk.sync_directory(DIRECTORY).map_err(with_path(DIRECTORY))?;
-    let mut index = Index::default();
-    for name in disk.list(DIRECTORY).map_err(with_path(DIRECTORY))? {
-        let path = format!("{DIRECTORY}/{name}");
-        if name.ends_with(".tmp") {
-            disk.remove_file(&path).map_err(with_path(&path))?;
-        } else if let Some(key) = parse_file_name(&name) {
-            index.files.entry(key).or_default().push(StoredFile::new(path));
-        }
-    }
-    Ok(index)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use userseq_catalog::LoadPart;
 use userseq_cluster::SliceAddress;
 use userseq_model::ErrorCode;
@@ -94,4 +95,26 @@ async fn a_load_with_a_missing_or_malformed_slice_is_rejected_and_delays_no_live
     cluster.ingest(1, 0..10).await;
     cluster.load(2, 5..20).await;
     cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_slices_share_a_file_that_outlasts_a_power_loss_and_a_discarded_attempt() {
+    let mut cluster = Cluster::start(1, create_config()).await;
+    let node = cluster.node(0).clone();
+    let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+    let batches: Vec<_> = (0..8).map(|index| create_batch(index * 50..index * 50 + 60, index)).collect();
+    let discarded_batch = create_batch(900..950, 9);
+    let slices = (0..).map(|slice_index| SliceAddress { slice_index, ..FIRST_SLICE }).zip(&batches);
+    let slices = slices.chain([(SliceAddress { attempt: 2, ..FIRST_SLICE }, &discarded_batch)]);
+    try_join_all(slices.map(|(address, batch)| node.add_load_slice(load_id, address, encode_slice(batch))))
+        .await
+        .unwrap();
+    assert!(cluster.list_files(0, "slices/").len() <= 2);
+    node.finish_load_part(load_id, 0, LoadPart { attempt: 1, slice_count: 8, event_count: 480 }).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.cut_power(0).await;
+    cluster.start_node(0).await;
+    cluster.commit_load(0, (load_id, batches)).await;
+    cluster.check_events().await;
+    wait_until("the staged slices are deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
 }
