@@ -21,6 +21,12 @@ pub struct Acknowledgement {
     pub acknowledged_at: Instant,
 }
 
+impl Acknowledgement {
+    pub fn get_latency_seconds(&self) -> f64 {
+        (self.acknowledged_at - self.scheduled_at).as_secs_f64()
+    }
+}
+
 /// The batches that were sent in one format.
 pub struct Feed {
     pub format: Format,

@@ -10,6 +10,7 @@ mod dataset;
 mod feed;
 mod queries;
 mod report;
+mod timeline;
 mod verify;
 mod visibility;
 mod workload;
@@ -20,7 +21,7 @@ use userseq_loader::LoadError;
 pub use bulk::load_history;
 pub use dataset::{BenchDataset, Target};
 pub use report::{FeedReport, LoadReport, Percentiles, QueryReport, Report, Verification};
-pub use verify::{Evidence, verify_evidence};
+pub use verify::{Evidence, PartialCheck, Verifier, verify_evidence};
 pub use workload::{RunOptions, Workload};
 
 /// The reason that a run did not finish. A failed query is not one: it counts as a miss in the [`Report`].
@@ -41,6 +42,9 @@ pub enum BenchError {
     /// The stored state of the dataset or a response is not the expected JSON.
     #[error(transparent)]
     Json(#[from] serde_json::Error),
+    /// The bytes are not a partial check.
+    #[error("not a partial check: {0}")]
+    PartialCheck(#[from] userseq_runtime::frame::FrameError),
     /// A background task panicked.
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),

@@ -20,6 +20,7 @@ const SAMPLE_COUNT_PER_SHAPE: usize = 2;
 /// One query. A miss has no latency.
 pub struct Measurement {
     pub shape_index: usize,
+    pub due_time: Instant,
     pub latency_seconds: Option<f64>,
     pub stats: QueryStats,
 }
@@ -45,6 +46,7 @@ pub struct QueryLog {
 
 struct Outcome {
     query: MixQuery,
+    due_time: Instant,
     latency: Duration,
     response: std::result::Result<String, userseq_client::ClientError>,
 }
@@ -61,7 +63,7 @@ impl QueryLog {
         std::mem::take(&mut self.samples).into_iter().flat_map(BTreeMap::into_values).collect()
     }
 
-    fn add(&mut self, Outcome { query, latency, response }: Outcome) -> Result<()> {
+    fn add(&mut self, Outcome { query, due_time, latency, response }: Outcome) -> Result<()> {
         let MixQuery { shape_index, json: query_json, sample_rank } = query;
         let (latency_seconds, stats) = match response {
             Ok(response_json) => {
@@ -79,7 +81,7 @@ impl QueryLog {
                 (None, QueryStats::default())
             }
         };
-        self.measurements.push(Measurement { shape_index, latency_seconds, stats });
+        self.measurements.push(Measurement { shape_index, due_time, latency_seconds, stats });
         Ok(())
     }
 }
@@ -120,5 +122,5 @@ pub async fn run_queries(
 
 async fn send_query(client: Client, dataset: String, query: MixQuery, due_time: Instant) -> Outcome {
     let response = client.query(&dataset, &query.json).await;
-    Outcome { query, latency: due_time.elapsed(), response }
+    Outcome { query, due_time, latency: due_time.elapsed(), response }
 }

@@ -28,6 +28,9 @@ pub struct Report {
     pub nightly_load: Option<LoadReport>,
     /// The check of the answers, unless it was skipped.
     pub verification: Option<Verification>,
+    /// The start and the duration of every request, as CSV.
+    #[serde(skip)]
+    pub timeline: String,
 }
 
 /// Nearest-rank percentiles of durations, in seconds. A miss is slower than any duration, and appears as `None`.
@@ -114,7 +117,7 @@ pub struct FeedReport {
 impl FeedReport {
     pub(crate) fn summarize(Feed { format, batches, elapsed }: &Feed, history: &SnapshotHistory) -> Self {
         let event_count = batches.iter().map(|batch| batch.event_count).sum();
-        let latencies = batches.iter().map(|batch| Some((batch.acknowledged_at - batch.scheduled_at).as_secs_f64()));
+        let latencies = batches.iter().map(|batch| Some(batch.get_latency_seconds()));
         Self {
             format: format.extension(),
             batch_count: batches.len() as u64,

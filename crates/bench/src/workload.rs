@@ -15,6 +15,7 @@ use crate::bulk::load_nightly_file;
 use crate::dataset::Extent;
 use crate::feed::{Feed, run_feed, schedule_evenly};
 use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
+use crate::timeline::format_timeline;
 use crate::verify::Evidence;
 use crate::visibility::SnapshotHistory;
 use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
@@ -114,6 +115,7 @@ impl BenchDataset {
             query_errors: std::mem::take(&mut traffic.queries.error_counts),
             feeds: feeds.map(|feed| FeedReport::summarize(feed, &snapshots)).collect(),
             verification: None,
+            timeline: format_timeline(&traffic.queries.measurements, &traffic.feeds, &snapshots),
             nightly_load: traffic.nightly_load.take(),
         };
         let live_commits = traffic.feeds.iter().flat_map(|feed| &feed.batches);

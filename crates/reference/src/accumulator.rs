@@ -1,5 +1,6 @@
 //! Runs one query over any number of disjoint sets of users.
 
+use serde::{Deserialize, Serialize};
 use userseq_model::query::{Analysis, Sample};
 use userseq_model::{Query, QueryResult, Result, Timestamp};
 
@@ -18,10 +19,35 @@ pub struct Accumulator<'a> {
     listing: Listing,
 }
 
+/// The sums of an [`Accumulator`], in a form that can be saved. They leave out the users or events that a lookup lists.
+#[derive(Serialize, Deserialize)]
+pub struct Counters {
+    table: Table,
+    credits: Credits,
+}
+
+impl Counters {
+    /// Adds the sums of other users for the same query.
+    pub fn merge(&mut self, other: Self) {
+        self.table.merge(other.table);
+        self.credits.merge(other.credits);
+    }
+}
+
 impl<'a> Accumulator<'a> {
     /// Starts `query` with no users.
     pub fn new(query: &'a Query) -> Self {
         Self { query, table: Table::default(), credits: Credits::default(), listing: Listing::default() }
+    }
+
+    /// Resumes `query` from the result of [`Self::into_counters`].
+    pub fn from_counters(query: &'a Query, Counters { table, credits }: Counters) -> Self {
+        Self { table, credits, ..Self::new(query) }
+    }
+
+    /// Returns the sums over the users added so far.
+    pub fn into_counters(self) -> Counters {
+        Counters { table: self.table, credits: self.credits }
     }
 
     /// Adds the users of `dataset` at `snapshot`. The dataset must hold every commit's rows for each of its users,

@@ -20,6 +20,7 @@ mod matcher;
 mod paths;
 mod retention;
 mod table;
+mod tagged_values;
 
-pub use accumulator::Accumulator;
+pub use accumulator::{Accumulator, Counters};
 pub use dataset::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};

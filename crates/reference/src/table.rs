@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use foldhash::HashMap;
 use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
 use userseq_model::query::Interval;
 use userseq_model::{Query, Value};
 
@@ -11,8 +12,9 @@ use crate::calendar::Calendar;
 use crate::event::EventRef;
 
 /// Identifies a row of a result.
-#[derive(Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RowKey {
+    #[serde(with = "crate::tagged_values")]
     pub group: Vec<Value>,
     pub period: Option<Date>,
 }
@@ -27,7 +29,7 @@ impl RowKey {
 }
 
 /// Rows of counters. The size of a group is the sum of the first counters of its rows.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Table {
     rows: HashMap<RowKey, Vec<i128>>,
 }

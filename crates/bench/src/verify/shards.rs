@@ -4,7 +4,6 @@
 //! regenerated in passes, each of which keeps the rows of as many shards as fit in a fixed amount of memory.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use rayon::prelude::*;
 use userseq_generator::Generator;
@@ -56,43 +55,42 @@ pub fn list_sources(generator: &Generator, evidence: &Evidence) -> Vec<Source> {
     sources
 }
 
-/// Yields passes, which together yield the commits of each shard once. Live batches that no member of `snapshots`
-/// separates may be joined into one commit.
+/// Yields passes, which together yield each of the sorted `shards` once, with its commits. Live batches that no
+/// member of `snapshots` separates may be joined into one commit.
 pub fn iter_shard_commits<'a>(
     generator: &'a Generator,
     sources: &'a [Source],
     snapshots: &BTreeSet<u64>,
+    shards: &'a [usize],
     pass_row_count: u64,
-) -> impl Iterator<Item = impl ParallelIterator<Item = Vec<Commit>>> {
+) -> impl Iterator<Item = impl ParallelIterator<Item = (usize, Vec<Commit>)>> {
     let can_join = |earlier: &Source, later: &Source| {
         matches!((earlier.rows, later.rows), (Rows::LiveBatch { .. }, Rows::LiveBatch { .. }))
             && snapshots.range(earlier.sequence..later.sequence).next().is_none()
     };
     let chunks: Vec<&[Source]> = sources.chunk_by(can_join).flat_map(|run| run.chunks(CHUNK_BATCH_COUNT)).collect();
-    let shard_count = generator.user_shard_count();
     let pass_count = sources.iter().map(|source| source.row_count).sum::<u64>() / pass_row_count + 1;
-    let shards_per_pass = shard_count.div_ceil(pass_count as usize).max(1);
-    (0..shard_count).step_by(shards_per_pass).map(move |first_shard| {
-        let shards = first_shard..shard_count.min(first_shard + shards_per_pass);
-        let later_commits = collect_commits(generator, &chunks, &shards);
+    let shards_per_pass = generator.user_shard_count().div_ceil(pass_count as usize).max(1);
+    shards.chunks(shards_per_pass).map(move |shards| {
+        let later_commits = collect_commits(generator, &chunks, shards);
         // Single shards are the unit of stealing, because a bot's shard is ten times larger than the others.
-        shards.into_par_iter().zip(later_commits).with_max_len(1).map(|(shard, mut commits)| {
+        shards.par_iter().zip(later_commits).with_max_len(1).map(|(&shard, mut commits)| {
             let batches = generator.generate_shard_history(shard).collect();
             commits.push(Commit { sequence: HISTORY_SEQUENCE, kind: CommitKind::Bulk, batches });
-            commits
+            (shard, commits)
         })
     })
 }
 
 /// Returns the commits of `chunks` for each of `shards`.
-fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &Range<usize>) -> Vec<Vec<Commit>> {
+fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &[usize]) -> Vec<Vec<Commit>> {
     let split_chunks: Vec<_> = chunks.par_iter().map(|chunk| split_chunk(generator, chunk, shards)).collect();
     let mut commits_by_shard: Vec<Vec<Commit>> = vec![Vec::new(); shards.len()];
     for (chunk, batches) in chunks.iter().zip(split_chunks) {
         let Source { sequence, rows, .. } = chunk[0];
         let kind = if matches!(rows, Rows::LiveBatch { .. }) { CommitKind::Live } else { CommitKind::Bulk };
-        for (shard, batch) in batches {
-            let commits = &mut commits_by_shard[shard - shards.start];
+        for (index, batch) in batches {
+            let commits = &mut commits_by_shard[index];
             match commits.last_mut() {
                 Some(commit) if commit.sequence == sequence => commit.batches.push(batch),
                 _ => commits.push(Commit { sequence, kind: kind.clone(), batches: vec![batch] }),
@@ -102,8 +100,8 @@ fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &Range<u
     commits_by_shard
 }
 
-/// Generates `chunk` and returns the rows, in order, of each of `shards` that has any.
-fn split_chunk(generator: &Generator, chunk: &[Source], shards: &Range<usize>) -> Vec<(usize, EventBatch)> {
+/// Generates `chunk` and returns the rows, in order, of each of `shards` that has any, with its index there.
+fn split_chunk(generator: &Generator, chunk: &[Source], shards: &[usize]) -> Vec<(usize, EventBatch)> {
     let generate_rows = |source: &Source| match source.rows {
         Rows::LiveBatch { index } => generator.generate_live_batch(index),
         Rows::NightlyPart { event_count, index } => generator.generate_nightly_part(event_count, index),
@@ -113,12 +111,12 @@ fn split_chunk(generator: &Generator, chunk: &[Source], shards: &Range<usize>) -
     for batch in &batches {
         for row in 0..batch.len() {
             let shard = generator.find_user_shard(batch.user_ids.get(row));
-            if shards.contains(&shard) {
-                rows_by_shard.entry(shard).or_default().push((batch, row));
+            if let Ok(index) = shards.binary_search(&shard) {
+                rows_by_shard.entry(index).or_default().push((batch, row));
             }
         }
     }
-    rows_by_shard.into_iter().map(|(shard, rows)| (shard, gather_rows(generator, &rows))).collect()
+    rows_by_shard.into_iter().map(|(index, rows)| (index, gather_rows(generator, &rows))).collect()
 }
 
 fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBatch {
@@ -168,8 +166,10 @@ mod tests {
         };
         let sources = list_sources(&generator, &evidence);
         let snapshots = BTreeSet::from([5, 20, 25, 30, 31]);
-        let passes: Vec<Vec<_>> =
-            iter_shard_commits(&generator, &sources, &snapshots, 200).map(|pass| pass.collect()).collect();
+        let shards = Vec::from_iter(0..generator.user_shard_count());
+        let passes: Vec<Vec<_>> = iter_shard_commits(&generator, &sources, &snapshots, &shards, 200)
+            .map(|pass| pass.map(|(_, commits)| commits).collect())
+            .collect();
         assert!(passes.len() > 1);
 
         let history = (0..generator.history_part_count()).map(|index| generator.generate_history_part(index)).collect();

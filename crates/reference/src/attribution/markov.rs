@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use userseq_model::query::MAX_MARKOV_GROUPS;
 use userseq_model::{Error, ErrorCode, Query, Result, Value};
 
@@ -9,16 +10,16 @@ use super::journeys::{Journey, iter_touch_changes};
 use super::touches::TouchList;
 use crate::event::EventRef;
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum State {
     Start,
-    Group(Vec<Value>),
+    Group(#[serde(with = "crate::tagged_values")] Vec<Value>),
     Converted,
     Lost,
 }
 
 /// How often each state follows each other.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Transitions(BTreeMap<(State, State), i128>);
 
 impl Transitions {

@@ -10,6 +10,7 @@ mod touches;
 use std::collections::BTreeMap;
 
 use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
 use userseq_model::query::{Attribution, AttributionModel};
 use userseq_model::{Amount, AttributionRow, Credit, Query, QueryResult, Result, Value};
 
@@ -28,7 +29,7 @@ const UNITS_PER_ONE: i128 = Amount::SCALE * UNITS_PER_AMOUNT_UNIT;
 type JourneysByPeriod = BTreeMap<Option<Date>, Vec<Journey>>;
 
 /// The aggregate of an attribution.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Credits {
     /// The sum of the conversions that have touches.
     attributed: [i128; 2],

@@ -8,11 +8,13 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use serde_json::json;
-use userseq_bench::{BenchDataset, Evidence, Report, RunOptions, Target, Verification, Workload, verify_evidence};
+use userseq_bench::{
+    BenchDataset, Evidence, PartialCheck, Report, RunOptions, Target, Verification, Verifier, Workload, verify_evidence,
+};
 use userseq_formats::Format;
 use userseq_generator::Config;
 
-use super::generate::{DataArguments, parse_count};
+use super::generate::{DataArguments, parse_count, parse_shard};
 use crate::connection::{ClientArguments, read_token};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_bar;
@@ -84,6 +86,9 @@ pub struct BenchArguments {
     /// Save the commits and the sampled answers for `bench-verify`, instead of checking them now
     #[arg(long, value_name = "FILE", conflicts_with = "no_verify")]
     evidence: Option<PathBuf>,
+    /// Save the start and the duration of every request, as CSV
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
     #[command(flatten)]
     data: DataArguments,
 }
@@ -112,6 +117,7 @@ impl BenchArguments {
         let report = match self.create_workload(config) {
             Some(workload) => {
                 let (report, evidence) = dataset.run(&workload, &options, &progress).await?;
+                self.timeline.iter().try_for_each(|path| write_file(path, report.timeline.as_bytes()))?;
                 Some(Report { verification: self.handle_evidence(evidence, &progress).await?, ..report })
             }
             None => None,
@@ -131,8 +137,7 @@ impl BenchArguments {
 
     async fn handle_evidence(&self, evidence: Evidence, progress: &ProgressBar) -> Result<Option<Verification>> {
         if let Some(path) = &self.evidence {
-            fs::write(path, serde_json::to_vec(&evidence)?)
-                .with_context(|| format!("cannot write {}", path.display()))?;
+            write_file(path, &serde_json::to_vec(&evidence)?)?;
         }
         if self.no_verify || self.evidence.is_some() {
             return Ok(None);
@@ -168,15 +173,29 @@ pub struct BenchVerifyArguments {
     /// Compare only a sample of this many answers of each run. Every event count is checked in any case
     #[arg(long = "answers", value_name = "COUNT")]
     answer_count: Option<usize>,
+    /// Run the reference on only the Ith of N shares of the users (from 0), so that N machines can share the work
+    #[arg(long, value_name = "I/N", value_parser = parse_shard, requires = "partial_output")]
+    shard: Option<(usize, usize)>,
+    /// Take the reference's results from these partial checks of the same runs
+    #[arg(long = "merge", value_name = "FILE", num_args = 1.., conflicts_with = "shard")]
+    partial_inputs: Vec<PathBuf>,
+    /// Save the reference's results as a partial check, instead of comparing them
+    #[arg(long = "save-partial", value_name = "FILE")]
+    partial_output: Option<PathBuf>,
 }
 
 impl BenchVerifyArguments {
-    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+    pub fn run(self, arguments: &ClientArguments) -> Result<()> {
         let mut evidence = self.read_evidence(&self.files[0])?;
         for path in &self.files[1..] {
             evidence.append(self.read_evidence(path)?).with_context(|| path.display().to_string())?;
         }
-        let verification = verify_in_background(evidence, start_bar("Preparing", 0)).await?;
+        let verifier = Verifier::new(&evidence)?;
+        let check = self.compute_or_merge_checks(&verifier)?;
+        if let Some(path) = &self.partial_output {
+            return write_file(path, &check.encode());
+        }
+        let verification = verifier.compare_answers(check)?;
         match arguments.format {
             OutputFormat::Json => print_json(&json!(verification))?,
             OutputFormat::Table => print_text(render_verification(&verification))?,
@@ -184,12 +203,31 @@ impl BenchVerifyArguments {
         check_verification(&verification)
     }
 
+    fn compute_or_merge_checks(&self, verifier: &Verifier) -> Result<PartialCheck> {
+        let read_check = |path| read_file(path, |bytes| Ok(PartialCheck::decode(bytes)?));
+        let Some((first_path, other_paths)) = self.partial_inputs.split_first() else {
+            let (part_index, part_count) = self.shard.unwrap_or((0, 1));
+            return Ok(verifier.compute_part(part_index, part_count, &start_bar("Preparing", 0))?);
+        };
+        other_paths.iter().try_fold(read_check(first_path)?, |check, path| {
+            check.merge(read_check(path)?).with_context(|| path.display().to_string())
+        })
+    }
+
     fn read_evidence(&self, path: &Path) -> Result<Evidence> {
-        let read_file = || anyhow::Ok(serde_json::from_slice::<Evidence>(&fs::read(path)?)?);
-        let mut evidence = read_file().with_context(|| format!("cannot read {}", path.display()))?;
+        let mut evidence: Evidence = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?))?;
         evidence.sample_answers(self.answer_count.unwrap_or(usize::MAX));
         Ok(evidence)
     }
+}
+
+fn read_file<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+    let bytes = fs::read(path).map_err(anyhow::Error::from);
+    bytes.and_then(|bytes| decode(&bytes)).with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn write_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
 }
 
 async fn verify_in_background(evidence: Evidence, progress: ProgressBar) -> Result<Verification> {

@@ -126,7 +126,7 @@ pub struct GenerateArguments {
     data: DataArguments,
 }
 
-fn parse_shard(text: &str) -> Result<(usize, usize)> {
+pub fn parse_shard(text: &str) -> Result<(usize, usize)> {
     let (index, count) = text.split_once('/').context("expected I/N")?;
     let (index, count) = (index.parse()?, count.parse()?);
     ensure!(index < count, "I must be less than N");

@@ -163,7 +163,7 @@ impl CommandLine {
             Command::PurgeStatus(arguments) => arguments.run(client).await,
             Command::Generate(arguments) => arguments.run(),
             Command::Bench(arguments) => arguments.run(client).await,
-            Command::BenchVerify(arguments) => arguments.run(client).await,
+            Command::BenchVerify(arguments) => arguments.run(client),
             Command::Secret(command) => command.run(),
             Command::Token(command) => command.run(client).await,
             Command::Completions { shell } => print_completions(shell),

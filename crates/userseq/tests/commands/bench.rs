@@ -81,6 +81,16 @@ fn saved_evidence_of_consecutive_runs_is_checked_offline() {
         &["third.json", "does not directly follow"],
     );
 
+    let command = "bench-verify first.json second.json";
+    for index in 0..3 {
+        shell.run(&format!("{command} --shard {index}/3 --save-partial part-{index}"));
+    }
+    shell.run(&format!("{command} --merge part-0 part-1 --save-partial merged"));
+    assert_eq!(shell.run_json(&format!("{command} --merge merged part-2")), shell.run_json(command));
+    assert_contains(&shell.run_failing(&format!("{command} --merge merged")), &["shard 2 is in no partial check"]);
+    assert_contains(&shell.run_failing(&format!("{command} --merge merged part-1")), &["part-1", "two partial checks"]);
+    assert_contains(&shell.run_failing("bench-verify first.json --merge merged part-2"), &["other runs"]);
+
     let mut evidence: Value = serde_json::from_slice(&std::fs::read(shell.get_path("first.json")).unwrap()).unwrap();
     evidence["live_commits"].as_array_mut().unwrap().remove(0);
     shell.write_file("first.json", evidence.to_string());
