@@ -33,6 +33,7 @@ fn errors_name_the_field_and_the_value() {
             r#"{"type": "attribution", "conversion": {}, "touches": [{}], "position_weights": {"first": 0.7}}"#,
             "found 0.7 and 0.4",
         ),
+        (r#"{"type": "count", "events": {"event": "a", "event": "b"}}"#, "field \"event\" occurs twice"),
         ("[", "the query is not a valid JSON object"),
     ];
     for (json, expected) in cases {

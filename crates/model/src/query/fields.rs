@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use serde::de::DeserializeOwned;
+use serde::de::{self, DeserializeOwned, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::Field;
@@ -32,7 +33,7 @@ impl<'a> Fields<'a> {
         path: &str,
         read: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let values = serde_json::from_str(json).map_err(|error| {
+        let UniqueFields(values) = serde_json::from_str(json).map_err(|error| {
             let name = if path.is_empty() { "the query" } else { path };
             Error::invalid_request(format!("{name} is not a valid JSON object: {error}"))
         })?;
@@ -64,7 +65,7 @@ impl<'a> Fields<'a> {
     }
 
     /// Deserializes the JSON text of the field `name`.
-    pub fn decode<T: serde::Deserialize<'a>>(&self, name: &str, raw: &'a RawValue) -> Result<T> {
+    pub fn decode<T: Deserialize<'a>>(&self, name: &str, raw: &'a RawValue) -> Result<T> {
         serde_json::from_str(raw.get()).map_err(|error| {
             // The position is relative to the field's text and would mislead.
             let position = format!(" at line {} column {}", error.line(), error.column());
@@ -186,6 +187,34 @@ impl<'a> Fields<'a> {
             Self::read_object(item.get(), self.schema, self.regex_usage, &path, &read)
         };
         items.into_iter().enumerate().map(read_item).collect()
+    }
+}
+
+/// The fields of a JSON object. A plain map would keep the last of two with one name, and silently drop a condition.
+#[derive(Default)]
+struct UniqueFields<'a>(BTreeMap<String, &'a RawValue>);
+
+impl<'de> Deserialize<'de> for UniqueFields<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for UniqueFields<'de> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((name, value)) = map.next_entry::<String, _>()? {
+            if self.0.contains_key(&name) {
+                return Err(de::Error::custom(format!("field {name:?} occurs twice")));
+            }
+            self.0.insert(name, value);
+        }
+        Ok(self)
     }
 }
 
