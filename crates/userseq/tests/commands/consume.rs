@@ -1,34 +1,66 @@
-//! `userseq consume`, against librdkafka's own broker, which runs in this process on a loopback port.
+//! `userseq consume`, against librdkafka's own broker, which runs in this process on a loopback port. The
+//! ignored test needs `tansu` on the `PATH`: `cargo install tansu@0.6.0 --locked --features dynostore`.
 
+use std::any::Any;
+use std::net::TcpStream;
 use std::ops::Range;
-use std::process::Child;
+use std::process::{Child, Command, Stdio};
 
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::Headers;
 use rdkafka::mocking::MockCluster;
-use rdkafka::producer::{BaseProducer, BaseRecord, DefaultProducerContext, Producer};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
-use userseq_testkit::cluster::{WAIT_TIMEOUT, wait_until};
+use userseq_testkit::cluster::{WAIT_TIMEOUT, reserve_ports, wait_until};
 
 use crate::shell::{Background, Shell, assert_contains, format_purchases};
 
 const PARTITION_COUNT: i32 = 3;
+const TOPICS: [(&str, i32); 2] = [("events", PARTITION_COUNT), ("invalid", 1)];
 
+/// A server with [`TOPICS`].
 struct Broker {
+    address: String,
     producer: BaseProducer,
-    cluster: MockCluster<'static, DefaultProducerContext>,
+    _server: Box<dyn Any>,
 }
 
 impl Broker {
     fn start() -> Self {
         let cluster = MockCluster::new(1).unwrap();
-        cluster.create_topic("events", PARTITION_COUNT, 1).unwrap();
-        cluster.create_topic("invalid", 1, 1).unwrap();
-        let mut config = ClientConfig::new();
-        config.set("bootstrap.servers", cluster.bootstrap_servers()).set("compression.type", "zstd");
-        Self { producer: config.create().unwrap(), cluster }
+        TOPICS.iter().for_each(|(name, partition_count)| cluster.create_topic(name, *partition_count, 1).unwrap());
+        Self::connect(cluster.bootstrap_servers(), cluster)
+    }
+
+    fn start_tansu() -> Self {
+        let mut port_reservations = Vec::new();
+        let address = format!("127.0.0.1:{}", reserve_ports(1, &mut port_reservations));
+        let (mut command, url) = (Command::new("tansu"), format!("tcp://{address}"));
+        command.args([
+            "broker",
+            "--storage-engine=memory://tansu/",
+            "--listener-url",
+            &url,
+            "--advertised-listener-url",
+            &url,
+        ]);
+        let process =
+            Background(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("cannot run tansu"));
+        wait_until("the broker listens", || Ok(TcpStream::connect(&address).is_ok())).unwrap();
+        let admin: AdminClient<_> = create_config(&address).create().unwrap();
+        let topics =
+            TOPICS.map(|(name, partition_count)| NewTopic::new(name, partition_count, TopicReplication::Fixed(1)));
+        let outcomes = futures::executor::block_on(admin.create_topics(&topics, &AdminOptions::new())).unwrap();
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+        Self::connect(address, (process, port_reservations))
+    }
+
+    fn connect(address: String, server: impl Any) -> Self {
+        let producer = create_config(&address).set("compression.type", "zstd").create().unwrap();
+        Self { address, producer, _server: Box::new(server) }
     }
 
     fn produce(&self, messages: impl IntoIterator<Item = (i32, String)>) {
@@ -43,8 +75,12 @@ impl Broker {
     }
 
     fn format_command(&self, options: &str) -> String {
-        format!("consume ads --brokers {} --topic events {options}", self.cluster.bootstrap_servers())
+        format!("consume ads --brokers {} --topic events {options}", self.address)
     }
+}
+
+fn create_config(address: &str) -> ClientConfig {
+    ClientConfig::new().set("bootstrap.servers", address).clone()
 }
 
 fn format_event(id: i32) -> String {
@@ -124,9 +160,8 @@ fn invalid_messages_stop_the_consumer_or_go_to_the_dead_letter_topic() {
     let command = broker.format_command("--until-end --dead-letter-topic invalid");
     assert_eq!(shell.run_json(&command)["dead_letter_count"], 5);
     assert_eq!(shell.count_events("ads"), 6);
-    let mut config = ClientConfig::new();
-    config.set("bootstrap.servers", broker.cluster.bootstrap_servers()).set("group.id", "test");
-    let (consumer, mut assignment) = (config.create::<BaseConsumer>().unwrap(), TopicPartitionList::new());
+    let consumer: BaseConsumer = create_config(&broker.address).set("group.id", "test").create().unwrap();
+    let mut assignment = TopicPartitionList::new();
     assignment.add_partition_offset("invalid", 0, Offset::Beginning).unwrap();
     consumer.assign(&assignment).unwrap();
     for (index, expected_value) in invalid_values.iter().enumerate() {
@@ -171,4 +206,19 @@ fn a_restored_dataset_resumes_at_the_offsets_of_its_snapshot() {
     // Reading from the start would bring user 7 back, and reading from the newest offsets would lose ten events.
     assert_eq!(shell.run_json(&consume)["event_count"], 10);
     assert_eq!(shell.count_events("ads"), 40);
+}
+
+/// Tansu 0.6.0 skips the rest of a producer's batch if a fetch starts inside it, so no consumer is killed here.
+#[test]
+#[ignore = "needs Tansu"]
+fn tansu_delivers_messages_and_takes_dead_letters() {
+    let (shell, broker) = (start_cluster(1), Broker::start_tansu());
+    let command = broker.format_command("--until-end --dead-letter-topic invalid");
+    broker.produce_events(0..3000);
+    broker.produce([(1, "{".to_owned())]);
+    let summary = shell.run_json(&command);
+    assert_eq!([&summary["event_count"], &summary["dead_letter_count"]], [3000, 1]);
+    broker.produce_events(3000..3030);
+    assert_eq!(shell.run_json(&command)["event_count"], 30);
+    assert_eq!(shell.count_events("ads"), 3031);
 }
