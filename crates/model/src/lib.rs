@@ -37,5 +37,5 @@ pub use result::{
 };
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use time::{MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp};
-pub use time::{format_timestamp, get_lag_seconds, parse_duration, parse_timestamp};
+pub use time::{format_duration, format_timestamp, get_lag_seconds, parse_duration, parse_timestamp};
 pub use value::Value;

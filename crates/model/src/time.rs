@@ -39,6 +39,13 @@ pub fn parse_duration(text: &str) -> Result<i64> {
         .ok_or_else(|| Error::invalid_request(format!("duration {text:?} exceeds the limit of {MAX_DURATION_DAYS}d")))
 }
 
+/// Formats `micros` as [`parse_duration`] reads it, in the largest unit that divides it.
+pub fn format_duration(micros: i64) -> String {
+    let unit = DURATION_UNITS.into_iter().rfind(|(_, unit_micros)| micros % unit_micros == 0);
+    let (name, unit_micros) = unit.expect("a microsecond divides every duration");
+    format!("{}{name}", micros / unit_micros)
+}
+
 /// Parses an RFC 3339 timestamp.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
     text.parse::<jiff::Timestamp>()
@@ -61,9 +68,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parses_durations() {
+    fn parses_and_formats_durations() {
         assert_eq!(parse_duration("90s"), Ok(90_000_000));
         assert_eq!(parse_duration("2d"), Ok(2 * MICROS_PER_DAY));
+        for text in ["1500us", "90s", "36h", "90d"] {
+            assert_eq!(format_duration(parse_duration(text).unwrap()), text);
+        }
         for text in ["", "d", "30", "-1d", "1.5h", "1 d", "99999999999999999999d"] {
             assert!(parse_duration(text).unwrap_err().message.contains(&format!("{text:?}")));
         }

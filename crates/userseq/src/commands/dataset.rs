@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
-use userseq_model::PropertyType;
+use userseq_model::{MICROS_PER_SECOND, PropertyType, format_duration};
 
 use super::deletion::{DropArguments, TimeToLiveArguments};
 use crate::connection::ClientArguments;
@@ -78,6 +78,9 @@ fn build_property_table(datasets: &[Dataset]) -> Table {
     for dataset in datasets {
         // Only the first row names the dataset.
         let mut name = escape_text(&dataset.name);
+        if let Some(seconds) = dataset.time_to_live_seconds {
+            name += &format!(" (time to live {})", format_duration(seconds.cast_signed() * MICROS_PER_SECOND));
+        }
         if dataset.properties.is_empty() {
             table.add_row([name.clone()]);
         }

@@ -48,6 +48,7 @@ fn nothing_is_deleted_without_confirmation_or_beyond_the_request() {
     assert_eq!(shell.count_events("ads"), 2);
     assert_eq!(shell.run_json("dataset time-to-live ads 1d --yes")["time_to_live_seconds"], 86_400);
     userseq_testkit::cluster::wait_until("the expiry", || Ok(shell.count_events("ads") == 1)).unwrap();
+    assert_contains(&shell.run("dataset list"), &["ads (time to live 1d)"]);
     shell.run("dataset drop ads --yes");
     assert_eq!(shell.run_json("dataset list")["datasets"], json!([]));
 }
