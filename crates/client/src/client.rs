@@ -134,7 +134,7 @@ impl Client {
     pub async fn query(&self, dataset: &str, query_json: &str) -> Result<String> {
         let customize =
             |request: RequestBuilder| request.header(CONTENT_TYPE, "application/json").body(query_json.to_owned());
-        self.connection.send((Method::POST, &["datasets", dataset, "query"]), customize).await
+        self.connection.send_hedged((Method::POST, &["datasets", dataset, "query"]), customize).await
     }
 
     /// Returns the queries that one node is coordinating.

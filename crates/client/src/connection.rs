@@ -20,11 +20,13 @@ use crate::{ClientError, ClientOptions};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-const INITIAL_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const INITIAL_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a node may leave a health probe unanswered when another URL can take over, and when none can.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const SOLE_URL_PROBE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a node may leave a health probe unanswered before a query also goes to the next URL.
+const HEDGE_PROBE_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The method and the path segments below `/v1`, not yet percent-encoded.
 pub(crate) type Route<'a> = (Method, &'a [&'a str]);
@@ -127,6 +129,34 @@ impl Connection {
         }
     }
 
+    /// Like [`Self::send`], but also asks the next URLs as soon as the preferred one seems unresponsive. The first
+    /// request stays outstanding, since its node may only be far away.
+    pub async fn send_hedged<T: ResponseBody>(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, ClientError> {
+        let index = self.preferred_index.load(Ordering::Relaxed);
+        let hedge = async {
+            // After any other failure than a timeout, the first request fails over by itself.
+            self.wait_until_probe_fails(&self.urls[index], HEDGE_PROBE_TIMEOUT).await.is_timeout().then_some(())?;
+            self.prefer_url(index + 1).try_each_url(&route, &customize).await.ok()
+        };
+        tokio::select! {
+            outcome = self.send(route.clone(), &customize) => outcome,
+            Some(body) = hedge, if self.urls.len() > 1 => {
+                self.leave_url(index);
+                Ok(body)
+            }
+        }
+    }
+
+    /// Prefers the URL after `index`, unless another request has already moved on.
+    fn leave_url(&self, index: usize) {
+        let next_index = (index + 1) % self.urls.len();
+        let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+    }
+
     /// Returns the first final outcome. If there is none, a node's error is more informative than a connection error.
     async fn try_each_url<T: ResponseBody>(
         &self,
@@ -146,8 +176,7 @@ impl Connection {
                 Err(error) if error.is_retryable() && error.code() != Some(ErrorCode::Overloaded) => errors.push(error),
                 outcome => return outcome,
             }
-            let next_index = (index + 1) % self.urls.len();
-            let _ = self.preferred_index.compare_exchange(index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+            self.leave_url(index);
         }
         Err(errors.into_iter().max_by_key(|error| error.code().is_some()).expect("there is at least one URL"))
     }
@@ -156,11 +185,15 @@ impl Connection {
     /// partitioned node from one that is busy with a long query or commit.
     async fn wait_until_unresponsive(&self, url: &Url) -> ClientError {
         let timeout = if self.urls.len() > 1 { PROBE_TIMEOUT } else { SOLE_URL_PROBE_TIMEOUT };
+        self.wait_until_probe_fails(url, timeout).await.into()
+    }
+
+    async fn wait_until_probe_fails(&self, url: &Url, timeout: Duration) -> reqwest::Error {
         let mut interval = INITIAL_PROBE_INTERVAL;
         loop {
             tokio::time::sleep(interval).await;
             if let Err(error) = self.build_request(url, &(Method::GET, &["health"])).timeout(timeout).send().await {
-                return error.into();
+                return error;
             }
             interval = MAX_PROBE_INTERVAL.min(interval * 2);
         }

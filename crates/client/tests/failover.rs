@@ -33,7 +33,9 @@ impl MockNode {
             let retry_after = (code == ErrorCode::Overloaded).then_some([("retry-after", "1")]);
             (StatusCode::from_u16(code.http_status()).unwrap(), retry_after, body).into_response()
         };
-        let router = Router::new().route("/v1/datasets/events/events", axum::routing::post(handler));
+        let router = Router::new()
+            .route("/v1/datasets/events/events", axum::routing::post(handler))
+            .route("/v1/datasets/events/query", axum::routing::post("answer"));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(async { axum::serve(listener, router).await });
@@ -80,6 +82,33 @@ async fn fails_over_from_a_node_that_accepts_connections_and_never_answers() {
     let working = MockNode::start(&[]).await;
     let client = create_client(&[&paused.local_addr().unwrap().to_string(), &working.url], Duration::ZERO);
     assert_eq!(send_batch(&client).await.unwrap(), COMMIT);
+}
+
+#[tokio::test]
+async fn a_query_is_hedged_while_its_first_request_stays_outstanding() {
+    // Both nodes ignore health probes. The first answers only once the second has received the query.
+    let is_hedged = Arc::new(tokio::sync::SetOnce::new());
+    let mut urls = Vec::new();
+    for is_first_node in [true, false] {
+        let is_hedged = Arc::clone(&is_hedged);
+        let handler = move || async move {
+            if !is_first_node {
+                is_hedged.set(()).unwrap();
+                std::future::pending::<()>().await;
+            }
+            is_hedged.wait().await;
+            "first answer"
+        };
+        let router = Router::new().route("/v1/datasets/events/query", axum::routing::post(handler));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        urls.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async { axum::serve(listener, router.fallback(std::future::pending::<()>)).await });
+    }
+    let run_query = async |urls: [&str; 2]| create_client(&urls, Duration::ZERO).query("events", "{}").await.unwrap();
+    assert_eq!(run_query([&urls[0], &urls[1]]).await, "first answer");
+
+    let (paused, working) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), MockNode::start(&[]).await);
+    assert_eq!(run_query([&paused.local_addr().unwrap().to_string(), &working.url]).await, "answer");
 }
 
 #[tokio::test]
