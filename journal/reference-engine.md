@@ -36,6 +36,23 @@ analysis options were added. Both users together peaked at 4.1 GB.
 By analysis, not measured: a funnel is quadratic in the distinct held values of one timestamp if step 1 is not held but
 matches the same events as a held step.
 
+## Making it cheaper
+
+The reference's cost limits how many answers a benchmark checks. Nanoseconds of CPU per event and query, on a million generated
+events and four queries of each shape; release build, a loaded machine, the best of three alternating runs (the worst: 2,641 and
+1,249 for all ten). The answers kept their bits.
+
+| shapes | before | after | change |
+|---|---|---|---|
+| The three funnels | 337, 267, 482 | 76, 131, 171 | A timestamp at which only the first step can be filled needs no `Tie`, which costs about ten allocations. Chains are in a hash table. |
+| Last touch, first touch, time decay | 57, 50, 164 | 44, 40, 114 | Touches are collected in a list instead of a tree, and rows in a hash table. |
+| Reach | 140 | 84 | Rows in a hash table, sorted once at the end. |
+| Retention and the two paths | 21, 12, 12 | 22, 12, 12 | None. |
+| All ten | 1,540 | 706 | |
+
+Generating and replaying the events adds about 190 ns once. Reading an event's type is now the largest item, 16%. Caching it
+would make each row two thirds larger, which a 10-million-event bot on a small machine cannot afford; not tried.
+
 ## Is the test of the reference sensitive?
 
 The exhaustive search agreed on 200,000 seeds at the first attempt, which could have meant weak inputs. Five planted bugs were
@@ -50,10 +67,10 @@ touches at the conversion's timestamp (1), and periods by civil date where a clo
 - Time decay rounded a tiny weight relative to the largest one, which a huge value then magnified past the tolerance.
 - Blocks of 4 rows overflowed the stack in the planning of a merge, because row estimates rounded up.
 - One false alarm: at an old snapshot, layouts differ on the warning about an event type that only a later commit added. The
-  dataset has seen that type, so both are right, and the test compares warnings only at the newest snapshot.
+  dataset has seen that type, so both are right.
 
-One crowd in 500 summed more than 2^78 of such values, which the engine refuses with a clear error; huge values are now drawn only
-where the total stays below that limit.
+One crowd in 500 summed more than 2^78 of such values, which the engine refuses with a clear error. This check and the one on
+warnings were at first narrowed too far; `check-reviews.md` says how they were restored.
 
 Known limit: the reference computes fractional credit in 64-bit floats, so it cannot judge values above about 10^9 of both
 signs that cancel within a group. The scenarios use huge values of one sign only.

@@ -1,0 +1,24 @@
+# Reviews of changed checks
+
+A check that was changed after it failed may have been weakened until it passed. So each such change is reviewed by a model
+that wrote neither it nor the code under test. The verdicts are model-labelled, and come from reading the commits.
+
+## The simulation
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| Exports are compared without occurrence numbers (5a54c6a). | No; restored. | The first check was wrong, since the reference assigns none. But the replacement accepts two identical rows numbered 0 and 2, and a resend would then add number 1 as a third copy. The expected rows are now numbered, and the numbers compared. |
+| Clients avoid a machine whose last reply was an error (5a54c6a). | Yes. | No promise covers a client that keeps choosing dead nodes. One request in ten still goes to any machine, every reply is checked, and `check_service` asks each survivor by name. Nodes that have just failed get fewer queries, which the promise check makes up for: it queries paused nodes on purpose. |
+| A round starts once the voters have been stable for a second (4f8d601). | For safety, yes. For availability, no. | Faults still strike during changes of voters, in the mixed rounds. But no outage that must leave the cluster serving begins then. The failure was the system's: the window went into `docs/guarantees.md` instead of being closed. |
+| A restored disk loses the capacity limit of a full-disk fault (6d1a237). | Yes. | The limit belongs to the fault, not to the disk's content, and had no end. Full disks are still drawn. |
+| A dead boot's job no longer invalidates the next boot's disk. | Yes. | A killed process cannot do that. No assertion changed. |
+| The operator looks for a waiting voter with a linearizable read (49ab353). | No. | It overrides the quorum in more states, at any cluster size and after a restart of any machine. The wait is meant to be accepted only in a cluster of three nodes, so a larger cluster that stops committing passes. Safety after the override is still checked. |
+
+## Conformance
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| Warnings are compared only at the newest snapshot, and after any deletion only for one name. | No; restored. | Layouts may differ only about a type that just deleted events or later commits have. The change also dropped every other warning, such as a false one about a type with visible events. `warnings.rs` now decides each type in every answer of every layout. That is stricter than the first check, which only compared the layouts with each other. |
+| Huge conversion values are drawn only where the total stays below the limit (13a18d4). | No; restored. | The condition was on the scenario's size, so bots and crowds lost huge values altogether, and no test required the refusal. They are drawn everywhere again. The answer must be exact below 2^78 and refused from there on, and `value_limit.rs` has cases on both sides. |
+
+The engine and the cluster passed the three restored checks unchanged.
