@@ -47,6 +47,8 @@ struct Distributions {
     campaign_count: usize,
     campaign_type: PropertyType,
     page_count: usize,
+    /// Revenues are multiples of this many millionths.
+    revenue_unit: i64,
     /// The share of events whose channel is not that of their campaign.
     channel_exception_share: f64,
     null_share: f64,
@@ -91,6 +93,7 @@ impl AdTraffic {
             campaign_count: pick(random, &[3, 40, 250, 5_000, 5_000, 100_000]),
             campaign_type: pick(random, &[PropertyType::String, PropertyType::String, PropertyType::Integer]),
             page_count: pick(random, &[5, 300, 10_000, 1_000_000]),
+            revenue_unit: pick(random, &[1, 10_000, 1_000_000]),
             channel_exception_share: pick(random, &EXCEPTION_SHARES),
             null_share: pick(random, &[0.0, 0.0, 0.0003, 0.1]),
             has_dense_properties: random.random_bool(0.25),
@@ -238,7 +241,7 @@ impl Stream {
         }
         if has_type(&["purchase"]) {
             values.extend([
-                ("revenue", Value::Decimal(generate_zipf(random, 1_000_000) as i64 * 10_000)),
+                ("revenue", Value::Decimal(generate_zipf(random, 1_000_000) as i64 * distributions.revenue_unit)),
                 ("quantity", Value::Integer(pick_skewed(random, &[1, 2, 3, 0, -1]))),
                 (EXTREME_PROPERTY, Value::Integer(random.random::<i64>() >> random.random_range(0..64))),
             ]);

@@ -4,7 +4,9 @@
 //! are the ten shapes of the benchmarks' analyst mix, with a wider choice of ranges, windows, filters and breakdowns.
 
 use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::{Value as Json, json};
+use userseq_model::Query;
 
 use super::queries::{keep_sometimes, merge_objects};
 use super::{Domain, Random, pick};
@@ -57,6 +59,42 @@ impl Domain {
         let timezone = pick(random, &["UTC", "UTC", self.timezone]);
         let [from, to] = self.generate_range(random, timezone).map(|bound| keep_sometimes(0.7, bound, random));
         merge_objects([analysis, json!({"timezone": timezone, "from": from, "to": to})])
+    }
+
+    /// Draws a query of the shape `shape_index` with one field from a random query, and for a funnel other steps. It
+    /// lies just inside or just outside the conditions of a fast path.
+    pub fn generate_varied_query(&self, random: &mut Random, shape_index: usize) -> Json {
+        loop {
+            let (mut query, other) = (self.generate_analyst_query(random, shape_index), self.generate_query(random));
+            if other["type"] != query["type"] {
+                continue;
+            }
+            if query["type"] == "funnel" {
+                self.vary_steps(random, &mut query);
+            }
+            let (name, value) = other.as_object().into_iter().flatten().choose(random).expect("a query has fields");
+            query[name] = value.clone();
+            let is_markov = query["models"].as_array().is_some_and(|models| models.contains(&json!("markov")));
+            if !is_markov && Query::parse(&query.to_string(), &self.schema).is_ok() {
+                return query;
+            }
+        }
+    }
+
+    /// Gives `funnel` steps of distinct types in any order. If it holds a property, draws that and its steps anew.
+    fn vary_steps(&self, random: &mut Random, funnel: &mut Json) {
+        let step_count = random.random_range(2..=self.event_types.len());
+        let names = self.event_types.choose_multiple(random, step_count);
+        funnel["steps"] = names.map(|name| self.generate_filtered_matcher(random, json!(name), 0.2)).collect();
+        if random.random_bool(0.2) {
+            funnel["steps"][step_count - 1]["within"] = self.generate_window(random, 40);
+        }
+        if !funnel["hold_constant"].is_null() {
+            let property = pick(random, &["campaign", "channel", "device", "device"]);
+            let steps = Vec::from_iter(pick(random, &[1, 1, 1, 2])..=random.random_range(2..=step_count));
+            funnel["hold_constant"] = json!({"property": property, "steps": steps});
+            funnel["breakdown"] = generate_breakdown(random, &[property]);
+        }
     }
 
     /// Draws a duration that is often at least the time grid divided by `divisor`, and sometimes below one tick.

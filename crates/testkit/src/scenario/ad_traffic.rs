@@ -42,7 +42,11 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
         operations.push(Operation::Compact);
     }
     operations.insert(0, Operation::Commit(CommitKind::Bulk, events));
-    operations.extend((0..3 * ANALYST_SHAPE_COUNT).map(|index| generate_analyst_query(random, index)));
+    operations.extend((0..2 * ANALYST_SHAPE_COUNT).map(|index| generate_analyst_query(random, index)));
+    operations.extend((0..2 * ANALYST_SHAPE_COUNT).map(|index| {
+        let query = domain.generate_varied_query(random, index % ANALYST_SHAPE_COUNT);
+        Operation::Query(query, domain.generate_timestamp(random))
+    }));
     operations.extend((0..size.query_count).map(|_| generate_query(random, &domain)));
     Scenario { schema: domain.schema.clone(), operations }
 }
