@@ -73,7 +73,7 @@ impl Scanner for FrequencyScanner {
     type Output = GroupSums;
 
     fn prefetch(&self, user: User) {
-        user.get_series(EVENTS).prefetch_stream(&self.plan.range, false);
+        user.get_series(EVENTS).prefetch_stream(false);
     }
 
     fn scan_user(&mut self, user: User) {

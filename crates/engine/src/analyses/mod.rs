@@ -5,6 +5,7 @@ pub(crate) mod attribution;
 pub(crate) mod count;
 pub(crate) mod frequency;
 pub(crate) mod funnel;
+mod group_counts;
 pub(crate) mod paths;
 pub(crate) mod retention;
 

@@ -14,11 +14,16 @@ pub(super) const CHUNK_ROWS: usize = 1024;
 
 /// Holds one column of a chunk.
 #[derive(Clone)]
-pub(crate) struct ChunkBuffer<T>(Box<[T; CHUNK_ROWS + simd::OUTPUT_SLACK]>);
+pub(crate) struct ChunkBuffer<T>(Box<Aligned<T>>);
+
+/// No vector of it straddles two cache lines.
+#[derive(Clone)]
+#[repr(align(64))]
+struct Aligned<T>([T; CHUNK_ROWS + simd::OUTPUT_SLACK]);
 
 impl<T: Copy + Default> Default for ChunkBuffer<T> {
     fn default() -> Self {
-        Self(Box::new([T::default(); _]))
+        Self(Box::new(Aligned([T::default(); _])))
     }
 }
 
@@ -26,7 +31,7 @@ impl<T> ChunkBuffer<T> {
     /// Returns one element for each event of `chunk`.
     #[inline]
     pub fn get_slice(&mut self, chunk: &Chunk) -> &mut [T] {
-        &mut self.0[..chunk.len]
+        &mut self.0.0[..chunk.len]
     }
 }
 
@@ -80,24 +85,21 @@ impl<'a> Chunk<'a, '_> {
 
     #[inline]
     fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
-        simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut *buffer.0);
+        simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
         buffer.get_slice(self)
     }
 
     #[inline]
     pub(super) fn read_codes<'b>(&self, codes: &PackedColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
-        simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut *buffer.0);
+        simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut buffer.0.0);
         buffer.get_slice(self)
     }
 
+    /// Returns the row of each event plus `offset`, in wrapping arithmetic.
     #[inline]
-    pub fn read_rows<'b>(&self, buffer: &'b mut ChunkBuffer<u32>) -> &'b [u32] {
-        let rows = buffer.get_slice(self);
-        match self.mask {
-            None => rows.iter_mut().zip(self.rows.start as u32..).for_each(|(slot, row)| *slot = row),
-            Some(_) => rows.iter_mut().zip(self.iter_rows()).for_each(|(slot, row)| *slot = row as u32),
-        }
-        rows
+    pub fn read_rows<'b>(&self, offset: u32, buffer: &'b mut ChunkBuffer<u32>) -> &'b [u32] {
+        simd::number_rows(offset.wrapping_add(self.rows.start as u32), self.rows.len(), self.mask, &mut buffer.0.0);
+        buffer.get_slice(self)
     }
 
     /// Returns the digits that `order` gives the ids of a text field.
@@ -113,7 +115,7 @@ impl<'a> Chunk<'a, '_> {
             FieldColumn::Text { codes, ids } => {
                 self.read_codes(codes, buffer);
                 if !order.is_aligned(ids) {
-                    order.translate_codes(ids, &mut *buffer.0, self.len);
+                    order.translate_codes(ids, &mut buffer.0.0, self.len);
                 }
             }
             FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),

@@ -33,7 +33,9 @@ impl<'a> Groups<'a> {
 
     #[inline(always)]
     pub fn for_each(self, mut visit: impl FnMut(usize)) {
-        self.groups.iter().for_each(|group| visit(*group as usize));
+        let (blocks, rest) = self.groups.as_chunks::<4>();
+        blocks.iter().for_each(|block| block.iter().for_each(|group| visit(*group as usize)));
+        rest.iter().for_each(|group| visit(*group as usize));
     }
 
     /// Visits every group at least once.

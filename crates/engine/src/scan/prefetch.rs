@@ -43,30 +43,15 @@ impl Series<'_> {
         }
     }
 
-    /// Prepares for reading the events in `times`.
+    /// Prepares for reading the events from the first row on.
     #[inline]
-    pub fn prefetch_stream(self, times: &Range<Timestamp>, reads_timestamps: bool) {
+    pub fn prefetch_stream(self, reads_timestamps: bool) {
         for piece in self.pieces {
-            let rows = piece.guess_stream(times);
+            let rows = piece.rows().start..piece.rows().start + STREAM_ROWS / 2;
             if reads_timestamps {
                 prefetch_rows(&piece.source.timestamps, rows.clone());
             }
             piece.source.prefetch_values(rows);
-        }
-        for time in [times.start, times.end] {
-            self.prefetch_search(time);
-        }
-    }
-}
-
-impl EventRef<'_> {
-    /// Prepares for reading the first `field_count` fields.
-    #[inline]
-    pub fn prefetch_fields(&self, field_count: usize) {
-        for field in &self.source.fields[..field_count] {
-            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
-                prefetch_row(column, self.row);
-            }
         }
     }
 }
@@ -115,11 +100,17 @@ impl Piece<'_> {
             interpolate_row(&self.rows(), &(self.first_time..self.last_time), time).min(self.rows().end)
         }
     }
+}
 
+impl EventRef<'_> {
+    /// Prepares for reading the first `field_count` fields.
     #[inline]
-    fn guess_stream(&self, times: &Range<Timestamp>) -> Range<usize> {
-        let start = self.guess_row(times.start);
-        start..self.guess_row(times.end).min(start + STREAM_ROWS)
+    pub fn prefetch_fields(&self, field_count: usize) {
+        for field in &self.source.fields[..field_count] {
+            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
+                prefetch_row(column, self.row);
+            }
+        }
     }
 }
 

@@ -25,6 +25,16 @@ impl<'a> Series<'a> {
         self.pieces.iter().map(|piece| piece.rows().len()).sum()
     }
 
+    /// Guesses the number of events without reading a column, for choices that affect only speed.
+    #[inline]
+    pub fn estimate_events(self) -> usize {
+        const ROWS_PER_MATCH: usize = 4;
+        self.pieces
+            .iter()
+            .map(|piece| piece.rows().len() / if piece.is_unfiltered() { 1 } else { ROWS_PER_MATCH })
+            .sum()
+    }
+
     /// Iterates over the events at exactly `time`, in no particular order.
     #[inline]
     pub fn iter_events_at(self, time: Timestamp) -> impl Iterator<Item = EventRef<'a>> {

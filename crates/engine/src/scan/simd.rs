@@ -17,7 +17,7 @@ const MAX_WIDE_WIDTH: u32 = 57;
 pub(crate) const MAX_EQUAL_PERIODS: usize = 128;
 /// Adding it to a float below 2^51 in magnitude leaves no fraction bits.
 pub(crate) const ROUNDING_OFFSET: f64 = (3u64 << 51) as f64;
-const STREAM_PREFETCH_BYTES: usize = 2048;
+const STREAM_PREFETCH_BYTES: usize = 768;
 const CACHE_LINE_BYTES: usize = 64;
 /// Every instruction set can permute the bytes within a block of this size.
 const BLOCK_BYTES: usize = 16;
@@ -113,7 +113,7 @@ macro_rules! define_unpacker {
             /// Like [`Self::read_next`], for a pass that will go on to the following rows or the next user's.
             #[inline(always)]
             fn stream_next(&mut self) -> $vector<S> {
-                prefetch_address(self.bytes.as_ptr().wrapping_add(STREAM_PREFETCH_BYTES));
+                prefetch_address(self.bytes.as_ptr().wrapping_add(STREAM_PREFETCH_BYTES * size_of::<$lane>()));
                 self.read_next()
             }
         }
@@ -131,46 +131,83 @@ fn load_blocks<S: Simd>(simd: S, bytes: &[u8; 64], offsets: [usize; 4]) -> u8x64
 define_unpacker!(NarrowUnpacker, u32x16, u32, 16, MAX_NARROW_WIDTH);
 define_unpacker!(WideUnpacker, u64x8, u64, 8, MAX_WIDE_WIDTH);
 
-/// Defines a kernel that decodes `rows`, or those whose bit in `mask` is set, and returns how many it wrote.
-macro_rules! define_unpack {
-    ($name:ident, $unpacker:ident, $lane:ty, $vector:ident, $mask:ident, $half_mask:ident, $lane_count:literal) => {
-        pub(crate) fn $name(
-            column: &PackedColumn,
-            rows: Range<usize>,
+/// Defines a function that writes `len` values from `next_vector`, or those whose bit in `mask` is set, and returns
+/// how many it wrote.
+macro_rules! define_store {
+    ($name:ident, $lane:ty, $vector:ident, $mask:ident, $half_mask:ident, $lane_count:literal) => {
+        #[inline(always)]
+        fn $name<S: Simd>(
+            simd: S,
+            len: usize,
             mask: Option<&[u64]>,
             output: &mut [$lane],
+            mut next_vector: impl FnMut() -> $vector<S>,
         ) -> usize {
-            dispatch!(Level::new(), simd => {
-                let mut unpacker = $unpacker::new(simd, column, rows.start);
-                let Some(mask) = mask else {
-                    for values in output[..rows.len().next_multiple_of($lane_count)].chunks_exact_mut($lane_count) {
-                        unpacker.stream_next().bitcast::<$vector<_>>().store_slice(values);
-                    }
-                    return rows.len();
-                };
-                let mut count = 0;
-                for offset in (0..rows.len()).step_by($lane_count) {
-                    let bits = (mask[offset / 64] >> (offset % 64)) & ((1 << $lane_count) - 1);
-                    let values = unpacker.stream_next().bitcast::<$vector<_>>();
-                    if has_wide_vectors(simd) {
-                        values.compress($mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..$lane_count]);
-                    } else {
-                        const HALF: usize = $lane_count / 2;
-                        let ((low, high), low_count) = (values.split(), (bits % (1 << HALF)).count_ones() as usize);
-                        low.compress($half_mask::from_bitmask(simd, bits)).store_slice(&mut output[count..][..HALF]);
-                        let high = high.compress($half_mask::from_bitmask(simd, bits >> HALF));
-                        high.store_slice(&mut output[count + low_count..][..HALF]);
-                    }
-                    count += bits.count_ones() as usize;
+            const HALF: usize = $lane_count / 2;
+            let Some(mask) = mask else {
+                for values in output[..len.next_multiple_of($lane_count)].chunks_exact_mut($lane_count) {
+                    next_vector().store_slice(values);
                 }
-                count
-            })
+                return len;
+            };
+            let mut count = 0;
+            for offset in (0..len).step_by($lane_count) {
+                let (values, bits) = (next_vector(), (mask[offset / 64] >> (offset % 64)) & ((1 << $lane_count) - 1));
+                let output = &mut output[count..][..$lane_count];
+                if has_wide_vectors(simd) {
+                    values.compress($mask::from_bitmask(simd, bits)).store_slice(output);
+                } else {
+                    let ((low, high), low_count) = (values.split(), (bits % (1 << HALF)).count_ones() as usize);
+                    low.compress($half_mask::from_bitmask(simd, bits)).store_slice(&mut output[..HALF]);
+                    let high = high.compress($half_mask::from_bitmask(simd, bits >> HALF));
+                    high.store_slice(&mut output[low_count..][..HALF]);
+                }
+                count += bits.count_ones() as usize;
+            }
+            count
         }
     };
 }
 
-define_unpack!(unpack_codes, NarrowUnpacker, u32, u32x16, mask32x16, mask32x8, 16);
-define_unpack!(unpack_numbers, WideUnpacker, i64, i64x8, mask64x8, mask64x4, 8);
+define_store!(store_narrow, u32, u32x16, mask32x16, mask32x8, 16);
+define_store!(store_wide, i64, i64x8, mask64x8, mask64x4, 8);
+
+/// Decodes `rows`, or those whose bit in `mask` is set, and returns how many it wrote.
+pub(crate) fn unpack_codes(
+    column: &PackedColumn,
+    rows: Range<usize>,
+    mask: Option<&[u64]>,
+    output: &mut [u32],
+) -> usize {
+    dispatch!(Level::new(), simd => {
+        let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
+        store_narrow(simd, rows.len(), mask, output, #[inline(always)] || unpacker.stream_next())
+    })
+}
+
+/// Like [`unpack_codes`], for values of any width.
+pub(crate) fn unpack_numbers(
+    column: &PackedColumn,
+    rows: Range<usize>,
+    mask: Option<&[u64]>,
+    output: &mut [i64],
+) -> usize {
+    dispatch!(Level::new(), simd => {
+        let mut unpacker = WideUnpacker::new(simd, column, rows.start);
+        store_wide(simd, rows.len(), mask, output, #[inline(always)] || unpacker.stream_next().bitcast())
+    })
+}
+
+/// Writes `len` consecutive numbers from `first_number`, or those whose bit in `mask` is set.
+pub(super) fn number_rows(first_number: u32, len: usize, mask: Option<&[u64]>, output: &mut [u32]) {
+    dispatch!(Level::new(), simd => {
+        let mut numbers = u32x16::from_fn(simd, |lane| lane as u32) + first_number - 16;
+        store_narrow(simd, len, mask, output, #[inline(always)] || {
+            numbers += 16;
+            numbers
+        });
+    });
+}
 
 /// Sets `masks`, one bit per row, from `match_vector`, which returns the bits of the next `LANE_COUNT` rows.
 #[inline(always)]

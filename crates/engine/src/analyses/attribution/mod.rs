@@ -263,14 +263,10 @@ impl Scanner for AttributionScanner {
     fn prefetch(&self, user: User) {
         let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
         let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
+        if self.models.tables.iter().any(|(model, _)| model.is_fractional()) {
+            return batch.iter_classes().for_each(|(series, _)| series.prefetch_stream(true));
+        }
         for piece in conversion_series.pieces {
-            if self.models.tables.iter().any(|(model, _)| model.is_fractional()) {
-                let (first_time, last_time) = (piece.first_time.max(range.start), piece.last_time.min(range.end));
-                batch
-                    .iter_classes()
-                    .for_each(|(series, lookback)| series.prefetch_stream(&(first_time - lookback..last_time), true));
-                continue;
-            }
             let times = piece.rows().take(PREFETCHED_CONVERSION_COUNT).map(|row| piece.get_event(row).time);
             for time in times.filter(|time| range.contains(time)) {
                 self.models.tables.iter().for_each(|(model, _)| batch.prefetch_touch(*model, time));

@@ -4,6 +4,7 @@
 //! step remembers the latest start of each value, and pauses at each event of the next step to hand it over. The
 //! steps after the held ones are looked up from the chains that remain.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use userseq_model::query::{Attempts, Funnel, StepOrder, UNBOUNDED_RANGE};
 
 use super::super::{grow_to, swap_states};
 use super::Steps;
+use super::start_stamps::StartStamps;
 use crate::control::get_heap_bytes;
 use crate::scan::{Batch, ChunkBuffer, GroupSums, Grouper, Piece, Plan, Scanner, Series, SortedRuns, User, rank_times};
 
@@ -32,7 +34,7 @@ pub(crate) struct ForwardJoinScanner {
     steps: Arc<Steps>,
     plan: Arc<Plan>,
     held_grouper: Grouper,
-    latest: LatestStarts,
+    latest: StartStamps,
     /// Numbers the users of this thread from 1.
     user_number: u32,
     /// Per step and held group: the last user who reached the step, and the number of users. Step 0 is in `latest`.
@@ -43,80 +45,10 @@ pub(crate) struct ForwardJoinScanner {
     chains: Vec<ChainEnd>,
     /// The events of the next held step.
     events: SortedRuns<ChainEnd>,
-    ranks: Vec<u32>,
+    /// Per event of one chunk: the number of starts before it, and then the stamp of its start.
+    pauses: Vec<u32>,
+    chunk_stamps: ChunkBuffer<u32>,
     chunk_times: ChunkBuffer<Timestamp>,
-}
-
-/// The latest start of each held group in one pass.
-///
-/// Each pass shifts its times above those of all earlier passes, so that `stamps` never needs clearing.
-#[derive(Clone)]
-struct LatestStarts {
-    stamps: Vec<i64>,
-    /// Per held group: the users who have a start.
-    user_counts: Vec<u32>,
-    /// The stamps of the current pass.
-    pass_stamps: Range<i64>,
-    /// The difference between a stamp of the current pass and its time.
-    shift: i64,
-    /// The first stamp of the current user.
-    user_stamp: i64,
-}
-
-impl LatestStarts {
-    /// Begins a pass over starts from `first_time` to `last_time`.
-    #[inline]
-    fn begin_pass(&mut self, first_time: Timestamp, last_time: Timestamp) {
-        if self.pass_stamps.end > i64::MAX / 2 {
-            self.stamps.iter_mut().for_each(|stamp| *stamp = i64::from(*stamp >= self.user_stamp));
-            (self.user_stamp, self.pass_stamps.end) = (1, 2);
-        }
-        self.shift = self.pass_stamps.end - first_time;
-        self.pass_stamps = self.pass_stamps.end..last_time + self.shift + 1;
-    }
-
-    /// Returns a function that gives an event the deadline of the start with a stamp, if that is an improvement.
-    #[inline(always)]
-    fn build_linker(&self, window: i64) -> impl Fn(&mut ChainEnd, i64) + use<> {
-        let (first_stamp, offset) = (self.pass_stamps.start, window - self.shift);
-        move |event, stamp| {
-            let deadline = std::hint::select_unpredictable(stamp >= first_stamp, stamp + offset, NO_START);
-            event.deadline = event.deadline.max(deadline);
-        }
-    }
-
-    /// Passes over starts with `groups` and `times`. Each of `events` follows as many of them as its rank says.
-    #[inline(never)]
-    fn join_starts(
-        &mut self,
-        groups: &[u32],
-        times: &[Timestamp],
-        events: &mut [ChainEnd],
-        ranks: &[u32],
-        window: i64,
-    ) {
-        let (link, shift, user_stamp) = (self.build_linker(window), self.shift, self.user_stamp as u64);
-        let (user_counts, stamps) = (&mut self.user_counts[..self.stamps.len()], &mut self.stamps[..]);
-        let mut add_starts = |indexes: Range<usize>, stamps: &mut [i64]| {
-            for (group, time) in groups[indexes.clone()].iter().zip(&times[indexes]) {
-                let previous_stamp = std::mem::replace(&mut stamps[*group as usize], time + shift);
-                user_counts[*group as usize] += u32::from((previous_stamp as u64) < user_stamp);
-            }
-        };
-        let mut index = 0;
-        for (event, rank) in events.iter_mut().zip(ranks) {
-            add_starts(index..*rank as usize, stamps);
-            link(event, stamps[event.held_group as usize]);
-            index = *rank as usize;
-        }
-        add_starts(index..groups.len(), stamps);
-    }
-
-    #[inline]
-    fn grow(&mut self, group_count: usize) {
-        grow_to(&mut self.stamps, group_count);
-        grow_to(&mut self.user_counts, group_count);
-    }
 }
 
 impl ForwardJoinScanner {
@@ -136,19 +68,14 @@ impl ForwardJoinScanner {
         is_supported.then(|| Self {
             plan: plan.clone(),
             held_grouper: Grouper::for_key(plan, (steps.count + 1) * size_of::<u64>()),
-            latest: LatestStarts {
-                stamps: Vec::new(),
-                user_counts: Vec::new(),
-                pass_stamps: 1..1,
-                shift: 0,
-                user_stamp: 1,
-            },
+            latest: StartStamps::default(),
             user_number: 0,
             reached: vec![Vec::new(); steps.count],
             depth_counts: vec![0; steps.count + 1],
             chains: Vec::new(),
             events: SortedRuns::default(),
-            ranks: Vec::new(),
+            pauses: Vec::new(),
+            chunk_stamps: ChunkBuffer::default(),
             chunk_times: ChunkBuffer::default(),
             steps: Arc::new(steps),
         })
@@ -172,35 +99,50 @@ impl ForwardJoinScanner {
     /// Counts the starts of `piece` in `times`, and links `events` to them.
     #[inline]
     fn join_piece(&mut self, piece: &Piece, times: &Range<Timestamp>) {
-        let Self { steps, held_grouper, latest, events, ranks, chunk_times, .. } = self;
-        let events = events.merge(|event| event.time);
+        let Self { steps, held_grouper, latest, events, pauses, chunk_stamps, chunk_times, .. } = self;
+        let (events, rows, window) = (events.merge(|event| event.time), piece.find_rows(times), steps.window);
+        let (first_stamp, timestamps) = (latest.begin_pass(rows.len()), piece.source.timestamps);
+        let link = |event: &mut ChainEnd, stamp: u32| {
+            let deadline = timestamps.get(rows.start + stamp.saturating_sub(first_stamp) as usize).wrapping_add(window);
+            event.deadline = event.deadline.max(select_unpredictable(stamp >= first_stamp, deadline, NO_START));
+        };
         let mut index = events.partition_point(|event| event.time < piece.first_time);
-        latest.begin_pass(piece.first_time, piece.last_time);
-        piece.for_each_chunk(piece.find_rows(times), |chunk| {
+        piece.for_each_chunk(rows.clone(), |chunk| {
             let (groups, times) = (held_grouper.read_groups(chunk), chunk.read_timestamps(chunk_times));
+            let stamps = chunk.read_rows(first_stamp.wrapping_sub(rows.start as u32), chunk_stamps);
             let event_count = events[index..].partition_point(|event| event.time < times[times.len() - 1]);
-            let (events, ranks) = (&mut events[index..][..event_count], grow_to(ranks, event_count));
-            rank_times(times, events, |event| event.time + 1, ranks);
+            let (events, pauses) =
+                (&mut events[index..][..event_count], &mut grow_to(pauses, event_count)[..event_count]);
+            rank_times(times, events, |event| event.time + 1, pauses);
             latest.grow(groups.group_count);
-            latest.join_starts(groups.as_slice(), times, events, ranks, steps.window);
+            latest.join_starts((groups.as_slice(), stamps), events.iter().map(|event| event.held_group), pauses);
+            events.iter_mut().zip(pauses).for_each(|(event, stamp)| link(event, *stamp));
             index += event_count;
         });
-        let link = latest.build_linker(steps.window);
-        for event in events[index..].iter_mut().take_while(|event| event.time <= piece.last_time + steps.window) {
-            link(event, latest.stamps[event.held_group as usize]);
+        for event in events[index..].iter_mut().take_while(|event| event.time <= piece.last_time + window) {
+            link(event, latest.get_stamp(event.held_group));
         }
     }
 
-    /// Links `events` to the starts of `chains`, which lie in `start_times`.
-    fn join_chains(&mut self, start_times: &Range<Timestamp>) {
-        let Self { steps, latest, events, chains, .. } = self;
-        latest.begin_pass(start_times.start, start_times.end);
-        let (link, mut chains) = (latest.build_linker(steps.window), chains.iter().peekable());
+    /// Links `events` to the starts of `user` in `start_times`.
+    #[inline]
+    fn join_starts(&mut self, user: User, start_times: &Range<Timestamp>) {
+        self.latest.begin_user(user.get_series(0).estimate_events());
+        user.get_series(0).pieces.iter().for_each(|piece| self.join_piece(piece, start_times));
+        self.latest.end_user();
+    }
+
+    /// Links `events` to the starts of `chains`.
+    fn join_chains(&mut self) {
+        let Self { latest, events, chains, .. } = self;
+        let first_stamp = latest.begin_pass(chains.len());
+        let mut earlier_chains = chains.iter().zip(first_stamp..).peekable();
         for event in events.merge(|event| event.time) {
-            while let Some(chain) = chains.next_if(|chain| chain.time <= event.time) {
-                latest.stamps[chain.held_group as usize] = chain.deadline - steps.window + latest.shift;
+            while let Some((chain, stamp)) = earlier_chains.next_if(|(chain, _)| chain.time <= event.time) {
+                latest.set_stamp(chain.held_group, stamp);
             }
-            link(event, latest.stamps[event.held_group as usize]);
+            let index = latest.get_stamp(event.held_group).checked_sub(first_stamp);
+            event.deadline = index.map_or(NO_START, |index| chains[index as usize].deadline);
         }
     }
 
@@ -247,9 +189,9 @@ impl ForwardJoinScanner {
             if step < self.steps.held.end {
                 self.list_events(series, &times);
                 if step > 1 {
-                    self.join_chains(&start_times);
+                    self.join_chains();
                 } else if !(self.plan.breakdown.is_empty() && self.events.as_slice().is_empty()) {
-                    user.get_series(0).pieces.iter().for_each(|piece| self.join_piece(piece, &start_times));
+                    self.join_starts(user, &start_times);
                 }
                 self.events.swap_merged(|event| event.time, &mut self.chains);
             } else {
@@ -271,7 +213,7 @@ impl Scanner for ForwardJoinScanner {
     }
 
     fn prefetch(&self, user: User) {
-        user.get_series(0).prefetch_stream(&self.steps.start_times, true);
+        user.get_series(0).prefetch_stream(true);
     }
 
     fn scan_user(&mut self, user: User) {
@@ -279,23 +221,21 @@ impl Scanner for ForwardJoinScanner {
         let Some(first_start) = starts.find_first(range.clone()) else { return };
         let end_time = starts.pieces.iter().fold(range.start, |end, piece| end.max(piece.last_time + 1)).min(range.end);
         self.held_grouper.align_codes(starts, |left, right| {
-            swap_states(&mut self.latest.user_counts, left, right);
+            self.latest.swap_groups(left, right);
             self.reached.iter_mut().for_each(|reached| swap_states(reached, left, right));
         });
         self.user_number += 1;
-        self.latest.user_stamp = self.latest.pass_stamps.end;
         let depth = self.find_depth(user, first_start.time..end_time);
         self.depth_counts[depth] += 1;
     }
 
     fn memory_bytes(&self) -> usize {
         self.held_grouper.memory_bytes()
-            + get_heap_bytes(&self.latest.stamps)
-            + get_heap_bytes(&self.latest.user_counts)
+            + self.latest.memory_bytes()
             + self.reached.iter().map(get_heap_bytes).sum::<usize>()
             + get_heap_bytes(&self.chains)
             + self.events.memory_bytes()
-            + get_heap_bytes(&self.ranks)
+            + get_heap_bytes(&self.pauses)
     }
 
     fn finish(self, output: &mut GroupSums) {
@@ -313,29 +253,5 @@ impl Scanner for ForwardJoinScanner {
             (1..row.len()).for_each(|step| row[step - 1] -= row[step]);
             self.held_grouper.add_to_sums(group, &row, output);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_user_counts_once_when_the_stamps_restart_between_pieces() {
-        let end = i64::MAX / 2;
-        let mut latest = LatestStarts {
-            stamps: vec![7; 2],
-            user_counts: vec![0; 2],
-            pass_stamps: 0..end,
-            shift: 0,
-            user_stamp: end,
-        };
-        let mut events = [0, 1].map(|held_group| ChainEnd { time: 5, deadline: NO_START, held_group });
-        latest.begin_pass(1, 1);
-        latest.join_starts(&[0], &[1], &mut [], &[], 10);
-        latest.begin_pass(3, 9);
-        latest.join_starts(&[1, 0], &[3, 9], &mut events, &[1, 1], 10);
-        assert_eq!((latest.user_stamp, latest.user_counts), (1, vec![1, 1]));
-        assert_eq!(events.map(|event| event.deadline), [NO_START, 13]);
     }
 }

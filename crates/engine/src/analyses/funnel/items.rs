@@ -109,7 +109,7 @@ impl ItemReader {
         } else {
             values.fill(0);
         }
-        let (source, rows) = (chunk.source, chunk.read_rows(&mut self.rows));
+        let (source, rows) = (chunk.source, chunk.read_rows(0, &mut self.rows));
         let columns = chunk.read_timestamps(&mut self.timestamps).iter().zip(rows).zip(&*values).zip(&*groups);
         columns.map(move |(((&time, &row), &value), &group)| Item {
             time,

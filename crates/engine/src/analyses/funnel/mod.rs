@@ -20,6 +20,7 @@ mod neighbors;
 mod scanner;
 mod search;
 mod slab;
+mod start_stamps;
 mod starts;
 mod steps;
 mod sweep;

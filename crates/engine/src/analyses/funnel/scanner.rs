@@ -85,7 +85,7 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
                 .take_while(|series| !series.has_no_rows())
                 .for_each(|series| series.prefetch_search(start_times.start));
         } else {
-            self.steps.get_series(user, *breakdown_step).prefetch_stream(start_times, true);
+            self.steps.get_series(user, *breakdown_step).prefetch_search(start_times.start);
         }
     }
 
