@@ -13,6 +13,7 @@ use crate::memory::{charge_growth, reserve_charged};
 
 /// Up to this many rows are sorted by comparing their whole keys.
 const MAX_COMPARISON_SORT_LEN: usize = 4;
+const TYPICAL_KEY_BYTES: usize = 32;
 
 /// Rows of counters, sorted by their [encoded keys](crate::group_key). The analysis defines what the counters mean.
 /// Rows share three buffers, so that a node merges a reply in one pass and with no allocation per row.
@@ -113,12 +114,19 @@ impl<K: AsRef<[u8]>, C: AsRef<[i128]>> FromIterator<(K, C)> for GroupTable {
 }
 
 impl GroupTableBuilder {
+    /// Creates a builder with room for `row_count` rows that have `counter_count` counters in all.
+    pub fn with_capacity(row_count: usize, counter_count: usize) -> Self {
+        let mut table = GroupTable::default();
+        reserve_charged(&mut table.ends, row_count);
+        reserve_charged(&mut table.keys, row_count * TYPICAL_KEY_BYTES);
+        reserve_charged(&mut table.counters, counter_count);
+        Self(table)
+    }
+
     /// Adds a row whose key is the bytes that `write_key` appends.
     #[inline]
     pub fn add_row(&mut self, write_key: impl FnOnce(&mut Vec<u8>), counters: &[i128]) {
-        let GroupTable { ends, keys, counters: all_counters } = &mut self.0;
-        reserve_charged(ends, ends.len() + 1);
-        reserve_charged(all_counters, all_counters.len() + counters.len());
+        let keys = &mut self.0.keys;
         let key_capacity = keys.capacity();
         write_key(keys);
         if keys.capacity() > key_capacity {
@@ -231,6 +239,9 @@ impl GroupTable {
 
     /// Adds the rows of `other`. The larger table usually has most keys already, so its counters change in place.
     pub fn merge(&mut self, mut other: Self) {
+        if self.ends == other.ends && self.keys == other.keys {
+            return add_in_place(&mut self.counters, &other.counters);
+        }
         if self.row_count() < other.row_count() {
             std::mem::swap(self, &mut other);
         }

@@ -17,6 +17,9 @@ use crate::memory::{charge_growth, reserve_charged};
 
 /// The key and value of a group, with its hash and its index in the map.
 const GROUP_ENTRY_BYTES: usize = size_of::<(LocalKey, Range<usize>, u64, usize)>();
+/// These limit the memory that is reserved for groups that may not occur.
+const MAX_RESERVED_GROUP_COUNT: usize = 1 << 15;
+const MAX_RESERVED_ROW_LEN: usize = 4;
 
 /// The counters of all threads of one scan.
 #[derive(Default)]
@@ -29,12 +32,14 @@ pub(crate) struct GroupSums {
 }
 
 impl GroupSums {
+    /// Adds `addends` to the counters of `key`, which is one of at most `max_group_count` groups of its thread.
     #[inline]
-    pub(super) fn add_row(&mut self, key: LocalKey, addends: &[i128]) {
+    pub(super) fn add_row(&mut self, key: LocalKey, addends: &[i128], max_group_count: impl FnOnce() -> usize) {
         if self.groups.len() == self.groups.capacity() {
-            let group_count = self.groups.len().max(1);
+            let group_count = self.groups.len().max(max_group_count().clamp(1, MAX_RESERVED_GROUP_COUNT));
             charge_growth(group_count * GROUP_ENTRY_BYTES);
             self.groups.reserve(group_count);
+            reserve_charged(&mut self.counters, group_count * addends.len().min(MAX_RESERVED_ROW_LEN));
         }
         let range = self.groups.entry(key).or_default();
         if range.len() < addends.len() {
@@ -97,7 +102,9 @@ impl GroupSums {
                 encode_period(calendar.get_ordinal(key.period as usize), bytes);
             }
         };
-        let (mut groups, mut group_pairs) = (GroupTableBuilder::default(), GroupTableBuilder::default());
+        let mut groups =
+            GroupTableBuilder::with_capacity(self.groups.len(), self.groups.values().map(Range::len).sum());
+        let mut group_pairs = GroupTableBuilder::with_capacity(self.group_pairs.len(), self.group_pairs.len());
         for (key, range) in self.groups {
             groups.add_row(|bytes| encode_key(&key, bytes), &self.counters[range]);
         }

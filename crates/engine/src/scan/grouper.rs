@@ -184,7 +184,7 @@ impl Grouper {
 
     /// Adds `counters` to the node's sums for `group`.
     pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
-        sums.add_row(self.get_key(group), counters);
+        sums.add_row(self.get_key(group), counters, || self.group_count());
     }
 
     /// Adds each group's `width` `counters` to the node's sums, without their trailing zeros.
