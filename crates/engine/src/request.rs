@@ -151,6 +151,11 @@ impl ScanRequest {
         (!breakdown.is_empty() && !is_markov).then(|| Sampling::new(breakdown.len(), self.max_partial_bytes))
     }
 
+    /// Returns a short number that identifies the query in the logs of all nodes.
+    pub fn get_log_id(&self) -> u32 {
+        self.query_id as u32
+    }
+
     /// Returns the query of a request that was built by [`Self::new`].
     pub fn query(&self) -> &Query {
         self.parse_query().expect("the constructor validated the query")

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use userseq_engine::{Engine, Partial, ScanControl, ScanError};
 use userseq_model::{Error, ErrorCode, HashRange};
 use userseq_runtime::{Environment, NodeId};
@@ -67,8 +68,10 @@ impl Scanner {
 
     /// Scans `ranges`, or refuses unless this node holds exactly the round's snapshot of all of them.
     pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
+        let start = Instant::now();
         let sources = self.pin_sources(round, ranges).await?;
         let slot = self.slots.acquire_slot(round.priority).await.map_err(Failure::Node)?;
+        let wait_time = start.elapsed();
         let large_budget = self.memory_bytes / 2;
         let (large_scan_slot, was_slot_taken) = (Arc::clone(&self.large_scan_slot), Arc::new(AtomicBool::new(false)));
         let is_slot_taken = Arc::clone(&was_slot_taken);
@@ -83,6 +86,7 @@ impl Scanner {
             outcome = self.run_engine(round, &sources, ScanControl::new(large_budget), slot).await;
         }
         let (partial, cpu_seconds) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
+        tracing::debug!(query = round.request.get_log_id(), ?wait_time, elapsed = ?start.elapsed(), cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
         let cost = Cost { cpu_seconds, scanning_nodes: [self.node_id].into(), ..Cost::default() };
         Ok(Aggregate { partial, ranges, cost })

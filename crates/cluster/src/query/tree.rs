@@ -141,11 +141,12 @@ impl Tree {
             let (start, hedge_time, call_count) = (Instant::now(), SetOnce::new(), calls.len());
             let mut replies: FuturesUnordered<_> =
                 calls.into_iter().map(|call| self.complete_call(round, call, &exclusions, &hedge_time)).collect();
-            let mut merged: Option<Aggregate> = None;
+            let (mut merged, mut merge_time) = (None::<Aggregate>, Duration::ZERO);
             while let Some(reply) = replies.next().await.transpose()? {
                 if replies.len() <= call_count / 2 && !hedge_time.initialized() {
                     let _ = hedge_time.set(start + MIN_HEDGE_DELAY.max(start.elapsed() * HEDGE_DELAY_FACTOR));
                 }
+                let merge_start = Instant::now();
                 merged = Some(match merged {
                     Some(merged) => {
                         let byte_count = merged.partial.byte_count() + reply.partial.byte_count();
@@ -153,7 +154,10 @@ impl Tree {
                     }
                     None => reply,
                 });
+                merge_time += merge_start.elapsed();
             }
+            let (query, elapsed) = (round.request.get_log_id(), start.elapsed());
+            tracing::debug!(query, round.depth, ?round.priority, call_count, ?elapsed, ?merge_time, "gathered");
             merged.ok_or_else(describe_missing_placement)
         })
     }
