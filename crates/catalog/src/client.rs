@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use userseq_runtime::{Peer, Request, frame};
 
 use crate::context::Context;
@@ -48,7 +48,7 @@ impl Request for Relay {
 
 pub(crate) fn start(context: &Arc<Context>) {
     context.serve(|context, Relay { request, relay_count }| async move {
-        submit(&context, request, relay_count, Instant::now() + context.config.failure_timeout).await.ok()
+        submit(&context, request, relay_count, Instant::now() + context.config.proposal_timeout).await.ok()
     });
     context.serve(|context, request: Submit| async move {
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
@@ -91,19 +91,43 @@ async fn submit(
     relay_count: u8,
     deadline: Instant,
 ) -> Result<Outcome, CatalogError> {
-    if let Some(relay_count) = relay_count.checked_sub(1)
-        && let Some(parent) = tree::find_relay(context)
-    {
-        let relay = Relay { request: request.clone(), relay_count };
-        if let Ok(Some(outcome)) = context.rpc.call_address(&parent, &relay, context.config.failure_timeout).await {
+    let has_relay = relay_count > 0 && tree::find_relay(context).is_some();
+    if has_relay {
+        let relay = Relay { request: request.clone(), relay_count: relay_count - 1 };
+        if let Ok(Some(outcome)) = timeout(context.config.proposal_timeout / 2, submit_to_parent(context, relay)).await
+        {
             return Ok(outcome);
         }
     }
-    submit_to_voters(context, request, deadline).await
+    // If the relays were slow because the leader is overloaded, polls from every node would only add to that.
+    submit_to_voters(context, request, !has_relay, deadline).await
 }
 
-/// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`.
-async fn submit_to_voters(context: &Context, request: Submit, deadline: Instant) -> Result<Outcome, CatalogError> {
+/// Waits for a parent however busy it is, and starts again if the tree moves this node to another.
+async fn submit_to_parent(context: &Context, relay: Relay) -> Option<Outcome> {
+    loop {
+        let parent = tree::find_relay(context)?;
+        let parent_change = async {
+            while tree::find_relay(context).as_ref() == Some(&parent) {
+                sleep(context.config.heartbeat_interval).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            response = context.rpc.call_address(&parent, &relay, context.config.proposal_timeout) => return response.ok()?,
+            () = parent_change => {}
+        }
+    }
+}
+
+/// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`. With
+/// `may_poll`, it also looks for another leader while a voter does not answer.
+async fn submit_to_voters(
+    context: &Context,
+    request: Submit,
+    may_poll: bool,
+    deadline: Instant,
+) -> Result<Outcome, CatalogError> {
     let mut failures = BTreeMap::new();
     let mut candidates: Vec<Peer> = Vec::new();
     while Instant::now() < deadline {
@@ -125,7 +149,7 @@ async fn submit_to_voters(context: &Context, request: Submit, deadline: Instant)
                 candidates.clear();
                 continue;
             }
-            new_leader = find_other_leader(context, &peer) => {
+            new_leader = find_other_leader(context, &peer), if may_poll => {
                 candidates.push(new_leader);
                 continue;
             }

@@ -27,6 +27,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(10);
 const TCP_KEEPALIVE_TIME: Duration = Duration::from_secs(20);
 /// A connection closes once it has started no call for one to two such periods and its calls have ended.
 const IDLE_PERIOD: Duration = Duration::from_secs(120);
+/// The same for the catalog, whose lasting connections are never idle. It rids the voters of the others sooner.
+const CATALOG_IDLE_PERIOD: Duration = Duration::from_secs(10);
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 const CONNECTION_WINDOW_SIZE: u32 = 32 << 20;
 
@@ -64,41 +66,49 @@ impl tonic::server::UnaryService<Bytes> for Dispatcher {
 ///
 /// Services named `catalog.*` have a connection of their own, so that heartbeats never queue behind bulk data.
 pub struct GrpcTransport {
-    channels: Mutex<Channels>,
+    data_channels: Mutex<Channels>,
+    catalog_channels: Mutex<Channels>,
     tls: Option<ClientTlsConfig>,
 }
 
-/// The address, and whether the channel is the catalog's.
-type ChannelKey = (String, bool);
-
 /// The channels that were used in this period, and those that were last used in the previous one.
 struct Channels {
+    period: Duration,
     period_start: Instant,
-    current: HashMap<ChannelKey, Channel>,
-    previous: HashMap<ChannelKey, Channel>,
+    current: HashMap<String, Channel>,
+    previous: HashMap<String, Channel>,
 }
 
 impl Channels {
-    fn find_channel(&mut self, key: &ChannelKey) -> Option<Channel> {
-        if self.period_start.elapsed() >= IDLE_PERIOD {
+    fn new(period: Duration) -> Self {
+        Self { period, period_start: Instant::now(), current: HashMap::new(), previous: HashMap::new() }
+    }
+
+    fn drop_idle_channels(&mut self) {
+        if self.period_start.elapsed() >= self.period {
             (self.period_start, self.previous) = (Instant::now(), std::mem::take(&mut self.current));
         }
-        self.current.extend(self.previous.remove_entry(key));
-        self.current.get(key).cloned()
+    }
+
+    fn find_channel(&mut self, address: &str) -> Option<Channel> {
+        self.current.extend(self.previous.remove_entry(address));
+        self.current.get(address).cloned()
     }
 }
 
 impl GrpcTransport {
     /// Creates a transport that uses TLS if `tls` is given, and plain HTTP/2 otherwise.
     pub fn new(tls: Option<ClientTlsConfig>) -> Self {
-        let channels = Channels { period_start: Instant::now(), current: HashMap::new(), previous: HashMap::new() };
-        Self { channels: Mutex::new(channels), tls }
+        let [data_channels, catalog_channels] = [IDLE_PERIOD, CATALOG_IDLE_PERIOD].map(Channels::new).map(Mutex::new);
+        Self { data_channels, catalog_channels, tls }
     }
 
     fn get_channel(&self, address: &str, service: &str) -> Result<Channel, tonic::transport::Error> {
-        let key = (address.to_owned(), service.starts_with("catalog."));
-        let mut channels = self.channels.lock();
-        if let Some(channel) = channels.find_channel(&key) {
+        self.data_channels.lock().drop_idle_channels();
+        self.catalog_channels.lock().drop_idle_channels();
+        let mut channels =
+            if service.starts_with("catalog.") { &self.catalog_channels } else { &self.data_channels }.lock();
+        if let Some(channel) = channels.find_channel(address) {
             return Ok(channel);
         }
         let endpoint = match &self.tls {
@@ -113,7 +123,7 @@ impl GrpcTransport {
             .initial_stream_window_size(STREAM_WINDOW_SIZE)
             .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
             .connect_lazy();
-        channels.current.insert(key, channel.clone());
+        channels.current.insert(address.to_owned(), channel.clone());
         Ok(channel)
     }
 

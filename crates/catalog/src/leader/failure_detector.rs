@@ -15,7 +15,7 @@ use userseq_runtime::{NodeId, Peer, Request};
 
 use super::Leader;
 use crate::context::Context;
-use crate::{Lifecycle, MarkDown, Member, invitation};
+use crate::{Lifecycle, MarkDown, Member, invitation, tree};
 
 /// The attempts are sequential, so a pause of the leader itself can fail only one.
 const PROBE_COUNT: u32 = 2;
@@ -65,7 +65,11 @@ impl Leader<'_> {
                 boots.push((node_id, member.boot_id));
             }
             if !boots.is_empty() {
-                self.propose(MarkDown { boots }).await;
+                // Nobody has watched their children, which may have failed with them.
+                let orphans = tree::list_children(&state, &boots.iter().map(|(node_id, _)| *node_id).collect());
+                if self.propose(MarkDown { boots }).await {
+                    sender.send_modify(|suspects| suspects.extend(orphans));
+                }
             }
         }
     }

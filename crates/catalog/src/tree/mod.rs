@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 pub(crate) use reports::{ReportTable, Reports};
 use topology::Topology;
+pub(crate) use topology::list_children;
 
 use crate::CatalogState;
 use crate::context::Context;

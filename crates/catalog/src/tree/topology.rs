@@ -4,7 +4,7 @@
 //! so that the loss of a zone takes no parent from a node outside it. A heap is in join order and includes the members
 //! that are down or vote, so that a failure or a new voter moves only that node's children.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use userseq_runtime::NodeId;
@@ -26,17 +26,14 @@ pub(super) struct Topology {
 
 impl Topology {
     pub fn new(state: &CatalogState, node_id: NodeId) -> Self {
-        let (mut parents, mut children) = (Vec::new(), Vec::new());
+        let mut parents = Vec::new();
+        let mut children = Vec::new();
         for heap in create_heaps(state) {
-            for (index, member) in heap.members.iter().enumerate() {
-                if member.peer.id == node_id {
-                    // When a zone returns, its nodes keep their parents, which are about to register as well.
-                    let usable = heap.iterate_parents(index).filter(|parent| parent.is_up() || !member.is_up());
-                    parents.extend(usable.map(|parent| parent.peer.address.clone()));
-                } else if member.is_up() {
-                    let parent = heap.iterate_parents(index).find(|parent| parent.is_up());
-                    children.extend(parent.filter(|parent| parent.peer.id == node_id).map(|_| member.peer.id));
-                }
+            children.extend(heap.iterate_children(|parent_id| parent_id == node_id));
+            if let Some(index) = heap.members.iter().position(|member| member.peer.id == node_id) {
+                // When a zone returns, its nodes keep their parents, which are about to register as well.
+                let usable = heap.iterate_parents(index).filter(|parent| parent.is_up() || !state.is_up(node_id));
+                parents.extend(usable.map(|parent| parent.peer.address.clone()));
             }
         }
         Self { version: get_version(state), parents, children }
@@ -45,6 +42,12 @@ impl Topology {
     pub fn is_current(&self, state: &CatalogState) -> bool {
         self.version == get_version(state)
     }
+}
+
+/// Returns the nodes that are up and are watched by one of `parent_ids`.
+pub(crate) fn list_children(state: &CatalogState, parent_ids: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    let is_listed = |parent_id| parent_ids.contains(&parent_id);
+    create_heaps(state).flat_map(|heap| Vec::from_iter(heap.iterate_children(is_listed))).collect()
 }
 
 fn get_version(state: &CatalogState) -> (u64, Position, Option<NodeId>) {
@@ -101,6 +104,14 @@ impl<'a> Heap<'a> {
             state.voters.iterate_peers().filter_map(|peer| state.members.get(&peer.id)).collect();
         voters.sort_by_key(|voter| (voter.zone != member.zone, voter.peer.id.0 ^ member.peer.id.0));
         voters
+    }
+
+    /// Returns the members that are up and whose best parent satisfies `is_parent`.
+    fn iterate_children(&self, is_parent: impl Fn(NodeId) -> bool) -> impl Iterator<Item = NodeId> {
+        self.members.iter().enumerate().filter(|(_, member)| member.is_up()).filter_map(move |(index, member)| {
+            let parent = self.iterate_parents(index).find(|parent| parent.is_up())?;
+            is_parent(parent.peer.id).then_some(member.peer.id)
+        })
     }
 
     /// Returns the possible parents of the member at `index`, best first, whether or not they are up.

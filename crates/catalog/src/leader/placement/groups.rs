@@ -4,6 +4,7 @@
 //! on different machines and in different zones as far as the cluster allows. Existing groups change as little as
 //! possible, since every change moves data.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use userseq_runtime::NodeId;
@@ -84,10 +85,16 @@ impl Layout<'_> {
         let group = &self.groups[group_index];
         let get_cost = |&member: &usize| {
             let conflicts = count_conflicts(self.members[member], group.iter().map(|&other| self.members[other]));
-            (conflicts, self.group_counts[member], Some(member) != incumbent)
+            // A second group goes to the last member to join, because the first ones are the voters.
+            let order = (self.group_counts[member] > 0).then_some(Reverse(member));
+            (conflicts, self.group_counts[member], Some(member) != incumbent, order)
         };
         let candidates = (0..self.members.len()).filter(|member| !group.contains(member));
-        let member = candidates.min_by_key(get_cost).expect("a group is never larger than the cluster");
+        // Nearly every search of a new cluster ends at the first member without a group or a conflict.
+        let is_ideal = |member: &usize| self.group_counts[*member] == 0 && get_cost(member).0 == (0, 0);
+        let ideal_member = incumbent.into_iter().chain(candidates.clone()).find(is_ideal);
+        let member =
+            ideal_member.or_else(|| candidates.min_by_key(get_cost)).expect("a group is never larger than the cluster");
         self.groups[group_index].push(member);
         self.group_counts[member] += 1;
         member
