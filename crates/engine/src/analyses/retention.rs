@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x16};
 use userseq_model::query::{Retention, RetentionMode, UNBOUNDED_RANGE};
 use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Query, QueryResult, RetentionRow, Timestamp};
 
@@ -12,14 +14,18 @@ use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
 use crate::scan::{
-    Batch, BatchScanner, ChunkBuffer, EventRef, GroupSums, Grouper, MemoryCheck, PREFETCH_DISTANCE, Piece, Plan, Reads,
-    Selection, Series, simd,
+    Batch, BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe,
+    Reads, Selection, Series, simd,
 };
 
 const START: usize = 0;
 const RETURN: usize = 1;
 /// With more rows per period than this, one search per period costs less than decoding every row.
 const SEARCH_ROWS_PER_PERIOD: usize = 128;
+/// Decoding up to this many rows, which are read in storage order, costs less than the cache misses of searches.
+const MAX_UNSEARCHED_ROWS: usize = 4096;
+/// Counters are updated a word of bits at a time, so this many must follow the first of any update.
+const COUNTER_SLACK: usize = u64::BITS as usize;
 
 pub(crate) fn describe_reads(query: &Query, retention: &Retention) -> Reads {
     let start = Selection::new(&retention.start, query.range.clone());
@@ -40,6 +46,14 @@ pub(crate) struct RetentionScanner {
     timestamps: ChunkBuffer<Timestamp>,
 }
 
+/// A user who belongs to a cohort.
+struct Member<'a> {
+    user: u32,
+    start: EventRef<'a>,
+    /// The index of the counter of the cohort's own period.
+    counts_offset: usize,
+}
+
 fn get_calendar(plan: &Plan) -> &Calendar {
     plan.calendar.as_ref().expect("retention reads periods")
 }
@@ -58,29 +72,40 @@ impl RetentionScanner {
         }
     }
 
-    /// Adds 1 to the count of each period in which the user returns.
-    fn count_every_return(&mut self, returns: Series, start: &EventRef, counts_offset: usize) {
+    /// Adds 1 to the count of each period in which a member returns. Each pass takes up to 63 periods of one length.
+    #[inline(always)]
+    fn count_every_return<S: Simd>(&mut self, simd: S, returns: &Cursors, members: &[Member]) {
         let calendar = get_calendar(&self.plan);
-        let cohort = calendar.find_period(start.time);
-        let mut period = 0;
-        while period < self.period_count {
-            let (first_period, equal_count) = match self.rolling_period {
-                Some(length) => {
-                    (start.time + period as i64 * length..start.time + (period as i64 + 1) * length, usize::MAX)
+        for &Member { user, ref start, counts_offset } in members {
+            let (cohort, mut period) = (calendar.find_period(start.time), 0);
+            while period < self.period_count {
+                let (first_period, equal_count) = match self.rolling_period {
+                    Some(length) => {
+                        (start.time + period as i64 * length..start.time + (period as i64 + 1) * length, usize::MAX)
+                    }
+                    None if cohort + period == calendar.period_count() => break,
+                    None => (calendar.get_times(cohort + period), calendar.count_equal_periods(cohort + period)),
+                };
+                let period_count = equal_count.min(self.period_count - period).min(u64::BITS as usize - 1);
+                let end_time = first_period.start + (first_period.end - first_period.start) * period_count as i64;
+                let (times, mut occupied) = (first_period.start.max(start.time)..end_time, 0);
+                // A date that the time zone skipped is an empty period.
+                for cursor in returns.iter_user(user).take_while(|_| !times.is_empty()) {
+                    if (cursor.first_time < times.end) & (cursor.last_time >= times.start) {
+                        occupied |= find_returns(simd, cursor, start, &times, &first_period, &mut self.timestamps);
+                    }
+                    if cursor.rest_time >= times.end {
+                        break;
+                    }
                 }
-                None if cohort + period == calendar.period_count() => break,
-                None => (calendar.get_times(cohort + period), calendar.count_equal_periods(cohort + period)),
-            };
-            let period_count = equal_count.min(self.period_count - period).min(u64::BITS as usize);
-            let occupied = returns.pieces.iter().fold(0, |occupied, piece| {
-                occupied | find_returns(piece, start, &first_period, period_count, &mut self.timestamps)
-            });
-            let counts = &mut self.counters[counts_offset + period..][..period_count];
-            simd::vectorize(
-                #[inline(always)]
-                || counts.iter_mut().enumerate().for_each(|(index, count)| *count += (occupied >> index) as u32 & 1),
-            );
-            period += period_count;
+                add_bits(
+                    simd,
+                    &mut self.counters[counts_offset + period..],
+                    occupied & ((1 << period_count) - 1),
+                    self.period_count,
+                );
+                period += period_count;
+            }
         }
     }
 
@@ -97,19 +122,50 @@ impl RetentionScanner {
     }
 }
 
-/// Returns a bit for each of up to 64 periods as long as `first_period`: whether `piece` has a return in it.
-#[inline]
-fn find_returns(
+/// Adds each of the first `bit_count` of `bits` to its element of `counts`, which must have [`COUNTER_SLACK`] elements.
+#[inline(always)]
+fn add_bits<S: Simd>(simd: S, counts: &mut [u32], bits: u64, bit_count: usize) {
+    let shifts = u32x16::from_fn(simd, |lane| lane as u32);
+    for (index, counts) in counts[..COUNTER_SLACK].as_chunks_mut().0.iter_mut().enumerate().take(bit_count.div_ceil(16))
+    {
+        let increments = (u32x16::splat(simd, (bits >> (16 * index)) as u32) >> shifts) & 1;
+        (u32x16::load_array_ref(simd, counts) + increments).store_array(counts);
+    }
+}
+
+/// Returns a bit for each of up to 63 periods as long as `first_period`: whether `cursor` has a return in its part of
+/// `times`.
+#[inline(always)]
+fn find_returns<S: Simd>(
+    simd: S,
+    cursor: &Cursor,
+    start: &EventRef,
+    times: &Range<Timestamp>,
+    first_period: &Range<Timestamp>,
+    buffer: &mut ChunkBuffer<Timestamp>,
+) -> u64 {
+    if cursor.is_unfiltered()
+        && cursor.source.type_id != start.source.type_id
+        && cursor.rows().len() <= MAX_UNSEARCHED_ROWS
+        && let Some(occupied) =
+            simd::find_packed_periods(simd, &cursor.source.timestamps, cursor.rows(), times.start, first_period)
+    {
+        return occupied;
+    }
+    search_returns(&cursor.to_piece(), start, times.clone(), first_period, buffer)
+}
+
+/// Like [`find_returns`], for any piece.
+fn search_returns(
     piece: &Piece,
     start: &EventRef,
+    mut times: Range<Timestamp>,
     first_period: &Range<Timestamp>,
-    period_count: usize,
     buffer: &mut ChunkBuffer<Timestamp>,
 ) -> u64 {
     let length = first_period.end - first_period.start;
-    let mut times = first_period.start.max(start.time)..first_period.start + length * period_count as i64;
     let (rows, mut occupied) = (piece.find_rows(&times), 0);
-    if rows.len() <= SEARCH_ROWS_PER_PERIOD * period_count {
+    if rows.len() <= SEARCH_ROWS_PER_PERIOD * ((times.end - first_period.start) / length) as usize {
         for rows in piece.split_around(rows, start) {
             piece.for_each_chunk(rows, |chunk| {
                 occupied |= simd::find_occupied_periods(chunk.read_timestamps(buffer), first_period.start, length)
@@ -131,23 +187,26 @@ impl BatchScanner for RetentionScanner {
 
     fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
         let probes = batch.find_first_times(START, &self.plan.range);
-        if self.mode == RetentionMode::On {
+        if self.mode == RetentionMode::On
+            && (batch.selections[RETURN].is_filtered() || self.plan.may_overlap(START, RETURN))
+        {
             batch.selections[RETURN].skip_before(&probes);
         }
-        let (starts, mut pieces) = (batch.selections[START].list_found_events(&probes), Vec::new());
-        let cursors = &batch.selections[RETURN];
-        for (index, (probe, start)) in probes.iter().zip(&starts).enumerate() {
-            let offset = self.grouper.get_group(start) * (self.period_count + 1);
-            grow_to(&mut self.counters, offset + self.period_count + 1)[offset] += 1;
-            let returns = cursors.build_series(probe.user, &mut pieces);
-            match self.mode {
-                RetentionMode::On => {
-                    if let Some(later) = probes.get(index + PREFETCH_DISTANCE) {
-                        cursors.iter_user(later.user).take(1).for_each(|cursor| cursor.prefetch_timestamps());
-                    }
-                    self.count_every_return(returns, start, offset + 1);
-                }
-                RetentionMode::OnOrAfter => self.count_last_return(returns, start, offset + 1),
+        let starts = batch.selections[START].list_found_events(&probes);
+        let add_member = |(probe, start): (&Probe, _)| {
+            let offset = self.grouper.get_group(&start) * (self.period_count + 1);
+            grow_to(&mut self.counters, offset + self.period_count + COUNTER_SLACK)[offset] += 1;
+            Member { user: probe.user, start, counts_offset: offset + 1 }
+        };
+        let (members, returns) = (Vec::from_iter(probes.iter().zip(starts).map(add_member)), &batch.selections[RETURN]);
+        if self.mode == RetentionMode::On {
+            dispatch!(Level::new(), simd => self.count_every_return(simd, returns, &members));
+        } else {
+            let mut pieces = Vec::new();
+            for Member { user, start, counts_offset } in members {
+                pieces.clear();
+                pieces.extend(returns.iter_pieces(user));
+                self.count_last_return(Series { pieces: &pieces }, &start, counts_offset);
             }
         }
         Ok(())

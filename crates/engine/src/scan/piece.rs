@@ -5,14 +5,12 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
-use userseq_storage::{PackedColumn, compare_event_ids};
+use userseq_storage::compare_event_ids;
 
 use super::filter::{FIRST_PROBE_ROWS, MASK_ROWS};
 use super::simd;
 use super::source::Source;
 
-/// A search near a known row first tries this many rows.
-const NEAR_ROWS: usize = 16;
 /// The number of probes between two lookups among the long gaps of the source.
 const RECALL_PROBE_COUNT: usize = 4;
 
@@ -78,22 +76,6 @@ impl<'a> Piece<'a> {
         } else {
             self.search(time)
         }
-    }
-
-    /// Like [`Self::seek`], for a `time` that is later than that of `row`, and probably only a few rows later.
-    #[inline(always)]
-    pub fn seek_after(&self, row: usize, time: Timestamp) -> usize {
-        let high_row = (self.end as usize - 1).min(row + NEAR_ROWS);
-        let timestamps = &self.source.timestamps;
-        if time <= timestamps.get(high_row) { search_window(timestamps, row, high_row, time) } else { self.seek(time) }
-    }
-
-    /// Like [`Self::seek`], for a `time` that is not later than that of `row`, and probably only a few rows earlier.
-    #[inline(always)]
-    pub fn seek_before(&self, row: usize, time: Timestamp) -> usize {
-        let low_row = (self.start as usize).max(row.saturating_sub(NEAR_ROWS));
-        let timestamps = &self.source.timestamps;
-        if timestamps.get(low_row) < time { search_window(timestamps, low_row, row, time) } else { self.seek(time) }
     }
 
     fn search(&self, time: Timestamp) -> usize {
@@ -267,17 +249,6 @@ impl<'a> Piece<'a> {
     pub fn contains(&self, event: &EventRef) -> bool {
         self.source.section_id == event.source.section_id && self.source.test.match_word(event.row..event.row + 1) != 0
     }
-}
-
-/// Returns the first row at or after `time`, given that it follows `low_row` by at most [`NEAR_ROWS`] and is not after
-/// `high_row`.
-#[inline(always)]
-fn search_window(timestamps: &PackedColumn, mut low_row: usize, high_row: usize, time: Timestamp) -> usize {
-    for level in (0..NEAR_ROWS.ilog2()).rev() {
-        let row = high_row.min(low_row + (1 << level));
-        low_row = std::hint::select_unpredictable(timestamps.get(row) < time, row, low_row);
-    }
-    low_row + 1
 }
 
 impl EventRef<'_> {

@@ -20,8 +20,6 @@ const MAX_SEARCH_MARGIN_ROWS: usize = 96;
 const ROWS_PER_MARGIN_ROW: usize = 64;
 /// The rows to load at the start of a stream. The processor's own prefetcher follows longer ones.
 const STREAM_ROWS: usize = 256;
-/// About one cache line of timestamps.
-const OUTER_ROWS: usize = 16;
 
 impl Series<'_> {
     /// Prepares for a search for `time`, and for reading the event found.
@@ -56,36 +54,32 @@ impl Series<'_> {
     }
 }
 
+impl EventRef<'_> {
+    /// Prepares for reading the events up to `row_count` rows away, after a search has found this one.
+    #[inline]
+    pub fn prefetch_neighbors(&self, row_count: usize) {
+        for row in [self.row.saturating_sub(row_count), self.row + row_count] {
+            prefetch_row(&self.source.timestamps, row);
+            Self { row, ..*self }.prefetch_fields(self.source.fields.len());
+        }
+    }
+
+    /// Prepares for reading the first `field_count` fields.
+    #[inline]
+    pub fn prefetch_fields(&self, field_count: usize) {
+        for field in &self.source.fields[..field_count] {
+            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
+                prefetch_row(column, self.row);
+            }
+        }
+    }
+}
+
 impl Cursor<'_> {
     /// Prepares for a search for a match near `row`.
     #[inline(always)]
     pub fn prefetch_test(&self, row: usize) {
         self.source.test.prefetch_row(row);
-    }
-
-    /// Prepares for reading the first or the last few events, after a search has found the outermost one.
-    #[inline(always)]
-    pub fn prefetch_outer_rows<const IS_FIRST: bool>(&self, reads_values: bool) {
-        let Range { start, end } = self.rows();
-        let rows = if IS_FIRST { start..start + OUTER_ROWS } else { end.saturating_sub(OUTER_ROWS)..end };
-        prefetch_row(&self.source.timestamps, rows.start);
-        prefetch_row(&self.source.timestamps, rows.end);
-        if reads_values {
-            self.source.prefetch_values(rows);
-        } else {
-            // Repeats of a constant are skipped by searches.
-            prefetch_row(
-                &self.source.timestamps,
-                if IS_FIRST { rows.end + OUTER_ROWS } else { rows.start.saturating_sub(OUTER_ROWS) },
-            );
-        }
-    }
-
-    /// Prepares for reading the timestamps from the first row on.
-    #[inline]
-    pub fn prefetch_timestamps(&self) {
-        let rows = self.rows();
-        prefetch_rows(&self.source.timestamps, rows.start..rows.end.min(rows.start + STREAM_ROWS));
     }
 }
 
@@ -98,18 +92,6 @@ impl Piece<'_> {
             self.rows().end
         } else {
             interpolate_row(&self.rows(), &(self.first_time..self.last_time), time).min(self.rows().end)
-        }
-    }
-}
-
-impl EventRef<'_> {
-    /// Prepares for reading the first `field_count` fields.
-    #[inline]
-    pub fn prefetch_fields(&self, field_count: usize) {
-        for field in &self.source.fields[..field_count] {
-            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
-                prefetch_row(column, self.row);
-            }
         }
     }
 }

@@ -18,9 +18,10 @@ const LANE_COUNT: usize = 8;
 /// The searches that run together; their state fits the first-level cache.
 const BLOCK_LEN: usize = 128;
 /// The margin of the second round. The first has none.
-const FIRST_MARGIN_ROWS: f64 = 4.0;
-/// Later rounds mostly read cache lines that are already loaded.
-const PREFETCH_ROUND_COUNT: usize = 3;
+const MIN_MARGIN_ROWS: f64 = 8.0;
+const MARGIN_GROWTH: f64 = 2.0;
+/// Interpolation ends when the bounds are this close, since a round of bisection is cheaper.
+const BISECTED_ROWS: u32 = 32;
 /// Integers of this many bits convert to floats and back with two cheap operations.
 const FLOAT_BITS: u32 = f64::MANTISSA_DIGITS - 1;
 const FLOAT_OFFSET: f64 = (1u64 << FLOAT_BITS) as f64;
@@ -37,6 +38,15 @@ pub(crate) struct Seek {
 
 /// Sets the row of each of `seeks`.
 pub(crate) fn seek_all(cursors: &[Cursor], seeks: &mut [Seek]) {
+    run_seeks(cursors, seeks, 0.0);
+}
+
+/// Like [`seek_all`], for rows that are probably close to an end of their cursors.
+pub(crate) fn seek_near_ends(cursors: &[Cursor], seeks: &mut [Seek]) {
+    run_seeks(cursors, seeks, 0.75 * f64::from(BISECTED_ROWS));
+}
+
+fn run_seeks(cursors: &[Cursor], seeks: &mut [Seek], first_margin: f64) {
     if seeks.len() < LANE_COUNT / 2 {
         return seeks
             .iter_mut()
@@ -46,22 +56,32 @@ pub(crate) fn seek_all(cursors: &[Cursor], seeks: &mut [Seek]) {
         let (mut searches, mut open_indexes) = (Vec::with_capacity(BLOCK_LEN / LANE_COUNT), Vec::new());
         for seeks in seeks.chunks_mut(BLOCK_LEN) {
             for seeks in seeks.chunks(LANE_COUNT) {
-                let mut search = VectorSearch::new(simd, cursors, seeks);
-                search.choose_rows(0.0, true);
+                let search = VectorSearch::new(simd, cursors, seeks);
+                open_indexes.push_if(search.is_wider_than(BISECTED_ROWS), searches.len());
                 searches.push(search);
             }
-            open_indexes.extend(0..searches.len());
-            let (mut margin, mut round_index) = (FIRST_MARGIN_ROWS, 1);
+            // Each pass is a short chain of dependent instructions, so the processor overlaps several vectors.
+            let mut margin = first_margin;
             while !open_indexes.is_empty() {
+                for index in &open_indexes {
+                    searches[*index].guess_rows(margin);
+                }
                 open_indexes.update_and_retain(#[inline(always)] |index| {
-                    let search = &mut searches[*index];
-                    search.test_rows();
-                    search.choose_rows(margin, round_index < PREFETCH_ROUND_COUNT)
+                    searches[*index].test_guesses();
+                    searches[*index].is_wider_than(BISECTED_ROWS)
                 });
-                (margin, round_index) = (2.0 * margin, round_index + 1);
+                margin = MIN_MARGIN_ROWS.max(MARGIN_GROWTH * margin);
+            }
+            for level in (0..BISECTED_ROWS.ilog2()).rev() {
+                for search in &mut searches {
+                    search.locate_rows((search.low_rows + f64::from(1 << level)).min(search.high_rows));
+                }
+                for search in &mut searches {
+                    search.low_rows = search.read_values().simd_lt(search.targets).select(search.rows, search.low_rows);
+                }
             }
             for (seeks, search) in seeks.chunks_mut(LANE_COUNT).zip(&searches) {
-                let rows = to_integers(search.high_rows).to_array();
+                let rows = to_integers(search.low_rows + 1.0).to_array();
                 seeks.iter_mut().zip(rows).for_each(|(seek, row)| seek.row = row as u32);
             }
             searches.clear();
@@ -73,19 +93,19 @@ fn seek_alone(cursor: &Cursor, time: Timestamp) -> u32 {
     cursor.to_piece().seek(time) as u32
 }
 
+/// A *value* is the raw form of a timestamp plus [`FLOAT_OFFSET`].
 struct VectorSearch<S: Simd> {
     column_addresses: u64x8<S>,
     widths: f64x8<S>,
     masks: u64x8<S>,
-    /// A raw value times its scale, plus its offset, is the row's *distance*: its time minus the time sought.
-    scales: f64x8<S>,
-    offsets: f64x8<S>,
-    /// The last rows that are known to have a negative distance.
+    /// The least value that is not before the time sought.
+    targets: f64x8<S>,
+    /// The last rows that are known to be below the target, and estimates of their values.
     low_rows: f64x8<S>,
-    low_distances: f64x8<S>,
-    /// The first rows that are known not to.
+    low_values: f64x8<S>,
+    /// The first rows that are known not to be.
     high_rows: f64x8<S>,
-    high_distances: f64x8<S>,
+    high_values: f64x8<S>,
     /// The rows to read next, the addresses of their first bytes, and their first bits in these.
     rows: f64x8<S>,
     addresses: [u64; LANE_COUNT],
@@ -96,81 +116,92 @@ impl<S: Simd> VectorSearch<S> {
     #[inline(always)]
     fn new(simd: S, cursors: &[Cursor], seeks: &[Seek]) -> Self {
         let [mut addresses, mut widths, mut scales, mut starts, mut ends] = [[0; LANE_COUNT]; _];
-        let [mut bases, mut targets, mut first_times, mut last_times] = [[0; LANE_COUNT]; _];
+        let [mut bases, mut times, mut first_times, mut last_times] = [[0; LANE_COUNT]; _];
         for lane in 0..LANE_COUNT {
             let seek = &seeks[lane.min(seeks.len() - 1)];
             let cursor = &cursors[seek.cursor_index as usize];
             let (column, rows) = (&cursor.source.timestamps, cursor.rows());
             addresses[lane] = column.bytes().as_ptr().expose_provenance() as u64;
-            let is_regular = rows.start + 1 < rows.end && rows.end <= column.len();
-            if is_regular && (cursor.last_time - column.base()) >> FLOAT_BITS == 0 {
+            if !rows.is_empty() && rows.end <= column.len() && (cursor.last_time - column.base()) >> FLOAT_BITS == 0 {
                 (widths[lane], scales[lane], bases[lane]) =
                     (column.width().into(), column.scale(), column.base() as u64);
-                (starts[lane], ends[lane], targets[lane]) = (rows.start as u64, rows.end as u64, seek.time as u64);
+                (starts[lane], ends[lane], times[lane]) = (rows.start as u64, rows.end as u64, seek.time as u64);
                 (first_times[lane], last_times[lane]) = (cursor.first_time as u64, cursor.last_time as u64);
             } else {
                 std::hint::cold_path();
-                // The lane starts with adjacent bounds, and reads a constant.
+                // The lane starts with adjacent bounds, and reads a constant that equals its target.
                 let row = u64::from(seek_alone(cursor, seek.time));
-                (starts[lane], ends[lane], targets[lane], last_times[lane]) = (row.saturating_sub(1), row + 1, 1, 1);
+                (starts[lane], ends[lane], scales[lane]) = (row.saturating_sub(1), row + 1, 1);
             }
         }
         let (widths, bases) = (u64x8::load_array(simd, widths), u64x8::load_array(simd, bases));
-        let targets = to_floats(u64x8::load_array(simd, targets) - bases);
-        let max_masks = u64x8::splat(simd, (1 << FLOAT_BITS) - 1);
+        let scales = to_floats(u64x8::load_array(simd, scales));
+        let inverse_scales = scales.recip();
         let is_narrow = to_floats(widths).simd_lt(f64::from(FLOAT_BITS));
         Self {
             column_addresses: u64x8::load_array(simd, addresses),
             widths: to_floats(widths),
-            masks: is_narrow.select((u64x8::splat(simd, 1) << (widths & 63)) - 1, max_masks),
-            scales: to_floats(u64x8::load_array(simd, scales)),
-            offsets: -targets,
+            masks: (u64x8::splat(simd, 1) << is_narrow.select(widths, u64x8::splat(simd, FLOAT_BITS.into()))) - 1,
+            // The quotient of two integers of this size is rounded to a whole number only if it is one.
+            targets: (to_floats(u64x8::load_array(simd, times) - bases) / scales).ceil() + FLOAT_OFFSET,
             low_rows: to_floats(u64x8::load_array(simd, starts)),
-            low_distances: to_floats(u64x8::load_array(simd, first_times) - bases) - targets,
+            low_values: to_floats(u64x8::load_array(simd, first_times) - bases).mul_add(inverse_scales, FLOAT_OFFSET),
             high_rows: to_floats(u64x8::load_array(simd, ends)) - 1.0,
-            high_distances: to_floats(u64x8::load_array(simd, last_times) - bases) - targets,
+            high_values: to_floats(u64x8::load_array(simd, last_times) - bases).mul_add(inverse_scales, FLOAT_OFFSET),
             rows: f64x8::splat(simd, 0.0),
             addresses,
             shifts: u64x8::splat(simd, 0),
         }
     }
 
-    /// Chooses the rows to read next, and returns whether some search is unfinished.
     #[inline(always)]
-    fn choose_rows(&mut self, margin: f64, is_prefetched: bool) -> bool {
-        let row_counts = self.high_rows - self.low_rows;
-        let guesses = row_counts * self.low_distances / (self.low_distances - self.high_distances);
-        let steps = (row_counts * 0.5).min(guesses + margin).max(guesses - margin).round_ties_even();
-        // The comparison also replaces a NaN, so the rows stay within the bounds whatever the distances are.
-        let steps = steps.simd_gt(1.0).select(steps, f64x8::splat(steps.simd, 1.0));
-        self.rows = self.low_rows + steps.min(row_counts - 1.0).max(0.0);
-        let bits = to_integers(self.rows * self.widths);
-        (self.addresses, self.shifts) = ((self.column_addresses + (bits >> 3)).to_array(), bits & 7);
-        if is_prefetched {
-            for address in std::hint::black_box(&self.addresses) {
-                simd::prefetch_address(*address as *const u8);
-            }
-        }
-        row_counts.simd_gt(1.0).any_true()
+    fn is_wider_than(&self, row_count: u32) -> bool {
+        (self.high_rows - self.low_rows).simd_gt(f64::from(row_count)).any_true()
     }
 
-    /// Makes each chosen row a bound of its search.
+    /// Chooses the rows to read next, and starts loading them.
     #[inline(always)]
-    fn test_rows(&mut self) {
+    fn guess_rows(&mut self, margin: f64) {
+        let row_counts = self.high_rows - self.low_rows;
+        let guesses = row_counts * (self.targets - self.low_values) / (self.high_values - self.low_values).max(1.0);
+        let steps = (row_counts * 0.5).min(guesses + margin).max(guesses - margin).round_ties_even();
+        // The comparison also replaces a NaN, so the rows stay within the bounds whatever the values are.
+        self.locate_rows(steps.simd_gt(0.0).select(self.low_rows + steps, self.low_rows).min(self.high_rows));
+        for address in std::hint::black_box(&self.addresses) {
+            simd::prefetch_address(*address as *const u8);
+        }
+    }
+
+    /// Makes each guessed row a bound of its search.
+    #[inline(always)]
+    fn test_guesses(&mut self) {
+        let values = self.read_values();
+        let is_low = values.simd_lt(self.targets) | self.rows.simd_eq(self.low_rows);
+        self.low_rows = is_low.select(self.rows, self.low_rows);
+        self.low_values = is_low.select(values, self.low_values);
+        self.high_rows = is_low.select(self.high_rows, self.rows);
+        self.high_values = is_low.select(self.high_values, values);
+    }
+
+    /// `rows` must lie within the bounds.
+    #[inline(always)]
+    fn locate_rows(&mut self, rows: f64x8<S>) {
+        let bits = rows.mul_add(self.widths, FLOAT_OFFSET).bitcast::<u64x8<S>>() ^ FLOAT_OFFSET.to_bits();
+        (self.rows, self.addresses, self.shifts) = (rows, (self.column_addresses + (bits >> 3)).to_array(), bits & 7);
+    }
+
+    /// Returns the values of the rows that were located last.
+    #[inline(always)]
+    fn read_values(&self) -> f64x8<S> {
         let mut words = [0; LANE_COUNT];
-        for (word, address) in words.iter_mut().zip(self.addresses) {
+        for (word, address) in words.iter_mut().zip(&self.addresses) {
+            let pointer = std::ptr::with_exposed_provenance::<u64>(*address as usize);
             // SAFETY: the address is that of a row between bounds that `new` checked against the column's length, or
-            // the column's start, and more than eight bytes of padding follow a column. `seek_all` borrows the column.
-            *word =
-                u64::from_le(unsafe { std::ptr::with_exposed_provenance::<u64>(address as usize).read_unaligned() });
+            // the column's start, and more than eight bytes of padding follow a column. `run_seeks` borrows the column.
+            *word = u64::from_le(unsafe { pointer.read_unaligned() });
         }
         let raw_values = (u64x8::load_array(self.rows.simd, words) >> self.shifts) & self.masks;
-        let distances = to_floats(raw_values).mul_add(self.scales, self.offsets);
-        let is_low = distances.simd_lt(0.0);
-        self.low_rows = is_low.select(self.rows, self.low_rows);
-        self.low_distances = is_low.select(distances, self.low_distances);
-        self.high_rows = is_low.select(self.high_rows, self.rows);
-        self.high_distances = is_low.select(self.high_distances, distances);
+        (raw_values | FLOAT_OFFSET.to_bits()).bitcast()
     }
 }
 

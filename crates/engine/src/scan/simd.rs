@@ -3,7 +3,9 @@
 use std::ops::{Range, RangeInclusive};
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u32x16, u64x8};
+use fearless_simd::{
+    Level, dispatch, f64x8, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u32x16, u64x8,
+};
 use userseq_storage::PackedColumn;
 
 /// Kernels write whole vectors, so an output needs this many elements beyond the rows asked for.
@@ -86,6 +88,15 @@ macro_rules! define_unpacker {
             /// Returns the next values. The first must be within the column; those past its end are unspecified.
             #[inline(always)]
             fn read_next(&mut self) -> $vector<S> {
+                match (self.read_next_raw(), self.scale) {
+                    (raw_values, Some(scale)) => raw_values * scale + self.base,
+                    (raw_values, None) => raw_values + self.base,
+                }
+            }
+
+            /// Like [`Self::read_next`], before the scale and the base are applied.
+            #[inline(always)]
+            fn read_next_raw(&mut self) -> $vector<S> {
                 let (simd, row) = (self.shifts.simd, self.row);
                 self.row += $lane_count;
                 let Some(bytes) = self.bytes.first_chunk::<64>() else {
@@ -98,16 +109,12 @@ macro_rules! define_unpacker {
                 } else {
                     load_blocks(simd, bytes, self.block_offsets).swizzle_dyn_within_blocks(self.byte_indexes)
                 };
-                let raw_values = (words.bitcast::<$vector<S>>() >> self.shifts) & self.mask;
-                match self.scale {
-                    Some(scale) => raw_values * scale + self.base,
-                    None => raw_values + self.base,
-                }
+                (words.bitcast::<$vector<S>>() >> self.shifts) & self.mask
             }
 
             #[inline(always)]
             fn read_singly(column: &PackedColumn, row: usize) -> [$lane; $lane_count] {
-                std::array::from_fn(|lane| column.get(row + lane) as $lane)
+                std::array::from_fn(|lane| column.get_raw(row + lane) as $lane)
             }
 
             /// Like [`Self::read_next`], for a pass that will go on to the following rows or the next user's.
@@ -327,6 +334,40 @@ pub(crate) fn find_occupied_periods(timestamps: &[i64], start: i64, length: i64)
         #[inline(always)]
         || periods.fold(0, |occupied, period| occupied | 1u64.wrapping_shl(period)),
     )
+}
+
+/// Like [`find_occupied_periods`], for the timestamps of `rows` from `min_time`, which lies in `first_period`. The last
+/// bit stands for all later periods too. Returns `None` if the timestamps are too far apart for floats.
+#[inline(always)]
+pub(crate) fn find_packed_periods<S: Simd>(
+    simd: S,
+    timestamps: &PackedColumn,
+    rows: Range<usize>,
+    min_time: i64,
+    first_period: &Range<i64>,
+) -> Option<u64> {
+    const MAX_BITS: u32 = 48;
+    let min_offset = min_time - timestamps.base();
+    if timestamps.width() + timestamps.scale().ilog2() >= MAX_BITS || min_offset.unsigned_abs() >> MAX_BITS != 0 {
+        return None;
+    }
+    let (scale, frequency) = (timestamps.scale() as i64 as f64, 1.0 / (first_period.end - first_period.start) as f64);
+    // Values are subtracted from the last one before `min_time`, so the sign tells whether they count.
+    let origin = (min_offset as f64 / scale).ceil() - 1.0;
+    let origin_period = (origin * scale + (timestamps.base() - first_period.start) as f64 + 0.5) * frequency - 0.5;
+    let (mut unpacker, mut occupied) = (WideUnpacker::new(simd, timestamps, rows.start), u64x8::splat(simd, 0));
+    let mut bits = occupied;
+    for _ in 0..rows.len().div_ceil(8) {
+        occupied |= bits;
+        prefetch_address(unpacker.bytes.as_ptr().wrapping_add(STREAM_PREFETCH_BYTES));
+        let values: f64x8<S> = (unpacker.read_next_raw() | ROUNDING_OFFSET.to_bits()).bitcast();
+        let differences = (origin + ROUNDING_OFFSET) - values;
+        let periods = differences.mul_add(-scale * frequency, origin_period).min(63.0) + ROUNDING_OFFSET;
+        bits = (differences.bitcast::<u64x8<S>>() >> 63) << (periods.bitcast::<u64x8<S>>() & 63);
+    }
+    let is_in_rows = i64x8::from_fn(simd, |lane| lane as i64).simd_le((rows.len() as i64 - 1) & 7);
+    occupied |= is_in_rows.select(bits, occupied);
+    Some(occupied.to_array().into_iter().fold(0, |all, bits| all | bits))
 }
 
 /// Returns a function that numbers the periods of `length` from `start`, for up to [`MAX_EQUAL_PERIODS`] of them.

@@ -131,7 +131,16 @@ impl<'a> UnitSources<'a> {
     fn read_selection(&'a self, index: usize, buffers: &mut EntryBuffers) -> Result<Cursors<'a>, StorageError> {
         let mut sources = Vec::new();
         for bound in self.sources.iter().rev().filter(|bound| bound.selection_index == index) {
-            sources.push((bound, bound.source.section.find_entries(self.blocks[bound.block_index].indexes.clone())?));
+            let (BlockUsers { block, indexes, .. }, section) = (&self.blocks[bound.block_index], bound.source.section);
+            let is_whole_block = indexes.len() == block.info().user_count;
+            sources.push((
+                bound,
+                if is_whole_block {
+                    0..section.user_indexes()?.len()
+                } else {
+                    section.find_entries(indexes.clone())?
+                },
+            ));
         }
         let mut cursors = Cursors::new(self.user_count, sources.iter().map(|(_, entries)| entries.len()).sum());
         for (bound, entries) in sources {

@@ -64,6 +64,10 @@ impl<'a> Block<'a> {
 
     /// Returns the indexes of the users whose hash is in `range`.
     pub fn find_users(&self, range: HashRange) -> Result<Range<usize>> {
+        let info = self.info();
+        if range.covers(HashRange::new(info.first_hash, info.last_hash)) {
+            return Ok(0..info.user_count);
+        }
         Ok(self.user_hashes()?.find_hashes(range))
     }
 }

@@ -88,6 +88,26 @@ impl Neg for FixedCredit {
     }
 }
 
+/// The credit of whole conversions, which is cheaper to sum than in fixed point.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WholeCredit {
+    pub conversion_count: u64,
+    value: i128,
+}
+
+impl WholeCredit {
+    #[inline]
+    pub fn add_conversion(&mut self, value: i64) {
+        self.conversion_count += 1;
+        self.value += i128::from(value);
+    }
+
+    #[inline]
+    pub fn to_fixed(self) -> FixedCredit {
+        FixedCredit([i128::from(self.conversion_count) << FRACTION_BITS[0], self.value << FRACTION_BITS[1]])
+    }
+}
+
 /// The credit of all conversions, and of those that have a touch.
 #[derive(Clone, Default)]
 pub(super) struct Totals {
@@ -99,8 +119,18 @@ pub(super) struct Totals {
 impl Totals {
     #[inline]
     pub fn add_conversion(&mut self, value: i64) {
-        self.all += FixedCredit::whole(value);
-        self.absolute_value += i128::from(value).abs();
+        self.add_conversions(std::iter::once(value));
+    }
+
+    #[inline]
+    pub fn add_conversions(&mut self, values: impl Iterator<Item = i64>) {
+        let (mut credit, mut absolute_value) = (WholeCredit::default(), self.absolute_value);
+        for value in values {
+            credit.add_conversion(value);
+            absolute_value += i128::from(value.unsigned_abs());
+        }
+        self.all += credit.to_fixed();
+        self.absolute_value = absolute_value;
     }
 
     #[inline]

@@ -8,17 +8,19 @@ use userseq_model::query::{Attribution, AttributionModel};
 
 use super::super::grow_to;
 use super::CONVERSION;
-use super::credit::{FixedCredit, Totals};
+use super::credit::{Totals, WholeCredit};
 use super::tier::Tier;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    Batch, BatchScanner, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, NEVER, Piece, Plan, Seek,
-    WorkList, seek_all,
+    Batch, BatchScanner, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, NEVER, Plan, Seek, WorkList,
+    seek_all,
 };
 
 /// Conversions are attributed once this many are listed.
 const PENDING_CONVERSION_COUNT: usize = 256;
+/// Shortcuts for a whole run of conversions are worth their branches from this length on.
+const LONG_RUN_LEN: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct SingleTouchScanner {
@@ -27,7 +29,7 @@ pub(crate) struct SingleTouchScanner {
     models: Vec<AttributionModel>,
     grouper: Grouper,
     /// Indexed by group, then model.
-    credits: Vec<FixedCredit>,
+    credits: Vec<WholeCredit>,
     totals: Totals,
 }
 
@@ -55,7 +57,7 @@ impl SingleTouchScanner {
             plan: plan.clone(),
             tiers: Tier::list(attribution),
             models: models.clone(),
-            grouper: Grouper::for_breakdown(plan, models.len() * size_of::<FixedCredit>()),
+            grouper: Grouper::for_breakdown(plan, models.len() * size_of::<WholeCredit>()),
             credits: Vec::new(),
             totals: Totals::default(),
         })
@@ -64,8 +66,11 @@ impl SingleTouchScanner {
     /// Credits the touches of the conversions of `search`, and removes these.
     fn attribute_conversions<'a>(&mut self, search: &mut TouchSearch<'a>, selections: &[Cursors<'a>]) {
         let Self { plan, tiers, models, grouper, credits, totals } = self;
-        search.conversions.iter().for_each(|conversion| totals.add_conversion(conversion.value));
-        for tier in tiers {
+        totals.add_conversions(search.conversions.iter().map(|conversion| conversion.value));
+        for (tier_index, tier) in tiers.iter().enumerate() {
+            if tier_index > 0 {
+                search.conversions.update_and_retain(|conversion| !conversion.has_touch());
+            }
             for (model_index, model) in models.iter().enumerate() {
                 let classes = selections[tier.first_selection..].iter().zip(tier.lookbacks.iter().copied());
                 match model {
@@ -77,16 +82,20 @@ impl SingleTouchScanner {
                     conversion.touch.prefetch_fields(plan.breakdown.len());
                     search.indexes.push_if(conversion.has_touch(), index);
                 }
-                for conversion in search.indexes.iter().map(|index| &search.conversions[*index as usize]) {
+                search.groups.clear();
+                search.groups.extend(search.indexes.iter().map(|index| {
+                    let conversion = &search.conversions[*index as usize];
                     if let Some(calendar) = &plan.calendar {
                         grouper.fix_period(calendar.find_period(conversion.time));
                     }
-                    let offset = grouper.get_group(&conversion.touch) * models.len();
-                    grow_to(credits, offset + models.len())[offset + model_index] +=
-                        FixedCredit::whole(conversion.value);
+                    grouper.get_group(&conversion.touch)
+                }));
+                let credits = grow_to(credits, grouper.group_count() * models.len());
+                for (group, index) in search.groups.iter().zip(&search.indexes) {
+                    credits[group * models.len() + model_index]
+                        .add_conversion(search.conversions[*index as usize].value);
                 }
             }
-            search.conversions.update_and_retain(|conversion| !conversion.has_touch());
         }
         search.conversions.clear();
     }
@@ -131,10 +140,10 @@ impl BatchScanner for SingleTouchScanner {
     fn finish(mut self, output: &mut GroupSums) {
         let mut row = Vec::new();
         for (group, credits) in self.credits.chunks(self.models.len()).enumerate() {
-            if credits.iter().any(|credit| *credit != FixedCredit::default()) {
+            if credits.iter().any(|credit| credit.conversion_count > 0) {
                 // Every model attributes the same conversions.
-                self.totals.add_attributed(credits[0]);
-                row.splice(.., credits.iter().flat_map(|credit| credit.to_counters()));
+                self.totals.add_attributed(credits[0].to_fixed());
+                row.splice(.., credits.iter().flat_map(|credit| credit.to_fixed().to_counters()));
                 self.grouper.add_to_sums(group, &row, output);
             }
         }
@@ -178,7 +187,8 @@ struct TouchSearch<'a> {
     /// The end of each run of conversions that have one user and ascend in time.
     run_ends: Vec<u32>,
     seeks: Vec<Seek>,
-    /// The index of the conversion of each seek.
+    groups: Vec<usize>,
+    /// The index of the conversion of each seek or group.
     indexes: Vec<u32>,
 }
 
@@ -204,7 +214,7 @@ impl<'a> TouchSearch<'a> {
                 self.seeks.iter().for_each(|seek| cursors[seek.cursor_index as usize].prefetch_test(seek.row as usize));
             }
             for (seek, index) in self.seeks.iter().zip(&self.indexes) {
-                if let Some(event) = find_touch::<IS_FIRST>(&cursors[seek.cursor_index as usize], seek.row as usize) {
+                if let Some(event) = cursors[seek.cursor_index as usize].find_adjacent::<IS_FIRST>(seek.row as usize) {
                     conversions[*index as usize].offer_touch::<IS_FIRST>(event, lookback);
                 }
             }
@@ -221,8 +231,9 @@ impl<'a> TouchSearch<'a> {
         for &run_end in &self.run_ends {
             let run = &mut self.conversions[run_start as usize..run_end as usize];
             let (user, mut times) = (run[0].user, run[0].time - lookback..run[run.len() - 1].time + 1);
+            let is_long = run.len() >= LONG_RUN_LEN;
             // A touch that all conversions of the run can take bounds the search, which spares a bot most of its slices.
-            if run.len() > 2 {
+            if is_long {
                 let shared_times = run[run.len() - 1].time - lookback..=run[0].time;
                 let cursors = touches.iter_user(user).filter(|cursor| cursor.is_unfiltered());
                 for time in cursors
@@ -235,14 +246,27 @@ impl<'a> TouchSearch<'a> {
             }
             for (cursor_index, cursor) in touches.enumerate_user(user) {
                 let Cursor { first_time, last_time, .. } = *cursor;
-                if first_time < times.end && last_time >= times.start {
+                let get_boundary = |conversion: &Conversion| conversion.get_boundary::<IS_FIRST>(lookback);
+                let is_needed = (first_time < times.end) & (last_time >= times.start);
+                if is_long
+                    && is_needed
+                        & (first_time < get_boundary(&run[0]))
+                        & (get_boundary(&run[run.len() - 1]) <= last_time)
+                {
+                    seeks.extend(run.iter().map(|conversion| Seek {
+                        time: get_boundary(conversion),
+                        cursor_index,
+                        row: 0,
+                    }));
+                    indexes.extend(run_start..run_end);
+                } else if is_needed {
                     let (piece, rows) = (cursor.to_piece(), cursor.rows());
                     let outermost = if IS_FIRST { piece.find_next(rows.start) } else { piece.find_previous(rows.end) };
                     for (conversion, index) in run.iter_mut().zip(run_start..) {
                         let Some(event) = outermost else { break };
                         conversion.offer_touch::<IS_FIRST>(event, lookback);
-                        let time = conversion.get_boundary::<IS_FIRST>(lookback);
-                        let is_inside = (first_time < time) & (time <= last_time);
+                        let time = get_boundary(conversion);
+                        let is_inside = cursor.has_rows_around(time);
                         seeks.push_if(is_inside, Seek { time, cursor_index, row: 0 });
                         indexes.push_if(is_inside, index);
                     }
@@ -255,15 +279,4 @@ impl<'a> TouchSearch<'a> {
         }
         (self.seeks, self.indexes) = (seeks, indexes);
     }
-}
-
-/// Returns the first match from `row`, or the last one before it. The cursor has rows on both sides.
-#[inline(always)]
-fn find_touch<'a, const IS_FIRST: bool>(cursor: &Cursor<'a>, row: usize) -> Option<EventRef<'a>> {
-    if cursor.is_unfiltered() {
-        let row = row - usize::from(!IS_FIRST);
-        return Some(EventRef { source: cursor.source, row, time: cursor.source.timestamps.get(row) });
-    }
-    let piece: Piece = cursor.to_piece();
-    if IS_FIRST { piece.find_next(row) } else { piece.find_previous(row) }
 }

@@ -15,8 +15,8 @@ pub(crate) struct PathCounts {
     pub labels: SharedDictionary,
     /// For each distinct path: its number of users, its length and its labels.
     records: Vec<u32>,
-    /// The start of each record.
-    offsets: HashTable<usize>,
+    /// The hash of each path, which spares a growing table from reading the records, and the start of its record.
+    offsets: HashTable<(u32, u32)>,
     hasher: foldhash::fast::FixedState,
 }
 
@@ -39,11 +39,14 @@ impl PathCounts {
     #[inline]
     pub fn add_path(&mut self, path: &[u32], user_count: u32) {
         let Self { records, offsets, hasher, .. } = self;
-        let is_equal = |offset: &usize| get_path(records, *offset) == path;
-        match offsets.entry(hasher.hash_one(path), is_equal, |offset| hasher.hash_one(get_path(records, *offset))) {
-            Entry::Occupied(entry) => records[*entry.get()] += user_count,
+        let hash = hasher.hash_one(path) as u32;
+        let is_equal = |entry: &(u32, u32)| entry.0 == hash && get_path(records, entry.1 as usize) == path;
+        // The table uses both the lowest and the highest bits.
+        let widen = |hash: u32| u64::from(hash) << u32::BITS | u64::from(hash);
+        match offsets.entry(widen(hash), is_equal, |entry| widen(entry.0)) {
+            Entry::Occupied(entry) => records[entry.get().1 as usize] += user_count,
             Entry::Vacant(entry) => {
-                entry.insert(records.len());
+                entry.insert((hash, records.len().try_into().expect("the paths of one thread take less than 16 GB")));
                 records.extend([user_count, path.len() as u32]);
                 records.extend_from_slice(path);
             }

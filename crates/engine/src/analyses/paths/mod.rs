@@ -3,6 +3,7 @@
 
 mod buckets;
 mod counts;
+mod heads;
 mod partial;
 mod replies;
 mod rounds;

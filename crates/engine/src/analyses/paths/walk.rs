@@ -1,18 +1,23 @@
-//! Follows each user's path from its anchor, merging the pieces only as far as the path goes.
+//! Follows each user's path from its anchor, merging the events only as far as the path goes.
+//!
+//! A path that needs a search by time is suspended until the others need one too, so that they search together.
 
-use std::cmp::Ordering;
-use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::sync::Arc;
 
+use fearless_simd::{Level, Simd, dispatch};
 use foldhash::HashMap;
-use userseq_model::Timestamp;
 use userseq_model::query::{Direction, Paths};
 
 use super::counts::{PathCounts, ScannedPaths};
+use super::heads::Heads;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
 use crate::group_key::to_value;
-use crate::scan::{Batch, BatchScanner, Cursor, EventRef, MemoryCheck, NEVER, PREFETCH_DISTANCE, Piece, Plan, simd};
+use crate::scan::{Batch, BatchScanner, Cursors, EventRef, MemoryCheck, Plan, WorkList};
+
+/// The number of paths that are followed together; their state fits the second-level cache.
+const WALK_COUNT: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct PathScanner {
@@ -27,88 +32,20 @@ pub(crate) struct PathScanner {
     /// The labels of the values seen so far, if the label is not text.
     number_labels: Option<HashMap<i64, u32>>,
     counts: PathCounts,
-    path: Vec<u32>,
 }
 
-/// The next event of a piece on the path, or an earlier one if the path has passed it.
-struct Head<'a> {
-    /// The position of the event, or [`EXHAUSTED`].
-    position: i64,
-    /// The label of all the piece's events if repeats need not be visited, else 0.
-    constant_label: u32,
-    row: u32,
-    piece: Piece<'a>,
-}
-
-/// The position of a piece that has no more events.
-const EXHAUSTED: i64 = i64::MAX;
-
-/// Merges one user's pieces in the direction of the path.
-struct Merge<'a, const IS_FORWARD: bool> {
-    heads: Vec<Head<'a>>,
-}
-
-impl<'a, const IS_FORWARD: bool> Merge<'a, IS_FORWARD> {
-    /// Maps a time to a position that grows along the path, and back.
-    #[inline(always)]
-    fn get_position(time: Timestamp) -> i64 {
-        if IS_FORWARD { time } else { -time }
-    }
-
-    #[inline(always)]
-    fn is_before(left: &EventRef, right: &EventRef) -> bool {
-        left.compare(right) == if IS_FORWARD { Ordering::Less } else { Ordering::Greater }
-    }
-
-    #[inline(always)]
-    fn add_piece(&mut self, piece: Piece<'a>, constant_label: u32) {
-        let bound = if IS_FORWARD { piece.rows().start } else { piece.rows().end };
-        self.heads.push(Head { position: EXHAUSTED, constant_label, row: 0, piece });
-        self.move_head(self.heads.len() - 1, bound);
-    }
-
-    /// Moves a head to the first match past the boundary before the row `bound`.
-    #[inline(always)]
-    fn move_head(&mut self, index: usize, bound: usize) {
-        let head = &mut self.heads[index];
-        let event = if IS_FORWARD { head.piece.find_next(bound) } else { head.piece.find_previous(bound) };
-        (head.position, head.row) =
-            event.map_or((EXHAUSTED, 0), |event| (Self::get_position(event.time), event.row as u32));
-    }
-
-    #[inline(always)]
-    fn get_event(&self, index: usize) -> EventRef<'a> {
-        let head = &self.heads[index];
-        EventRef { source: head.piece.source, row: head.row as usize, time: Self::get_position(head.position) }
-    }
-
-    /// Moves a head that is not after `event` to the first match that is, or to one with the same time.
-    #[inline(always)]
-    fn advance_head(&mut self, index: usize, event: &EventRef) {
-        let &Head { position, row, ref piece, .. } = &self.heads[index];
-        let bound = if position == Self::get_position(event.time) {
-            piece.seek_event(event, if IS_FORWARD { Ordering::is_le } else { Ordering::is_lt })
-        } else if IS_FORWARD {
-            piece.seek_after(row as usize, event.time)
-        } else {
-            piece.seek_before(row as usize, event.time + 1)
-        };
-        self.move_head(index, bound);
-    }
-
-    /// Returns the index of the first head that may have another label than `last_label`, and its position.
-    #[inline(always)]
-    fn find_first_head(&self, last_label: u32) -> (usize, i64) {
-        let mut first = (0, EXHAUSTED - 1);
-        for (index, head) in self.heads.iter().enumerate() {
-            let position = select_unpredictable(head.constant_label == last_label, EXHAUSTED, head.position);
-            if position == first.1 && Self::is_before(&self.get_event(index), &self.get_event(first.0)) {
-                first.0 = index;
-            }
-            first = select_unpredictable(position < first.1, (index, position), first);
-        }
-        first
-    }
+/// The state of one user's path.
+struct Walk<'a> {
+    last_event: EventRef<'a>,
+    last_label: u32,
+    /// The number of labels so far.
+    len: usize,
+    end: Option<EventRef<'a>>,
+    /// The last position within the window.
+    window_end: i64,
+    head_vectors: Range<usize>,
+    /// The head of the last event, if its cursor can only repeat the label. It is skipped until another label follows.
+    passed_head: Option<usize>,
 }
 
 impl PathScanner {
@@ -127,7 +64,6 @@ impl PathScanner {
             type_labels,
             number_labels: dictionary.is_none().then(HashMap::default),
             counts: PathCounts::new(labels),
-            path: Vec::new(),
         }
     }
 
@@ -147,8 +83,18 @@ impl PathScanner {
         })
     }
 
+    /// Returns the label of all events of the source of `event` if repeats need not be visited, and otherwise 0.
     #[inline(always)]
-    fn walk_paths<const IS_FORWARD: bool>(&mut self, mut batch: Batch) {
+    fn find_constant_label(&mut self, event: &EventRef) -> u32 {
+        if self.collapse_repeats && self.idle_gap.is_none() && event.source.has_constant_operand() {
+            return self.get_label(event);
+        }
+        event.prefetch_neighbors(self.max_len);
+        0
+    }
+
+    #[inline(always)]
+    fn walk_paths<S: Simd, const IS_FORWARD: bool>(&mut self, simd: S, mut batch: Batch) {
         let mut probes = batch.find_first_times(ANCHOR, &self.plan.range);
         let anchors = batch.selections[ANCHOR].list_found_events(&probes);
         if IS_FORWARD {
@@ -157,95 +103,108 @@ impl PathScanner {
             probes.iter_mut().for_each(|probe| probe.time += 1);
             batch.selections[EVENTS..].iter_mut().for_each(|cursors| cursors.truncate_at(&probes));
         }
-        let (events, mut end_pieces) = (&batch.selections[EVENTS], Vec::new());
-        let mut merge = Merge::<IS_FORWARD> { heads: Vec::new() };
-        let reads_values = events.reads_values();
-        for (index, (probe, anchor)) in probes.iter().zip(anchors).enumerate() {
-            if let Some(later) = probes.get(index + PREFETCH_DISTANCE / 2) {
-                for cursor in events.iter_user(later.user) {
-                    cursor.prefetch_outer_rows::<IS_FORWARD>(reads_values);
-                    if cursor.rest_time > later.time {
-                        break;
-                    }
-                }
+        let mut heads = Heads::<IS_FORWARD>::new(std::mem::take(&mut batch.selections[EVENTS]));
+        let (mut walks, mut open_indexes) = (Vec::new(), Vec::new());
+        let mut paths = vec![0; probes.len().min(WALK_COUNT) * self.max_len];
+        for (probes, anchors) in probes.chunks(WALK_COUNT).zip(anchors.chunks(WALK_COUNT)) {
+            for ((probe, anchor), path) in probes.iter().zip(anchors).zip(paths.chunks_mut(self.max_len)) {
+                let max_time = anchor.time + if IS_FORWARD { self.window } else { 0 };
+                path[0] = self.get_label(anchor);
+                walks.push(Walk {
+                    last_event: *anchor,
+                    last_label: path[0],
+                    len: 1,
+                    end: batch.selections.get(END).and_then(|ends| find_end::<IS_FORWARD>(ends, probe.user, anchor)),
+                    window_end: Heads::<IS_FORWARD>::get_position(anchor.time) + self.window,
+                    head_vectors: heads.add_user(
+                        probe.user,
+                        anchor,
+                        max_time,
+                        #[inline(always)]
+                        |event| self.find_constant_label(event),
+                    ),
+                    passed_head: None,
+                });
             }
-            let ends = batch.selections.get(END).map(|ends| ends.build_series(probe.user, &mut end_pieces));
-            let end = ends
-                .and_then(|ends| if IS_FORWARD { ends.find_following(&anchor) } else { ends.find_preceding(&anchor) });
-            self.walk_path(&mut merge, events.iter_user(probe.user), anchor, end);
-            self.counts.add_path(&self.path, 1);
+            open_indexes.extend(0..walks.len());
+            while !open_indexes.is_empty() {
+                open_indexes.update_and_retain(
+                    #[inline(always)]
+                    |index| self.resume_walk(simd, &mut walks[*index], &mut paths[*index * self.max_len..], &mut heads),
+                );
+                heads.finish_seeks();
+            }
+            for (walk, path) in walks.drain(..).zip(paths.chunks(self.max_len)) {
+                self.counts.add_path(&path[..walk.len], 1);
+            }
+            heads.clear();
         }
     }
 
+    /// Writes further labels to `path` until it ends or needs a search. Returns whether it does.
     #[inline(always)]
-    fn walk_path<'a: 'b, 'b, const IS_FORWARD: bool>(
+    fn resume_walk<'a, S: Simd, const IS_FORWARD: bool>(
         &mut self,
-        merge: &mut Merge<'a, IS_FORWARD>,
-        mut cursors: impl Iterator<Item = &'b Cursor<'a>>,
-        anchor: EventRef<'a>,
-        end: Option<EventRef>,
-    ) {
-        let (get_position, is_before) = (Merge::<IS_FORWARD>::get_position, Merge::<IS_FORWARD>::is_before);
-        let (mut last_event, mut last_label) = (anchor, self.get_label(&anchor));
-        self.path.clear();
-        self.path.push(last_label);
-        merge.heads.clear();
-        let window_end = get_position(anchor.time) + self.window;
-        // No cursor that is not yet merged has a row before this time.
-        let mut rest_time = Timestamp::MIN;
-        // The latest time that the next event can have, and the head of the last event if it has not moved since.
-        let (mut max_time, mut passed_index) = (anchor.time, None);
-        while self.path.len() < self.max_len {
-            while rest_time <= max_time
-                && let Some(cursor) = cursors.next()
-            {
-                rest_time = cursor.rest_time;
-                if cursor.first_time < NEVER {
-                    let piece = cursor.to_piece();
-                    let is_constant =
-                        self.collapse_repeats && self.idle_gap.is_none() && piece.source.has_constant_operand();
-                    let constant_label =
-                        if is_constant { self.get_label(&piece.get_event(piece.rows().start)) } else { 0 };
-                    merge.add_piece(piece, constant_label);
-                }
-            }
-            let ((index, position), last_position) = (merge.find_first_head(last_label), get_position(last_event.time));
-            let max_position = self.idle_gap.map_or(window_end, |gap| window_end.min(last_position + gap));
-            if IS_FORWARD && max_time < rest_time && rest_time <= position.min(max_position) {
-                max_time = position.min(max_position);
-                continue;
-            }
-            let next = (position <= max_position).then(|| merge.get_event(index));
-            let Some(event) = next.filter(|event| end.is_none_or(|end| is_before(event, &end))) else {
-                if let Some(end) = end.filter(|end| get_position(end.time) <= max_position) {
-                    self.append_label(&end, last_label);
+        simd: S,
+        walk: &mut Walk<'a>,
+        path: &mut [u32],
+        heads: &mut Heads<'a, IS_FORWARD>,
+    ) -> bool {
+        let (get_position, is_before) = (Heads::<IS_FORWARD>::get_position, Heads::<IS_FORWARD>::is_before);
+        while walk.len < self.max_len {
+            let last_position = get_position(walk.last_event.time);
+            let max_position = self.idle_gap.map_or(walk.window_end, |gap| walk.window_end.min(last_position + gap));
+            let next = heads
+                .find_first_head(simd, walk.head_vectors.clone(), walk.last_label)
+                .map(|head| (head, heads.get_event(head)));
+            let is_on_path = |event: &EventRef| {
+                get_position(event.time) <= max_position && walk.end.is_none_or(|end| is_before(event, &end))
+            };
+            let Some((head, event)) = next.filter(|(_, event)| is_on_path(event)) else {
+                if let Some(end) = walk.end.filter(|end| get_position(end.time) <= max_position) {
+                    walk.append_label(path, self.get_label(&end), self.collapse_repeats);
                 }
                 break;
             };
-            if position <= last_position && (event.id() == last_event.id() || !is_before(&last_event, &event)) {
-                merge.advance_head(index, &last_event);
-                continue;
+            let mut passed_head = Some(head);
+            if get_position(event.time) > last_position || is_before(&walk.last_event, &event) {
+                let constant_label = heads.get_constant_label(head);
+                let label = match constant_label {
+                    Some(label) => label,
+                    None => self.get_label(&event),
+                };
+                walk.append_label(path, label, self.collapse_repeats);
+                walk.last_event = event;
+                let previous_head = std::mem::replace(&mut walk.passed_head, constant_label.and(passed_head));
+                passed_head = if constant_label.is_some() { previous_head } else { passed_head };
             }
-            (last_event, last_label) = (event, self.append_label(&event, last_label));
-            // A piece that can only repeat the label is skipped until another label follows.
-            let is_constant = merge.heads[index].constant_label != 0;
-            let previous_index = std::mem::replace(&mut passed_index, is_constant.then_some(index));
-            if let Some(index) = if is_constant { previous_index } else { Some(index) }
-                && self.path.len() < self.max_len
+            if let Some(head) = passed_head
+                && walk.len < self.max_len
+                && heads.advance_head(head, &walk.last_event)
             {
-                merge.advance_head(index, &event);
+                return true;
             }
         }
+        false
     }
+}
 
-    /// Appends the label of `event` to the path unless it is a repeat to collapse, and returns it.
+/// Returns the first event of `user` in `ends` that lies past `anchor` in the direction of the path.
+fn find_end<'a, const IS_FORWARD: bool>(ends: &Cursors<'a>, user: u32, anchor: &EventRef) -> Option<EventRef<'a>> {
+    let pieces = ends.iter_pieces(user);
+    if IS_FORWARD {
+        pieces.filter_map(|piece| piece.find_following(anchor)).min_by(EventRef::compare)
+    } else {
+        pieces.filter_map(|piece| piece.find_preceding(anchor)).max_by(EventRef::compare)
+    }
+}
+
+impl Walk<'_> {
     #[inline(always)]
-    fn append_label(&mut self, event: &EventRef, last_label: u32) -> u32 {
-        let label = self.get_label(event);
-        if !self.collapse_repeats || label != last_label {
-            self.path.push(label);
-        }
-        label
+    fn append_label(&mut self, path: &mut [u32], label: u32, collapse_repeats: bool) {
+        path[self.len] = label;
+        self.len += usize::from(!collapse_repeats || label != self.last_label);
+        self.last_label = label;
     }
 }
 
@@ -253,13 +212,10 @@ impl BatchScanner for PathScanner {
     type Output = ScannedPaths;
 
     fn scan_batch(&mut self, batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
-        simd::vectorize(
-            #[inline(always)]
-            || match self.direction {
-                Direction::Forward => self.walk_paths::<true>(batch),
-                Direction::Backward => self.walk_paths::<false>(batch),
-            },
-        );
+        match self.direction {
+            Direction::Forward => dispatch!(Level::new(), simd => self.walk_paths::<_, true>(simd, batch)),
+            Direction::Backward => dispatch!(Level::new(), simd => self.walk_paths::<_, false>(simd, batch)),
+        }
         Ok(())
     }
 

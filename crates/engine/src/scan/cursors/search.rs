@@ -1,58 +1,18 @@
-//! The unread rows of every user of a batch in one selection, and the searches that advance many of them at once.
+//! Searches that advance the cursors of many users at once.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
 use userseq_model::Timestamp;
-use userseq_model::query::UNBOUNDED_RANGE;
 
-use super::byte_codes::{IdSet, IdSetReader};
-use super::simd::prefetch_row;
-use super::source::{FieldColumn, Source};
-use super::work_list::WorkList;
-use super::{EventRef, Piece, Seek, Series, seek_all};
+use crate::scan::byte_codes::IdSetReader;
+use crate::scan::simd::prefetch_row;
+use crate::scan::source::Source;
+use crate::scan::{Cursor, Cursors, EventRef, IdSet, NEVER, Seek, WorkList, seek_all};
 
-/// The time of an event that does not exist. It exceeds any time plus any duration.
-pub(crate) const NEVER: Timestamp = 2 * UNBOUNDED_RANGE.end;
-/// The index of an empty cursor that ends every list, so that a user without rows needs no branch.
-const END_INDEX: u32 = 0;
 /// How many items ahead a loop over a batch loads the rows that it will read.
-pub(crate) const PREFETCH_DISTANCE: usize = 12;
-
-/// The rows of a piece that searches have not skipped. The cursors of one user form a linked list.
-#[derive(Clone, Copy)]
-pub(crate) struct Cursor<'a> {
-    pub source: &'a Source<'a>,
-    /// The time of the first row, which need not match; [`NEVER`] if there is no row.
-    pub first_time: Timestamp,
-    pub last_time: Timestamp,
-    /// No later cursor of the list has a row before this time. It exceeds [`NEVER`] at the end of the list.
-    pub rest_time: Timestamp,
-    start: u32,
-    end: u32,
-    next_index: u32,
-    pub user: u32,
-}
-
-impl<'a> Cursor<'a> {
-    #[inline]
-    pub fn rows(&self) -> Range<usize> {
-        self.start as usize..self.end as usize
-    }
-
-    /// Returns whether every row matches.
-    #[inline]
-    pub fn is_unfiltered(&self) -> bool {
-        self.source.test.accepts_all()
-    }
-
-    /// The cursor must have a row.
-    #[inline]
-    pub fn to_piece(self) -> Piece<'a> {
-        Piece::new(self.source, self.rows(), self.first_time, self.last_time)
-    }
-}
+const PREFETCH_DISTANCE: usize = 12;
 
 /// A user of a batch and a time to search for. A list of probes names each user at most once.
 #[derive(Clone, Copy)]
@@ -63,135 +23,12 @@ pub(crate) struct Probe {
 
 /// A position in the list of the cursors of a probe's user.
 #[derive(Clone, Copy)]
-struct Visit {
+pub(super) struct Visit {
     probe_index: u32,
     cursor_index: u32,
 }
 
-#[derive(Default)]
-pub(crate) struct Cursors<'a> {
-    cursors: Vec<Cursor<'a>>,
-    /// Per user: the index of the first cursor.
-    head_indexes: Vec<u32>,
-    /// Per user: the time of the earliest row that was added.
-    min_times: Vec<Timestamp>,
-    /// Whether a row of some cursor may fail its source's test.
-    is_filtered: bool,
-    /// Whether some cursor has a field that is not constant.
-    has_stored_fields: bool,
-    row_count: usize,
-    visits: Vec<Visit>,
-    seeks: Vec<Seek>,
-    /// The index and the previous first row of the cursors that a search has advanced.
-    moves: Vec<(u32, u32)>,
-}
-
 impl<'a> Cursors<'a> {
-    pub(super) fn new(user_count: usize, capacity: usize) -> Self {
-        Self {
-            cursors: Vec::with_capacity(capacity + 1),
-            head_indexes: vec![END_INDEX; user_count],
-            min_times: vec![Timestamp::MAX; user_count],
-            ..Self::default()
-        }
-    }
-
-    /// Puts each piece that overlaps `times` at the front of its user's list. All `pieces` have `source`. Searches are
-    /// fastest if the earliest pieces are added last.
-    #[inline]
-    pub(super) fn add_pieces(
-        &mut self,
-        source: &'a Source<'a>,
-        pieces: impl Iterator<Item = (u32, Piece<'a>)>,
-        times: &Range<Timestamp>,
-    ) {
-        let (mut len, max_count) =
-            (self.cursors.len().max(1), pieces.size_hint().1.expect("pieces has a known length"));
-        let (first_time, last_time, rest_time) = (NEVER, NEVER, Timestamp::MAX);
-        self.cursors.resize(
-            len + max_count,
-            Cursor { source, first_time, last_time, rest_time, start: 0, end: 0, next_index: END_INDEX, user: 0 },
-        );
-        let (cursors, head_indexes) = (&mut self.cursors[..], &mut self.head_indexes[..]);
-        let (min_times, mut row_count) = (&mut self.min_times[..head_indexes.len()], self.row_count);
-        for (user, piece) in pieces {
-            let Piece { first_time, last_time, .. } = piece;
-            let (start, end) = (piece.rows().start as u32, piece.rows().end as u32);
-            let is_needed = (first_time < times.end) & (last_time >= times.start);
-            let (next_index, rest_time) = (head_indexes[user as usize], min_times[user as usize]);
-            head_indexes[user as usize] = select_unpredictable(is_needed, len as u32, next_index);
-            min_times[user as usize] = select_unpredictable(is_needed, rest_time.min(first_time), rest_time);
-            cursors[len] = Cursor { source, first_time, last_time, rest_time, start, end, next_index, user };
-            len += usize::from(is_needed);
-            row_count += (end - start) as usize;
-        }
-        self.cursors.truncate(len);
-        if std::mem::replace(&mut self.row_count, row_count) < row_count {
-            self.is_filtered |= !source.test.accepts_all();
-            self.has_stored_fields |= source.fields.iter().any(|field| !matches!(field, FieldColumn::ConstantText(_)));
-        }
-    }
-
-    /// Returns the number of rows of all pieces, needed or not.
-    pub fn row_count(&self) -> usize {
-        self.row_count
-    }
-
-    /// Returns whether reading some event takes another column than the timestamps.
-    pub fn reads_values(&self) -> bool {
-        self.is_filtered || self.has_stored_fields
-    }
-
-    /// Returns whether some row may fail to match.
-    pub fn is_filtered(&self) -> bool {
-        self.is_filtered
-    }
-
-    /// Returns the first row of each cursor and its time.
-    pub fn save_positions(&self) -> Vec<(u32, Timestamp)> {
-        self.cursors.iter().map(|cursor| (cursor.start, cursor.first_time)).collect()
-    }
-
-    /// Takes back the rows that were skipped since [`Self::save_positions`] returned `positions`.
-    pub fn restore_positions(&mut self, positions: &[(u32, Timestamp)]) {
-        self.cursors.iter_mut().zip(positions).for_each(|(cursor, saved)| (cursor.start, cursor.first_time) = *saved);
-    }
-
-    /// Returns the cursors of all users, in the order in which they were added. Some have no rows.
-    pub fn as_slice(&self) -> &[Cursor<'a>] {
-        &self.cursors
-    }
-
-    /// Returns whether a piece was added for `user`.
-    #[inline]
-    pub fn has_user(&self, user: u32) -> bool {
-        self.head_indexes[user as usize] != END_INDEX
-    }
-
-    /// Iterates over the cursors of `user`, including those that have no rows left.
-    #[inline]
-    pub fn iter_user(&self, user: u32) -> impl Iterator<Item = &Cursor<'a>> {
-        self.enumerate_user(user).map(|(_, cursor)| cursor)
-    }
-
-    /// Like [`Self::iter_user`], with the index of each cursor in [`Self::as_slice`].
-    #[inline]
-    pub fn enumerate_user(&self, user: u32) -> impl Iterator<Item = (u32, &Cursor<'a>)> {
-        let mut index = self.head_indexes[user as usize];
-        std::iter::from_fn(move || {
-            let cursor = (index != END_INDEX).then(|| &self.cursors[index as usize])?;
-            Some((std::mem::replace(&mut index, cursor.next_index), cursor))
-        })
-    }
-
-    /// Returns the remaining rows of `user`, stored in `pieces`.
-    #[inline]
-    pub fn build_series<'b>(&self, user: u32, pieces: &'b mut Vec<Piece<'a>>) -> Series<'b> {
-        pieces.clear();
-        pieces.extend(self.iter_user(user).filter(|cursor| cursor.first_time < NEVER).map(|cursor| cursor.to_piece()));
-        Series { pieces }
-    }
-
     /// Returns the events that the latest [`Self::find_first`] found for `probes`, and starts loading their fields.
     pub fn list_found_events(&self, probes: &[Probe]) -> Vec<EventRef<'a>> {
         let events = probes.iter().map(|probe| self.get_found_event(*probe));
@@ -327,7 +164,7 @@ impl<'a> Cursors<'a> {
         let (cursors, head_indexes) = (&mut cursors[..], &head_indexes[..]);
         let probes = if cursors.is_empty() { &[] } else { probes };
         let mut build_seek = |cursor_index: u32, cursor: &mut Cursor, time: Timestamp| {
-            let is_inside = (cursor.first_time < time) & (time <= cursor.last_time);
+            let is_inside = cursor.has_rows_around(time);
             visit(cursor_index, cursor, time);
             (is_inside, Seek { time, cursor_index, row: 0 })
         };

@@ -1,0 +1,141 @@
+//! The unread rows of every user of a batch in one selection.
+
+mod search;
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+
+pub(crate) use self::search::Probe;
+use self::search::Visit;
+use super::source::Source;
+use super::{Cursor, NEVER, Piece, Seek};
+
+/// The index of an empty cursor that ends every list, so that a user without rows needs no branch.
+const END_INDEX: u32 = 0;
+
+#[derive(Default)]
+pub(crate) struct Cursors<'a> {
+    cursors: Vec<Cursor<'a>>,
+    /// Per user: the index of the first cursor.
+    head_indexes: Vec<u32>,
+    /// Per user: the time of the earliest row that was added.
+    min_times: Vec<Timestamp>,
+    /// Whether a row of some cursor may fail its source's test.
+    is_filtered: bool,
+    row_count: usize,
+    visits: Vec<Visit>,
+    seeks: Vec<Seek>,
+    /// The index and the previous first row of the cursors that a search has advanced.
+    moves: Vec<(u32, u32)>,
+}
+
+impl<'a> Cursors<'a> {
+    pub(super) fn new(user_count: usize, capacity: usize) -> Self {
+        Self {
+            cursors: Vec::with_capacity(capacity + 1),
+            head_indexes: vec![END_INDEX; user_count],
+            min_times: vec![Timestamp::MAX; user_count],
+            ..Self::default()
+        }
+    }
+
+    /// Puts each piece that overlaps `times` at the front of its user's list. All `pieces` have `source`. Searches are
+    /// fastest if the earliest pieces are added last.
+    #[inline]
+    pub(super) fn add_pieces(
+        &mut self,
+        source: &'a Source<'a>,
+        pieces: impl Iterator<Item = (u32, Piece<'a>)>,
+        times: &Range<Timestamp>,
+    ) {
+        let (mut len, max_count) =
+            (self.cursors.len().max(1), pieces.size_hint().1.expect("pieces has a known length"));
+        let (first_time, last_time, rest_time) = (NEVER, NEVER, Timestamp::MAX);
+        self.cursors.resize(
+            len + max_count,
+            Cursor { source, first_time, last_time, rest_time, start: 0, end: 0, next_index: END_INDEX, user: 0 },
+        );
+        let (cursors, head_indexes) = (&mut self.cursors[..], &mut self.head_indexes[..]);
+        let (min_times, mut row_count) = (&mut self.min_times[..head_indexes.len()], self.row_count);
+        for (user, piece) in pieces {
+            let Piece { first_time, last_time, .. } = piece;
+            let (start, end) = (piece.rows().start as u32, piece.rows().end as u32);
+            let is_needed = (first_time < times.end) & (last_time >= times.start);
+            let (next_index, rest_time) = (head_indexes[user as usize], min_times[user as usize]);
+            head_indexes[user as usize] = select_unpredictable(is_needed, len as u32, next_index);
+            min_times[user as usize] = select_unpredictable(is_needed, rest_time.min(first_time), rest_time);
+            cursors[len] = Cursor { source, first_time, last_time, rest_time, start, end, next_index, user };
+            len += usize::from(is_needed);
+            row_count += (end - start) as usize;
+        }
+        self.cursors.truncate(len);
+        if std::mem::replace(&mut self.row_count, row_count) < row_count {
+            self.is_filtered |= !source.test.accepts_all();
+        }
+    }
+
+    /// Returns the number of rows of all pieces, needed or not.
+    pub fn row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Returns whether some row may fail to match.
+    pub fn is_filtered(&self) -> bool {
+        self.is_filtered
+    }
+
+    /// Returns the first row of each cursor and its time.
+    pub fn save_positions(&self) -> Vec<(u32, Timestamp)> {
+        self.cursors.iter().map(|cursor| (cursor.start, cursor.first_time)).collect()
+    }
+
+    /// Takes back the rows that were skipped since [`Self::save_positions`] returned `positions`.
+    pub fn restore_positions(&mut self, positions: &[(u32, Timestamp)]) {
+        self.cursors.iter_mut().zip(positions).for_each(|(cursor, saved)| (cursor.start, cursor.first_time) = *saved);
+    }
+
+    /// Returns the cursors of all users, in the order in which they were added. Some have no rows.
+    pub fn as_slice(&self) -> &[Cursor<'a>] {
+        &self.cursors
+    }
+
+    pub fn as_mut_slice(&mut self) -> &mut [Cursor<'a>] {
+        &mut self.cursors
+    }
+
+    /// Returns the index in [`Self::as_slice`] of the first cursor of `user`.
+    #[inline]
+    pub fn find_first_index(&self, user: u32) -> Option<u32> {
+        Some(self.head_indexes[user as usize]).filter(|index| *index != END_INDEX)
+    }
+
+    /// Returns whether a piece was added for `user`.
+    #[inline]
+    pub fn has_user(&self, user: u32) -> bool {
+        self.find_first_index(user).is_some()
+    }
+
+    /// Iterates over the cursors of `user`, including those that have no rows left.
+    #[inline]
+    pub fn iter_user(&self, user: u32) -> impl Iterator<Item = &Cursor<'a>> {
+        self.enumerate_user(user).map(|(_, cursor)| cursor)
+    }
+
+    /// Like [`Self::iter_user`], with the index of each cursor in [`Self::as_slice`].
+    #[inline]
+    pub fn enumerate_user(&self, user: u32) -> impl Iterator<Item = (u32, &Cursor<'a>)> {
+        let mut index = self.head_indexes[user as usize];
+        std::iter::from_fn(move || {
+            let cursor = (index != END_INDEX).then(|| &self.cursors[index as usize])?;
+            Some((std::mem::replace(&mut index, cursor.next_index), cursor))
+        })
+    }
+
+    /// Iterates over the remaining rows of `user`.
+    #[inline]
+    pub fn iter_pieces(&self, user: u32) -> impl Iterator<Item = Piece<'a>> {
+        self.iter_user(user).filter(|cursor| cursor.first_time < NEVER).map(|cursor| cursor.to_piece())
+    }
+}
