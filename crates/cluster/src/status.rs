@@ -21,7 +21,8 @@ pub struct ClusterStatus {
     pub nodes: Vec<NodeStatus>,
     /// The number of partitions.
     pub partition_count: u64,
-    /// The number of partitions with fewer live, current replicas than the cluster can hold.
+    /// The number of partitions with fewer live, current replicas than the cluster can hold. At least 1 while the
+    /// catalog's voters would not survive the loss of one replica of every partition.
     pub under_replicated_partitions: u64,
     /// The number of partitions with no live, current replica.
     pub unavailable_partitions: u64,
@@ -98,10 +99,12 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
         let node = describe_node(&state, member, &reports, &partition_counts);
         if is_catalog_current || reports.contains_key(&node.id) { node } else { NodeStatus { state: "down", ..node } }
     };
+    let under_replicated_count = count_partitions_below(&confirmed_counts, active_count.min(REPLICA_COUNT));
+    let is_catalog_under_replicated = active_count >= REPLICA_COUNT && !state.are_voters_anchored();
     ClusterStatus {
         nodes: members.iter().map(describe_member).collect(),
         partition_count: state.placement.partitions.len() as u64,
-        under_replicated_partitions: count_partitions_below(&confirmed_counts, active_count.min(REPLICA_COUNT)),
+        under_replicated_partitions: under_replicated_count.max(is_catalog_under_replicated.into()),
         unavailable_partitions: count_partitions_below(&possible_counts, 1),
         snapshot: state.published.sequence,
         watermark: state.published.watermark,

@@ -29,13 +29,15 @@ const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
 struct Leader<'a> {
     context: &'a Arc<Context>,
     voter: &'a RunningVoter,
+    /// Held while a change of the voters or of the placement is planned and committed, since each depends on the other.
+    reconfiguration: tokio::sync::Mutex<()>,
 }
 
 /// Performs the duties whenever `voter` leads. Returns the error with which Raft stops.
 pub(crate) async fn lead_when_elected(context: &Arc<Context>, voter: &RunningVoter) -> io::Error {
     let mut leading_term = None;
     loop {
-        let leader = Leader { context, voter };
+        let leader = Leader { context, voter, reconfiguration: Default::default() };
         tokio::select! {
             biased;
             result = wait_for_role_change(voter, leading_term) => match result {
@@ -96,12 +98,14 @@ impl Leader<'_> {
         let mut planner = placement::Planner::default();
         let mut retirements = Retirements::default();
         loop {
+            let guard = self.lock_voters().await;
             let reports = self.context.tree.reports.table.borrow().clone();
             if let Some(command) = planner.plan(&self.get_state(), &reports, config)
                 && !self.propose(command).await
             {
                 planner = placement::Planner::default();
             }
+            drop(guard);
             if let Some(command) = progress::plan_log_floor(&self.get_state(), &reports, config) {
                 self.propose(command).await;
             }

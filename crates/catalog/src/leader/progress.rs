@@ -5,7 +5,7 @@ use std::time::Duration;
 use userseq_runtime::NodeId;
 
 use crate::tree::ReportTable;
-use crate::{AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Partition, RangeProgress, Sequence};
+use crate::{AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Partition, REPLICA_COUNT, RangeProgress, Sequence};
 
 /// Returns the report of `node_id` on `partition`, if the node is up and has a complete copy.
 pub(super) fn find_copy<'a>(
@@ -47,7 +47,8 @@ pub(super) fn find_publishable_sequence(
             |node_id: &NodeId| find_copy(state, reports, partition, *node_id).map_or(0, |copy| copy.applied_sequence);
         let mut sequences: Vec<Sequence> = partition.replicas.iter().map(get_applied).collect();
         sequences.sort_unstable();
-        sequences[(sequences.len() - 1) / 2]
+        // A surplus replica does not raise the number that must have applied.
+        sequences[sequences.len() - 1 - sequences.len().min(REPLICA_COUNT) / 2]
     };
     let (partitions, mut lowest_sequence) = (&state.placement.partitions, state.closed_sequence);
     for _ in 0..partitions.len() {

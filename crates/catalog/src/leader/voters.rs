@@ -1,12 +1,14 @@
 //! Changes the Raft membership, one step at a time, toward the voters that `placement` chooses.
 //!
 //! Invariants: a node becomes a voter only after it caught up as a learner. A membership is proposed only if its live
-//! voters are a majority of it. The leader never removes itself; it hands over first.
+//! voters are a majority of it. The leader never removes itself; it hands over first. Voters that are
+//! [anchored](CatalogState::are_voters_anchored) change only to anchored ones, unless the cluster shrinks below three.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use tokio::sync::MutexGuard;
 use tokio::time::sleep;
 use userseq_runtime::NodeId;
 
@@ -29,6 +31,7 @@ impl Leader<'_> {
     pub(super) async fn maintain_voters(&self) {
         let (raft, config) = (&self.voter.raft, &self.context.config);
         loop {
+            let guard = self.reconfiguration.lock().await;
             match self.plan_voter_step(&self.get_state()) {
                 Some(Step::Change(change)) => {
                     tracing::info!(?change, "changing the voters");
@@ -43,7 +46,21 @@ impl Leader<'_> {
                 }
                 None => {}
             }
+            drop(guard);
             sleep(config.heartbeat_interval).await;
+        }
+    }
+
+    /// Waits until the state shows the newest membership and that is not joint. It stays so while the guard exists.
+    pub(super) async fn lock_voters(&self) -> MutexGuard<'_, ()> {
+        loop {
+            let guard = self.reconfiguration.lock().await;
+            let membership = self.voter.raft.metrics().borrow_watched().membership_config.clone();
+            if membership.membership().get_joint_config().len() == 1 {
+                return guard;
+            }
+            drop(guard);
+            sleep(self.context.config.heartbeat_interval).await;
         }
     }
 
@@ -64,7 +81,10 @@ impl Leader<'_> {
         }
         let logs = self.list_usable_logs(state);
         let current: BTreeSet<NodeId> = logs.keys().copied().collect();
-        let goal = choose_voters(state, &current, &self.context.config);
+        let (voters, mut goal) = (state.voters.list_node_ids(), choose_voters(state, &current, &self.context.config));
+        if goal != voters && goal.len() >= REPLICA_COUNT && state.are_voters_anchored() && state.find_anchors(&goal).is_none() {
+            goal = voters;
+        }
         let goal_ids: BTreeSet<u64> = goal.iter().filter_map(|node_id| logs.get(node_id)).map(|id| id.0).collect();
         let unused_learners: BTreeSet<u64> =
             membership.membership().non_write_voter_ids().filter(|id| !goal_ids.contains(id)).collect();
@@ -99,18 +119,27 @@ impl Leader<'_> {
             if let Some(successor) = goal_ids.intersection(&voter_ids).find(|id| is_live(id)) {
                 return Some(Step::TransferLeadership(*successor));
             }
-            goal_ids.insert(own_id);
+            // An even number of voters would not survive the loss of the leader and of one voter per anchor.
+            if goal_ids.insert(own_id) && goal_ids.len().is_multiple_of(2) {
+                let is_anchored_with = |id: &u64| {
+                    let node_ids = goal_ids.iter().chain([id]).map(|id| state.voters.nodes.get(&VoterId(*id)));
+                    state.find_anchors(&node_ids.flatten().map(|voter| voter.peer.id).collect()).is_some()
+                };
+                goal_ids.extend(voter_ids.difference(&goal_ids).copied().filter(is_live).find(is_anchored_with));
+            }
         }
         (goal_ids != voter_ids).then_some(Step::Change(ChangeMembers::ReplaceAllVoters(goal_ids)))
     }
 
-    /// Returns the voters that hold their log, and the learners whose node has not rebooted.
+    /// Returns the voters that hold their log, and the learners whose node has not rebooted. A node is listed with both if
+    /// an old disk restored its voter's log. It then never creates the learner's, so the voter takes precedence.
     fn list_usable_logs(&self, state: &CatalogState) -> BTreeMap<NodeId, VoterId> {
         let usable_logs = state.voters.nodes.iter().filter(|(id, voter)| match state.members.get(&voter.peer.id) {
             Some(member) if voter.is_learner => member.is_up() && member.boot_id == voter.first_boot_id,
             _ => !self.voter.is_log_missing(**id),
         });
-        usable_logs.map(|(id, voter)| (voter.peer.id, *id)).collect()
+        let (learners, voters): (Vec<_>, Vec<_>) = usable_logs.partition(|(_, voter)| voter.is_learner);
+        learners.into_iter().chain(voters).map(|(id, voter)| (voter.peer.id, *id)).collect()
     }
 
     fn create_learner(&self, member: &Member) -> (u64, RaftNode) {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: at most one member per address is not [`Lifecycle::Replaced`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,6 +101,11 @@ impl Voters {
     /// Returns the nodes that have a vote.
     pub fn iterate_peers(&self) -> impl Iterator<Item = &Peer> {
         self.nodes.values().filter(|voter| !voter.is_learner).map(|voter| &voter.peer)
+    }
+
+    /// Returns the ids of the nodes that have a vote.
+    pub fn list_node_ids(&self) -> BTreeSet<NodeId> {
+        self.iterate_peers().map(|peer| peer.id).collect()
     }
 
     /// Returns whether `node_id` has a vote.

@@ -7,6 +7,7 @@
 //! - A command may be applied twice, because proposals are retried. The second time it has no harmful effect.
 //! - Collections are persistent, so a clone takes constant time.
 
+mod anchors;
 mod command;
 mod datasets;
 mod deletions;

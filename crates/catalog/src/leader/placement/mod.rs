@@ -48,7 +48,7 @@ impl Planner {
         let inputs = Inputs { state, reports, config };
         if state.placement.partitions.is_empty() {
             // No commit is acknowledged before the voters are where they belong.
-            let current = state.voters.iterate_peers().map(|peer| peer.id).collect();
+            let current = state.voters.list_node_ids();
             let placement =
                 plan_first_placement(state, config).filter(|_| choose_voters(state, &current, config) == current)?;
             return describe_change(state, placement);

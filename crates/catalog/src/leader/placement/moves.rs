@@ -2,11 +2,11 @@
 //!
 //! Invariants:
 //! - A target becomes a replica only once its current boot reports a durable copy that can continue from the log.
-//! - A replica is released only in exchange for such a target, or when an operator shrinks the cluster and every
-//!   remaining replica reports such a copy.
+//! - A replica is released only in exchange for such a target, or when every remaining replica reports such a copy.
+//! - An anchor of the voters releases no voter. It has more than [`REPLICA_COUNT`] replicas until the voters have moved.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use userseq_runtime::NodeId;
 
@@ -20,12 +20,14 @@ use crate::{Lifecycle, Move, Partition, Placement, REPLICA_COUNT};
 const DISK_HEADROOM_FACTOR: f64 = 2.0;
 
 pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
+    let anchors = inputs.state.find_anchors(&inputs.state.voters.list_node_ids()).unwrap_or_default();
     let mut throttle = Throttle::default();
     for partition in &mut placement.partitions {
         let group = &placement.groups[partition.group_index];
         partition.incoming.retain(|incoming| group.contains(&incoming.target));
-        promote_targets(inputs, partition, group);
-        release_leaving_replicas(inputs, partition, group);
+        let pinned = &anchors.get(&partition.range).cloned().unwrap_or_default();
+        promote_targets(inputs, partition, group, pinned);
+        release_surplus_replicas(inputs, partition, group, pinned);
         for incoming in partition.incoming.iter().filter(|incoming| inputs.state.is_up(incoming.target)) {
             throttle.add(inputs, partition, incoming.target);
         }
@@ -52,7 +54,7 @@ fn is_caught_up(Inputs { state, reports, .. }: Inputs, partition: &Partition, no
     })
 }
 
-fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {
+fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId], pinned: &BTreeSet<NodeId>) {
     let members = &inputs.state.members;
     while let Some(index) =
         partition.incoming.iter().position(|incoming| is_caught_up(inputs, partition, incoming.target))
@@ -69,21 +71,24 @@ fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) 
                     Reverse(count_conflicts(&members[&target], members.get(node_id).into_iter())),
                 )
             };
-            let released =
-                partition.replicas.iter().copied().filter(|node_id| !group.contains(node_id)).min_by_key(get_value);
+            let is_releasable = |node_id: &NodeId| !group.contains(node_id) && !pinned.contains(node_id);
+            let released = partition.replicas.iter().copied().filter(is_releasable).min_by_key(get_value);
             partition.replicas.retain(|node_id| Some(*node_id) != released);
         }
     }
 }
 
-/// Drops the replicas outside `group` without a replacement. One that is merely down may return, so it blocks this.
-fn release_leaving_replicas(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {
+/// Drops the replicas outside `group` once its members are complete. If that leaves fewer than [`REPLICA_COUNT`], they
+/// must all be leaving the cluster, since one that is merely down may return.
+fn release_surplus_replicas(inputs: Inputs, partition: &mut Partition, group: &[NodeId], pinned: &BTreeSet<NodeId>) {
     let is_leaving =
         |node_id: &NodeId| inputs.state.members.get(node_id).is_none_or(|member| member.lifecycle != Lifecycle::Active);
-    if partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(node_id))
+    let is_group_sufficient = group.len() == REPLICA_COUNT
+        || partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(node_id));
+    if is_group_sufficient
         && group.iter().all(|node_id| partition.replicas.contains(node_id) && is_caught_up(inputs, partition, *node_id))
     {
-        partition.replicas.retain(|node_id| group.contains(node_id));
+        partition.replicas.retain(|node_id| group.contains(node_id) || pinned.contains(node_id));
     }
 }
 
