@@ -50,7 +50,7 @@ plant_bug "watermark from the fastest clock" catalog/src/leader/epochs.rs \
 plant_bug "restarted voter trusts its disk" catalog/src/raft/lifecycle.rs \
   'launch(context, role.id, Origin::EarlierBoot)' 'launch(context, role.id, Origin::ThisBoot)'
 plant_bug "one copy acknowledged" catalog/src/state/members.rs '.take(2).count().max(1)' '.take(1).count().max(1)'
-plant_bug "voters not announced" catalog/src/invitation.rs 'identity.adopt_voters(&voters)' '()'
+plant_bug "voters not announced" catalog/src/invitation.rs 'identity.adopt_voters(voters)' '()'
 plant_bug "former voter starts after an override" catalog/src/raft/lifecycle.rs \
   ' && survey.voters.nodes.contains_key(&id)' ''
 

@@ -12,7 +12,7 @@ use crate::feed::Feed;
 use crate::identity::IdentityFile;
 use crate::raft::VoterSlot;
 use crate::tree::Tree;
-use crate::{BootId, CatalogConfig, Voters};
+use crate::{BootId, CatalogConfig, CatalogError, Voters};
 
 /// The addresses at which voters answered during this boot. They override the Raft membership, which cannot be
 /// corrected until voters that restarted at new addresses have found each other.
@@ -68,6 +68,15 @@ impl Context {
         if self.out_of_service_reason.set(reason.to_owned()).is_ok() {
             tracing::error!(node = %self.get_peer(), reason, "the node is out of service until it restarts");
         }
+    }
+
+    /// Runs `operation` as a task, so that a caller who leaves cannot stop it halfway.
+    pub async fn run_to_completion<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = Result<T, CatalogError>> + Send + 'static,
+    ) -> Result<T, CatalogError> {
+        let result = self.environment().spawn(operation).await;
+        result.unwrap_or_else(|_| Err(CatalogError::NoQuorum("this node shut down".to_owned())))
     }
 
     /// Serves requests of type `R` with `handler`.

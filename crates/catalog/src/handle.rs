@@ -54,7 +54,7 @@ impl Catalog {
     /// Founds a cluster. Partitions are placed once `node_count` nodes have joined. Returns `false`, and changes
     /// nothing, if this node or one on its join list already belongs to a cluster.
     pub async fn init(&self, node_count: usize) -> Result<bool, CatalogError> {
-        self.run_to_completion(join::found_cluster(self.0.clone(), node_count.max(1))).await
+        self.0.run_to_completion(join::found_cluster(self.0.clone(), node_count.max(1))).await
     }
 
     /// Returns whether this boot has done its linearizable read and the cluster has a placement.
@@ -122,15 +122,6 @@ impl Catalog {
     /// Restores a quorum from the most advanced reachable voter, unless there is one. The unreachable voters must be
     /// switched off; commits known only to them are lost.
     pub async fn override_quorum(&self) -> Result<(), CatalogError> {
-        self.run_to_completion(raft::override_quorum(self.0.clone())).await
-    }
-
-    /// Runs `operation` as a task, so that a caller who leaves cannot stop it halfway.
-    async fn run_to_completion<T: Send + 'static>(
-        &self,
-        operation: impl Future<Output = Result<T, CatalogError>> + Send + 'static,
-    ) -> Result<T, CatalogError> {
-        let result = self.0.environment().spawn(operation).await;
-        result.unwrap_or_else(|_| Err(CatalogError::NoQuorum("this node shut down".to_owned())))
+        self.0.run_to_completion(raft::override_quorum(self.0.clone())).await
     }
 }

@@ -65,10 +65,12 @@ impl IdentityFile {
         self.durable.borrow().clone()
     }
 
+    pub async fn wait_until(&self, condition: impl FnMut(&Identity) -> bool) -> Identity {
+        self.durable.subscribe().wait_for(condition).await.expect("the sender outlives the wait").clone()
+    }
+
     pub async fn wait_for_cluster_id(&self) -> ClusterId {
-        let mut receiver = self.durable.subscribe();
-        let identity = receiver.wait_for(|identity| identity.cluster_id.is_some()).await;
-        identity.ok().and_then(|identity| identity.cluster_id).expect("the sender outlives the wait")
+        self.wait_until(|identity| identity.cluster_id.is_some()).await.cluster_id.expect("the condition holds")
     }
 
     /// Applies `change` durably. It completes even if the future is dropped during the write.

@@ -32,22 +32,19 @@ impl Request for Invite {
     type Response = ();
 }
 
-/// A committed membership.
+/// Exchanges the newest committed memberships. The response stops a leader that a quorum override has superseded.
 #[derive(Serialize, Deserialize)]
 struct AnnounceVoters(Arc<Voters>);
 
 impl Request for AnnounceVoters {
     const SERVICE: &'static str = "catalog.announce_voters";
-    type Response = ();
+    type Response = Arc<Voters>;
 }
 
 pub(crate) fn register_services(context: &Arc<Context>) {
     context.serve(|context, AnnounceVoters(voters)| async move {
-        if context.out_of_service_reason.get().is_none()
-            && let Err(error) = context.identity.update(|identity| identity.adopt_voters(&voters)).await
-        {
-            context.take_out_of_service(&error.to_string());
-        }
+        save_voters(&context, &voters).await;
+        context.get_known_voters()
     });
     context.serve(|context, _: ListSeeds| async move {
         context.identity.get().cluster_id.is_none().then(|| context.iterate_seeds().cloned().collect())
@@ -59,12 +56,22 @@ pub(crate) fn register_services(context: &Arc<Context>) {
     });
 }
 
+async fn save_voters(context: &Context, voters: &Arc<Voters>) {
+    if context.out_of_service_reason.get().is_none()
+        && let Err(error) = context.identity.update(|identity| identity.adopt_voters(voters)).await
+    {
+        context.take_out_of_service(&error.to_string());
+    }
+}
+
 /// Invites the node at `address` if it has no cluster, and its join list is empty or names a present or removed member.
 /// If it has a cluster, tells it the voters.
 pub(crate) async fn invite_node(context: &Context, state: &CatalogState, address: &str) -> Result<(), RpcError> {
     let timeout = context.config.failure_timeout;
     let Some(seeds) = context.rpc.call_address(address, &ListSeeds, timeout).await? else {
-        return context.rpc.call_address(address, &AnnounceVoters(state.voters.clone()), timeout).await;
+        let voters = context.rpc.call_address(address, &AnnounceVoters(state.voters.clone()), timeout).await?;
+        save_voters(context, &voters).await;
+        return Ok(());
     };
     if (seeds.is_empty() || state.members.values().any(|member| seeds.contains(&member.peer.address)))
         && let Some(discovery) = describe_cluster(context)

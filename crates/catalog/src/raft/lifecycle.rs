@@ -31,6 +31,8 @@ pub(crate) struct VoterSlot {
     current: Mutex<Option<LocalVoter>>,
     /// Held while the log is created, replaced or deleted.
     pub(super) transition_lock: tokio::sync::Mutex<()>,
+    /// The quorum override for which this node is fenced. Changed only under `transition_lock`.
+    pub(super) override_id: Mutex<Option<u64>>,
 }
 
 struct LocalVoter {
@@ -150,9 +152,14 @@ pub(super) fn create_sole_membership(context: &Context, id: VoterId, previous: P
 async fn follow_membership(context: &Arc<Context>) -> io::Result<Infallible> {
     let mut position = Position::default();
     loop {
-        let voters = context.feed.wait_until(|state| state.voters.position > position).await.voters.clone();
-        position = voters.position;
+        tokio::select! {
+            biased;
+            _ = context.feed.wait_until(|state| state.voters.position > position) => {}
+            _ = context.identity.wait_until(|identity| identity.voters.position > position) => {}
+        }
         let _guard = context.voter.transition_lock.lock().await;
+        let voters = context.get_known_voters();
+        position = voters.position;
         context.identity.update(|identity| identity.adopt_voters(&voters)).await?;
         let role = context.identity.get().voter;
         if role.is_some_and(|role| position > role.since && !voters.nodes.contains_key(&role.id)) {
@@ -182,6 +189,7 @@ async fn create_log(context: &Context, operations: Vec<Operation>) -> io::Result
 async fn delete_log(context: &Context) -> io::Result<()> {
     context.voter.stop().await;
     context.identity.update(|identity| identity.voter = None).await?;
+    *context.voter.override_id.lock() = None;
     let disk = context.disk.clone();
     context.environment().run_blocking(move || disk.remove_directory(DIRECTORY)).await
 }
@@ -239,7 +247,7 @@ async fn complete_survey(context: &Context, id: VoterId) -> Survey {
     loop {
         let survey = Survey::run(context).await;
         let awaited_addresses = survey.list_awaited_addresses(context);
-        let is_complete = awaited_addresses.is_empty() && survey.voters.nodes.contains_key(&id);
+        let is_complete = awaited_addresses.is_empty() && !survey.has_fenced_voter() && survey.voters.nodes.contains_key(&id);
         context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
         if is_complete {
             return survey;
