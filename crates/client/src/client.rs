@@ -13,7 +13,7 @@ use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
 use crate::wire::{
     ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
-    InitRequest, InitResponse, Load, LoadRequest, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery,
+    DataAbandonment, InitRequest, InitResponse, Load, LoadRequest, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery,
     SliceAddress, SnapshotStatus, StagedSlice,
 };
 
@@ -98,6 +98,12 @@ impl Client {
     pub async fn remove_node(&self, node: &str) -> Result<()> {
         let removal = NodeRemoval { node: node.to_owned() };
         self.execute((Method::POST, &["cluster", "remove-node"]), |request| request.json(&removal)).await
+    }
+
+    /// Removes `lost_nodes`, which must be all the nodes that are down, and gives up the events that only they had.
+    pub async fn abandon_data(&self, lost_nodes: Vec<String>) -> Result<()> {
+        let abandonment = DataAbandonment { lost_nodes };
+        self.execute((Method::POST, &["cluster", "abandon-data"]), |request| request.json(&abandonment)).await
     }
 
     /// Returns the datasets that the token may read.

@@ -70,6 +70,9 @@ pub struct Dataset {
     /// The age at which events are deleted. Absent if they are kept forever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_to_live_seconds: Option<u64>,
+    /// Present if the dataset has lost acknowledged events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 impl Dataset {
@@ -80,6 +83,7 @@ impl Dataset {
             properties: index_properties(schema),
             event_order: schema.event_order.clone(),
             time_to_live_seconds: None,
+            warning: None,
         }
     }
 
@@ -191,6 +195,25 @@ pub struct ClusterStatus {
     pub watermark: String,
     /// The current time minus the watermark.
     pub lag_seconds: f64,
+    /// The acknowledged events that an operator has abandoned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub losses: Vec<Loss>,
+}
+
+/// Acknowledged events that a dataset no longer has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    /// The name of the dataset.
+    pub dataset: String,
+    /// The commit that recorded the loss. Later commits are complete.
+    pub sequence: u64,
+    /// The hashes of the users concerned.
+    pub range: String,
+    /// The share of all hashes that `range` covers.
+    pub user_share: f64,
+    /// The commits whose events of those users are lost. Absent if all earlier ones are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub commits: Option<Vec<u64>>,
 }
 
 /// The newest snapshot that queries on one node can read.
@@ -272,6 +295,14 @@ pub struct InitResponse {
 pub struct NodeRemoval {
     /// The node's id, URL or advertised `HOST:PORT`.
     pub node: String,
+}
+
+/// Removes lost nodes and gives up the data that only they had.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DataAbandonment {
+    /// The id, URL or advertised `HOST:PORT` of every node that is down.
+    pub lost_nodes: Vec<String>,
 }
 
 /// The queries that one node is coordinating and that the caller may cancel.

@@ -13,6 +13,7 @@
 //! This crate observes the world only through [`userseq_runtime::Rpc`], its environment and a
 //! [`userseq_storage::Disk`], so it runs deterministically under simulation.
 
+mod abandonment;
 mod config;
 mod context;
 mod deletion;
@@ -29,6 +30,7 @@ mod slices;
 mod space;
 mod status;
 
+pub use abandonment::describe_losses;
 pub use config::{NodeConfig, Settings};
 pub use deletion::UnpurgedNode;
 pub use export::Export;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use userseq_catalog::{
     AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
-    LoadPart, Member, OFFSET_CONFLICT, Progress, PutDataset, PutProvisionalDataset, Sequence,
+    LoadPart, OFFSET_CONFLICT, Progress, PutDataset, PutProvisionalDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, HashRange, OffsetUpdate, Property, QueryResponse, Result, Schema};
 use userseq_runtime::Rpc;
@@ -101,15 +101,7 @@ impl Node {
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
-        let state = self.catalog().read_linearizable().await?;
-        let is_named = |member: &&Member| {
-            member.peer.id.to_string() == name
-                || (member.peer.address == name && member.lifecycle != Lifecycle::Replaced)
-        };
-        let node_id = state.members.values().find(is_named).map(|member| member.peer.id);
-        let node_id =
-            node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))?;
-        drop(state);
+        let node_id = self.catalog().read_linearizable().await?.resolve_node_name(name)?;
         self.catalog().propose(DrainMember { node_id }).await?;
         let is_removed = |state: &CatalogState| {
             state.members.get(&node_id).is_none_or(|member| member.lifecycle == Lifecycle::Removed)

@@ -93,4 +93,6 @@ define_commands![
     ExpireEvents,
     PutProvisionalDataset,
     RevokeToken,
+    AbandonNodes,
+    RecordLosses,
 ];

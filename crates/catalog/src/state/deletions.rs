@@ -105,6 +105,7 @@ impl CatalogState {
             load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
         });
         self.offsets.remove(&dataset.id);
+        self.losses.remove(&dataset.id);
         let name = dataset.name.clone();
         let sequence = self.commit_deletion(dataset, None, key);
         self.datasets.remove(&name);

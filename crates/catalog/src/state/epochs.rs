@@ -77,6 +77,7 @@ impl CatalogState {
                     Commit::Segment(segment) => frame::encode(&(sequence, segment.id, &segment.batches)),
                     Commit::Load(load) => frame::encode(&(sequence, load.id, load.dataset_id, &load.parts)),
                     Commit::Deletion(deletion) => frame::encode(&(sequence, deletion.dataset_id, &deletion.filter)),
+                    Commit::Gap(batches) => frame::encode(&(sequence, batches)),
                 };
                 xxh3_64_with_seed(&encoded, hash)
             },
@@ -163,7 +164,7 @@ impl Proposal for AdvanceLogFloor {
             match record {
                 LogRecord::Segment(id) => drop(state.segments.remove(&id)),
                 LogRecord::Deletion(sequence) => state.redact_deletion(sequence),
-                LogRecord::Load(_) => {}
+                LogRecord::Load(_) | LogRecord::Gap(_) => {}
             }
         }
         Ok(())

@@ -85,11 +85,12 @@ pub struct Batch {
     pub sequence: Option<Sequence>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum LogRecord {
     Segment(SegmentId),
     Load(LoadId),
     Deletion(Sequence),
+    Gap(Arc<[(DatasetId, Sequence)]>),
 }
 
 /// An element of the commit log. It never spans two epochs.
@@ -101,6 +102,8 @@ pub enum Commit<'a> {
     Load(&'a Arc<Load>),
     /// An erasure, an expiry or the removal of a dataset.
     Deletion(&'a Deletion),
+    /// The batches of a segment whose copies are all lost. The commit of [`super::RecordLosses`] is a gap without batches.
+    Gap(&'a [(DatasetId, Sequence)]),
 }
 
 impl CatalogState {
@@ -112,6 +115,7 @@ impl CatalogState {
             LogRecord::Segment(id) => (*sequence, Commit::Segment(&self.segments[id])),
             LogRecord::Load(id) => (*sequence, Commit::Load(&self.loads[id])),
             LogRecord::Deletion(id) => (*sequence, Commit::Deletion(&self.deletions[id])),
+            LogRecord::Gap(batches) => (*sequence, Commit::Gap(batches)),
         })
     }
 

@@ -120,6 +120,16 @@ impl CatalogState {
         self.members.get(&node_id).map(|member| &member.peer)
     }
 
+    /// Returns the member with the id or address `name`, or a `not_found` error.
+    pub fn resolve_node_name(&self, name: &str) -> Result<NodeId, Error> {
+        let is_named = |member: &&Member| {
+            member.peer.id.to_string() == name
+                || (member.peer.address == name && member.lifecycle != Lifecycle::Replaced)
+        };
+        let node_id = self.members.values().find(is_named).map(|member| member.peer.id);
+        node_id.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {name:?} is not a member")))
+    }
+
     /// Returns whether `node_id` is a member that is up.
     pub fn is_up(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(Member::is_up)
@@ -137,7 +147,7 @@ impl CatalogState {
             || self.voters.nodes.values().any(|voter| voter.peer.id == node_id)
     }
 
-    fn update_member(&mut self, node_id: NodeId, update: impl FnOnce(&mut Member)) {
+    pub(super) fn update_member(&mut self, node_id: NodeId, update: impl FnOnce(&mut Member)) {
         let Some(member) = self.members.get_mut(&node_id) else { return };
         update(member);
         let boot_id = member.is_up().then_some(member.boot_id);

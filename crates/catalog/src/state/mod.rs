@@ -14,6 +14,7 @@ mod deletions;
 mod epochs;
 mod loads;
 mod log;
+mod losses;
 mod members;
 mod offsets;
 mod placement;
@@ -34,6 +35,7 @@ pub use deletions::*;
 pub use epochs::*;
 pub use loads::*;
 pub use log::*;
+pub use losses::*;
 pub use members::*;
 pub use offsets::*;
 pub use placement::*;
@@ -109,6 +111,9 @@ pub struct CatalogState {
     /// The names of the tokens that nodes refuse. It only grows.
     #[serde(default)]
     pub revoked_token_names: OrdSet<String>,
+    /// The events that each dataset has lost. Read them with [`Self::get_losses`].
+    #[serde(default)]
+    losses: OrdMap<DatasetId, Arc<Vec<Loss>>>,
 }
 
 impl CatalogState {

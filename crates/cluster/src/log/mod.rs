@@ -18,6 +18,6 @@ pub(crate) use self::router::{AppendBatch, Log};
 fn count_live_events(state: &CatalogState, after: Sequence) -> impl Iterator<Item = u64> {
     state.iterate_commits(after, state.closed_sequence).filter_map(|(_, commit)| match commit {
         Commit::Segment(segment) => Some(segment.batches.iter().map(|batch| batch.event_count).sum()),
-        Commit::Load(_) | Commit::Deletion(_) => None,
+        Commit::Load(_) | Commit::Deletion(_) | Commit::Gap(_) => None,
     })
 }

@@ -172,7 +172,8 @@ impl Executor {
             add_round_cost(&mut stats, &cost);
             let request = Arc::clone(&round.request);
             match self.context.environment().run_blocking(move || request.finish(partial, watermark)).await? {
-                Outcome::Done { result, warnings, event_count } => {
+                Outcome::Done { result, mut warnings, event_count } => {
+                    warnings.extend(crate::describe_losses(&self.context.catalog.get_state(), pinned.dataset_id));
                     stats.event_count = event_count;
                     return Ok(QueryResponse {
                         snapshot: sequence,

@@ -8,11 +8,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Segment, Sequence};
-use userseq_model::{DeletionFilter, Error, HashRange, Result};
+use userseq_model::{DeletionFilter, Error, Result};
 use userseq_storage::{Slice, StorageError};
 
 use super::Replicas;
-use super::state::{Interruption, OpenStore, Replica};
+use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::slices::Piece;
 
 /// A step takes no further segment once it reads about this many bytes.
@@ -49,7 +49,7 @@ impl Replicas {
                 return std::future::pending().await;
             };
             store.check_history(&state)?;
-            let step = plan_step(&state, &dataset, replica.key.range, store.applied_sequence())?;
+            let step = plan_step(&state, replica, store.applied_sequence())?;
             match step {
                 Some(Step::Live { sequence, segments }) => {
                     self.apply_segments(state, dataset, store, sequence, segments).await?
@@ -82,10 +82,18 @@ impl Replicas {
             self.context.sleep_before_retry().await;
             return Ok(());
         };
-        let epoch = state.epochs.get(&sequence).copied();
+        let (epoch, catalog) = (state.epochs.get(&sequence).copied(), self.context.catalog.clone());
         let apply = move |store: &OpenStore| {
             let slices = remove_void_batches(&segments, pieces)?;
-            store.apply_unless_frozen(epoch, || store.apply_live(sequence, &dataset.schema, &slices))
+            store.apply_unless_frozen(epoch, || {
+                // This replica may have reported a segment as lost while it was being read.
+                let state = catalog.get_state();
+                let has_holder = |id| state.segments.get(id).is_some_and(|segment| !segment.holders.is_empty());
+                if segments.iter().all(|segment| has_holder(&segment.id)) {
+                    store.apply_live(sequence, &dataset.schema, &slices)?;
+                }
+                Ok(())
+            })
         };
         let permit = self.limits.applications.acquire().await;
         store.run_job(&self.context, apply).await?;
@@ -151,15 +159,15 @@ impl Replicas {
     }
 }
 
-/// Returns the step after `applied_sequence`, or `None` if every closed epoch is applied.
-fn plan_step(
-    state: &CatalogState,
-    dataset: &Dataset,
-    range: HashRange,
-    applied_sequence: Sequence,
-) -> Result<Option<Step>, Interruption> {
-    if applied_sequence < dataset.created_sequence {
-        return Ok(Some(Step::Live { sequence: dataset.created_sequence, segments: Vec::new() }));
+/// Returns the step after `applied_sequence`, or `None` if every closed epoch is applied or the next
+/// segment has no holder.
+fn plan_step(state: &CatalogState, replica: &Replica, applied_sequence: Sequence) -> Result<Option<Step>, Interruption> {
+    let (ReplicaKey { dataset_id, range }, start_sequence) = (replica.key, replica.get_start_sequence(state));
+    if applied_sequence < start_sequence {
+        return match applied_sequence {
+            0 => Ok(Some(Step::Live { sequence: start_sequence, segments: Vec::new() })),
+            _ => Err(Interruption::Abandoned(start_sequence)),
+        };
     }
     if applied_sequence < state.log_floor {
         return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
@@ -168,30 +176,36 @@ fn plan_step(
     let (mut last_sequence, mut segments, mut byte_count) = (applied_sequence, Vec::new(), 0);
     for (sequence, commit) in state.iterate_commits(applied_sequence, epoch.sequence) {
         match commit {
-            Commit::Load(load) if load.dataset_id == dataset.id => {
+            Commit::Gap(_) if state.is_unreadable(commit, dataset_id, range) => {
+                return Err(Interruption::Abandoned(sequence));
+            }
+            Commit::Load(load) if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) => {
                 if last_sequence == applied_sequence {
                     return Ok(Some(Step::Load { sequence, load_id: load.id }));
                 }
                 break;
             }
-            Commit::Deletion(Deletion { dataset_id, filter: Some(filter), .. }) if *dataset_id == dataset.id => {
+            Commit::Deletion(Deletion { dataset_id: id, filter: Some(filter), .. }) if *id == dataset_id => {
                 if last_sequence == applied_sequence {
                     return Ok(Some(Step::Deletion { sequence, filter: filter.clone() }));
                 }
                 break;
             }
-            Commit::Segment(segment) if segment.batches.iter().any(|batch| batch.dataset_id == dataset.id) => {
+            Commit::Segment(segment) if segment.batches.iter().any(|batch| batch.dataset_id == dataset_id) => {
+                if segment.holders.is_empty() {
+                    break;
+                }
                 byte_count += ((u128::from(segment.byte_count) * range.width()) >> u64::BITS) as u64;
                 segments.push(segment.clone());
             }
-            Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) => {}
+            Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) | Commit::Gap(_) => {}
         }
         last_sequence = sequence;
         if byte_count >= MAX_STEP_BYTES {
             break;
         }
     }
-    Ok(Some(Step::Live { sequence: last_sequence, segments }))
+    Ok((last_sequence > applied_sequence).then_some(Step::Live { sequence: last_sequence, segments }))
 }
 
 /// Returns the slices of `pieces`, one per segment, without the batches that repeated an idempotency key.

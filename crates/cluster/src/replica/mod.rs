@@ -9,6 +9,7 @@
 //! [`placement`] creates and removes replicas. Each then runs as one task, which alternates between [`recovery`] and
 //! following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it.
 
+mod deficits;
 mod directories;
 mod follower;
 mod maintenance;
@@ -36,6 +37,7 @@ pub(crate) use self::maintenance::CompactDataset;
 pub(crate) use self::preparation::PollLoad;
 use self::recovery::CopyQueue;
 use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
+use crate::abandonment::ListDeficits;
 use crate::context::{Context, wait_for};
 use crate::download::{Offers, Throttle};
 use crate::multicast::register_relay;
@@ -129,6 +131,8 @@ impl Replicas {
         context.register(&replicas, Self::serve_load_poll);
         context.register(&replicas, Self::serve_compaction);
         context.register(&replicas, Self::serve_progress);
+        context.register(&replicas, Self::serve_deficits);
+        register_relay::<ListDeficits>(context);
         register_relay::<PollLoad>(context);
         register_relay::<CompactDataset>(context);
         register_relay::<ReadProgress>(context);
@@ -170,8 +174,11 @@ impl Replicas {
         if table.placement.version == 0 || self.context.check_in_service().is_err() {
             return Err(Refusal::Recovering);
         }
-        let mut snapshots = Vec::new();
+        let (state, mut snapshots) = (self.context.catalog.get_state(), Vec::new());
         for replica in table.iterate_replicas(dataset_id, range) {
+            if sequence < state.get_lost_sequence(dataset_id, replica.key.range) {
+                return Err(Refusal::Expired);
+            }
             let store = replica.get_store().ok_or(Refusal::Recovering)?;
             let snapshot = store.snapshot(sequence).map_err(|error| match error {
                 StorageError::SnapshotUnavailable { applied_sequence, .. } if applied_sequence < sequence => {

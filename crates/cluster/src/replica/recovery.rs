@@ -67,7 +67,7 @@ impl Replicas {
 
     async fn obtain_store(&self, replica: &Replica) -> Result<Arc<OpenStore>> {
         let (key, state) = (replica.key, self.context.catalog.get_state());
-        if replica.created_sequence >= state.log_floor {
+        if replica.get_start_sequence(&state) >= state.find_replay_floor(key.dataset_id, key.range) {
             let directory = self.directories.allocate(&self.context, key);
             return Ok(self.context.run_storage_job(move |context| open_store(context, directory)).await?);
         }
@@ -92,7 +92,7 @@ impl Replicas {
         let pinned_store = context.call(source, &request, context.settings().bulk_rpc_timeout).await?;
         let PinnedStore { sequence, manifest, file_names, offer } = pinned_store;
         let download = Download::new(context, source, offer);
-        if sequence < context.catalog.get_state().log_floor {
+        if sequence < context.catalog.get_state().find_replay_floor(key.dataset_id, key.range) {
             return Err(create_unavailable_error(format!("the replica on node {source} is below the log floor")));
         }
         // A recovering replica holds the log floor. One that can never finish would fill the disks of the others.

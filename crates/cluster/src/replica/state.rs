@@ -41,6 +41,8 @@ pub(super) enum Interruption {
     BelowLogFloor { applied_sequence: Sequence, log_floor: Sequence },
     #[error("it has applied an epoch at sequence {0} that the catalog does not have")]
     Diverged(Sequence),
+    #[error("the log has no copy of its commits up to sequence {0}")]
+    Abandoned(Sequence),
     #[error("a reader found it damaged")]
     Damaged,
     #[error(transparent)]
@@ -58,6 +60,11 @@ pub(super) struct Replica {
 impl Replica {
     pub fn new(key: ReplicaKey, created_sequence: Sequence, store: Option<Arc<OpenStore>>) -> Self {
         Self { key, created_sequence, store: Mutex::new(store) }
+    }
+
+    /// Returns the sequence up to which the replica has no events.
+    pub fn get_start_sequence(&self, state: &CatalogState) -> Sequence {
+        self.created_sequence.max(state.get_lost_sequence(self.key.dataset_id, self.key.range))
     }
 
     pub fn get_store(&self) -> Option<Arc<OpenStore>> {
@@ -155,7 +162,8 @@ impl OpenStore {
         let is_frozen = self.is_frozen.lock();
         if !*is_frozen {
             apply()?;
-            epoch.inspect(|epoch| self.set_history_tag(epoch.sequence, epoch.hash));
+            let completed_epoch = epoch.filter(|epoch| epoch.sequence == self.applied_sequence());
+            completed_epoch.inspect(|epoch| self.set_history_tag(epoch.sequence, epoch.hash));
         }
         Ok(())
     }
@@ -170,6 +178,12 @@ impl OpenStore {
         let expected = next_epoch
             .map_or((state.closed_sequence, state.closed_hash), |epoch| (epoch.previous_sequence, epoch.previous_hash));
         if (sequence, hash) == expected { Ok(()) } else { Err(Interruption::Diverged(sequence)) }
+    }
+
+    /// Waits for the commits that are being applied, flushes, and returns the durable sequence. Blocks.
+    pub fn flush_after_apply(&self) -> Result<Sequence, StorageError> {
+        drop(self.is_frozen.lock());
+        self.flush()
     }
 
     /// Fixes the applied sequence for good, even against a job whose task was aborted. Blocks.

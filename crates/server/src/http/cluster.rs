@@ -2,10 +2,11 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use userseq_catalog::{CatalogState, LostCommits};
 use userseq_client::wire::{
-    ClusterStatus, Empty, InitRequest, InitResponse, NodeRemoval, NodeStatus, Partition, PartitionList, SnapshotStatus,
+    ClusterStatus, DataAbandonment, Loss, Empty, InitRequest, InitResponse, NodeRemoval, NodeStatus, Partition, PartitionList, SnapshotStatus,
 };
-use userseq_model::{Error, format_timestamp, get_lag_seconds};
+use userseq_model::{Error, HashRange, format_timestamp, get_lag_seconds};
 
 use super::access::Caller;
 use super::error::ApiResult;
@@ -50,7 +51,25 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
         snapshot: status.snapshot,
         watermark: format_timestamp(status.watermark),
         lag_seconds: get_lag_seconds(status.watermark, api.environment.get_wall_time()),
+        losses: list_losses(&api.node.catalog().get_state(), |name| claims.authorize_dataset(Role::Read, name).is_ok()),
     }))
+}
+
+fn list_losses(state: &CatalogState, is_readable: impl Fn(&str) -> bool) -> Vec<Loss> {
+    let datasets = state.datasets.values().filter(|dataset| is_readable(&dataset.name));
+    let losses = datasets.flat_map(|dataset| {
+        state.get_losses(dataset.id).iter().map(|loss| Loss {
+            dataset: dataset.name.clone(),
+            sequence: loss.sequence,
+            range: loss.range.to_string(),
+            user_share: loss.range.width() as f64 / HashRange::FULL.width() as f64,
+            commits: match &loss.commits {
+                LostCommits::Only(sequences) => Some(sequences.clone()),
+                LostCommits::All => None,
+            },
+        })
+    });
+    losses.collect()
 }
 
 /// Returns the newest snapshot, without contacting another node.
@@ -115,9 +134,31 @@ pub(super) async fn remove_node(
     JsonBody(NodeRemoval { node }): JsonBody<NodeRemoval>,
 ) -> ApiResult<Json<Empty>> {
     claims.authorize_cluster(Role::Admin)?;
-    let id_or_address = node.split_once("://").map_or(node.as_str(), |(_, address)| address);
-    api.node.remove_node(id_or_address.trim_end_matches('/')).await?;
+    api.node.remove_node(&parse_node_name(&node)).await?;
     Ok(Json(Empty {}))
+}
+
+/// Removes nodes that are lost for good, and records as lost the events that no other node has.
+#[utoipa::path(
+    post,
+    path = "/v1/cluster/abandon-data",
+    request_body = DataAbandonment,
+    responses((status = OK, body = Empty))
+)]
+pub(super) async fn abandon_data(
+    State(api): ApiState,
+    Extension(claims): Caller,
+    JsonBody(DataAbandonment { lost_nodes }): JsonBody<DataAbandonment>,
+) -> ApiResult<Json<Empty>> {
+    claims.authorize_cluster(Role::Admin)?;
+    let (node, names) = (api.node.clone(), Vec::from_iter(lost_nodes.iter().map(|text| parse_node_name(text))));
+    api.run_to_completion(async move { node.abandon_data(&names).await }).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Reduces a URL to its address, and leaves an id or an address as it is.
+fn parse_node_name(text: &str) -> String {
+    text.split_once("://").map_or(text, |(_, address)| address).trim_end_matches('/').to_owned()
 }
 
 /// Restores a lost quorum. Commits that only the unreachable voters know of are lost.

@@ -6,7 +6,7 @@ use userseq_catalog::PutDataset;
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::{ErrorCode, Property};
 
-use super::ApiState;
+use super::{Api, ApiState};
 use super::access::{Caller, DatasetAccess};
 use super::error::ApiResult;
 use super::extract::JsonBody;
@@ -17,7 +17,7 @@ use crate::security::Role;
 pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<DatasetList>> {
     let datasets = api.node.list_datasets().await?;
     let readable = datasets.iter().filter(|dataset| claims.authorize_dataset(Role::Read, &dataset.name).is_ok());
-    let datasets = readable.map(|dataset| describe_dataset(dataset)).collect();
+    let datasets = readable.map(|dataset| describe_dataset(&api, dataset)).collect();
     Ok(Json(DatasetList { datasets }))
 }
 
@@ -29,7 +29,7 @@ pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> 
         Err(error) if error.code == ErrorCode::NoQuorum => api.node.get_dataset(name).await?,
         outcome => outcome?,
     };
-    Ok(Json(describe_dataset(&dataset)))
+    Ok(Json(describe_dataset(&api, &dataset)))
 }
 
 /// Creates a dataset or adds properties to it.
@@ -46,7 +46,7 @@ pub(super) async fn put_dataset(
 ) -> ApiResult<Json<Dataset>> {
     let PutDataset { name, properties, event_order } = convert_definition(access.authorize(Role::Write)?, definition);
     let dataset = api.node.put_dataset(&name, properties, event_order).await?;
-    Ok(Json(describe_dataset(&dataset)))
+    Ok(Json(describe_dataset(&api, &dataset)))
 }
 
 /// Folds the delta into the base on every live replica.
@@ -61,7 +61,8 @@ pub(super) fn convert_definition(name: &str, definition: DatasetDefinition) -> P
     PutDataset { name: name.to_owned(), properties: properties.collect(), event_order: definition.event_order }
 }
 
-pub(super) fn describe_dataset(dataset: &userseq_catalog::Dataset) -> Dataset {
+pub(super) fn describe_dataset(api: &Api, dataset: &userseq_catalog::Dataset) -> Dataset {
     let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());
-    Dataset { time_to_live_seconds, ..Dataset::from_schema(&dataset.name, &dataset.schema) }
+    let warning = userseq_cluster::describe_losses(&api.node.catalog().get_state(), dataset.id);
+    Dataset { time_to_live_seconds, warning, ..Dataset::from_schema(&dataset.name, &dataset.schema) }
 }

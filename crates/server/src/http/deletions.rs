@@ -95,7 +95,7 @@ pub(super) async fn set_time_to_live(
     let seconds = micros.map(|micros| micros.unsigned_abs().div_ceil(MICROS_PER_SECOND.unsigned_abs()));
     let updated_dataset = api.node.set_time_to_live(dataset, seconds.map(Duration::from_secs)).await?;
     tracing::info!(target: AUDIT_TARGET, caller, dataset, ?time_to_live, "set the time to live");
-    Ok(Json(describe_dataset(&updated_dataset)))
+    Ok(Json(describe_dataset(&api, &updated_dataset)))
 }
 
 /// Asks every member whether the bytes of the events that were deleted up to `sequence` have left its disk.

@@ -130,6 +130,7 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(cluster::override_quorum))
         .routes(routes!(revocations::revoke_token))
         .routes(routes!(revocations::list_revocations))
+        .routes(routes!(cluster::abandon_data))
         .routes(routes!(datasets::list_datasets))
         .routes(routes!(datasets::get_dataset))
         .routes(routes!(datasets::put_dataset))

@@ -131,6 +131,7 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Admin, Method::POST, "/v1/cluster/init", ""),
         (Role::Admin, Method::POST, "/v1/cluster/remove-node", r#"{"node": "nobody"}"#),
         (Role::Admin, Method::POST, "/v1/cluster/override-quorum", ""),
+        (Role::Admin, Method::POST, "/v1/cluster/abandon-data", r#"{"lost_nodes": ["unknown:1"]}"#),
     ];
     for (required_role, method, path, body) in routes {
         for role in [Role::Read, Role::Write, Role::Admin] {

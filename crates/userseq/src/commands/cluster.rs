@@ -46,6 +46,15 @@ pub enum ClusterCommand {
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
+    /// Resume queries when every copy of some data is lost for good, and record what is missing
+    AbandonData {
+        /// The URL, advertised HOST:PORT or id of every node that is down. They are removed from the cluster
+        #[arg(value_name = "LOST_NODE")]
+        lost_nodes: Vec<String>,
+        /// Confirm that the events that no running node has are given up, even if a lost node returns
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
 }
 
 impl ClusterCommand {
@@ -56,6 +65,7 @@ impl ClusterCommand {
             Self::Check(check) => return check.run(arguments).await,
             Self::Init { nodes } => return init_cluster(arguments, nodes.get()).await,
             Self::OverrideQuorum { .. } => arguments.create_reader()?.override_quorum().await?,
+            Self::AbandonData { lost_nodes, .. } => arguments.create_writer()?.abandon_data(lost_nodes).await?,
             Self::RemoveNode { node } => {
                 let _spinner = start_spinner("Draining the node");
                 arguments.create_writer()?.remove_node(&node).await?;

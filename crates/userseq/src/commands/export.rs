@@ -7,7 +7,9 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_backup::{Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, save_backup};
+use userseq_client::Client;
 
+use crate::render::escape_text;
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::output::print_json;
 use crate::progress::start_bar;
@@ -34,6 +36,7 @@ pub struct ExportArguments {
 impl ExportArguments {
     pub async fn run_export(self, arguments: &ClientArguments) -> Result<()> {
         let (client, location) = (arguments.create_reader()?, Location::open(&self.location)?);
+        self.warn_about_losses(&client).await?;
         let report_progress = create_reporter(start_bar("Exporting", 1));
         let export = export_snapshot(&client, &self.dataset, &location, self.get_options(), &report_progress);
         let export = async { export.await.with_context(|| format!("cannot export to {location}")) };
@@ -45,10 +48,18 @@ impl ExportArguments {
 
     pub async fn run_backup(self, arguments: &ClientArguments) -> Result<()> {
         let (client, location) = (arguments.create_writer()?, Location::open(&self.location)?);
+        self.warn_about_losses(&client).await?;
         let report_progress = create_reporter(start_bar("Backing up", 1));
         let plan = save_backup(&client, &self.dataset, &location, self.get_options(), &report_progress).await?.plan;
         drop(report_progress);
         print_json(&json!({"snapshot": plan.snapshot, "event_count": plan.event_count, "file_count": plan.part_count}))
+    }
+
+    async fn warn_about_losses(&self, client: &Client) -> Result<()> {
+        if let Some(warning) = client.get_dataset(&self.dataset).await?.warning {
+            eprintln!("warning: {}", escape_text(&warning));
+        }
+        Ok(())
     }
 
     fn get_options(&self) -> SnapshotOptions {

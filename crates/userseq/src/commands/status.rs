@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytesize::ByteSize;
 use userseq_client::Client;
-use userseq_client::wire::ClusterStatus;
+use userseq_client::wire::{ClusterStatus, Loss};
 
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::render::{Table, escape_text, format_count};
@@ -28,12 +28,22 @@ fn render_status(cluster: &ClusterStatus) -> String {
         table.add_row(texts.into_iter().chain(counts).chain([ByteSize(node.disk_bytes).to_string()]));
     }
     format!(
-        "{table}\n{} partitions, {} under-replicated, {} unavailable\nsnapshot {}, watermark {} (lag {:.1} s)\n",
+        "{table}\n{} partitions, {} under-replicated, {} unavailable\nsnapshot {}, watermark {} (lag {:.1} s)\n{}",
         cluster.partition_count,
         cluster.under_replicated_partitions,
         cluster.unavailable_partitions,
         cluster.snapshot,
         escape_text(&cluster.watermark),
         cluster.lag_seconds,
+        cluster.losses.iter().map(render_loss).collect::<String>(),
     )
+}
+
+fn render_loss(loss: &Loss) -> String {
+    let commits = match &loss.commits {
+        Some(sequences) => format!("the commits {sequences:?}"),
+        None => format!("all commits before {}", loss.sequence),
+    };
+    let (dataset, range) = (escape_text(&loss.dataset), escape_text(&loss.range));
+    format!("LOST from {dataset}: {commits}, for {:.2}% of the users (hashes {range})\n", 100.0 * loss.user_share)
 }

@@ -1,0 +1,168 @@
+//! Data that an operator has given up because all its copies are gone.
+//!
+//! [`AbandonNodes`] removes the lost nodes, which leaves some segments without a holder. No replica applies such a
+//! segment any more, so the replicas can then report what they lack for good. [`RecordLosses`] commits that.
+//!
+//! Invariants:
+//! - A replica omits exactly the commits that a [`Loss`] of its range names, so replicas still agree.
+//! - A loss is kept for as long as its dataset.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{Error, HashRange};
+use userseq_runtime::NodeId;
+
+use super::{CatalogState, Commit, DatasetId, Lifecycle, LogRecord, Member, Proposal, Sequence};
+use crate::Rejection;
+
+/// Acknowledged events that one dataset no longer has.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The commit that recorded the loss. Later commits are complete.
+    pub sequence: Sequence,
+    /// The users concerned.
+    pub range: HashRange,
+    /// The commits whose events of those users are lost.
+    pub commits: LostCommits,
+}
+
+/// Some of the commits before a [`Loss`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LostCommits {
+    /// The live batches and loads with these sequences, in order.
+    Only(Vec<Sequence>),
+    /// All of them.
+    All,
+}
+
+impl CatalogState {
+    /// Returns the losses of a dataset, oldest first.
+    pub fn get_losses(&self, dataset_id: DatasetId) -> &[Loss] {
+        self.losses.get(&dataset_id).map_or(&[], |losses| losses)
+    }
+
+    /// Returns the sequence up to which `range` of a dataset has lost all its events, or 0.
+    pub fn get_lost_sequence(&self, dataset_id: DatasetId, range: HashRange) -> Sequence {
+        let is_total = |loss: &&Loss| loss.commits == LostCommits::All && loss.range.covers(range);
+        self.get_losses(dataset_id).iter().rfind(is_total).map_or(0, |loss| loss.sequence)
+    }
+
+    /// Returns whether the replicas of `range` omit the live batch or load `sequence` of a dataset.
+    pub fn is_commit_lost(&self, dataset_id: DatasetId, range: HashRange, sequence: Sequence) -> bool {
+        self.get_losses(dataset_id).iter().filter(|loss| loss.range.covers(range)).any(|loss| match &loss.commits {
+            LostCommits::Only(sequences) => sequences.binary_search(&sequence).is_ok(),
+            LostCommits::All => sequence < loss.sequence,
+        })
+    }
+
+    /// Returns whether `range` of a dataset has events of `commit` that the log no longer has.
+    pub fn is_unreadable(&self, commit: Commit, dataset_id: DatasetId, range: HashRange) -> bool {
+        let is_needed = |&(id, sequence): &(DatasetId, Sequence)| id == dataset_id && !self.is_commit_lost(id, range, sequence);
+        matches!(commit, Commit::Gap(batches) if batches.iter().any(is_needed))
+    }
+
+    /// Returns the lowest sequence from which a replica of `range` of a dataset can follow the log.
+    pub fn find_replay_floor(&self, dataset_id: DatasetId, range: HashRange) -> Sequence {
+        let commits = self.iterate_commits(self.log_floor, self.last_sequence);
+        let last_unreadable = commits.filter(|(_, commit)| self.is_unreadable(*commit, dataset_id, range)).last();
+        last_unreadable.map_or(self.log_floor, |(sequence, _)| sequence)
+    }
+}
+
+/// Removes nodes at once, without moving their data. A partition that loses every replica gets new, empty ones.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AbandonNodes {
+    /// Exactly the members that are down, since any of them may have data that would otherwise count as lost.
+    pub node_ids: Vec<NodeId>,
+}
+
+impl Proposal for AbandonNodes {
+    /// The resulting [`CatalogState::member_version`].
+    type Reply = u64;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<u64, Rejection> {
+        self.check_members(state)?;
+        for &node_id in &self.node_ids {
+            if state.members.get(&node_id).is_some_and(is_present) {
+                state.update_member(node_id, |member| member.lifecycle = Lifecycle::Removed);
+            }
+        }
+        let previous = state.clone();
+        for segment in previous.segments.values().filter(|segment| segment.holders.iter().any(|id| !previous.is_up(*id))) {
+            Arc::make_mut(&mut state.segments[&segment.id]).holders.retain(|node_id| previous.is_up(*node_id));
+        }
+        let spare = previous.members.values().find(|member| member.accepts_data());
+        let spare = spare.ok_or_else(|| Error::invalid_request("no node would be left to store data"))?;
+        let placement = Arc::make_mut(&mut state.placement);
+        for partition in &mut placement.partitions {
+            partition.replicas.retain(|node_id| previous.is_up(*node_id));
+            partition.incoming.retain(|incoming| previous.is_up(incoming.target));
+            if partition.replicas.is_empty() {
+                // The group includes every move target, and a target may have a complete copy.
+                let group = placement.groups[partition.group_index].iter().copied();
+                partition.replicas = group.filter(|node_id| previous.is_up(*node_id)).collect();
+                partition.replicas.extend(partition.replicas.is_empty().then_some(spare.peer.id));
+                partition.incoming.clear();
+            }
+        }
+        placement.version += 1;
+        state.member_version += 1;
+        Ok(state.member_version)
+    }
+}
+
+fn is_present(member: &Member) -> bool {
+    matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining)
+}
+
+impl AbandonNodes {
+    fn check_members(&self, state: &CatalogState) -> Result<(), Error> {
+        for (is_up, problem) in [(true, "up, so not lost"), (false, "down; start each one or name it as lost")] {
+            let is_misjudged = |member: &&Member| {
+                is_present(member) && member.is_up() == is_up && self.node_ids.contains(&member.peer.id) == is_up
+            };
+            let addresses: Vec<&str> = state.members.values().filter(is_misjudged).map(|member| &*member.peer.address).collect();
+            if !addresses.is_empty() {
+                return Err(Error::invalid_request(format!("these nodes are {problem}: {}", addresses.join(", "))));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Commits losses, and replaces each segment without a holder by a [`Commit::Gap`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecordLosses {
+    /// The reply to [`AbandonNodes`]. It also stands for the boot ids of the nodes that reported the losses.
+    pub member_version: u64,
+    /// What no replica of each range has.
+    pub losses: Vec<(DatasetId, HashRange, LostCommits)>,
+}
+
+impl Proposal for RecordLosses {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        state.check_member_version(self.member_version)?;
+        state.member_version += 1;
+        for (sequence, commit) in state.clone().iterate_commits(state.log_floor, state.last_sequence) {
+            if let Commit::Segment(segment) = commit
+                && segment.holders.is_empty()
+            {
+                let batches = segment.batches.iter().filter_map(|batch| Some((batch.dataset_id, batch.sequence?)));
+                state.log.insert(sequence, LogRecord::Gap(batches.collect()));
+                state.segments.remove(&segment.id);
+            }
+        }
+        // A snapshot without the lost events needs a sequence of its own.
+        let sequence = state.allocate_sequence();
+        state.log.insert(sequence, LogRecord::Gap(Arc::default()));
+        for (dataset_id, range, commits) in self.losses.iter().cloned() {
+            if state.get_dataset_by_id(dataset_id).is_ok() {
+                Arc::make_mut(state.losses.entry(dataset_id).or_default()).push(Loss { sequence, range, commits });
+            }
+        }
+        Ok(())
+    }
+}
