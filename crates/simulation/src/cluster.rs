@@ -11,6 +11,7 @@ use userseq_runtime::NodeId;
 use userseq_storage::MemoryDisk;
 
 use crate::host::{Clock, HostFaults, SimulatedHost};
+use crate::job::YieldingDisk;
 use crate::scheduler::Scheduler;
 use crate::{Crash, Network, Random};
 
@@ -207,7 +208,7 @@ impl Cluster {
         let node = Arc::<Mutex<Option<Result<Node>>>>::default();
         let node_slot = node.clone();
         host.environment.spawn(async move {
-            let outcome = Node::start(config, rpc, Arc::new(disk)).await;
+            let outcome = Node::start(config, rpc, Arc::new(YieldingDisk(disk))).await;
             *node_slot.lock() = Some(outcome.inspect_err(|error| tracing::warn!("the node did not start: {error}")));
         });
         Machine { host, node, faults, is_decommissioned: false, boot_count: 1 }

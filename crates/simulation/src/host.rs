@@ -1,5 +1,6 @@
 //! One boot of one machine: its wall clock, its tasks and its blocking pool.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,12 +10,20 @@ use tokio::time::{Instant, sleep};
 use userseq_model::Timestamp;
 use userseq_runtime::{Environment, Host};
 use userseq_storage::MemoryDisk;
+use userseq_storage::sync::YieldReason;
 
 use crate::Random;
+use crate::job::Job;
 use crate::scheduler::{Scheduler, TaskGroup};
 
 /// 2026-01-01T00:00:00Z.
 const START_TIME: Timestamp = 1_767_225_600_000_000;
+/// The usual pause of a job, in milliseconds.
+const SHORT_PAUSE: RangeInclusive<u64> = 1..=4;
+/// A job that has written to the disk draws its longest pause from these, so that some merges span an epoch.
+const MAX_LONG_PAUSES: [u64; 4] = [4, 4, 40, 600];
+/// The share of its yields at which a job with pauses takes one.
+const PAUSE_PROBABILITY: f64 = 0.25;
 
 /// The true time, which the clients read and from which a machine's wall clock may deviate.
 #[derive(Clone, Copy)]
@@ -105,8 +114,27 @@ impl SimulatedHost {
         *self.crash_trigger.lock() = Some((self.disk.operation_count() + operation_count, crash));
     }
 
-    fn run_job(&self, job: Box<dyn FnOnce() + Send>) {
-        job();
+    /// Runs `job` with random pauses, in which other jobs and tasks run.
+    async fn run_job(&self, mut job: Job) {
+        let (has_pauses, mut max_long_pause) = (self.random.draw_bool(0.5), None);
+        while let Some((suspended_job, reason)) = job.resume() {
+            job = suspended_job;
+            self.crash_if_due();
+            if reason == YieldReason::DiskWrite {
+                max_long_pause.get_or_insert_with(|| self.random.pick(MAX_LONG_PAUSES));
+            }
+            let pause = match (reason, max_long_pause) {
+                (YieldReason::Blocked, _) => SHORT_PAUSE,
+                _ if !has_pauses || !self.random.draw_bool(PAUSE_PROBABILITY) => continue,
+                (YieldReason::Lock, Some(max_pause)) => 1..=max_pause,
+                _ => SHORT_PAUSE,
+            };
+            sleep(self.random.draw_duration(pause)).await;
+        }
+        self.crash_if_due();
+    }
+
+    fn crash_if_due(&self) {
         let trigger = self.crash_trigger.lock().take_if(|(limit, _)| self.disk.operation_count() > *limit);
         if let Some((_, crash)) = trigger {
             tracing::info!("{crash:?} during a disk operation");
@@ -130,7 +158,7 @@ impl Host for HostHandle {
         }
     }
 
-    /// A job is atomic, but starts after a random delay, so jobs complete in any order.
+    /// A job starts after a random delay, so jobs complete in any order.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         let Some(host) = self.0.upgrade() else { return };
         let max_delay = host.faults.lock().max_job_delay + host.random.pick([0, 0, 1, 4].map(Duration::from_millis));
@@ -139,7 +167,7 @@ impl Host for HostHandle {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            host.run_job(job);
+            host.run_job(Job::new(job)).await;
         }));
     }
 }

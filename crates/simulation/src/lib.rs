@@ -11,6 +11,7 @@ mod cluster;
 mod config;
 mod fault;
 mod host;
+mod job;
 mod logging;
 mod network;
 mod progress;

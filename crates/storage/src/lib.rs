@@ -18,6 +18,7 @@ mod run;
 mod slice;
 mod snapshot;
 mod store;
+pub mod sync;
 
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{Result, StorageError};

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
 use userseq_model::HashRange;
-use userseq_storage::{PreparedLoad, StorageError, Store};
+use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
 use super::directories::Directory;
 use crate::context::Context;
@@ -103,7 +103,7 @@ pub(super) struct OpenStore {
     pub memory_merge_request: Notify,
     pub disk_merge_request: Notify,
     /// Held while commits are applied. `true` once no more may be.
-    is_frozen: Mutex<bool>,
+    is_frozen: sync::Mutex<bool>,
     store: Store,
     /// Declared last, so that it outlives the fields that delete files when they are dropped.
     directory: Arc<Directory>,
@@ -118,7 +118,7 @@ impl OpenStore {
             flush_request: Notify::new(),
             memory_merge_request: Notify::new(),
             disk_merge_request: Notify::new(),
-            is_frozen: Mutex::new(false),
+            is_frozen: sync::Mutex::new(false),
             store,
             directory,
         })

@@ -23,7 +23,6 @@ mod transfer;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Condvar, Mutex};
 use userseq_model::HashRange;
 
 pub use apply::PreparedLoad;
@@ -37,6 +36,7 @@ use state::State;
 pub use transfer::{Export, Installer};
 
 use crate::error::WithPath;
+use crate::sync::{Condvar, Mutex};
 use crate::{Disk, Result, Snapshot, StorageError, StoreOptions};
 
 /// The size of a store.
