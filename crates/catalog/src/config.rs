@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use userseq_runtime::ClusterId;
+
 /// The identity of a node, and the intervals and thresholds that it applies. Use the same thresholds on every node.
 #[derive(Debug, Clone)]
 pub struct CatalogConfig {
     /// The addresses of nodes to ask for the cluster. It may include this node's own.
     pub join: Vec<String>,
+    /// The only cluster that this node may belong to. `None` means the one that `join` leads to.
+    pub cluster_id: Option<ClusterId>,
     /// The failure zone of this node.
     pub zone: String,
     /// The machine of this node. `None` means the host part of its advertised address.
@@ -41,10 +45,17 @@ pub struct CatalogConfig {
     pub checkpoint_entry_count: u64,
 }
 
+impl CatalogConfig {
+    pub(crate) fn admits_cluster(&self, cluster_id: ClusterId) -> bool {
+        self.cluster_id.is_none_or(|expected| expected == cluster_id)
+    }
+}
+
 impl Default for CatalogConfig {
     fn default() -> Self {
         Self {
             join: Vec::new(),
+            cluster_id: None,
             zone: "default".to_owned(),
             machine: None,
             initial_partition_count: 16,

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
-use userseq_runtime::{NodeId, Rpc};
+use userseq_runtime::{ClusterId, NodeId, Rpc};
 use userseq_storage::Disk;
 
 use crate::context::{AddressBook, Context};
@@ -18,6 +18,9 @@ impl Catalog {
     /// Opens the `catalog` directory of `disk`, registers the catalog's services and joins in the background.
     pub async fn start(rpc: Rpc, disk: Arc<dyn Disk>, config: CatalogConfig) -> Result<Self, CatalogError> {
         let identity = IdentityFile::open(rpc.environment().clone(), disk.clone()).await?;
+        if let Some(id) = identity.get().cluster_id.filter(|id| !config.admits_cluster(*id)) {
+            return Err(join::reject_request(format!("--cluster-id differs from the data directory's cluster, {id}")));
+        }
         let context = Arc::new(Context {
             node_id: identity.get().node_id,
             boot_id: BootId(rpc.environment().generate_random()),
@@ -44,6 +47,11 @@ impl Catalog {
     /// The id of this node's data directory.
     pub fn node_id(&self) -> NodeId {
         self.0.node_id
+    }
+
+    /// The id of the cluster, once this node has found it.
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        self.0.identity.get().cluster_id
     }
 
     /// The id of this run of the node.

@@ -2,16 +2,18 @@
 //!
 //! Invariant: only [`found_cluster`] creates a cluster id, so a node with an empty disk never starts a second cluster.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use userseq_model::Error;
 use userseq_runtime::{ClusterId, Request};
 
 use crate::context::Context;
-use crate::{CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Voters, client, invitation, raft};
+use crate::{CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, client, invitation, raft};
 
 /// The number of seeds that a joining node asks per round.
 const SEEDS_PER_ROUND: usize = 4;
@@ -51,31 +53,55 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     if context.identity.get().cluster_id.is_some() {
         return Ok(false);
     }
-    if let Ok((_, discovery)) = discover(&context, context.iterate_seeds().cloned().collect()).await {
-        adopt_cluster(&context, discovery).await?;
-        return Ok(false);
+    match (discover(&context, context.iterate_seeds().cloned().collect()).await, context.config.cluster_id) {
+        (Ok((_, discovery)), _) => return Ok(adopt_cluster(&context, discovery).await.map(|()| false)?),
+        (Err(DiscoveryError::NotFound(_)), None) => {}
+        (Err(DiscoveryError::NotFound(_)), Some(cluster_id)) => {
+            return Err(reject_request(format!("this node founds no cluster, since it has --cluster-id {cluster_id}")));
+        }
+        (Err(error), _) => return Err(reject_request(error.to_string())),
     }
     let is_founded = raft::found_cluster(&context, node_count).await?;
     context.rpc.set_identity(context.identity.wait_for_cluster_id().await, context.node_id);
     Ok(is_founded)
 }
 
-/// Returns the seed that knows the cluster, and its answer. The error lists the failures of the seeds that did not answer.
-async fn discover(context: &Context, seeds: Vec<String>) -> Result<(String, Discovery), Vec<String>> {
+pub(crate) fn reject_request(message: String) -> CatalogError {
+    Rejection::from(Error::invalid_request(message)).into()
+}
+
+#[derive(Debug, thiserror::Error)]
+enum DiscoveryError {
+    /// Lists the seeds that did not answer or belong to another cluster than the configured one.
+    #[error("{}", describe_missing_cluster(.0))]
+    NotFound(Vec<String>),
+    #[error("--join names nodes of two clusters ({0}); correct it, or choose one with --cluster-id")]
+    Ambiguous(String),
+}
+
+/// Returns the first seed that knows the cluster, and its answer. The others get one more heartbeat to contradict it.
+async fn discover(context: &Context, seeds: Vec<String>) -> Result<(String, Discovery), DiscoveryError> {
     let ask = |seed: String| async move {
         let discovery = context.rpc.call_address(&seed, &Discover, context.config.failure_timeout).await;
-        discovery.map(|discovery| Some((seed, discovery?)))
-    };
-    let mut responses = futures::stream::iter(seeds).map(ask).buffer_unordered(MAX_CONCURRENT_DISCOVERIES);
-    let mut failures = Vec::new();
-    while let Some(response) = responses.next().await {
-        match response {
-            Ok(Some(discovery)) => return Ok(discovery),
-            Ok(None) => {}
-            Err(error) => failures.push(error.to_string()),
+        match discovery.map_err(|error| error.to_string())? {
+            Some((id, _)) if !context.config.admits_cluster(id) => Err(format!("{seed} is in another cluster, {id}")),
+            discovery => Ok(discovery.map(|discovery| (seed, discovery))),
         }
+    };
+    let mut failures = Vec::new();
+    let responses = futures::stream::iter(seeds).map(ask).buffer_unordered(MAX_CONCURRENT_DISCOVERIES);
+    let mut discoveries = responses.filter_map(|response| ready(response.map_err(|failure| failures.push(failure)).ok().flatten()));
+    let Some((seed, (cluster_id, voters))) = discoveries.next().await else {
+        drop(discoveries);
+        return Err(DiscoveryError::NotFound(failures));
+    };
+    let mut contradictions = discoveries.filter(|(_, (other_id, _))| ready(*other_id != cluster_id));
+    match timeout(context.config.heartbeat_interval, contradictions.next()).await {
+        Ok(Some((other_seed, (other_id, _)))) => {
+            Err(DiscoveryError::Ambiguous(format!("{seed} is in {cluster_id}, {other_seed} in {other_id}")))
+        }
+        _ => Ok((seed, (cluster_id, voters))),
     }
-    Err(failures)
 }
 
 pub(crate) fn describe_cluster(context: &Context) -> Option<Discovery> {
@@ -84,7 +110,7 @@ pub(crate) fn describe_cluster(context: &Context) -> Option<Discovery> {
 
 pub(crate) async fn adopt_cluster(context: &Context, (cluster_id, voters): Discovery) -> std::io::Result<()> {
     let update = context.identity.update(|identity| {
-        if identity.cluster_id.is_none() {
+        if identity.cluster_id.is_none() && context.config.admits_cluster(cluster_id) {
             (identity.cluster_id, identity.voters) = (Some(cluster_id), voters);
         }
     });
@@ -96,14 +122,21 @@ async fn search_cluster(context: &Context) -> std::io::Error {
     let seeds: Vec<String> = context.iterate_seeds().cloned().collect();
     let mut delay = MIN_RETRY_DELAY;
     for round in seeds.chunks(SEEDS_PER_ROUND).cycle() {
-        match discover(context, round.to_vec()).await {
+        let mut outcome = discover(context, round.to_vec()).await;
+        // The next round might reach only the wrong cluster.
+        while let Err(error @ DiscoveryError::Ambiguous(_)) = &outcome {
+            drop(context.readiness.send_replace(Err(error.to_string())));
+            sleep(MAX_RETRY_DELAY).await;
+            outcome = discover(context, round.to_vec()).await;
+        }
+        match outcome {
             Ok((seed, discovery)) => {
                 context.tree.introducer.get_or_init(|| seed);
                 if let Err(error) = adopt_cluster(context, discovery).await {
                     return error;
                 }
             }
-            Err(failures) => drop(context.readiness.send_replace(Err(describe_missing_cluster(&failures)))),
+            Err(error) => drop(context.readiness.send_replace(Err(error.to_string()))),
         }
         sleep(context.environment().add_jitter(delay)).await;
         delay = delay.mul_f64(1.1).min(MAX_RETRY_DELAY);

@@ -181,6 +181,9 @@ pub struct FinishedPart {
 /// The state of the cluster as one node sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
+    /// The value for `userseq node --cluster-id`.
+    #[serde(default)]
+    pub cluster_id: String,
     /// The members.
     pub nodes: Vec<NodeStatus>,
     /// The number of partitions with fewer live, current replicas than the cluster can hold.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use userseq_runtime::ClusterId;
 use userseq_s3::S3Url;
 
 /// The settings of one node.
@@ -16,6 +17,8 @@ pub struct NodeConfig {
     pub advertise: String,
     /// The advertised addresses of some nodes of the cluster.
     pub join: Vec<String>,
+    /// The only cluster that the node may belong to. `None` means the one that `join` leads to.
+    pub cluster_id: Option<ClusterId>,
     /// The failure domain.
     pub zone: String,
     /// The number of scan threads. The default is the number of cores.
@@ -42,6 +45,7 @@ impl NodeConfig {
             listen: "127.0.0.1:0".to_owned(),
             advertise: "127.0.0.1:0".to_owned(),
             join: Vec::new(),
+            cluster_id: None,
             zone: "default".to_owned(),
             thread_count: None,
             memory_limit: None,

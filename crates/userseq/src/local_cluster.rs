@@ -156,12 +156,17 @@ impl LocalCluster {
     /// Founds the cluster if the directory is new, and waits until every node is a member that answers queries.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let formation = form_cluster(self.list_urls(), self.token.clone(), self.directory.join(FOUNDING_MARKER));
-        tokio::select! {
-            outcome = formation => outcome.with_context(|| format!("see the logs in {}", self.directory.display())),
+        let cluster_id = tokio::select! {
+            outcome = formation => outcome.with_context(|| format!("see the logs in {}", self.directory.display()))?,
             (index, status) = self.wait_for_exit() => {
                 bail!("node {index} ended during startup ({}): {}", status?, self.read_exit_message(index))
             }
+        };
+        // By the time that a node restarts with an empty directory, another cluster may use a port of its join list.
+        for node in &mut self.nodes {
+            node.argv.extend(["--cluster-id".to_owned(), cluster_id.clone()]);
         }
+        Ok(())
     }
 
     /// Waits until a node ends, reaps it and returns its index. It never returns if no node is running.
@@ -254,12 +259,12 @@ async fn stop_process(process: &mut Child) {
     }
 }
 
-/// There is no timeout, because a node may have any amount of data to catch up on. A long wait is explained instead.
-async fn form_cluster(urls: Vec<String>, token: Option<String>, marker_path: PathBuf) -> Result<()> {
+/// Returns the cluster id. There is no timeout, because a node may have any amount of data to catch up on. A long wait
+/// is explained instead.
+async fn form_cluster(urls: Vec<String>, token: Option<String>, marker_path: PathBuf) -> Result<String> {
     let (spinner, started_at) = (start_spinner("Starting the nodes"), Instant::now());
+    let founder = Client::new(&urls[..1], &ClientOptions { token: token.clone(), retry_timeout: FOUNDING_TIMEOUT })?;
     if !marker_path.exists() {
-        let founder =
-            Client::new(&urls[..1], &ClientOptions { token: token.clone(), retry_timeout: FOUNDING_TIMEOUT })?;
         founder.init_cluster(urls.len()).await.context("cannot found the cluster")?;
         File::create(&marker_path)?.sync_all()?;
     }
@@ -271,7 +276,7 @@ async fn form_cluster(urls: Vec<String>, token: Option<String>, marker_path: Pat
             }
         }
     }
-    Ok(())
+    Ok(founder.get_cluster().await?.cluster_id)
 }
 
 /// Succeeds if the node answers queries with every commit from before `started_at`, and sees a cluster with all of

@@ -4,5 +4,6 @@ mod commits;
 mod faults;
 mod format;
 mod harness;
+mod joining;
 mod placement;
 mod voters;

@@ -44,6 +44,7 @@ pub(super) async fn get_cluster(State(api): ApiState, Extension(claims): Caller)
         disk_bytes: node.disk_bytes,
     });
     Ok(Json(ClusterStatus {
+        cluster_id: api.node.catalog().cluster_id().map(|id| id.to_string()).unwrap_or_default(),
         nodes: nodes.collect(),
         under_replicated_partitions: status.under_replicated_partitions,
         unavailable_partitions: status.unavailable_partitions,

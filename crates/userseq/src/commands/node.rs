@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use userseq_s3::S3Url;
-use userseq_server::{NodeConfig, run_node};
+use userseq_server::{ClusterId, NodeConfig, run_node};
 
 use crate::allocator::trim_heap_in_background;
 use crate::connection::parse_duration;
@@ -34,6 +34,9 @@ pub struct NodeArguments {
     /// The advertised addresses of some nodes of the cluster; this node may be among them
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     join: Vec<String>,
+    /// Belong only to the cluster with this id, which `userseq status` shows
+    #[arg(long, value_name = "ID")]
+    cluster_id: Option<ClusterId>,
     /// The failure domain; the replicas of a partition are placed in different zones
     #[arg(long, default_value = "default")]
     zone: String,
@@ -86,6 +89,7 @@ impl NodeArguments {
             advertise: self.advertise.unwrap_or_else(|| self.listen.clone()),
             listen: self.listen,
             join: self.join,
+            cluster_id: self.cluster_id,
             zone: self.zone,
             thread_count: self.threads.map(usize::from),
             memory_limit: self.memory_limit,

@@ -28,13 +28,14 @@ fn render_status(cluster: &ClusterStatus) -> String {
         table.add_row(texts.into_iter().chain(counts).chain([ByteSize(node.disk_bytes).to_string()]));
     }
     format!(
-        "{table}\n{} partitions, {} under-replicated, {} unavailable\nsnapshot {}, watermark {} (lag {:.1} s)\n{}",
+        "{table}\n{} partitions, {} under-replicated, {} unavailable\nsnapshot {}, watermark {} (lag {:.1} s)\ncluster id {}\n{}",
         cluster.partition_count,
         cluster.under_replicated_partitions,
         cluster.unavailable_partitions,
         cluster.snapshot,
         escape_text(&cluster.watermark),
         cluster.lag_seconds,
+        escape_text(&cluster.cluster_id),
         cluster.losses.iter().map(render_loss).collect::<String>(),
     )
 }
