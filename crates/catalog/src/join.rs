@@ -13,7 +13,9 @@ use userseq_model::Error;
 use userseq_runtime::{ClusterId, Request};
 
 use crate::context::Context;
-use crate::{CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, client, invitation, raft};
+use crate::{
+    CatalogError, CatalogState, Lifecycle, MarkDown, RegisterMember, Rejection, Voters, client, invitation, raft,
+};
 
 /// The number of seeds that a joining node asks per round.
 const SEEDS_PER_ROUND: usize = 4;
@@ -90,7 +92,8 @@ async fn discover(context: &Context, seeds: Vec<String>) -> Result<(String, Disc
     };
     let mut failures = Vec::new();
     let responses = futures::stream::iter(seeds).map(ask).buffer_unordered(MAX_CONCURRENT_DISCOVERIES);
-    let mut discoveries = responses.filter_map(|response| ready(response.map_err(|failure| failures.push(failure)).ok().flatten()));
+    let mut discoveries =
+        responses.filter_map(|response| ready(response.map_err(|failure| failures.push(failure)).ok().flatten()));
     let Some((seed, (cluster_id, voters))) = discoveries.next().await else {
         drop(discoveries);
         return Err(DiscoveryError::NotFound(failures));

@@ -12,9 +12,9 @@ use serde::de::DeserializeOwned;
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
 use crate::wire::{
-    ClusterStatus, Commit, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart, IDEMPOTENCY_KEY_HEADER,
-    DataAbandonment, InitRequest, InitResponse, Load, LoadRequest, NodeRemoval, Partition, PartitionList, QueryList, RunningQuery,
-    SliceAddress, SnapshotStatus, StagedSlice,
+    ClusterStatus, Commit, DataAbandonment, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart,
+    IDEMPOTENCY_KEY_HEADER, InitRequest, InitResponse, Load, LoadRequest, NodeRemoval, Partition, PartitionList,
+    QueryList, RunningQuery, SliceAddress, SnapshotStatus, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;

@@ -65,7 +65,8 @@ fn find_losses(state: &CatalogState, reports: Outcomes<ListDeficits>) -> Result<
     for (node_id, report) in reports {
         for (dataset_id, range, commits) in report? {
             for partition in state.placement.find_partitions(range) {
-                let entry = smallest.entry((dataset_id, partition.range)).or_insert((LostCommits::All, BTreeSet::new()));
+                let entry =
+                    smallest.entry((dataset_id, partition.range)).or_insert((LostCommits::All, BTreeSet::new()));
                 entry.1.insert(node_id);
                 if count_commits(&commits) < count_commits(&entry.0) {
                     entry.0 = commits.clone();
@@ -79,10 +80,14 @@ fn find_losses(state: &CatalogState, reports: Outcomes<ListDeficits>) -> Result<
             let deficit = smallest.remove(&(dataset.id, partition.range));
             let (commits, _) = deficit
                 .filter(|(_, reporters)| partition.replicas.iter().all(|node_id| reporters.contains(node_id)))
-                .ok_or_else(|| create_unavailable_error(format!("a replica of hash range {} is starting", partition.range)))?;
+                .ok_or_else(|| {
+                    create_unavailable_error(format!("a replica of hash range {} is starting", partition.range))
+                })?;
             match losses.last_mut() {
                 _ if count_commits(&commits) == 0 => {}
-                Some((id, range, last)) if (*id, &*last) == (dataset.id, &commits) && range.last + 1 == partition.range.first => {
+                Some((id, range, last))
+                    if (*id, &*last) == (dataset.id, &commits) && range.last + 1 == partition.range.first =>
+                {
                     range.last = partition.range.last;
                 }
                 _ => losses.push((dataset.id, partition.range, commits)),

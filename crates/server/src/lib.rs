@@ -7,6 +7,6 @@ mod objects;
 pub mod security;
 mod server;
 
-pub use userseq_runtime::ClusterId;
 pub use config::NodeConfig;
 pub use server::{Server, ServerError, run_node};
+pub use userseq_runtime::ClusterId;

@@ -151,8 +151,12 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let mut settings = userseq_cluster::Settings::default();
     settings.repair_bytes_per_second = config.repair_rate.unwrap_or(settings.repair_bytes_per_second);
     settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
-    let mut catalog =
-        CatalogConfig { join: config.join.clone(), cluster_id: config.cluster_id, zone: config.zone.clone(), ..CatalogConfig::default() };
+    let mut catalog = CatalogConfig {
+        join: config.join.clone(),
+        cluster_id: config.cluster_id,
+        zone: config.zone.clone(),
+        ..CatalogConfig::default()
+    };
     catalog.snapshot_retention = config.snapshot_retention.unwrap_or(catalog.snapshot_retention);
     userseq_cluster::NodeConfig {
         catalog,

@@ -6,6 +6,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use userseq_simulation::{Report, run_random_faults, run_scenario, run_seeds};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the random fault scenario on `RAYON_NUM_THREADS` threads, by default one per core.
 #[derive(Parser)]
 struct Arguments {

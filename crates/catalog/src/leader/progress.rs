@@ -5,7 +5,9 @@ use std::time::Duration;
 use userseq_runtime::NodeId;
 
 use crate::tree::ReportTable;
-use crate::{AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Partition, REPLICA_COUNT, RangeProgress, Sequence};
+use crate::{
+    AdvanceLogFloor, CatalogConfig, CatalogState, Lifecycle, Partition, REPLICA_COUNT, RangeProgress, Sequence,
+};
 
 /// Returns the report of `node_id` on `partition`, if the node is up and has a complete copy.
 pub(super) fn find_copy<'a>(

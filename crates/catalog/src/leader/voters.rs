@@ -82,7 +82,11 @@ impl Leader<'_> {
         let logs = self.list_usable_logs(state);
         let current: BTreeSet<NodeId> = logs.keys().copied().collect();
         let (voters, mut goal) = (state.voters.list_node_ids(), choose_voters(state, &current, &self.context.config));
-        if goal != voters && goal.len() >= REPLICA_COUNT && state.are_voters_anchored() && state.find_anchors(&goal).is_none() {
+        if goal != voters
+            && goal.len() >= REPLICA_COUNT
+            && state.are_voters_anchored()
+            && state.find_anchors(&goal).is_none()
+        {
             goal = voters;
         }
         let goal_ids: BTreeSet<u64> = goal.iter().filter_map(|node_id| logs.get(node_id)).map(|id| id.0).collect();

@@ -247,7 +247,8 @@ async fn complete_survey(context: &Context, id: VoterId) -> Survey {
     loop {
         let survey = Survey::run(context).await;
         let awaited_addresses = survey.list_awaited_addresses(context);
-        let is_complete = awaited_addresses.is_empty() && !survey.has_fenced_voter() && survey.voters.nodes.contains_key(&id);
+        let is_complete =
+            awaited_addresses.is_empty() && !survey.has_fenced_voter() && survey.voters.nodes.contains_key(&id);
         context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
         if is_complete {
             return survey;

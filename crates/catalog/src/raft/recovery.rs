@@ -63,7 +63,8 @@ pub(super) fn register_services(context: &Arc<Context>) {
 fn get_local_status(context: &Context) -> VoterStatus {
     // Read first, because a fence ends only after the membership that results from it is known.
     let override_id = *context.voter.override_id.lock();
-    let mut status = VoterStatus { responder: context.get_peer(), voters: context.get_known_voters(), log: None, override_id };
+    let mut status =
+        VoterStatus { responder: context.get_peer(), voters: context.get_known_voters(), log: None, override_id };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
@@ -124,12 +125,17 @@ impl Survey {
     /// Returns the addresses that hold a log. One that is fenced may be reopening its log.
     pub fn iterate_log_holders(&self) -> impl Iterator<Item = &String> {
         let holds_log = |status: &VoterStatus| status.log.is_some() || status.override_id.is_some();
-        self.responses.iter().filter_map(move |(address, response)| response.as_ref().is_ok_and(holds_log).then_some(address))
+        self.responses
+            .iter()
+            .filter_map(move |(address, response)| response.as_ref().is_ok_and(holds_log).then_some(address))
     }
 
     /// Returns whether a current voter is fenced for a quorum override.
     pub fn has_fenced_voter(&self) -> bool {
-        self.responses.values().flatten().any(|status| status.override_id.is_some() && self.voters.contains(status.responder.id))
+        self.responses
+            .values()
+            .flatten()
+            .any(|status| status.override_id.is_some() && self.voters.contains(status.responder.id))
     }
 
     pub fn get_highest_vote(&self) -> Option<Vote> {

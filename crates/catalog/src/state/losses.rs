@@ -58,7 +58,8 @@ impl CatalogState {
 
     /// Returns whether `range` of a dataset has events of `commit` that the log no longer has.
     pub fn is_unreadable(&self, commit: Commit, dataset_id: DatasetId, range: HashRange) -> bool {
-        let is_needed = |&(id, sequence): &(DatasetId, Sequence)| id == dataset_id && !self.is_commit_lost(id, range, sequence);
+        let is_needed =
+            |&(id, sequence): &(DatasetId, Sequence)| id == dataset_id && !self.is_commit_lost(id, range, sequence);
         matches!(commit, Commit::Gap(batches) if batches.iter().any(is_needed))
     }
 
@@ -89,7 +90,9 @@ impl Proposal for AbandonNodes {
             }
         }
         let previous = state.clone();
-        for segment in previous.segments.values().filter(|segment| segment.holders.iter().any(|id| !previous.is_up(*id))) {
+        for segment in
+            previous.segments.values().filter(|segment| segment.holders.iter().any(|id| !previous.is_up(*id)))
+        {
             Arc::make_mut(&mut state.segments[&segment.id]).holders.retain(|node_id| previous.is_up(*node_id));
         }
         let spare = previous.members.values().find(|member| member.accepts_data());
@@ -122,7 +125,8 @@ impl AbandonNodes {
             let is_misjudged = |member: &&Member| {
                 is_present(member) && member.is_up() == is_up && self.node_ids.contains(&member.peer.id) == is_up
             };
-            let addresses: Vec<&str> = state.members.values().filter(is_misjudged).map(|member| &*member.peer.address).collect();
+            let addresses: Vec<&str> =
+                state.members.values().filter(is_misjudged).map(|member| &*member.peer.address).collect();
             if !addresses.is_empty() {
                 return Err(Error::invalid_request(format!("these nodes are {problem}: {}", addresses.join(", "))));
             }

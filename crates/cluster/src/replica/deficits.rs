@@ -40,11 +40,14 @@ impl Replicas {
                     let batches = segment.batches.iter().filter(|batch| batch.dataset_id == dataset_id);
                     sequences.extend(batches.filter_map(|batch| batch.sequence));
                 }
-                Commit::Load(load) if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) => {
+                Commit::Load(load)
+                    if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) =>
+                {
                     match self.files.fetch_load(load, range).await {
                         Ok(_) => {}
                         // The replicas have flushed the load meanwhile, and its slices were deleted.
-                        Err(FetchError::Missing(_)) if self.context.refresh_state().await?.is_load_garbage(load.id) => {}
+                        Err(FetchError::Missing(_)) if self.context.refresh_state().await?.is_load_garbage(load.id) => {
+                        }
                         Err(FetchError::Missing(_)) => sequences.push(sequence),
                         Err(FetchError::Failed(error)) => return Err(error),
                     }

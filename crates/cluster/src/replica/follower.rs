@@ -161,7 +161,11 @@ impl Replicas {
 
 /// Returns the step after `applied_sequence`, or `None` if every closed epoch is applied or the next
 /// segment has no holder.
-fn plan_step(state: &CatalogState, replica: &Replica, applied_sequence: Sequence) -> Result<Option<Step>, Interruption> {
+fn plan_step(
+    state: &CatalogState,
+    replica: &Replica,
+    applied_sequence: Sequence,
+) -> Result<Option<Step>, Interruption> {
     let (ReplicaKey { dataset_id, range }, start_sequence) = (replica.key, replica.get_start_sequence(state));
     if applied_sequence < start_sequence {
         return match applied_sequence {
@@ -179,7 +183,9 @@ fn plan_step(state: &CatalogState, replica: &Replica, applied_sequence: Sequence
             Commit::Gap(_) if state.is_unreadable(commit, dataset_id, range) => {
                 return Err(Interruption::Abandoned(sequence));
             }
-            Commit::Load(load) if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) => {
+            Commit::Load(load)
+                if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) =>
+            {
                 if last_sequence == applied_sequence {
                     return Ok(Some(Step::Load { sequence, load_id: load.id }));
                 }

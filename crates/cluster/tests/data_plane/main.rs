@@ -2,6 +2,7 @@
 //!
 //! Set `USERSEQ_LOG=debug` to see the nodes' logs.
 
+mod abandonment;
 mod crashes;
 mod deletions;
 mod harness;

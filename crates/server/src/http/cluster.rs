@@ -4,7 +4,8 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_catalog::{CatalogState, LostCommits};
 use userseq_client::wire::{
-    ClusterStatus, DataAbandonment, Loss, Empty, InitRequest, InitResponse, NodeRemoval, NodeStatus, Partition, PartitionList, SnapshotStatus,
+    ClusterStatus, DataAbandonment, Empty, InitRequest, InitResponse, Loss, NodeRemoval, NodeStatus, Partition,
+    PartitionList, SnapshotStatus,
 };
 use userseq_model::{Error, HashRange, format_timestamp, get_lag_seconds};
 

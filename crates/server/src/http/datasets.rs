@@ -6,10 +6,10 @@ use userseq_catalog::PutDataset;
 use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::{ErrorCode, Property};
 
-use super::{Api, ApiState};
 use super::access::{Caller, DatasetAccess};
 use super::error::ApiResult;
 use super::extract::JsonBody;
+use super::{Api, ApiState};
 use crate::security::Role;
 
 /// Returns the datasets that the caller may read.

@@ -27,7 +27,7 @@ impl Campaign {
     }
 
     /// Waits for a random time or, since those moments are short and delicate, until a reconfiguration takes a step.
-    async fn wait_for_fault_time(&self, period: u64) {
+    pub(super) async fn wait_for_fault_time(&self, period: u64) {
         sleep(self.random.draw_duration(0..=period)).await;
         if self.random.draw_bool(0.5) {
             let get_versions = || {

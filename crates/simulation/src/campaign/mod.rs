@@ -4,6 +4,7 @@
 //! machine per round and only in a cluster of three or more: that is the fault model of `docs/guarantees.md`.
 
 mod faults;
+mod outages;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,8 +16,7 @@ use userseq_catalog::REPLICA_COUNT;
 use userseq_cluster::Node;
 use userseq_storage::MemoryDisk;
 
-use crate::cluster::ZONE_COUNT;
-use crate::{Cluster, Fault, Random, Simulation, inject_fault, wait_until};
+use crate::{Cluster, Random, Simulation, wait_until};
 
 const MAX_MACHINE_COUNT: usize = 9;
 /// How long the operator watches a cluster before overriding its quorum.
@@ -69,59 +69,13 @@ impl Campaign {
         }
         sleep(self.random.draw_duration(0..=3_000)).await;
         let period = self.random.pick([2_000, 8_000, 20_000]);
-        match (self.random.draw(0..10), machines.len() >= REPLICA_COUNT) {
-            (0..2, true) => self.run_outage(&self.choose_replica_loss()).await?,
+        match (self.random.draw(0..12), machines.len() >= REPLICA_COUNT) {
+            (0..2, true) => self.run_outage().await?,
+            (10..12, true) => self.run_outage_during_change().await?,
             (2, true) => self.run_machine_loss(period).await?,
             _ => self.run_mixed_faults(period).await?,
         }
         self.simulation.wait_until_converged().await
-    }
-
-    /// Returns machines that hold at most one replica of each partition: a zone, or an arbitrary such set.
-    fn choose_replica_loss(&self) -> Vec<usize> {
-        let (state, mut candidates) = (self.cluster.get_state(), self.cluster.list_machines());
-        if self.random.draw_bool(0.5) {
-            let zone = candidates[self.random.draw(0..candidates.len())] % ZONE_COUNT;
-            candidates.retain(|index| index % ZONE_COUNT == zone);
-        }
-        let get_machine = |node_id| self.cluster.find_machine(node_id);
-        let groups: Vec<Vec<usize>> = state
-            .placement
-            .groups
-            .iter()
-            .map(|group| group.iter().copied().filter_map(get_machine).collect())
-            .collect();
-        tracing::info!("the replica groups are {groups:?}");
-        let mut chosen = Vec::new();
-        while let Some(index) = self.random.choose(&candidates) {
-            chosen.push(index);
-            let shares_group =
-                |other: &usize| groups.iter().any(|group| group.contains(&index) && group.contains(other));
-            candidates.retain(|other| *other != index && !shares_group(other));
-        }
-        chosen
-    }
-
-    /// Requires service from the other machines while `indexes` are lost.
-    async fn run_outage(&self, indexes: &[usize]) -> Result<()> {
-        let mut survivors = self.cluster.list_machines();
-        survivors.retain(|index| !indexes.contains(index));
-        let isolation = Fault::create_isolation(survivors.clone());
-        let fault = self.random.pick([
-            self.draw_crash_fault(),
-            Fault::Pause,
-            isolation,
-            Fault::FailingDisk,
-            Fault::FullDisk(0),
-            Fault::EmptyDisk,
-        ]);
-        self.simulation.increment_counter("outages of one replica per partition");
-        let check_service = async {
-            sleep(self.random.draw_duration(0..=8_000)).await;
-            self.simulation.check_service(&survivors).await
-        };
-        let outcome = inject_fault(&self.cluster, indexes, &fault, check_service).await;
-        outcome.with_context(|| format!("{} of machines {indexes:?}", fault.get_name()))
     }
 
     /// Injects faults while machines are added and removed.

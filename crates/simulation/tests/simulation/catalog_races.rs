@@ -177,3 +177,101 @@ fn former_voters_form_no_second_quorum_after_an_override() {
         .await
     });
 }
+
+#[test]
+fn running_voters_form_no_second_quorum_with_paused_ones_after_an_override() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.five_voter_node_count = 6);
+        let (client, cluster) = (simulation.start(6).await?, &simulation.cluster);
+        let (non_voter, leader) = (find_non_voter(cluster)?, find_leader(cluster)?);
+        let followers = Vec::from_iter((0..6).filter(|index| ![non_voter, leader].contains(index)));
+        simulation.start_workload(Duration::from_millis(200));
+        client.ingest(10).await;
+        inject_fault(cluster, &followers[..2], &Fault::Pause, async {
+            cluster.restart(followers[2]);
+            sleep_seconds(5).await;
+            // Only the fence tells the former voters of the override.
+            for service in ["catalog.follow", "catalog.announce_voters"] {
+                cluster.network.interfere(service, Interference::HoldRequests);
+            }
+            let node = cluster.get_node(leader)?;
+            simulation.spawn(async move { node.catalog().override_quorum().await });
+            wait_for_state(cluster, "the override", |state| state.position.term >= 1_000).await
+        })
+        .await?;
+        let find_old_position = || {
+            let positions =
+                (0..6).filter_map(|index| Some(cluster.get_node(index).ok()?.catalog().get_state().position));
+            positions.filter(|position| position.term < 1_000).max()
+        };
+        sleep_seconds(2).await;
+        let old_position = find_old_position();
+        sleep_seconds(60).await;
+        ensure!(find_old_position() <= old_position, "the former voters still commit");
+        cluster.network.heal();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_majority_that_an_override_did_not_reach_stops_at_its_first_contact() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        client.ingest(10).await;
+        simulation.wait_until_converged().await?;
+        let [_, _, survivor] = order_by_leadership(cluster)?;
+        let node = cluster.get_node(survivor)?;
+        inject_fault(cluster, &[survivor], &create_isolation(cluster), async {
+            node.catalog().override_quorum().await?;
+            node.put_dataset("after_override", Vec::new(), None).await
+        })
+        .await?;
+        simulation.wait_until_converged().await?;
+        ensure!(cluster.get_state().datasets.contains_key("after_override"), "the former voters undid a commit");
+        simulation.check_service(&[0, 1, 2]).await
+    });
+}
+
+#[test]
+fn the_fence_of_an_override_that_failed_expires() {
+    check_script(async |simulation| {
+        let (_, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let [_, restarted, paused] = order_by_leadership(cluster)?;
+        cluster.network.interfere("catalog.become_sole_voter", Interference::HoldRequests);
+        inject_fault(cluster, &[paused], &Fault::Pause, async {
+            cluster.restart(restarted);
+            sleep_seconds(1).await;
+            ensure!(cluster.get_node(restarted)?.catalog().override_quorum().await.is_err(), "the override succeeded");
+            Ok(())
+        })
+        .await?;
+        simulation.check_service(&[0, 1, 2]).await?;
+        cluster.network.heal();
+        sleep_seconds(10).await;
+        ensure!(cluster.get_state().position.term < 1_000, "the delayed request made a sole voter");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_learner_is_removed_when_an_old_disk_restores_the_voter_that_it_replaces() {
+    check_script(async |simulation| {
+        let (_, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let [_, reverted, other] = order_by_leadership(cluster)?;
+        let old_disk = cluster.get_disk(reverted).fork();
+        cluster.get_disk(reverted).corrupt_byte("catalog/raft/log", 12)?;
+        cluster.restart(reverted);
+        while cluster.get_state().voters.nodes.len() == 3 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        // The restored voter cannot complete its survey, so the leader adds a learner for this boot too.
+        inject_fault(cluster, &[reverted], &Fault::create_isolation(vec![other]), async {
+            cluster.restart_with_disk(reverted, old_disk);
+            wait_until("the boot", async || Ok(cluster.get_node(reverted)?.check_ready()?)).await?;
+            sleep_seconds(5).await;
+            ensure!(cluster.get_state().voters.nodes.len() == 4, "no learner was added");
+            Ok(())
+        })
+        .await
+    });
+}

@@ -6,3 +6,6 @@ mod query_races;
 mod seeds;
 mod support;
 mod write_races;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -142,3 +142,20 @@ fn a_slow_move_holds_the_log_floor_and_a_dead_target_releases_it() {
         inject_fault(cluster, &[target], &Fault::Crash(Crash::PowerLoss), release).await
     });
 }
+
+#[test]
+fn service_survives_the_loss_of_one_replica_and_of_every_node_that_has_none_yet() {
+    check_script(async |simulation| {
+        simulation.cluster.configure(|config| config.catalog.five_voter_node_count = 6);
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        client.load(300).await;
+        simulation.wait_until_converged().await?;
+        cluster.network.interfere("download.read_chunk", Interference::HoldRequests);
+        let new_machines = [(); 3].map(|()| cluster.add_machine());
+        simulation.start_workload(Duration::from_millis(100));
+        sleep_seconds(10).await;
+        client.ingest_via(new_machines[0], 10).await;
+        let lost_machines = [&[0], &new_machines[..]].concat();
+        inject_fault(cluster, &lost_machines, &Fault::Pause, simulation.check_service(&[1, 2])).await
+    });
+}

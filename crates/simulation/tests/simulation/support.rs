@@ -45,9 +45,13 @@ pub fn find_machine(cluster: &Cluster, node_id: NodeId) -> Result<usize> {
     cluster.find_machine(node_id).with_context(|| format!("node {node_id} is not a member"))
 }
 
+pub fn find_leader(cluster: &Cluster) -> Result<usize> {
+    find_machine(cluster, cluster.get_state().leader.context("there is no leader")?)
+}
+
 /// Returns the leader of a cluster of three machines, then the other two.
 pub fn order_by_leadership(cluster: &Cluster) -> Result<[usize; 3]> {
-    let leader = find_machine(cluster, cluster.get_state().leader.context("there is no leader")?)?;
+    let leader = find_leader(cluster)?;
     Ok([0, 1, 2].map(|offset| (leader + offset) % 3))
 }
 

@@ -9,10 +9,10 @@ use serde_json::json;
 use userseq_backup::{Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, save_backup};
 use userseq_client::Client;
 
-use crate::render::escape_text;
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::output::print_json;
 use crate::progress::start_bar;
+use crate::render::escape_text;
 use crate::signals::TerminationSignals;
 
 #[derive(Args)]

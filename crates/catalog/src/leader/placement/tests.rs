@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::*;
 use crate::state::tests::create_registration;
 use crate::{
-    BeginLoad, BootId, CommitLoad, IdempotencyKey, MarkDown, Progress, PutDataset, RangeProgress, SealLoad, Voter,
-    VoterId,
+    BeginLoad, BootId, CommitLoad, DrainMember, IdempotencyKey, MarkDown, Progress, PutDataset, RangeProgress,
+    SealLoad, Voter, VoterId,
 };
 
 /// Drives the planner by hand. Move targets never finish unless a test reports for them.
@@ -20,6 +20,15 @@ struct Fixture {
     count_events: fn(HashRange) -> u64,
 }
 
+fn move_voters(state: &mut CatalogState, config: &CatalogConfig) {
+    let create_voter = |node_id: NodeId| {
+        let peer = state.members[&node_id].peer.clone();
+        (VoterId(node_id.0), Voter { peer, first_boot_id: BootId(1), is_learner: false })
+    };
+    let nodes = choose_voters(state, &state.voters.list_node_ids(), config).into_iter().map(create_voter).collect();
+    Arc::make_mut(&mut state.voters).nodes = nodes;
+}
+
 impl Fixture {
     /// Places a cluster whose nodes have the given (zone, machine) pairs.
     fn new(nodes: impl IntoIterator<Item = (usize, usize)>) -> Self {
@@ -29,11 +38,7 @@ impl Fixture {
         }
         state.initial_node_count = state.members.len();
         let config = CatalogConfig { repair_delay: Duration::ZERO, ..CatalogConfig::default() };
-        for node_id in choose_voters(&state, &BTreeSet::new(), &config) {
-            let voter =
-                Voter { peer: state.members[&node_id].peer.clone(), first_boot_id: BootId(1), is_learner: false };
-            Arc::make_mut(&mut state.voters).nodes.insert(VoterId(node_id.0), voter);
-        }
+        move_voters(&mut state, &config);
         let count_events = |range: HashRange| (range.width() >> 40) as u64;
         let mut fixture = Self {
             state,
@@ -229,4 +234,22 @@ fn sizes_are_not_compared_until_every_partition_has_applied_the_newest_load() {
     state.apply(&SealLoad { load_id }).unwrap();
     state.apply(&CommitLoad { load_id, placement_version: state.placement.version }).unwrap();
     assert!(plan(&fixture).is_none());
+}
+
+#[test]
+fn the_last_partition_on_the_voters_keeps_them_until_they_have_moved() {
+    let mut fixture = Fixture::with_zones(6);
+    let draining = *fixture.state.voters.list_node_ids().first().unwrap();
+    fixture.state.apply(&DrainMember { node_id: draining }).unwrap();
+    let list_replica_counts = |state: &CatalogState| {
+        let partitions = state.placement.partitions.iter().filter(|partition| partition.is_stored_on(draining));
+        Vec::from_iter(partitions.map(|partition| partition.replicas.len()))
+    };
+    fixture.settle(true);
+    assert!(fixture.state.are_voters_anchored());
+    assert_eq!(list_replica_counts(&fixture.state), [4]);
+    move_voters(&mut fixture.state, &fixture.config);
+    fixture.settle(true);
+    assert!(fixture.state.are_voters_anchored());
+    assert!(list_replica_counts(&fixture.state).is_empty());
 }

@@ -1,0 +1,172 @@
+//! Continuing without data whose copies are all lost.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use userseq_catalog::{Loss, LostCommits};
+use userseq_model::{ErrorCode, Event, EventBatch, HashRange};
+use userseq_storage::MemoryDisk;
+
+use crate::harness::*;
+
+const COUNT_QUERY: &str = r#"{"type": "count"}"#;
+
+/// Starts two replica groups. Returns the nodes of the one with the voters, then those of the other, which writes the log.
+async fn start_two_groups() -> (Cluster, Vec<usize>, Vec<usize>) {
+    let cluster = Cluster::start(6, create_config()).await;
+    let (voters, others) =
+        (0..6).partition(|index| cluster.get_state().voters.contains(cluster.node(*index).catalog().node_id()));
+    (cluster, voters, others)
+}
+
+async fn destroy_nodes(cluster: &mut Cluster, indexes: &[usize]) {
+    for &index in indexes {
+        cluster.cut_power(index).await;
+    }
+    let count_down_nodes = || cluster.get_state().members.values().filter(|member| !member.is_up()).count();
+    wait_until("the nodes are down", async || count_down_nodes() == indexes.len()).await;
+}
+
+/// Abandons the data of `lost_indexes` through node `index`. Checks that every node then has exactly the events that
+/// the returned losses do not name, that writes resume, and that answers carry a warning.
+async fn abandon_and_check(cluster: &mut Cluster, index: usize, lost_indexes: &[usize]) -> Vec<Loss> {
+    let lost_nodes: Vec<String> = lost_indexes.iter().copied().map(Cluster::get_address).collect();
+    for _ in 0..2 {
+        retry(async || cluster.node(index).abandon_data(&lost_nodes).await).await;
+    }
+    let state = cluster.get_state();
+    let dataset_id = state.datasets[DATASET].id;
+    for commit in &mut cluster.commits {
+        let is_kept = |event: &Event| {
+            let hash = event.user_id.as_id().hash_user();
+            !state.is_commit_lost(dataset_id, HashRange::new(hash, hash), commit.sequence)
+        };
+        let events: Vec<Event> = commit.batches.iter().flat_map(EventBatch::iter_events).filter(is_kept).collect();
+        commit.batches = vec![EventBatch::from_events(&create_schema(), &events)];
+    }
+    cluster.ingest(index, 0..50).await;
+    cluster.load(index, 5_000..5_100).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.wait_until_healthy().await;
+    cluster.check_events().await;
+    let warnings = cluster.node(index).query(DATASET, COUNT_QUERY).await.unwrap().warnings.clone();
+    let losses = state.get_losses(dataset_id).to_vec();
+    assert_eq!(warnings.iter().any(|warning| warning.contains("incomplete")), !losses.is_empty(), "{warnings:?}");
+    losses
+}
+
+/// Returns the share of the users, in percent, who lost exactly `commits`.
+fn get_lost_percentage(losses: &[Loss], commits: &LostCommits) -> u128 {
+    let width: u128 = losses.iter().filter(|loss| loss.commits == *commits).map(|loss| loss.range.width()).sum();
+    100 * width / HashRange::FULL.width()
+}
+
+fn block_links(cluster: &Cluster, sources: &[usize], destinations: &[usize]) {
+    for (&source, &destination) in
+        sources.iter().flat_map(|source| destinations.iter().map(move |other| (source, other)))
+    {
+        cluster.network.block_link(&Cluster::get_address(source), &Cluster::get_address(destination));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_group_loses_its_users_only_and_its_nodes_do_not_return() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let snapshot = cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    destroy_nodes(&mut cluster, &lost).await;
+    let node = cluster.node(kept[0]).clone();
+    assert_eq!(node.query(DATASET, COUNT_QUERY).await.unwrap_err().code, ErrorCode::PartitionUnavailable);
+    for (named_index, expected_index) in [(lost[0], lost[1]), (kept[1], kept[1])] {
+        let error = node.abandon_data(&[Cluster::get_address(named_index)]).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidRequest);
+        assert!(error.message.contains(&Cluster::get_address(expected_index)), "{error}");
+    }
+    node.abandon_data(&Vec::from_iter(lost.iter().copied().map(Cluster::get_address))).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    let old_query = format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#);
+    assert_eq!(node.query(DATASET, &old_query).await.unwrap_err().code, ErrorCode::PartitionUnavailable);
+
+    let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
+    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::All)), (1, 50));
+    cluster.start_node(lost[0]).await;
+    cluster.ingest(kept[0], 600..700).await;
+    cluster.check_events().await;
+    assert!(!cluster.get_state().is_up(cluster.node(lost[0]).catalog().node_id()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_no_replica_has_read_is_lost_for_the_other_users_too() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.ingest(lost[0], 400..500).await;
+    cluster.check_events().await;
+    // Its epoch closes after its holders have died.
+    let sequence = cluster.ingest(lost[0], 500..600).await;
+    destroy_nodes(&mut cluster, &lost).await;
+    cluster.ingest(kept[0], 550..700).await;
+    let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
+    assert_eq!(get_lost_percentage(&losses, &LostCommits::Only(vec![sequence])), 50, "{losses:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_one_replica_has_applied_is_copied_from_it() {
+    let (mut cluster, mut kept, lost) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    kept.sort_by_key(|index| cluster.get_state().leader != Some(cluster.node(*index).catalog().node_id()));
+    block_links(&cluster, &kept[1..], &lost);
+    cluster.ingest(lost[0], 400..500).await;
+    sleep(Duration::from_millis(1_500)).await;
+    destroy_nodes(&mut cluster, &lost).await;
+    let losses = abandon_and_check(&mut cluster, kept[1], &lost).await;
+    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::All)), (1, 50), "{losses:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dataset_that_is_still_in_the_log_loses_only_the_staged_slices() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    let sequence = cluster.load(kept[0], 0..400).await;
+    destroy_nodes(&mut cluster, &lost).await;
+    cluster.ingest(kept[0], 350..500).await;
+    let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
+    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::Only(vec![sequence]))), (1, 50), "{losses:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_lost_while_one_replica_survives() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    cluster.ingest(lost[0], 400..500).await;
+    destroy_nodes(&mut cluster, &lost[..2]).await;
+    assert_eq!(abandon_and_check(&mut cluster, kept[0], &lost[..2]).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_returns_with_empty_disks_needs_no_node_named() {
+    let (mut cluster, kept, lost) = start_two_groups().await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    for index in lost {
+        cluster.restart_on_disk(index, MemoryDisk::new()).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    let losses = abandon_and_check(&mut cluster, kept[0], &[]).await;
+    assert_eq!(get_lost_percentage(&losses, &LostCommits::All), 50);
+    wait_until("the old members are forgotten", async || cluster.get_state().members.len() == 6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_node_continues_without_its_damaged_partition() {
+    let mut cluster = Cluster::start(1, create_config()).await;
+    cluster.load(0, 0..400).await;
+    cluster.wait_until_log_is_truncated().await;
+    let path = cluster.list_files(0, "replicas/").into_iter().find(|path| path.ends_with(".run")).unwrap();
+    cluster.disks[0].corrupt_byte(&path, 0).unwrap();
+    let is_unavailable = async || cluster.node(0).get_status().await.unwrap().unavailable_partitions == 1;
+    wait_until("the scrub finds the damage", is_unavailable).await;
+    let losses = abandon_and_check(&mut cluster, 0, &[]).await;
+    assert_eq!(get_lost_percentage(&losses, &LostCommits::All), 50);
+}
