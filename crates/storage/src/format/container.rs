@@ -10,7 +10,7 @@
 //! over: any change to its fields needs a new version.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::{Buf, Bytes};
 use crc32c::{crc32c, crc32c_append};
@@ -35,14 +35,15 @@ pub(crate) struct ColumnDescriptor {
     offset: usize,
     pub packing: Packing,
     checksum: u32,
+    /// The [`Container::generation`] in which the column was last verified, or 0.
     #[serde(skip)]
-    is_verified: AtomicBool,
+    verified_generation: AtomicU32,
 }
 
 impl ColumnDescriptor {
     /// Describes `len` copies of `value`, which take no bytes.
     pub fn constant(len: usize, value: i64) -> Self {
-        Self { offset: 0, packing: Packing::constant(len, value), checksum: 0, is_verified: true.into() }
+        Self { offset: 0, packing: Packing::constant(len, value), checksum: 0, verified_generation: u32::MAX.into() }
     }
 }
 
@@ -57,6 +58,8 @@ pub(crate) struct Container {
     columns_checksum: u32,
     /// Whether the checksums of single columns need no check.
     pub is_verified: bool,
+    /// Starts at 1 and grows with each [`Self::expire_verifications`].
+    generation: AtomicU32,
 }
 
 impl Container {
@@ -81,7 +84,15 @@ impl Container {
         let footer = postcard::from_bytes_exact(&bytes[column_bytes + PADDING_BYTES..footer_end])
             .map_err(|error| StorageError::corrupt(name, error))?;
         Ok((
-            Self { bytes, name: name.to_owned(), checksum, column_bytes, columns_checksum, is_verified: false },
+            Self {
+                bytes,
+                name: name.to_owned(),
+                checksum,
+                column_bytes,
+                columns_checksum,
+                is_verified: false,
+                generation: 1.into(),
+            },
             footer,
         ))
     }
@@ -99,10 +110,15 @@ impl Container {
         if condition { Ok(()) } else { Err(StorageError::corrupt(&self.name, reason)) }
     }
 
-    /// Returns a column, verifying it on its first use.
+    /// Makes the next use of each column verify it again.
+    pub fn expire_verifications(&self) {
+        self.generation.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns a column, verifying it on its first use since [`Self::expire_verifications`].
     #[inline]
     pub fn read_column(&self, column: &ColumnDescriptor) -> Result<PackedColumn<'_>> {
-        if !column.is_verified.load(Ordering::Relaxed) {
+        if column.verified_generation.load(Ordering::Relaxed) < self.generation.load(Ordering::Relaxed) {
             self.verify_column(column)?;
         }
         Ok(PackedColumn::new(&self.bytes[column.offset..], column.packing))
@@ -116,7 +132,7 @@ impl Container {
             let reason = format!("the column at offset {} has a wrong checksum or length", column.offset);
             return Err(StorageError::corrupt(&self.name, reason));
         }
-        column.is_verified.store(true, Ordering::Relaxed);
+        column.verified_generation.store(self.generation.load(Ordering::Relaxed), Ordering::Relaxed);
         Ok(())
     }
 }
@@ -178,7 +194,7 @@ impl ContainerWriter {
         let bytes = &self.buffer[start..];
         self.columns_checksum = crc32c_append(self.columns_checksum, bytes);
         let offset = self.drained_bytes + start;
-        ColumnDescriptor { offset, packing, checksum: crc32c(bytes), is_verified: false.into() }
+        ColumnDescriptor { offset, packing, checksum: crc32c(bytes), verified_generation: 0.into() }
     }
 
     /// Passes the buffered bytes, up to the last multiple of [`HUGE_PAGE_BYTES`], to `consume` and drops them.

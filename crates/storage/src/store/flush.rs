@@ -89,6 +89,12 @@ impl Store {
         Ok(())
     }
 
+    /// Makes the next use of each column verify its checksum again, since its pages may have been reread from the disk.
+    pub fn expire_verifications(&self) {
+        let state = self.state.lock();
+        state.layers.iter().flat_map(|layer| &layer.runs).for_each(|run| run.run.container.expire_verifications());
+    }
+
     /// Reads the manifest and every file that it lists again, and verifies all their checksums.
     pub fn scrub(&self) -> Result<()> {
         let checkpoint = self.checkpoint.lock();

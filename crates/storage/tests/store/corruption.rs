@@ -62,7 +62,7 @@ fn missing_or_swapped_run_file_is_corruption() -> Result<()> {
 }
 
 #[test]
-fn merge_detects_damage_to_a_column_that_was_already_verified() -> Result<()> {
+fn damage_to_a_verified_column_fails_a_merge_and_reads_after_the_expiry() -> Result<()> {
     let (schema, directory) = (Schema::default(), tempfile::tempdir()?);
     let store =
         Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
@@ -74,6 +74,9 @@ fn merge_detects_damage_to_a_column_that_was_already_verified() -> Result<()> {
     let file = OpenOptions::new().write(true).open(directory.path().join(DIRECTORY).join(name))?;
     file.write_all_at(&[!bytes[bytes.len() / 4]], bytes.len() as u64 / 4)?;
     assert!(store.compact().unwrap_err().is_corruption());
+    store.expire_verifications();
+    let outcome = store.snapshot(2)?.read_batches(HashRange::FULL).try_for_each(|batch| batch.map(drop));
+    assert!(outcome.unwrap_err().to_string().contains("wrong checksum"));
     Ok(())
 }
 
