@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -63,9 +64,22 @@ impl State {
         self.capacity.map_or(u64::MAX / 2, |capacity| capacity.saturating_sub(self.count_used_bytes()))
     }
 
+    /// Does nothing until enough files are unlinked to pay for the search.
     fn remove_unlinked_files(&mut self) {
+        if self.files.len() <= self.names.len() + self.durable_names.len() {
+            return;
+        }
         let inodes: BTreeSet<_> = self.names.values().chain(self.durable_names.values()).collect();
         self.files.retain(|inode, _| inodes.contains(inode));
+    }
+}
+
+/// Returns the range of the paths below `directory`.
+fn get_descendant_range(directory: &str) -> (Bound<String>, Bound<String>) {
+    match directory {
+        "" => (Bound::Unbounded, Bound::Unbounded),
+        // `0` is the character after `/`.
+        _ => (Bound::Included(format!("{directory}/")), Bound::Excluded(format!("{directory}0"))),
     }
 }
 
@@ -234,7 +248,8 @@ impl Disk for MemoryDisk {
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         let state = self.begin_read()?;
-        let entries = state.names.keys().chain(&state.directories).map(|entry| split_path(entry));
+        let files = state.names.range(get_descendant_range(path)).map(|(name, _)| name);
+        let entries = files.chain(state.directories.range(get_descendant_range(path))).map(|entry| split_path(entry));
         let mut names: Vec<_> = entries.filter(|entry| entry.0 == path).map(|entry| entry.1.to_owned()).collect();
         names.sort_unstable();
         Ok(names)
@@ -274,8 +289,8 @@ impl Disk for MemoryDisk {
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
         let state = &mut *self.begin_write()?;
-        state.durable_names.retain(|name, _| split_path(name).0 != path);
-        let entries = state.names.iter().filter(|(name, _)| split_path(name).0 == path);
+        state.durable_names.extract_if(get_descendant_range(path), |name, _| split_path(name).0 == path).for_each(drop);
+        let entries = state.names.range(get_descendant_range(path)).filter(|(name, _)| split_path(name).0 == path);
         state.durable_names.extend(entries.map(|(name, inode)| (name.clone(), *inode)));
         state.remove_unlinked_files();
         Ok(())
