@@ -61,7 +61,7 @@ impl Default for CatalogConfig {
             initial_partition_count: 16,
             partitions_per_group: 4,
             max_partition_event_count: 1_000_000_000,
-            max_moves_per_node: 2,
+            max_moves_per_node: 4,
             five_voter_node_count: 15,
             epoch_interval: Duration::from_secs(1),
             heartbeat_interval: Duration::from_millis(150),

@@ -25,7 +25,7 @@ fn generate_catalog_config(random: &Random) -> CatalogConfig {
         initial_partition_count: random.pick([1, 2, 4]),
         partitions_per_group: random.pick([1, 2]),
         max_partition_event_count: random.pick([150, 400, u64::MAX]),
-        max_moves_per_node: random.pick([1, 2]),
+        max_moves_per_node: random.pick([1, 2, 4]),
         five_voter_node_count: random.pick([6, 15]),
         epoch_interval: random.pick([300, 1_000].map(Duration::from_millis)),
         repair_delay: random.pick([2, 6, 300].map(Duration::from_secs)),

@@ -12,7 +12,9 @@ mod voters;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
@@ -25,6 +27,9 @@ use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RetireMember};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
 const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
+const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(20);
+/// A larger placement costs too much to plan after each report.
+const MAX_PROMPTLY_PLANNED_PARTITIONS: usize = 256;
 
 struct Leader<'a> {
     context: &'a Arc<Context>,
@@ -97,9 +102,10 @@ impl Leader<'_> {
         let config = &self.context.config;
         let mut planner = placement::Planner::default();
         let mut retirements = Retirements::default();
+        let mut report_changes = self.context.tree.reports.table.subscribe();
         loop {
             let guard = self.lock_voters().await;
-            let reports = self.context.tree.reports.table.borrow().clone();
+            let reports = report_changes.borrow_and_update().clone();
             if let Some(command) = planner.plan(&self.get_state(), &reports, config)
                 && !self.propose(command).await
             {
@@ -112,8 +118,19 @@ impl Leader<'_> {
             self.collect_garbage(&mut retirements).await;
             self.expire_events().await;
             let interval_count = 1 + self.get_state().placement.partitions.len() / PLANNED_PARTITIONS_PER_INTERVAL;
-            sleep(config.epoch_interval.min(config.failure_timeout) / 4 * interval_count as u32).await;
+            tokio::select! {
+                biased;
+                () = sleep(config.epoch_interval.min(config.failure_timeout) / 4 * interval_count as u32) => {}
+                _ = join(sleep(MIN_PLANNING_INTERVAL), report_changes.changed()), if self.awaits_moves() => {}
+            }
         }
+    }
+
+    /// Returns whether to plan after each report, because a node whose move has finished is idle until the next plan.
+    fn awaits_moves(&self) -> bool {
+        let partitions = &self.get_state().placement.partitions;
+        partitions.len() <= MAX_PROMPTLY_PLANNED_PARTITIONS
+            && partitions.iter().any(|partition| !partition.incoming.is_empty())
     }
 
     async fn expire_events(&self) {

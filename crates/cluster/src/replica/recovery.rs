@@ -24,7 +24,7 @@ use crate::context::{Context, create_unavailable_error, wait_for};
 use crate::download::{Download, Offer};
 
 /// The number of stores that one node copies at a time.
-const CONCURRENT_COPY_COUNT: usize = 2;
+const CONCURRENT_COPY_COUNT: usize = 4;
 
 /// Pins the files of a store that covers `range`.
 #[derive(Serialize, Deserialize)]

@@ -37,7 +37,7 @@ impl Fixture {
             state.apply(&create_registration(number, zone, machine)).unwrap();
         }
         state.initial_node_count = state.members.len();
-        let config = CatalogConfig { repair_delay: Duration::ZERO, ..CatalogConfig::default() };
+        let config = CatalogConfig { repair_delay: Duration::ZERO, max_moves_per_node: 2, ..CatalogConfig::default() };
         move_voters(&mut state, &config);
         let count_events = |range: HashRange| (range.width() >> 40) as u64;
         let mut fixture = Self {
