@@ -120,13 +120,14 @@ impl SimulatedHost {
         while let Some((suspended_job, reason)) = job.resume() {
             job = suspended_job;
             self.crash_if_due();
-            let pause = match reason {
-                YieldReason::Blocked => 1..=5,
-                YieldReason::Lock if max_lock_pause > 0 && self.random.draw_bool(PAUSE_PROBABILITY) => {
-                    1..=max_lock_pause
-                }
-                YieldReason::DiskWrite if max_lock_pause > 0 && self.random.draw_bool(PAUSE_PROBABILITY) => 1..=5,
-                YieldReason::Lock | YieldReason::DiskWrite => continue,
+            if reason == YieldReason::DiskWrite {
+                max_long_pause.get_or_insert_with(|| self.random.pick(MAX_LONG_PAUSES));
+            }
+            let pause = match (reason, max_long_pause) {
+                (YieldReason::Blocked, _) => SHORT_PAUSE,
+                _ if !has_pauses || !self.random.draw_bool(PAUSE_PROBABILITY) => continue,
+                (YieldReason::Lock, Some(max_pause)) => 1..=max_pause,
+                _ => SHORT_PAUSE,
             };
             sleep(self.random.draw_duration(pause)).await;
         }

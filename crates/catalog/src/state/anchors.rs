@@ -26,10 +26,14 @@ impl CatalogState {
         }
         let mut candidates = BTreeMap::new();
         for partition in &self.placement.partitions {
-            let covered: BTreeSet<NodeId> =
-                partition.replicas.iter().copied().filter(|id| voters.contains(id)).collect();
-            let candidate = (self.get_release_state(partition, &covered), partition.range);
-            candidates.entry(covered).and_modify(|best| *best = candidate.min(*best)).or_insert(candidate);
+            let group = &self.placement.groups[partition.group_index];
+            let replicas = partition.replicas.iter().copied().filter(|node_id| voters.contains(node_id));
+            let state = if partition.incoming.is_empty() { ReleaseState::Due } else { ReleaseState::Copying };
+            let staying: BTreeSet<NodeId> = replicas.clone().filter(|node_id| group.contains(node_id)).collect();
+            for (covered, state) in [(staying, ReleaseState::NotDue), (replicas.collect(), state)] {
+                let best = candidates.entry(covered).or_insert((state, partition.range));
+                *best = (state, partition.range).min(*best);
+            }
         }
         [ReleaseState::NotDue, ReleaseState::Due, ReleaseState::Copying].into_iter().find_map(|worst_state| {
             let usable = candidates.iter().filter(|(_, (state, _))| *state <= worst_state);
