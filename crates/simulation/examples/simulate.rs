@@ -30,11 +30,12 @@ fn run_seed(seed: u64) -> Report {
 fn main() -> ExitCode {
     let Arguments { first_seed, seed_count } = Arguments::parse();
     let reports = run_seeds(first_seed..first_seed + seed_count, run_seed);
-    let mut totals = BTreeMap::<&str, u64>::new();
+    let mut totals = BTreeMap::<&str, (u64, u64)>::new();
     for (name, count) in reports.iter().flat_map(|report| &report.counters) {
-        *totals.entry(name).or_default() += count;
+        let (total, seed_count) = totals.entry(name).or_default();
+        (*total, *seed_count) = (*total + count, *seed_count + 1);
     }
-    totals.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+    totals.iter().for_each(|(name, (total, seed_count))| println!("{total:>12} {name} (in {seed_count} seeds)"));
     let failure_count = reports.iter().filter(|report| report.failure.is_some()).count();
     let hours = reports.iter().map(|report| report.duration.as_secs_f64()).sum::<f64>() / 3600.0;
     println!("{failure_count} of {seed_count} seeds failed in {hours:.1} simulated hours");
