@@ -13,6 +13,7 @@ mod tests;
 mod voters;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
@@ -78,8 +79,12 @@ fn list_usable_members<'a>(state: &'a CatalogState, config: &CatalogConfig) -> V
     let has_last_copy = |partition: &&Partition| state.count_live_replicas(partition) == 1;
     let urgent: BTreeSet<&NodeId> =
         state.placement.partitions.iter().filter(has_last_copy).flat_map(|partition| &partition.replicas).collect();
+    let grouped: BTreeSet<&NodeId> = state.placement.groups.iter().flatten().collect();
     let is_usable = |member: &&Member| {
-        let delay = if urgent.contains(&member.peer.id) {
+        // A node that was given up for a last copy stays so once there are two, or the repair would stop halfway.
+        let delay = if !grouped.is_empty() && !grouped.contains(&member.peer.id) {
+            Duration::ZERO
+        } else if urgent.contains(&member.peer.id) {
             config.last_copy_repair_delay.min(config.repair_delay)
         } else {
             config.repair_delay
