@@ -1,5 +1,6 @@
 """Run a local cluster with TLS and tokens. Linux only: it uses CPU affinity, per-process clocks and `/proc`."""
 
+import argparse
 import contextlib
 import ctypes
 import http.client
@@ -20,6 +21,14 @@ WAIT_TIMEOUT_SECONDS = 300
 POLL_INTERVAL_SECONDS = 0.1
 
 Record = dict[str, Any]
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    """Return a parser with the options that every benchmark has."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--binary", default="target/release/userseq")
+    parser.add_argument("--port", type=int, default=7700, help="the first of the nodes' consecutive ports")
+    return parser
 
 
 def parse_cores(text: str) -> range:

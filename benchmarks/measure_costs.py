@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from local_cluster import DATASET, Cluster, run_cluster
+from local_cluster import DATASET, Cluster, create_parser, run_cluster
 from measure_queries import measure_query
 
 # A day of the live feed at its peak rate, relative to the history.
@@ -42,16 +42,13 @@ def print_costs(title: str, cluster: Cluster, arguments: argparse.Namespace) -> 
     results = [measure_query(query, cluster, arguments.repeats) for query in queries]
     cpu_seconds, wall_seconds = (sum(result[key] for result in results) for key in ("cpu_seconds", "wall_seconds"))
     query_seconds = " ".join(f"{result['cpu_seconds']:.3f}" for result in results)
-    print(f"{title} ({cluster.read_gauge('max_store_layers'):.0f} layers):", end=" ")
-    print(f"{cpu_seconds:.2f} s CPU, {wall_seconds:.2f} s wall; {query_seconds}", flush=True)
+    print(f"{title}: {cpu_seconds:.2f} s CPU, {wall_seconds:.2f} s wall; {query_seconds}", flush=True)
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("directory", type=Path, help="for the node's data, which is deleted afterwards")
     parser.add_argument("--queries", type=Path, default=Path(__file__).with_name("queries.json"))
-    parser.add_argument("--binary", default="target/release/userseq")
-    parser.add_argument("--port", type=int, default=7700)
     parser.add_argument("--events", type=float, default=1e9, help="the size of the history")
     parser.add_argument("--repeats", type=int, default=3)
     return parser.parse_args()

@@ -14,7 +14,7 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from local_cluster import DATASET, Cluster, Record, format_cores, parse_cores, run_cluster
+from local_cluster import DATASET, Cluster, Record, create_parser, format_cores, parse_cores, run_cluster
 from reports import run_bench
 
 NODE_COUNT = 3
@@ -126,11 +126,9 @@ PINNED_PHASES: dict[str, Callable[[DensityTest, Cluster], None]] = {
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("directory", type=Path, help="for the cluster's data, the reports and the evidence")
     parser.add_argument("phases", nargs="+", choices=["load", *PINNED_PHASES], metavar="phase")
-    parser.add_argument("--binary", default="target/release/userseq")
-    parser.add_argument("--port", type=int, default=7700, help="the first of three ports")
     parser.add_argument("--node-cores", type=parse_cores, default="0-7")
     parser.add_argument("--driver-cores", type=parse_cores, default="8-15")
     parser.add_argument("--all-cores", type=parse_cores, default=range(os.cpu_count() or 1), help="for load")

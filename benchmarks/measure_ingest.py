@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from local_cluster import DATASET, Cluster, Record, run_cluster, sample_in_background, wait_until
+from local_cluster import DATASET, Cluster, Record, create_parser, run_cluster, sample_in_background, wait_until
 from measure_costs import DELTA_SHARE, SECONDS_PER_DAY
 from reports import format_percentiles, run_bench
 
@@ -113,11 +113,9 @@ SCENARIOS: dict[str, Callable[[IngestTest], None]] = {
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("directory", type=Path, help="a new directory on the disk to measure")
     parser.add_argument("scenario", choices=SCENARIOS)
-    parser.add_argument("--binary", default="target/release/userseq")
-    parser.add_argument("--port", type=int, default=7700, help="the first of three ports")
     parser.add_argument("--events", type=float, default=300e6, help="the size of the history")
     parser.add_argument("--users", type=float, default=450e3)
     parser.add_argument("--ingest-events", type=float, help="default: 900e6 for sustain, 30e6 for each format")

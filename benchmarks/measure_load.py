@@ -8,7 +8,7 @@ import shutil
 import time
 from pathlib import Path
 
-from local_cluster import DATASET, Cluster, run_cluster, sample_in_background, wait_until
+from local_cluster import DATASET, Cluster, create_parser, run_cluster, sample_in_background, wait_until
 
 
 def load_files(cluster: Cluster, events_directory: Path) -> None:
@@ -34,11 +34,9 @@ def load_files(cluster: Cluster, events_directory: Path) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("events", type=Path, help="a directory of Parquet files")
     parser.add_argument("directory", type=Path, help="a new directory for the cluster")
-    parser.add_argument("--binary", default="target/release/userseq")
-    parser.add_argument("--port", type=int, default=7700, help="the first of the nodes' ports")
     parser.add_argument("--replicas", type=int, choices=(1, 3), default=1)
     return parser.parse_args()
 

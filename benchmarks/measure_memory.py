@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from local_cluster import DATASET, Node, run_cluster, sample_in_background
+from local_cluster import DATASET, Node, create_parser, run_cluster, sample_in_background
 from measure_queries import measure_query
 from reports import run_bench
 
@@ -56,11 +56,9 @@ def measure_disk_rate(node: Node, reader_count: int) -> float:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("directory", type=Path, help="a new directory on the disk to measure")
     parser.add_argument("--queries", type=Path, default=Path(__file__).with_name("queries.json"))
-    parser.add_argument("--binary", default="target/release/userseq")
-    parser.add_argument("--port", type=int, default=7700)
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--events", type=float, default=450e6, help="the size of the history")
     parser.add_argument("--memory-limit", default="1GB")

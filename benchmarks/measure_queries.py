@@ -10,7 +10,7 @@ import statistics
 import time
 from pathlib import Path
 
-from local_cluster import DATASET, Cluster, Record, run_cluster
+from local_cluster import DATASET, Cluster, Record, create_parser, run_cluster
 from measure_load import load_files
 
 
@@ -41,12 +41,10 @@ def measure_query(query: Record, cluster: Cluster, repeat_count: int) -> Record:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = create_parser(__doc__)
     parser.add_argument("events", type=Path, help="a directory of Parquet files")
     parser.add_argument("queries", type=Path, help="a JSON object of queries by name")
     parser.add_argument("data_directory", type=Path, help="the cluster's directory, reused by later runs")
-    parser.add_argument("--binary", default="target/release/userseq")
-    parser.add_argument("--port", type=int, default=7700, help="the first of three ports")
     parser.add_argument("--threads", type=int, default=5, help="scan threads per node")
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--output", type=Path, help="a JSON file for the measurements and responses")
