@@ -105,13 +105,14 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let base = store.statistics();
 
     let batches_per_epoch = config.live_rate.div_ceil(config.live_batch_size as u64);
-    let (mut layer_count_sum, mut user_count_sum, mut peak_memory_bytes) = (0, 0, 0);
+    let (mut layer_count_sum, mut user_count_sum, mut peak_memory_bytes, mut log_bytes) = (0, 0, 0, 0);
     let base_user_count = count_stored_users(&store)?;
     for epoch in 0..epoch_count {
         let indexes = epoch * batches_per_epoch..(epoch + 1) * batches_per_epoch;
         let batches: Vec<_> = indexes.map(|index| generator.generate_live_batch(index)).collect();
         let segments = batches.chunks(BATCHES_PER_SEGMENT).map(Slice::from_batches);
         let slices = stages.measure("slice", || segments.collect::<Result<Vec<_>, _>>())?;
+        log_bytes += slices.iter().map(|slice| slice.as_bytes().len()).sum::<usize>();
         stages.measure("apply", || store.apply_live(epoch + 2, &schema, &slices))?;
         store.set_floor(epoch.saturating_sub(FLUSH_INTERVAL_EPOCHS));
         while stages.measure("merge", || store.merge_deltas())? {}
@@ -131,8 +132,9 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let stored_bytes = base.disk_bytes as f64 / base.event_count as f64;
     let written_bytes = (end.written_bytes - base.written_bytes) as f64 / (end.event_count - base.event_count) as f64;
     println!(
-        "bytes/event: base {stored_bytes:.2}, written {written_bytes:.1}; write amplification {:.2}; \
+        "bytes/event: base {stored_bytes:.2}, runs {written_bytes:.1}, log {:.1}; amplification of runs {:.2}; \
          mean layers {:.1}; mean runs per user {:.2}; peak unflushed {} MB",
+        log_bytes as f64 / live_event_count as f64,
         written_bytes / stored_bytes,
         layer_count_sum as f64 / epoch_count as f64,
         user_count_sum as f64 / epoch_count as f64 / base_user_count as f64,

@@ -77,7 +77,8 @@ impl Replicas {
 
     /// Requests a flush if `store` exceeds its share of the node's memory, and waits for one if it exceeds it twice.
     pub(super) async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        let byte_limit = self.divide_among_replicas(self.context.config.get_unflushed_byte_limit());
+        let replica_count = self.get_table().replicas.len().max(1) as u64;
+        let byte_limit = self.context.config.get_unflushed_byte_limit() / replica_count;
         let memory_bytes = store.statistics().memory_bytes;
         if memory_bytes > 2 * byte_limit {
             self.flush_store(store).await?;
@@ -87,8 +88,11 @@ impl Replicas {
         Ok(())
     }
 
-    fn divide_among_replicas(&self, byte_count: u64) -> u64 {
-        byte_count / self.get_table().replicas.len().max(1) as u64
+    /// Gives `store` a share of the node's memory for cached layers, in proportion to its events.
+    fn update_cache_limit(&self, store: &OpenStore) {
+        let node_event_count: u64 = self.list_store_statistics().iter().map(|store| store.event_count).sum();
+        let share = store.statistics().event_count as f64 / node_event_count.max(1) as f64;
+        store.set_cache_byte_limit((self.context.config.get_cached_byte_limit() as f64 * share.min(1.0)) as usize);
     }
 
     /// Runs the short merges, which must not queue behind the long ones.
@@ -107,8 +111,7 @@ impl Replicas {
     async fn merge_on_disk(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
             let permit = self.limits.disk_merges.acquire().await;
-            store
-                .set_cache_byte_limit(self.divide_among_replicas(self.context.config.get_cached_byte_limit()) as usize);
+            self.update_cache_limit(store);
             let has_merged = match self.context.reserve_disk_space(store.statistics().disk_bytes).await {
                 Ok(_reservation) => store.run_job(&self.context, |store| store.merge_disk_layers()).await?,
                 Err(_) => false,

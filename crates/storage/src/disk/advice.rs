@@ -24,6 +24,7 @@ pub(super) fn disable_read_ahead(mapping: &[u8]) {
 /// Starts to read what a sequential reader of `bytes` needs next, once it has come to `range`. Consecutive ranges request
 /// each byte once, and short ones mostly make no system call.
 pub(crate) fn read_ahead(bytes: &[u8], range: Range<usize>) {
+    super::wait_for_eviction();
     let [start, end] = [range.start, range.end].map(|offset| {
         (offset.min(bytes.len()) + READ_AHEAD_BYTES / 2).next_multiple_of(READ_AHEAD_BYTES).min(bytes.len())
     });

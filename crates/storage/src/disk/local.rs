@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use memmap2::Mmap;
 
+use super::memory_limit::enforce_memory_limit;
 use super::page_cache::PageCache;
 use super::{Disk, DiskFile, split_path};
 
@@ -42,7 +43,7 @@ impl LocalDisk {
     /// From now on, evicts the disk's files from the page cache whenever they and the process's heap together approach
     /// `limit_bytes`. Fails if the kernel does not count the I/O of processes.
     pub fn limit_memory(&self, limit_bytes: u64) -> io::Result<()> {
-        self.page_cache.enforce_limit(limit_bytes)
+        enforce_memory_limit(&self.page_cache, limit_bytes)
     }
 }
 

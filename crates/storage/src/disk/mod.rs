@@ -6,6 +6,7 @@
 mod advice;
 mod local;
 mod memory;
+mod memory_limit;
 mod page_cache;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 pub(crate) use advice::read_ahead;
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
+pub(crate) use memory_limit::wait_for_eviction;
 
 /// A file that is open for appending.
 pub trait DiskFile: Send + Sync {

@@ -1,25 +1,18 @@
-//! Keeps the heap of the process and the cached pages of a directory within a memory limit.
-//!
-//! The kernel caches files until the whole machine is short of memory, so a node evicts its own. Counting its cached
-//! pages takes time in proportion to the size of the files. Between counts, the bytes that the process has read from or
-//! written to a disk bound the growth of the cache.
+//! Counts and evicts the pages that the kernel has cached of the files in a directory.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
 
-use crate::process::{read_heap_bytes, read_transferred_bytes};
+use crate::parallel::map_in_parallel;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Eviction starts this far below the limit, which covers the reads and writes until it has taken effect.
-const MAX_HEADROOM_BYTES: u64 = 8 << 30;
-const HEADROOM_DIVISOR: u64 = 4;
+/// One thread frees pages more slowly than a fast disk reads them.
+const THREAD_COUNT: usize = 4;
 
 /// The cached pages of the files below one directory.
 #[derive(Debug)]
@@ -46,34 +39,6 @@ impl PageCache {
         mappings.push((inode, Arc::downgrade(mapping)));
     }
 
-    /// Starts a thread that enforces `limit_bytes` until the cache is dropped.
-    pub fn enforce_limit(self: &Arc<Self>, limit_bytes: u64) -> io::Result<()> {
-        let headroom_bytes = (limit_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES);
-        let (trigger_bytes, step_bytes) = (limit_bytes - headroom_bytes, headroom_bytes / 4);
-        let weak_cache = Arc::downgrade(self);
-        // Returns the cached bytes, and the memory above which the next call is due. That is above `trigger_bytes` if
-        // too little can be evicted, so that the thread does not spin.
-        let trim_cache = move |cache: &Self, heap_bytes: u64| {
-            let cached_bytes = cache.trim((trigger_bytes - 2 * step_bytes).saturating_sub(heap_bytes));
-            (cached_bytes, trigger_bytes.max(heap_bytes + cached_bytes + step_bytes))
-        };
-        let mut counted_transfer_bytes = read_transferred_bytes()?;
-        std::thread::Builder::new().name("page-cache".to_owned()).spawn(move || {
-            let (mut cached_bytes, mut due_bytes) = (0, 0);
-            while let Some(cache) = weak_cache.upgrade() {
-                // A read fails while the process has no free descriptor.
-                if let (Ok(heap_bytes), Ok(transferred_bytes)) = (read_heap_bytes(), read_transferred_bytes())
-                    && heap_bytes + cached_bytes + transferred_bytes.saturating_sub(counted_transfer_bytes) > due_bytes
-                {
-                    counted_transfer_bytes = transferred_bytes;
-                    (cached_bytes, due_bytes) = trim_cache(&cache, heap_bytes);
-                }
-                std::thread::sleep(POLL_INTERVAL);
-            }
-        })?;
-        Ok(())
-    }
-
     /// Evicts files until at most `target_bytes` are cached or each was tried, and returns the bytes that stay cached.
     /// Files that cannot be read are skipped: most have just been deleted.
     pub fn trim(&self, target_bytes: u64) -> u64 {
@@ -84,17 +49,22 @@ impl PageCache {
         let first_index = paths.partition_point(|path| *path <= *last_evicted_path);
         paths.rotate_left(first_index);
 
-        let byte_counts: Vec<u64> = paths.iter().map(|path| count_cached_bytes(path).unwrap_or(0)).collect();
+        let byte_counts = measure_files(&paths, count_cached_bytes);
         let mut cached_bytes: u64 = byte_counts.iter().sum();
-        for (path, byte_count) in paths.into_iter().zip(byte_counts).filter(|(_, byte_count)| *byte_count > 0) {
-            if cached_bytes <= target_bytes {
-                break;
+        let mut cached_files = paths.into_iter().zip(byte_counts).filter(|(_, byte_count)| *byte_count > 0);
+        loop {
+            let mut evicted_paths = Vec::new();
+            while cached_bytes > target_bytes
+                && let Some((path, byte_count)) = cached_files.next()
+            {
+                cached_bytes -= byte_count;
+                evicted_paths.push(path);
             }
-            let remaining_bytes = self.evict_file(&path).and_then(|()| count_cached_bytes(&path)).unwrap_or(0);
-            cached_bytes = cached_bytes - byte_count + remaining_bytes;
-            *last_evicted_path = path;
+            let Some(last_path) = evicted_paths.last() else { return cached_bytes };
+            last_evicted_path.clone_from(last_path);
+            let evict_and_count = |path: &Path| self.evict_file(path).and_then(|()| count_cached_bytes(path));
+            cached_bytes += measure_files(&evicted_paths, evict_and_count).iter().sum::<u64>();
         }
-        cached_bytes
     }
 
     /// Drops the clean pages of a file and starts to write the others, which a later call can drop.
@@ -116,6 +86,11 @@ impl PageCache {
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
     }
+}
+
+/// Returns the result of `count_bytes` for each of `paths`, or 0 where it fails.
+fn measure_files(paths: &[PathBuf], count_bytes: impl Fn(&Path) -> io::Result<u64> + Sync) -> Vec<u64> {
+    map_in_parallel(THREAD_COUNT, paths, |path| Ok(count_bytes(path).unwrap_or(0))).unwrap_or_default()
 }
 
 fn list_files(directory: &Path, paths: &mut Vec<PathBuf>) {

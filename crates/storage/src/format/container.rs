@@ -17,6 +17,7 @@ use crc32c::{crc32c, crc32c_append};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::wait_for_eviction;
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
 use crate::{Result, StorageError};
 
@@ -99,10 +100,8 @@ impl Container {
 
     /// Verifies the bytes of all columns.
     pub fn verify_columns(&self) -> Result<()> {
-        self.require(
-            crc32c(&self.bytes[..self.column_bytes]) == self.columns_checksum,
-            "the data checksum does not match",
-        )
+        let chunks = self.bytes[..self.column_bytes].chunks(HUGE_PAGE_BYTES).inspect(|_| wait_for_eviction());
+        self.require(chunks.fold(0, crc32c_append) == self.columns_checksum, "the data checksum does not match")
     }
 
     /// Returns a corruption error with `reason` unless `condition` holds.

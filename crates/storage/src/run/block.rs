@@ -5,6 +5,7 @@ use std::ops::Range;
 use userseq_model::HashRange;
 
 use super::{BlockDescriptor, BlockInfo, Run, SectionDescriptor};
+use crate::disk::wait_for_eviction;
 use crate::{EventIds, PackedColumn, PropertyView, Result, StoredIds};
 
 /// The events of consecutive users.
@@ -39,6 +40,8 @@ impl<'a> Block<'a> {
     /// Returns the hash of each user. The values ascend when cast to `u64`.
     #[inline]
     pub fn user_hashes(&self) -> Result<PackedColumn<'a>> {
+        // Every reader of a block starts here.
+        wait_for_eviction();
         self.run.container.read_column(&self.descriptor.user_hashes)
     }
 
