@@ -1,18 +1,15 @@
 //! Gives each combination of field values and period a small integer, so that analyses count in arrays.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
-use hashbrown::HashTable;
 use userseq_model::Timestamp;
 use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 
 use super::code_order::CodeOrder;
+use super::hashed_groups::HashedGroups;
 use super::source::{FieldColumn, Source};
 use super::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan, Series, simd};
-use crate::control::get_heap_bytes;
-use crate::memory::reserve_charged;
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 16 << 20;
@@ -50,7 +47,7 @@ enum Numbering {
     /// first field's.
     Direct { radixes: Vec<u32>, group_count: usize, order: CodeOrder },
     /// Groups are numbered as they occur.
-    Hashed { keys: Vec<LocalKey>, groups: HashTable<u32>, hasher: foldhash::fast::RandomState },
+    Hashed(HashedGroups),
 }
 
 impl Grouper {
@@ -66,9 +63,9 @@ impl Grouper {
     }
 
     fn new(plan: &Arc<Plan>, fields: Range<usize>, has_period: bool, bytes_per_group: usize) -> Self {
-        let field_plans = plan.iter_fields().skip(fields.start).take(fields.len());
-        let period_count = plan.calendar.iter().filter(|_| has_period).map(|calendar| Some(calendar.period_count()));
-        let radixes: Option<Vec<usize>> = field_plans.map(|field| field.id_count()).chain(period_count).collect();
+        let id_counts = || plan.iter_fields().skip(fields.start).take(fields.len()).map(|field| field.id_count());
+        let period_count = plan.calendar.as_ref().filter(|_| has_period).map(|calendar| calendar.period_count());
+        let radixes: Option<Vec<usize>> = id_counts().chain(period_count.map(Some)).collect();
         // Every value of a single field occurs in some run, so hashing could save little memory.
         let max_bytes =
             if fields.len() + usize::from(has_period) == 1 { 4 * MAX_DIRECT_BYTES } else { MAX_DIRECT_BYTES };
@@ -81,7 +78,7 @@ impl Grouper {
                     order: CodeOrder::default(),
                 }
             }
-            _ => Numbering::Hashed { keys: Vec::new(), groups: HashTable::new(), hasher: Default::default() },
+            _ => Numbering::Hashed(HashedGroups::new(id_counts(), period_count.unwrap_or(1))),
         };
         let (groups, ids, timestamps) = Default::default();
         Self { plan: plan.clone(), fields, has_period, fixed_period: None, numbering, groups, ids, timestamps }
@@ -104,7 +101,7 @@ impl Grouper {
     pub fn group_count(&self) -> usize {
         match &self.numbering {
             Numbering::Direct { group_count, .. } => *group_count,
-            Numbering::Hashed { keys, .. } => keys.len(),
+            Numbering::Hashed(groups) => groups.group_count(),
         }
     }
 
@@ -154,8 +151,6 @@ impl Grouper {
         let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period && self.fixed_period.is_none());
         let timestamps = if calendar.is_some() { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
         let fixed_period = self.fixed_period.unwrap_or(0);
-        let get_period =
-            |index: usize| calendar.map_or(fixed_period, |calendar| calendar.find_period(timestamps[index]) as u32);
         let fields = &chunk.source.fields[self.fields.clone()];
         if let Numbering::Direct { radixes, order, .. } = &self.numbering {
             match fields.first() {
@@ -175,10 +170,11 @@ impl Grouper {
             } else if let Some(radix) = radixes.get(fields.len()) {
                 groups.iter_mut().for_each(|group| *group = *group * radix + fixed_period);
             }
-        } else {
-            for (index, (group, row)) in self.groups.get_slice(chunk).iter_mut().zip(chunk.iter_rows()).enumerate() {
-                *group = self.numbering.get_group(chunk.source, self.fields.clone(), row, get_period(index));
-            }
+        } else if let Numbering::Hashed(hashed_groups) = &mut self.numbering {
+            let groups = self.groups.get_slice(chunk);
+            groups.fill(if self.has_period { fixed_period } else { 0 });
+            calendar.inspect(|calendar| calendar.append_periods(timestamps, groups));
+            hashed_groups.read_groups(fields, chunk, groups);
         }
     }
 
@@ -205,16 +201,14 @@ impl Grouper {
 
     fn get_key(&self, group: usize) -> LocalKey {
         match &self.numbering {
-            Numbering::Hashed { keys, .. } => keys[group],
+            Numbering::Hashed(groups) => groups.get_key(group),
             Numbering::Direct { radixes, order, .. } => {
                 let (mut key, mut remainder) = (LocalKey::default(), group as u32);
                 for (index, radix) in radixes.iter().enumerate().rev() {
                     match remainder % radix {
                         period if index == self.fields.len() => key.period = period,
                         0 => {}
-                        digit => {
-                            key.set_value(index, Some(if index == 0 { order.get_id(digit) } else { digit }.into()))
-                        }
+                        digit => key.set_value(index, if index == 0 { order.get_id(digit) } else { digit }.into()),
                     }
                     remainder /= radix;
                 }
@@ -226,7 +220,7 @@ impl Grouper {
     pub fn memory_bytes(&self) -> usize {
         match &self.numbering {
             Numbering::Direct { order, .. } => order.memory_bytes(),
-            Numbering::Hashed { keys, groups, .. } => get_heap_bytes(keys) + groups.allocation_size(),
+            Numbering::Hashed(groups) => groups.memory_bytes(),
         }
     }
 }
@@ -234,33 +228,23 @@ impl Grouper {
 impl Numbering {
     #[inline]
     fn get_group(&mut self, source: &Source, fields: Range<usize>, row: usize, period: u32) -> u32 {
-        let values = source.fields[fields].iter().map(|field| field.get(row));
+        let fields = &source.fields[fields];
         match self {
             Self::Direct { radixes, order, .. } => {
-                let mut digits = values.map(|id| id.unwrap_or(0) as u32).chain([period]).zip(radixes);
+                let mut digits =
+                    fields.iter().map(|field| field.get(row).unwrap_or(0) as u32).chain([period]).zip(radixes);
                 let first_digit = digits.next().map_or(0, |(id, _)| order.get_digit(id));
                 digits.fold(first_digit, |group, (digit, radix)| group * *radix + digit)
             }
-            Self::Hashed { keys, groups, hasher } => {
-                let mut key = LocalKey { period, ..LocalKey::default() };
-                values.enumerate().for_each(|(index, value)| key.set_value(index, value));
-                let hash = hasher.hash_one(key);
-                groups.find(hash, |group| keys[*group as usize] == key).copied().unwrap_or_else(|| {
-                    reserve_charged(keys, keys.len() + 1);
-                    keys.push(key);
-                    *groups
-                        .insert_unique(hash, keys.len() as u32 - 1, |group| hasher.hash_one(keys[*group as usize]))
-                        .get()
-                })
-            }
+            Self::Hashed(groups) => groups.get_group(fields, row, period),
         }
     }
 }
 
 impl LocalKey {
     #[inline]
-    fn set_value(&mut self, index: usize, value: Option<i64>) {
-        self.values[index] = value.unwrap_or(0);
-        self.validity |= u32::from(value.is_some()) << index;
+    pub fn set_value(&mut self, index: usize, value: i64) {
+        self.values[index] = value;
+        self.validity |= 1 << index;
     }
 }

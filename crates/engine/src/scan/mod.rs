@@ -20,6 +20,7 @@ mod filter;
 mod group_sums;
 mod grouper;
 mod groups;
+mod hashed_groups;
 mod key_split;
 mod long_gaps;
 mod merge;
