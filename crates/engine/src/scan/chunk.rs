@@ -6,7 +6,7 @@ use userseq_model::Timestamp;
 use userseq_storage::PackedColumn;
 
 use super::code_order::CodeOrder;
-use super::filter::MASK_ROWS;
+use super::filter::{MASK_ROWS, RowTest};
 use super::source::{FieldColumn, Source};
 use super::{EventRef, Piece, simd};
 
@@ -41,6 +41,8 @@ pub(crate) struct Chunk<'a, 'mask> {
     rows: Range<usize>,
     /// One bit per row; `None` if all match.
     mask: Option<&'mask [u64]>,
+    /// Unless it is empty, it lists the matches instead of `mask`, and they can be any distance apart.
+    listed_rows: &'a [u32],
     len: usize,
 }
 
@@ -51,14 +53,25 @@ impl<'a> Piece<'a> {
         let mut words = [0; CHUNK_ROWS / MASK_ROWS];
         while !rows.is_empty() {
             let end = rows.end.min(rows.start + CHUNK_ROWS);
-            let mut chunk = Chunk { source: self.source, len: end - rows.start, rows: rows.start..end, mask: None };
-            rows = self.source.test.trim_rows(end..rows.end);
-            if !self.is_unfiltered() {
+            let mut chunk = Chunk {
+                source: self.source,
+                len: end - rows.start,
+                rows: rows.start..end,
+                mask: None,
+                listed_rows: &[],
+            };
+            if let RowTest::Listed(listed_rows) = self.source.test {
+                let listed_rows = &listed_rows[listed_rows.partition_point(|row| (*row as usize) < rows.start)..];
+                chunk.len = listed_rows.iter().take(CHUNK_ROWS).take_while(|row| (**row as usize) < rows.end).count();
+                chunk.listed_rows = &listed_rows[..chunk.len];
+                chunk.rows.end = listed_rows.get(chunk.len).map_or(rows.end, |row| *row as usize);
+            } else if !self.is_unfiltered() {
                 let masks = &mut words[..chunk.len.div_ceil(MASK_ROWS)];
                 self.source.test.match_rows(chunk.rows.clone(), masks);
                 chunk.len = masks.iter().map(|mask| mask.count_ones() as usize).sum();
                 chunk.mask = Some(masks);
             }
+            rows.start = chunk.rows.end;
             if chunk.len > 0 {
                 visit(&chunk);
             }
@@ -85,21 +98,38 @@ impl<'a> Chunk<'a, '_> {
 
     #[inline]
     fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
-        simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
+        if self.listed_rows.is_empty() {
+            simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| column.get(row));
+        }
         buffer.get_slice(self)
     }
 
     #[inline]
     pub(super) fn read_codes<'b>(&self, codes: &PackedColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
-        simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut buffer.0.0);
+        if self.listed_rows.is_empty() {
+            simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| codes.get(row) as u32);
+        }
         buffer.get_slice(self)
     }
 
     /// Returns the row of each event plus `offset`, in wrapping arithmetic.
     #[inline]
     pub fn read_rows<'b>(&self, offset: u32, buffer: &'b mut ChunkBuffer<u32>) -> &'b [u32] {
-        simd::number_rows(offset.wrapping_add(self.rows.start as u32), self.rows.len(), self.mask, &mut buffer.0.0);
+        if self.listed_rows.is_empty() {
+            simd::number_rows(offset.wrapping_add(self.rows.start as u32), self.rows.len(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| offset.wrapping_add(row as u32));
+        }
         buffer.get_slice(self)
+    }
+
+    #[inline(never)]
+    fn gather_values<T>(&self, buffer: &mut ChunkBuffer<T>, get_value: impl Fn(usize) -> T) {
+        buffer.0.0.iter_mut().zip(self.listed_rows).for_each(|(value, row)| *value = get_value(*row as usize));
     }
 
     /// Returns the digits that `order` gives the ids of a text field.
@@ -136,10 +166,10 @@ impl<'a> Chunk<'a, '_> {
     /// Iterates over the matching rows.
     #[inline]
     pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
-        let (start, mask) = (self.rows.start, self.mask);
+        let (start, mask, listed_rows) = (self.rows.start, self.mask, self.listed_rows);
         let (mut word_count, mut bits) = (0, 0u64);
         (0..self.len).map(move |index| {
-            let Some(mask) = mask else { return start + index };
+            let Some(mask) = mask else { return listed_rows.get(index).map_or(start + index, |row| *row as usize) };
             while bits == 0 {
                 (bits, word_count) = (mask[word_count], word_count + 1);
             }

@@ -22,18 +22,26 @@ impl ListedEvent {
     }
 }
 
+impl Series<'_> {
+    /// Returns the end of a first part of `times` that holds a bounded number of rows, apart from ties at its end.
+    #[inline]
+    pub fn find_part_end(self, times: Range<Timestamp>) -> Timestamp {
+        const PART_ROWS: usize = 2048;
+        let limits = self.pieces.iter().filter(|piece| piece.rows().len() > PART_ROWS).filter_map(|piece| {
+            let row = piece.seek(times.start) + PART_ROWS;
+            (row < piece.rows().end).then(|| piece.get_event(row).time + 1)
+        });
+        limits.fold(times.end, Timestamp::min)
+    }
+}
+
 impl SortedRuns<ListedEvent> {
     /// Visits the events of `series` in `times` in event order, listing a part of them at a time.
     #[inline]
     pub fn for_each_event(&mut self, series: Series, times: &Range<Timestamp>, mut visit: impl FnMut(ListedEvent)) {
-        const PART_ROWS: usize = 2048;
         let mut start = times.start;
         while start < times.end {
-            let limits = series.pieces.iter().filter(|piece| piece.rows().len() > PART_ROWS).filter_map(|piece| {
-                let row = piece.seek(start) + PART_ROWS;
-                (row < piece.rows().end).then(|| piece.get_event(row).time + 1)
-            });
-            let end = limits.fold(times.end, Timestamp::min);
+            let end = series.find_part_end(start..times.end);
             self.list_events(series, &(start..end)).iter().copied().for_each(&mut visit);
             start = end;
         }

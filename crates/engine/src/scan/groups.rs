@@ -22,11 +22,6 @@ impl<'a> Groups<'a> {
     }
 
     #[inline]
-    pub fn get(self, index: usize) -> u32 {
-        self.groups[index]
-    }
-
-    #[inline]
     pub fn as_slice(self) -> &'a [u32] {
         self.groups
     }

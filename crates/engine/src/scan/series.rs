@@ -64,7 +64,7 @@ impl<'a> Series<'a> {
     pub fn find_first_except(self, mut times: Range<Timestamp>, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
         let mut first: Option<EventRef> = None;
         for piece in self.pieces {
-            if piece.first_time >= times.end {
+            if piece.first_time >= times.end || piece.last_time < times.start {
                 continue;
             }
             let mut found = piece.find_next(piece.seek(times.start));
@@ -85,7 +85,7 @@ impl<'a> Series<'a> {
     pub fn find_last_except(self, mut times: Range<Timestamp>, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
         let mut last: Option<EventRef> = None;
         for piece in self.pieces.iter().rev() {
-            if piece.last_time < times.start {
+            if piece.last_time < times.start || piece.first_time >= times.end {
                 continue;
             }
             let mut found = piece.find_previous(piece.seek(times.end));

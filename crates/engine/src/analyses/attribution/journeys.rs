@@ -1,9 +1,10 @@
 //! Counts the transitions between groups along journeys, for the Markov model.
 //!
 //! Far from a conversion only the class with the longest lookback reaches it, and nearer to it more classes do. So a
-//! journey is one range of each of the lists "first class", "first two classes" and so on. Transitions inside ranges
-//! are counted for all conversions at once, by how many ranges cover them.
+//! journey is one range of each of the lists "first class", "first two classes" and so on. One pass over each list
+//! counts the transitions inside ranges for all conversions at once, by how many ranges cover them.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -24,84 +25,124 @@ pub(super) const LOST: usize = 2;
 pub(super) struct Journeys {
     counts: Counts,
     events: SortedRuns<ListedEvent>,
-    groups: Vec<usize>,
-    /// Per event of the list: the change in the number of journeys that go on from it to the next event.
-    coverage_changes: Vec<i64>,
-    /// Per conversion, and for the journey that does not convert: its latest group so far.
-    last_groups: Vec<Option<usize>>,
 }
 
 #[derive(Clone, Default)]
 struct Counts {
     /// Per group.
     ends: Vec<JourneyEnds>,
-    transitions: HashMap<[usize; 2], u64>,
+    transitions: HashMap<(u32, u32), u64>,
+    /// Per journey of the batch: its latest group, unless it is among [`Pass::open_journeys`].
+    last_groups: Vec<Option<u32>>,
 }
 
 impl Counts {
-    fn add_end(&mut self, group: usize, kind: usize) {
-        grow_to(&mut self.ends, group + 1)[group][kind] += 1;
+    fn add_end(&mut self, group: u32, kind: usize) {
+        grow_to(&mut self.ends, group as usize + 1)[group as usize][kind] += 1;
+    }
+
+    fn resume_journey(&mut self, journey: usize, group: u32) {
+        match self.last_groups[journey] {
+            Some(last_group) => *self.transitions.entry((last_group, group)).or_default() += 1,
+            None => self.add_end(group, STARTED),
+        }
+    }
+}
+
+/// The state of a pass after an event.
+#[derive(Default)]
+struct Pass {
+    group: u32,
+    /// The journeys whose range holds the event.
+    open_journeys: Range<usize>,
+    /// The one of them whose conversion the event is. A conversion does not serve itself.
+    own_journey: Option<usize>,
+}
+
+impl Pass {
+    /// Moves on to the `next` event.
+    #[inline]
+    fn advance(&mut self, next: Self, counts: &mut Counts) {
+        let Self { group, open_journeys, own_journey } = std::mem::replace(self, next);
+        let ended_journeys = open_journeys.start..open_journeys.end.min(self.open_journeys.start);
+        for journey in ended_journeys.filter(|journey| Some(*journey) != own_journey) {
+            counts.last_groups[journey] = Some(group);
+        }
+        let continued_journeys = self.open_journeys.start..open_journeys.end;
+        let mut transition_count = continued_journeys.len() as u64;
+        if let Some(journey) = self.own_journey.filter(|journey| continued_journeys.contains(journey)) {
+            counts.last_groups[journey] = Some(group);
+            transition_count -= 1;
+        }
+        if let Some(journey) = own_journey.filter(|journey| continued_journeys.contains(journey)) {
+            counts.resume_journey(journey, self.group);
+            transition_count -= 1;
+        }
+        if transition_count > 0 {
+            *counts.transitions.entry((group, self.group)).or_default() += transition_count;
+        }
+        let new_journeys = open_journeys.end.max(self.open_journeys.start)..self.open_journeys.end;
+        for journey in new_journeys.filter(|journey| Some(*journey) != self.own_journey) {
+            counts.resume_journey(journey, self.group);
+        }
     }
 }
 
 impl Journeys {
-    /// Adds the journeys of all of a user's conversions in `range`, and the one that follows them.
-    pub fn add_user(&mut self, batch: Batch, range: &Range<Timestamp>, grouper: &mut Grouper) {
+    /// Adds the journey of each conversion of `batch`.
+    pub fn add_conversions(&mut self, batch: Batch, grouper: &mut Grouper) {
         let Batch { conversions, tier, .. } = batch;
-        let lost_times = conversions.last().map_or(range.start, |last| last.time() + 1)..range.end;
-        self.last_groups.splice(.., std::iter::repeat_n(None, conversions.len() + 1));
+        grow_to(&mut self.counts.last_groups, conversions.len());
         for (class, lookback) in tier.lookbacks.iter().enumerate() {
-            let (series, next_lookback) = (batch.get_touches(0..class + 1), tier.lookbacks.get(class + 1));
-            let start = conversions.first().map_or(range.start, |first| first.get_window(*lookback).start);
-            let end = if next_lookback.is_some() { lost_times.start } else { lost_times.end };
-            let events = self.events.list_events(series, &(start..end));
-            self.groups.splice(.., events.iter().map(|event| grouper.get_group(&event.resolve(series))));
-            self.coverage_changes.splice(.., events.iter().map(|_| 0));
-            let mut extend_journey = |journey: usize, indexes: Range<usize>| {
-                if indexes.is_empty() {
-                    return;
-                }
-                match self.last_groups[journey].replace(self.groups[indexes.end - 1]) {
-                    Some(last_group) => {
-                        *self.counts.transitions.entry([last_group, self.groups[indexes.start]]).or_default() += 1
-                    }
-                    None => self.counts.add_end(self.groups[indexes.start], STARTED),
-                }
-                self.coverage_changes[indexes.start] += 1;
-                self.coverage_changes[indexes.end - 1] -= 1;
-            };
-            let find_index = |time: Timestamp| events.partition_point(|event| event.time < time);
-            for (journey, conversion) in conversions.iter().enumerate() {
-                let end = next_lookback.map_or(conversion.time() + 1, |next| conversion.time() - next);
-                let (start, end) = (find_index(conversion.get_window(*lookback).start), find_index(end));
-                // A conversion does not serve itself.
-                let own_event = batch.get_event(conversion);
-                match events[start.min(end)..end].binary_search_by(|event| event.resolve(series).compare(&own_event)) {
-                    Ok(offset) => [start..start + offset, start + offset + 1..end]
-                        .into_iter()
-                        .for_each(|part| extend_journey(journey, part)),
-                    Err(_) => extend_journey(journey, start..end),
-                }
-            }
-            if next_lookback.is_none() {
-                extend_journey(conversions.len(), find_index(lost_times.start)..events.len());
-            }
-            self.count_covered_transitions();
-        }
-        for (journey, last_group) in self.last_groups.iter().enumerate() {
-            last_group.inspect(|group| {
-                self.counts.add_end(*group, if journey < conversions.len() { CONVERTED } else { LOST })
+            let end_offset = tier.lookbacks.get(class + 1).map_or(1, |next_lookback| -next_lookback);
+            self.extend_journeys(batch, class + 1, grouper, |journey| {
+                conversions[journey].get_window(*lookback).start..conversions[journey].time() + end_offset
             });
         }
+        self.end_journeys(CONVERTED);
     }
 
-    fn count_covered_transitions(&mut self) {
-        let mut coverage = 0;
-        for (pair, change) in self.groups.windows(2).zip(&self.coverage_changes) {
-            coverage += change;
-            if coverage > 0 {
-                *self.counts.transitions.entry([pair[0], pair[1]]).or_default() += coverage as u64;
+    /// Adds the touches in `times` as a journey that does not convert. `batch` has no conversions.
+    pub fn add_lost_journey(&mut self, batch: Batch, times: Range<Timestamp>, grouper: &mut Grouper) {
+        self.counts.last_groups.push(None);
+        self.extend_journeys(batch, batch.tier.lookbacks.len(), grouper, |_| times.clone());
+        self.end_journeys(LOST);
+    }
+
+    /// Appends to each journey the touches of the first `class_count` classes in its times. Neither the starts nor the
+    /// ends of those decrease from one journey to the next.
+    fn extend_journeys(
+        &mut self,
+        batch: Batch,
+        class_count: usize,
+        grouper: &mut Grouper,
+        get_times: impl Fn(usize) -> Range<Timestamp>,
+    ) {
+        let (series, journey_count) = (batch.get_touches(0..class_count), self.counts.last_groups.len());
+        let (mut pass, mut next_conversion) = (Pass::default(), 0);
+        self.events.for_each_event(series, &(get_times(0).start..get_times(journey_count - 1).end), |event| {
+            let (event, Range { mut start, mut end }) = (event.resolve(series), pass.open_journeys.clone());
+            start += (start..journey_count).take_while(|journey| get_times(*journey).end <= event.time).count();
+            end = end.max(start);
+            end += (end..journey_count).take_while(|journey| get_times(*journey).start <= event.time).count();
+            let mut own_journey = None;
+            for conversion in batch.conversions[next_conversion..].iter().take_while(|next| next.time() <= event.time) {
+                match batch.get_event(conversion).compare(&event) {
+                    Ordering::Less => {}
+                    Ordering::Equal => own_journey = Some(next_conversion),
+                    Ordering::Greater => break,
+                }
+                next_conversion += 1;
             }
+            let group = if start < end { grouper.get_group(&event) as u32 } else { 0 };
+            pass.advance(Pass { group, open_journeys: start..end, own_journey }, &mut self.counts);
+        });
+        pass.advance(Pass { open_journeys: journey_count..journey_count, ..Pass::default() }, &mut self.counts);
+    }
+
+    fn end_journeys(&mut self, kind: usize) {
+        while let Some(last_group) = self.counts.last_groups.pop() {
+            last_group.inspect(|group| self.counts.add_end(*group, kind));
         }
     }
 
@@ -110,15 +151,15 @@ impl Journeys {
     }
 
     pub fn add_transitions_to_sums(&self, grouper: &Grouper, sums: &mut GroupSums) {
-        self.counts.transitions.iter().for_each(|(groups, count)| grouper.add_pair_to_sums(*groups, *count, sums));
+        for (&(from, to), count) in &self.counts.transitions {
+            grouper.add_pair_to_sums([from as usize, to as usize], *count, sums);
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.events.memory_bytes()
-            + get_heap_bytes(&self.groups)
-            + get_heap_bytes(&self.coverage_changes)
-            + get_heap_bytes(&self.last_groups)
+            + get_heap_bytes(&self.counts.last_groups)
             + get_heap_bytes(&self.counts.ends)
-            + self.counts.transitions.capacity() * size_of::<([usize; 2], u64)>()
+            + self.counts.transitions.capacity() * size_of::<((u32, u32), u64)>()
     }
 }

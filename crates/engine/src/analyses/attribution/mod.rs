@@ -19,8 +19,8 @@ mod windows;
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::Query;
 use userseq_model::query::{Attribution, AttributionModel, UNBOUNDED_RANGE};
+use userseq_model::{Query, Timestamp};
 
 use self::credit::{FixedCredit, Totals};
 use self::credit_table::CreditTable;
@@ -33,13 +33,14 @@ use self::tier::{Batch, Conversion, Tier, sort_touches};
 use self::time_decay::TimeDecay;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    self, EventRef, GroupSums, Grouper, KeySplit, ListedEvent, Plan, Probe, Reads, Scanner, Selection, Series,
-    SortedRuns, User,
+    self, EventRef, GroupSums, Grouper, KeySplit, ListedEvent, Plan, Probe, Reads, Scanner, Selection, SortedRuns, User,
 };
 
 const CONVERSION: usize = 0;
 /// How many conversions ahead touches are prefetched.
 const PREFETCHED_CONVERSION_COUNT: usize = 4;
+/// The models need up to 150 bytes per conversion of a batch, and each batch reads a lookback of touches again.
+const MAX_BATCH_CONVERSIONS: usize = (40 << 20) / size_of::<Conversion>();
 
 /// Selects the conversions, then the classes of each [`Tier`].
 pub(crate) fn describe_reads(query: &Query, attribution: &Attribution) -> Reads {
@@ -69,6 +70,9 @@ pub(crate) struct AttributionScanner {
     listed_conversions: SortedRuns<ListedEvent>,
     conversions: Vec<Conversion>,
     key_split: KeySplit,
+    /// The key and index of each of `conversions` that has a key, and the conversions of one key.
+    conversion_keys: Vec<(u32, u32)>,
+    key_conversions: Vec<Conversion>,
     models: Models,
 }
 
@@ -109,49 +113,77 @@ impl AttributionScanner {
             reset_on_conversion: attribution.reset_on_conversion,
             listed_conversions: SortedRuns::default(),
             conversions: Vec::new(),
-            key_split: KeySplit::default(),
+            key_split: KeySplit::new(plan),
+            conversion_keys: Vec::new(),
+            key_conversions: Vec::new(),
             models,
         }
     }
 
-    /// Lists the user's conversions in event order.
-    fn collect_conversions(&mut self, series: Series) {
-        let Plan { range, operand, .. } = &*self.plan;
+    /// Attributes the conversions of `user` in batches, in event order. Returns the time of the last.
+    fn attribute_conversions(&mut self, user: User) -> Option<Timestamp> {
+        let (series, range) = (user.get_series(CONVERSION), self.plan.range.clone());
         let earlier = self.reset_on_conversion.then(|| series.find_last(UNBOUNDED_RANGE.start..range.start)).flatten();
         let mut next_min_time = earlier.map_or(UNBOUNDED_RANGE.start, |event| event.time + 1);
         self.conversions.clear();
         if series.count_rows() > self.conversions.capacity() {
-            self.conversions.reserve(series.count_events(range));
+            self.conversions.reserve_exact(series.count_events(&range).min(MAX_BATCH_CONVERSIONS));
         }
-        self.listed_conversions.for_each_event(series, range, |event| {
-            let value = operand.as_ref().and_then(|_| event.resolve(series).get_operand()).unwrap_or(0);
+        let mut listed_conversions = std::mem::take(&mut self.listed_conversions);
+        listed_conversions.for_each_event(series, &range, |event| {
+            if self.conversions.len() == MAX_BATCH_CONVERSIONS {
+                self.attribute_batch(user);
+                self.conversions.clear();
+            }
+            let value = self.plan.operand.as_ref().and_then(|_| event.resolve(series).get_operand()).unwrap_or(0);
             self.conversions.push(Conversion { event, min_touch_time: next_min_time, value });
             self.models.totals.add_conversion(value);
             if self.reset_on_conversion {
                 next_min_time = event.time + 1;
             }
         });
+        self.listed_conversions = listed_conversions;
+        let last_time = self.conversions.last()?.time();
+        self.attribute_batch(user);
+        Some(last_time)
+    }
+
+    /// Attributes `conversions`, of which there is at least one.
+    #[inline(never)]
+    fn attribute_batch(&mut self, user: User) {
+        if self.plan.key.is_some() {
+            return self.attribute_by_key(user);
+        }
+        let Self { plan, tiers, conversions, models, .. } = self;
+        let batch = Batch { conversions, conversion_series: user.get_series(CONVERSION), tier: &tiers[0], user };
+        models.attribute(plan, tiers, batch);
+        if let Some(journeys) = &mut models.journeys {
+            journeys.add_conversions(batch, &mut models.grouper);
+        }
     }
 
     /// Attributes the conversions of each key to the touches that carry it.
     fn attribute_by_key(&mut self, user: User) {
-        let Self { plan, tiers, conversions, key_split, models, .. } = self;
+        let Self { plan, tiers, conversions, key_split, conversion_keys, key_conversions, models, .. } = self;
         let conversion_series = user.get_series(CONVERSION);
-        let get_key = |conversion: &Conversion| conversion.event.resolve(conversion_series).get_key();
         let (first, last) = (conversions[0], conversions[conversions.len() - 1]);
-        conversions.sort_by_cached_key(get_key);
-        let parts: Vec<(i64, &[Conversion])> = conversions
-            .chunk_by(|left, right| get_key(left) == get_key(right))
-            .filter_map(|part| Some((get_key(&part[0])?, part)))
-            .collect();
+        let events = conversions.iter().map(|conversion| conversion.event.resolve(conversion_series));
+        conversion_keys.clear();
+        conversion_keys
+            .extend(events.zip(0..).filter_map(|(event, index)| Some((key_split.request_key(&event)?, index))));
+        conversion_keys.sort_unstable();
         let lookbacks = tiers.iter().flat_map(|tier| &tier.lookbacks);
         let times = lookbacks.map(|lookback| first.get_window(*lookback).start..last.time() + 1);
-        key_split.index_user(user, (CONVERSION + 1..).zip(times), |key| {
-            parts.binary_search_by_key(&key, |part| part.0).is_ok()
-        });
-        for (key, conversions) in parts {
-            key_split.visit_key(user, key, |user| {
-                models.attribute(plan, tiers, Batch { conversions, conversion_series, tier: &tiers[0], user })
+        key_split.index_user(user, (CONVERSION + 1..).zip(times));
+        for same_key in conversion_keys.chunk_by(|left, right| left.0 == right.0) {
+            key_conversions.clear();
+            key_conversions.extend(same_key.iter().map(|(_, index)| conversions[*index as usize]));
+            key_split.visit_key(user, same_key[0].0, |user| {
+                models.attribute(
+                    plan,
+                    tiers,
+                    Batch { conversions: key_conversions, conversion_series, tier: &tiers[0], user },
+                )
             });
         }
     }
@@ -275,8 +307,6 @@ impl Scanner for AttributionScanner {
     }
 
     fn scan_user(&mut self, user: User) {
-        let conversion_series = user.get_series(CONVERSION);
-        self.collect_conversions(conversion_series);
         // Journeys hold groups that cannot be swapped.
         if let Models { grouper, tables, journeys: None, .. } = &mut self.models
             && tables.iter().any(|(model, _)| model.is_fractional())
@@ -286,13 +316,11 @@ impl Scanner for AttributionScanner {
                 tables.iter_mut().for_each(|(_, table)| table.swap_groups(left, right))
             });
         }
-        if self.plan.key.is_some() && !self.conversions.is_empty() {
-            return self.attribute_by_key(user);
-        }
-        let batch = Batch { conversions: &self.conversions, conversion_series, tier: &self.tiers[0], user };
-        self.models.attribute(&self.plan, &self.tiers, batch);
-        if let Some(journeys) = &mut self.models.journeys {
-            journeys.add_user(batch, &self.plan.range, &mut self.models.grouper);
+        let last_time = self.attribute_conversions(user);
+        if let Models { grouper, journeys: Some(journeys), .. } = &mut self.models {
+            let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
+            let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
+            journeys.add_lost_journey(batch, last_time.map_or(range.start, |time| time + 1)..range.end, grouper);
         }
     }
 
@@ -302,6 +330,8 @@ impl Scanner for AttributionScanner {
             + get_heap_bytes(&self.conversions)
             + get_heap_bytes(unattributed)
             + self.key_split.memory_bytes()
+            + get_heap_bytes(&self.conversion_keys)
+            + get_heap_bytes(&self.key_conversions)
             + grouper.memory_bytes()
             + shares.memory_bytes()
             + time_decay.memory_bytes()

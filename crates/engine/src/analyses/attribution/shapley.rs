@@ -13,16 +13,57 @@ use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
 use super::tier::Batch;
 use crate::control::get_heap_bytes;
-use crate::scan::{Grouper, SortedRuns};
+use crate::scan::{Grouper, Series, SortedRuns};
 
 /// The time and group of a touch.
 type Touch = (Timestamp, u32);
 
 #[derive(Clone, Default)]
 pub(super) struct Shapley {
-    /// Per class: its touches, and the indexes of those in the window.
-    classes: Vec<(SortedRuns<Touch>, Range<usize>)>,
+    /// Per class: the touches that have yet to enter the window, and those that have yet to leave it.
+    classes: Vec<[TouchQueue; 2]>,
     window: Window,
+}
+
+/// The touches of a series in time order, decoded one part at a time.
+#[derive(Clone, Default)]
+struct TouchQueue {
+    part: SortedRuns<Touch>,
+    /// The number of touches of `part` that have been removed.
+    removed_count: usize,
+    /// The times after `part`.
+    unread_times: Range<Timestamp>,
+}
+
+impl TouchQueue {
+    fn read_part(&mut self, series: Series, grouper: &mut Grouper) {
+        let times = self.unread_times.start..series.find_part_end(self.unread_times.clone());
+        (self.removed_count, self.unread_times.start) = (0, times.end);
+        self.part.clear();
+        for piece in series.pieces {
+            piece.for_each_chunk(piece.find_rows(&times), |chunk| {
+                let groups = grouper.read_groups(chunk).as_slice();
+                self.part.extend(chunk.iter_events().zip(groups).map(|(event, group)| (event.time, *group)));
+            });
+            self.part.end_run();
+        }
+        self.part.merge(|touch| touch.0);
+    }
+
+    /// Removes the touches before `time`, and passes their groups to `visit`.
+    #[inline]
+    fn remove_before(&mut self, time: Timestamp, series: Series, grouper: &mut Grouper, mut visit: impl FnMut(usize)) {
+        loop {
+            for (_, group) in self.part.as_slice()[self.removed_count..].iter().take_while(|touch| touch.0 < time) {
+                visit(*group as usize);
+                self.removed_count += 1;
+            }
+            if self.unread_times.start >= time.min(self.unread_times.end) {
+                return;
+            }
+            self.read_part(series, grouper);
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -57,20 +98,14 @@ impl Window {
 impl Shapley {
     /// Adds the batch's credit to `table`, and returns that of the conversions that have touches.
     pub fn share_credit(&mut self, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) -> FixedCredit {
-        self.read_touches(batch, grouper);
+        self.begin_batch(batch, grouper);
         let (window, mut attributed) = (&mut self.window, FixedCredit::default());
         for conversion in batch.conversions {
             let (event, mut own_group) = (batch.get_event(conversion), None);
-            for ((touches, indexes), (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
-                let (touches, times) = (touches.as_slice(), conversion.get_window(lookback));
-                for (_, group) in touches[indexes.end..].iter().take_while(|touch| touch.0 < times.end) {
-                    window.add_touch(*group as usize, table);
-                    indexes.end += 1;
-                }
-                for (_, group) in touches[indexes.clone()].iter().take_while(|touch| touch.0 < times.start) {
-                    window.remove_touch(*group as usize, table);
-                    indexes.start += 1;
-                }
+            for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
+                let times = conversion.get_window(lookback);
+                entering.remove_before(times.end, series, grouper, |group| window.add_touch(group, table));
+                leaving.remove_before(times.start, series, grouper, |group| window.remove_touch(group, table));
                 if !times.is_empty() && series.contains(&event) {
                     own_group = Some(grouper.get_group(&event));
                 }
@@ -83,34 +118,26 @@ impl Shapley {
             }
             own_group.inspect(|group| window.add_touch(*group, table));
         }
-        for (touches, indexes) in &self.classes {
-            touches.as_slice()[indexes.clone()]
-                .iter()
-                .for_each(|(_, group)| window.remove_touch(*group as usize, table));
+        for ([_, leaving], (series, _)) in self.classes.iter_mut().zip(batch.iter_classes()) {
+            leaving.remove_before(Timestamp::MAX, series, grouper, |group| window.remove_touch(group, table));
         }
         attributed
     }
 
-    fn read_touches(&mut self, batch: Batch, grouper: &mut Grouper) {
+    fn begin_batch(&mut self, batch: Batch, grouper: &mut Grouper) {
         let (first, last) = (batch.conversions[0], batch.conversions[batch.conversions.len() - 1]);
         self.classes.resize(batch.tier.lookbacks.len(), Default::default());
-        for ((touches, indexes), (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
-            touches.clear();
-            *indexes = 0..0;
-            for piece in series.pieces {
-                piece.for_each_chunk(piece.find_rows(&(first.get_window(lookback).start..last.time() + 1)), |chunk| {
-                    let groups = grouper.read_groups(chunk);
-                    touches
-                        .extend(chunk.iter_events().enumerate().map(|(index, event)| (event.time, groups.get(index))));
-                });
-                touches.end_run();
-            }
-            touches.merge(|touch| touch.0);
+        for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
+            entering.unread_times = first.get_window(lookback).start..last.time() + 1;
+            entering.read_part(series, grouper);
+            leaving.part.clear();
+            leaving.part.add_run(entering.part.as_slice().iter().copied());
+            (leaving.removed_count, leaving.unread_times) = (0, entering.unread_times.clone());
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.classes.iter().map(|(touches, _)| touches.memory_bytes()).sum::<usize>()
+        self.classes.iter().flatten().map(|queue| queue.part.memory_bytes()).sum::<usize>()
             + get_heap_bytes(&self.window.touch_counts)
     }
 }
