@@ -1,6 +1,10 @@
 //! Merges sorted runs of items without allocating once its buffers have grown.
 
 use crate::control::get_heap_bytes;
+use crate::memory::reserve_charged;
+
+/// From this ratio on, one mispredicted branch per item of the shorter run costs less than a merge without branches.
+const UNEVEN_LENGTH_RATIO: usize = 3;
 
 /// Collects runs that are each sorted, and merges them in time linear in the items and logarithmic in the runs.
 #[derive(Clone)]
@@ -20,6 +24,14 @@ impl<T: Copy> SortedRuns<T> {
     pub fn clear(&mut self) {
         self.items.clear();
         self.run_ends.clear();
+    }
+
+    /// Makes room to add and merge `count` more items, within the scan's memory budget.
+    #[inline]
+    pub fn reserve_items(&mut self, count: usize) {
+        let len = self.items.len() + count;
+        reserve_charged(&mut self.items, len);
+        reserve_charged(&mut self.merged, len);
     }
 
     /// Appends to the current run.
@@ -80,6 +92,12 @@ impl<T: Copy> SortedRuns<T> {
 
 #[inline]
 fn merge_pair<T: Copy>(left: &[T], right: &[T], output: &mut Vec<T>, get_key: impl Fn(&T) -> i64) {
+    if right.len() > UNEVEN_LENGTH_RATIO * left.len() {
+        return insert_items(left, right, output, |other, item| get_key(other) < get_key(item));
+    }
+    if left.len() > UNEVEN_LENGTH_RATIO * right.len() {
+        return insert_items(right, left, output, |other, item| get_key(other) <= get_key(item));
+    }
     let (mut left_index, mut right_index) = (0, 0);
     while let (Some(left_item), Some(right_item)) = (left.get(left_index), right.get(right_index)) {
         let is_left_first = get_key(left_item) <= get_key(right_item);
@@ -89,4 +107,19 @@ fn merge_pair<T: Copy>(left: &[T], right: &[T], output: &mut Vec<T>, get_key: im
     }
     output.extend_from_slice(&left[left_index..]);
     output.extend_from_slice(&right[right_index..]);
+}
+
+/// Copies the stretches of `long_run` that precede each item of `short_run`.
+#[inline]
+fn insert_items<T: Copy>(short_run: &[T], mut long_run: &[T], output: &mut Vec<T>, precedes: impl Fn(&T, &T) -> bool) {
+    for item in short_run {
+        while let [other, others @ ..] = long_run
+            && precedes(other, item)
+        {
+            output.push(*other);
+            long_run = others;
+        }
+        output.push(*item);
+    }
+    output.extend_from_slice(long_run);
 }

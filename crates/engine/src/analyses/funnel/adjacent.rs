@@ -24,24 +24,25 @@ pub(super) fn add_chains<'a>(
     let reader = &mut slabs.item_reader;
     reader.begin_user();
     if let Some(start) = only_start {
-        search_chain(steps, user, start, reader, counts);
-    } else if start_count.min(second_count) * steps.count * estimate_search_cost(events) > events.count_rows() {
+        return search_chain(steps, user, start, reader, counts);
+    }
+    // This leaves only the starts that an event of the second step follows.
+    if steps.breakdown_step == 0 {
+        starts.pieces.iter().for_each(|piece| counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0));
+    }
+    if start_count.min(second_count) * steps.count * estimate_search_cost(events) > events.count_rows() {
         read_all_chains(steps, user, slabs, counts);
     } else if start_count <= second_count {
         starts.for_each_chunk(&steps.start_times, |chunk| {
             chunk.iter_events().for_each(|start| search_chain(steps, user, start, reader, counts));
         });
     } else {
-        // Only the starts just before an event of the second step get past the first.
         seconds.for_each_chunk(&steps.find_chain_times(user), |chunk| {
             let previous_events = chunk.iter_events().filter_map(|second| events.find_preceding(&second));
             previous_events
                 .filter(|event| steps.start_times.contains(&event.time) && starts.contains(event))
                 .for_each(|start| search_chain(steps, user, start, reader, counts));
         });
-        if steps.breakdown_step == 0 {
-            starts.pieces.iter().for_each(|piece| counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0));
-        }
     }
 }
 
@@ -94,10 +95,17 @@ fn read_all_chains(steps: &Steps, user: User, slabs: &mut SlabReader, counts: &m
             sort_tied_items(tied_items, steps.get_all_events(user));
         }
         items.append(&mut later_items);
-        for (index, start) in items[..item_count].iter().enumerate().filter(|(_, item)| item.roles.has_step(0)) {
-            let find_next = |step: usize| items.get(index + step).copied().filter(|item| item.roles.has_step(step));
-            if let Some((group, chain)) = follow_chain(steps, *start, find_next) {
-                counts.add_chain(group, chain);
+        for first_index in (0..item_count).step_by(u64::BITS as usize) {
+            let pairs = items[first_index..].windows(2).take((item_count - first_index).min(u64::BITS as usize));
+            let mut start_bits =
+                pairs.rfold(0, |bits, pair| bits << 1 | u64::from(pair[0].roles.steps & pair[1].roles.steps >> 1 & 1));
+            while start_bits != 0 {
+                let items = &items[first_index + start_bits.trailing_zeros() as usize..];
+                let find_next = |step: usize| items.get(step).copied().filter(|item| item.roles.has_step(step));
+                if let Some((group, chain)) = follow_chain(steps, items[0], find_next) {
+                    counts.add_chain(group, chain);
+                }
+                start_bits &= start_bits - 1;
             }
         }
         if times.is_empty() || counts.is_user_final(steps, user, steps.find_max_depth(user)) {

@@ -34,7 +34,7 @@ impl AnyOrderSearch {
 
     /// Returns `None` if the searches exceed their budget.
     fn find_chain(&mut self, steps: &Steps, user: User) -> Option<Chain> {
-        let (mut budget, mut best) = (SearchBudget::new(steps, user), Chain::default());
+        let (mut budget, mut best) = (SearchBudget::new(steps), Chain::default());
         let mut min_time = steps.start_times.start;
         loop {
             self.find_first_items(steps, user, min_time, &mut budget)?;
@@ -60,11 +60,12 @@ impl AnyOrderSearch {
             // Other steps can take all but one of this many events.
             let is_overlapping = steps.overlaps_other[roles.steps.trailing_zeros() as usize];
             let count = if is_overlapping { overlapping_step_count } else { 1 };
-            let mut event = budget.charge_search(series)?.find_first(min_time..Timestamp::MAX);
+            let mut event = series.find_first(min_time..Timestamp::MAX);
             for index in 1..=count {
                 let Some(found) = event else { break };
+                budget.charge_search(steps, user)?;
                 self.items.push(Item { time: found.time, event: found.id(), roles, ..Item::default() });
-                event = if index < count { budget.charge_search(series)?.find_following(&found) } else { None };
+                event = if index < count { series.find_following(&found) } else { None };
             }
         }
         self.items.sort_unstable_by_key(|item| (item.time, item.event));

@@ -59,6 +59,8 @@ pub(super) struct FinishTimes<const N: usize> {
     /// For each time in `rows`, the time at which its chain enters. It is kept only if `has_restrictions`.
     entry_times: Vec<StepTimes<N>>,
     has_restrictions: bool,
+    /// Whether the chain that enters a row earliest is always the best, so that it replaces the others.
+    is_earliest_best: bool,
     rows_per_value: usize,
 }
 
@@ -76,6 +78,7 @@ struct StepState<const N: usize> {
 impl<const N: usize> FinishTimes<N> {
     pub fn new(steps: &Steps) -> Self {
         let rows_per_value = steps.held.len().saturating_sub(1);
+        let has_restrictions = (0..steps.count).any(|step| steps.restricts_entry(step));
         let build_state = |step: usize| StepState {
             earlier_step_mask: StepTimes::from_fn(|other| if other < step { Timestamp::MIN } else { UNREACHABLE }),
             first_row: if steps.continues_hold(step) { steps.count + step - steps.held.start } else { step },
@@ -87,7 +90,8 @@ impl<const N: usize> FinishTimes<N> {
             steps: (0..=steps.count).map(build_state).collect(),
             rows: Vec::new(),
             entry_times: Vec::new(),
-            has_restrictions: (0..steps.count).any(|step| steps.restricts_entry(step)),
+            has_restrictions,
+            is_earliest_best: !has_restrictions && steps.held.start == 0,
             rows_per_value,
         }
     }
@@ -110,25 +114,62 @@ impl<const N: usize> FinishTimes<N> {
     /// Returns the times of the best chains that have filled the steps up to `step` at `time`, and continue later.
     #[inline(always)]
     pub fn continue_chain(&self, step: usize, time: Timestamp, value: u32) -> StepTimes<N> {
-        self.steps[step + 1].enter_after(&self.rows, &self.entry_times, time, value)
+        let next = &self.steps[step + 1];
+        let times = self.read_row(next.get_row_index(value), next.exclusion_time.min(time + next.limit));
+        StepTimes::from_fn(|step| times.0[step].min(next.earlier_step_mask.0[step].max(time)))
     }
 
     /// Records chains that enter `step` at `time`.
     #[inline(always)]
     pub fn add_chain(&mut self, step: usize, time: Timestamp, value: u32, times: &StepTimes<N>) {
         let state = &self.steps[step];
-        lower_row(&mut self.rows, &mut self.entry_times, state.get_row_index(value), state.exclusion_time, time, times);
+        self.lower_row(state.get_row_index(value), state.exclusion_time, time, times);
     }
 
     /// Records the chains that enter each of `steps` at `item`, the only one of its time.
     #[inline(always)]
-    pub fn add_item(&mut self, item: &Item, steps: StepSet) {
-        let (states, rows) = (&self.steps[..], &mut self.rows[..]);
-        // The second call compiles to a much shorter loop.
-        if self.has_restrictions {
-            add_item_chains(states, rows, &mut self.entry_times, item, steps);
-        } else {
-            add_item_chains(states, rows, &mut [], item, steps);
+    pub fn add_item(&mut self, &Item { time, roles, value, .. }: &Item, steps: StepSet) {
+        // Earlier steps go first, so that the event fills only one step of a chain.
+        if self.is_earliest_best {
+            let (states, rows) = (&self.steps[..], &mut self.rows[..]);
+            for step in iter_steps(steps) {
+                let [next_index, index] = [step + 1, step].map(|step| states[step].get_row_index(value));
+                rows[index] = rows[next_index];
+                rows[index].0[step] = time;
+            }
+            return;
+        }
+        for step in iter_steps(steps) {
+            let max_time = select_unpredictable(roles.has_exclusion(step - 1), time, self.steps[step].exclusion_time);
+            self.lower_row(
+                self.steps[step].get_row_index(value),
+                max_time,
+                time,
+                &self.continue_chain(step, time, value),
+            );
+        }
+    }
+
+    /// Returns a row without the chains that enter after `max_time`.
+    #[inline(always)]
+    fn read_row(&self, index: usize, max_time: Timestamp) -> StepTimes<N> {
+        let (times, Some(entry_times)) = (&self.rows[index], self.entry_times.get(index)) else {
+            return self.rows[index];
+        };
+        StepTimes::from_fn(|step| select_unpredictable(entry_times.0[step] <= max_time, times.0[step], UNREACHABLE))
+    }
+
+    /// Adds the chains of `times`, which enter at `time`, to a row, and drops those that enter after `max_time`.
+    ///
+    /// A limit needs no older chain: of two that reach a step, the one that enters earlier also reaches it no later.
+    /// That is false up to the first held step, where a query therefore has no limits.
+    #[inline(always)]
+    fn lower_row(&mut self, index: usize, max_time: Timestamp, time: Timestamp, times: &StepTimes<N>) {
+        self.rows[index] = self.read_row(index, max_time).min(times);
+        if let Some(entry_times) = self.entry_times.get_mut(index) {
+            *entry_times = StepTimes::from_fn(|step| {
+                select_unpredictable(times.0[step] == UNREACHABLE, entry_times.0[step], time)
+            });
         }
     }
 
@@ -147,66 +188,5 @@ impl<const N: usize> StepState<N> {
     #[inline(always)]
     fn get_row_index(&self, value: u32) -> usize {
         self.first_row + value as usize * self.row_stride
-    }
-
-    /// Returns the times of the best chains that have filled the earlier steps at `time`, and enter this one later.
-    #[inline(always)]
-    fn enter_after(
-        &self,
-        rows: &[StepTimes<N>],
-        entry_times: &[StepTimes<N>],
-        time: Timestamp,
-        value: u32,
-    ) -> StepTimes<N> {
-        let times = read_row(rows, entry_times, self.get_row_index(value), self.exclusion_time.min(time + self.limit));
-        StepTimes::from_fn(|step| times.0[step].min(self.earlier_step_mask.0[step].max(time)))
-    }
-}
-
-/// Returns a row without the chains that enter after `max_time`.
-#[inline(always)]
-fn read_row<const N: usize>(
-    rows: &[StepTimes<N>],
-    entry_times: &[StepTimes<N>],
-    index: usize,
-    max_time: Timestamp,
-) -> StepTimes<N> {
-    let (times, Some(entry_times)) = (&rows[index], entry_times.get(index)) else { return rows[index] };
-    StepTimes::from_fn(|step| select_unpredictable(entry_times.0[step] <= max_time, times.0[step], UNREACHABLE))
-}
-
-/// Adds the chains of `times`, which enter at `time`, to a row, and drops those that enter after `max_time`.
-///
-/// A limit needs no older chain: of two that reach a step, the one that enters earlier also reaches it no later.
-/// That is false up to the first held step, where a query therefore has no limits.
-#[inline(always)]
-fn lower_row<const N: usize>(
-    rows: &mut [StepTimes<N>],
-    entry_times: &mut [StepTimes<N>],
-    index: usize,
-    max_time: Timestamp,
-    time: Timestamp,
-    times: &StepTimes<N>,
-) {
-    rows[index] = read_row(rows, entry_times, index, max_time).min(times);
-    if let Some(entry_times) = entry_times.get_mut(index) {
-        *entry_times =
-            StepTimes::from_fn(|step| select_unpredictable(times.0[step] == UNREACHABLE, entry_times.0[step], time));
-    }
-}
-
-#[inline(always)]
-fn add_item_chains<const N: usize>(
-    states: &[StepState<N>],
-    rows: &mut [StepTimes<N>],
-    entry_times: &mut [StepTimes<N>],
-    &Item { time, roles, value, .. }: &Item,
-    steps: StepSet,
-) {
-    // Earlier steps go first, so that the event fills only one step of a chain.
-    for step in iter_steps(steps) {
-        let times = states[step + 1].enter_after(rows, entry_times, time, value);
-        let max_time = select_unpredictable(roles.has_exclusion(step - 1), time, states[step].exclusion_time);
-        lower_row(rows, entry_times, states[step].get_row_index(value), max_time, time, &times);
     }
 }

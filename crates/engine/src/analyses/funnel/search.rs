@@ -30,18 +30,19 @@ impl ChainSearch {
     pub fn find_chain(&mut self, steps: &Steps, user: User, start_times: Range<Timestamp>) -> Option<Chain> {
         self.min_times[..steps.count].fill(start_times.start);
         self.found_events[..steps.count].fill((Timestamp::MIN, 0));
-        let (mut budget, mut depth, mut step) = (SearchBudget::new(steps, user), 0, 0);
+        let (mut budget, mut depth, mut step) = (SearchBudget::new(steps), 0, 0);
         while step < steps.count {
             let times = match step {
                 0 => self.min_times[0]..start_times.end,
                 _ => self.min_times[step].max(self.min_times[step - 1])..UNBOUNDED_RANGE.end,
             };
             if self.found_events[step].0 < times.start {
-                let Some(event) = budget.charge_search(steps.get_series(user, step))?.find_first(times) else { break };
+                budget.charge_search(steps, user)?;
+                let Some(event) = steps.get_series(user, step).find_first(times) else { break };
                 self.found_events[step] = (event.time, event.id());
             }
             self.min_times[step] = self.found_events[step].0;
-            step = if step == 0 { 1 } else { self.check_step(steps, user, step, &mut budget)? };
+            step = if step == 0 { 1 } else { self.check_step(steps, user, step)? };
             depth = depth.max(step);
         }
         Some(Chain { depth, start: self.min_times[0], finish: self.min_times[steps.count - 1] })
@@ -50,17 +51,14 @@ impl ChainSearch {
     /// Checks `step` against the steps before it. Returns the step to search next: the following one, or the one
     /// whose bound had to be raised.
     #[inline]
-    fn check_step(&mut self, steps: &Steps, user: User, step: usize, budget: &mut SearchBudget) -> Option<usize> {
+    fn check_step(&mut self, steps: &Steps, user: User, step: usize) -> Option<usize> {
         let (previous_time, time) = (self.min_times[step - 1], self.min_times[step]);
         if time - steps.window > self.min_times[0] {
             self.min_times[0] = time - steps.window;
             return Some(0);
         }
         if time == previous_time && steps.overlaps_other[step] {
-            let mut has_one_event = |step| {
-                let series = budget.charge_search(steps.get_series(user, step));
-                series.is_some_and(|series| series.iter_events_at(time).nth(1).is_none())
-            };
+            let has_one_event = |step| steps.get_series(user, step).iter_events_at(time).nth(1).is_none();
             let is_same_event = self.found_events[step] == self.found_events[step - 1];
             let is_same_series = steps.selections[step] == steps.selections[step - 1];
             self.min_times[step] += 1;

@@ -10,6 +10,7 @@ use super::Steps;
 use super::items::{Item, ItemReader};
 use super::steps::Roles;
 use crate::control::get_heap_bytes;
+use crate::memory::reserve_charged;
 use crate::scan::{EventId, Grouper, Piece, Plan, SortedRuns, User};
 
 /// A slab takes about this many rows from each piece at most. It never divides a timestamp.
@@ -91,6 +92,7 @@ impl SlabReader {
             if rows.is_empty() {
                 continue;
             }
+            runs.reserve_items(rows.len());
             // A long run is merged only once if the shorter ones are merged before.
             if rows.len() > runs.as_slice().len() {
                 runs.merge(|item| item.time);
@@ -100,6 +102,7 @@ impl SlabReader {
                     .for_each_chunk(rows, |chunk| runs.extend(item_reader.read_chunk(chunk, piece.roles, grouper)));
             } else {
                 let first_event = first_piece.get_event(rows.start).id();
+                reserve_charged(row_items, rows.len());
                 row_items.resize(rows.len(), Item { event: NO_EVENT, ..Item::default() });
                 for piece in same_rows {
                     user_pieces[piece.index].for_each_chunk(rows.clone(), |chunk| {
