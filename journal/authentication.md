@@ -12,8 +12,20 @@ at once, so nothing may need a certificate service or a catalog round trip.
 | Tokens stored in the catalog | Rejected: they could be revoked, but `cluster init` and `override-quorum` must work without a catalog. |
 | **Derive a P-256 authority and an HMAC key; put the authority's certificate in the token** | Chosen. Tokens are about 650 characters. |
 
-These were judged on paper; the cost of TLS was not measured here. The price of the choice is that one token cannot be
-revoked, and that changing the secret needs a restart of the whole cluster.
+These were judged on paper; the cost of TLS was not measured here. The price of the choice is that changing the secret
+needs a restart of the whole cluster.
+
+**Revocation.** Tokens are made without the cluster, so it can list only those that it refuses. Judged on paper:
+
+| Option | Outcome |
+|---|---|
+| A random id in each token | Rejected: existing tokens have none, and an operator who has lost the token has lost its id. |
+| A name and an issue time, so that a name can be used again | Rejected: it trusts the clock of the machine that made the token. |
+| A file of names on each node | Rejected: one missed node keeps accepting the token. |
+| **Revoked names in the catalog, for good** | Chosen. The audit log already shows the name. |
+
+A node that has not read the catalog since its start cannot know the list, so it accepts tokens only on the routes that
+must work without a catalog. A node that is cut off keeps its last list, because queries must continue without a quorum.
 
 **Found by running real processes.** A node with the wrong secret, or none, reported "run `cluster init` once", which
 invites an operator to found a second cluster. It now lists the failure of each seed instead. A client with a token for

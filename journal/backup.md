@@ -12,6 +12,17 @@ listing and no progress file.
 A snapshot expires after 75 s, so the client pins it on the replicas. Pins are kept in memory: storing them in the catalog
 would survive restarts, but was not built.
 
+A backup holds the consumers' offsets as of its snapshot. Judged on paper:
+
+| option | why not |
+|---|---|
+| Read the offsets before the snapshot | The messages in between are read again, which can bring back an erased user. |
+| Read them after the snapshot | The messages in between are lost. |
+| **The catalog keeps the offsets of every readable snapshot** | Chosen. Its maps share structure, so an epoch costs only its changes. |
+
+A restore stores the offsets before the events. In the other order, an interruption would leave events from which a
+consumer starts at the beginning of the topic.
+
 Measured once each on 40 million events (520 MB of Parquet), with the dev profile, in memory-backed directories, on a
 shared machine with a load of about 85 on 32 cores:
 
