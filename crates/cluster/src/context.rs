@@ -97,7 +97,7 @@ impl Context {
             let has_changed =
                 |state: &CatalogState| get_key(state) != get_key(&previous) || !state.loads.ptr_eq(&previous.loads);
             let state = self.catalog.wait_until(has_changed).await;
-            // A node that has come back deserves a new attempt.
+            // A changed member record, such as a new boot, invalidates the node's earlier failures.
             self.failed_calls.lock().retain(|node_id, _| state.members.get(node_id) == previous.members.get(node_id));
             previous = state;
         }
@@ -206,4 +206,8 @@ pub(crate) fn with_path(path: &str) -> impl FnOnce(io::Error) -> StorageError {
 
 pub(crate) fn create_unavailable_error(message: impl Into<String>) -> Error {
     Error::new(ErrorCode::PartitionUnavailable, message)
+}
+
+pub(crate) fn create_shutdown_error() -> Error {
+    create_unavailable_error("the node shut down")
 }

@@ -10,9 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{
-    Dataset, DatasetId, DeleteEvents, DropDataset, IdempotencyKey, Lifecycle, Member, Sequence, SetTimeToLive,
-};
+use userseq_catalog::{Dataset, DatasetId, DeleteEvents, DropDataset, IdempotencyKey, Sequence, SetTimeToLive};
 use userseq_model::{DeletionFilter, Error, Result};
 use userseq_runtime::{Peer, Request};
 
@@ -89,8 +87,7 @@ impl Node {
             let message = format!("sequence {sequence} is not committed; the newest is {}", state.last_sequence);
             return Err(Error::invalid_request(message));
         }
-        let is_present = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
-        let members = || state.members.values().filter(is_present).map(|member| &member.peer);
+        let members = || state.members.values().filter(|member| member.is_present()).map(|member| &member.peer);
         let mut outcomes =
             call_nodes(&self.context, members().map(|peer| peer.id).collect(), CheckPurge { sequence }).await;
         let describe_node = |peer: &Peer| {

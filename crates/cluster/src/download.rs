@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 
-use crate::context::{Context, create_unavailable_error};
+use crate::context::{Context, create_shutdown_error, create_unavailable_error};
 
 /// The number of chunk requests that one download has in flight.
 const PIPELINE_DEPTH: usize = 4;
@@ -128,7 +128,7 @@ impl Download {
             let request = ReadChunk { offer_id: self.offer.id, file_index, offset, max_byte_count };
             // A task of its own keeps the request moving while the consumer writes an earlier chunk.
             let task = self.context.environment().spawn(async move { context.call(source, &request, timeout).await });
-            async move { task.abort_on_drop().await.map_err(|_| create_unavailable_error("the node shut down"))? }
+            async move { task.abort_on_drop().await.map_err(|_| create_shutdown_error())? }
         };
         stream::iter(offsets).map(read_chunk).buffered(PIPELINE_DEPTH)
     }
@@ -148,7 +148,7 @@ impl Drop for Download {
 /// Limits the rate of this node's repair traffic.
 pub(crate) struct Throttle {
     bytes_per_second: u64,
-    /// The time at which the bytes admitted so far are paid for.
+    /// The earliest time at which the rate admits more bytes.
     next_time: Mutex<Instant>,
 }
 
@@ -157,7 +157,7 @@ impl Throttle {
         Self { bytes_per_second: bytes_per_second.max(1), next_time: Mutex::new(Instant::now()) }
     }
 
-    /// Waits until the earlier bytes are paid for, and charges `byte_count` more.
+    /// Waits until `next_time`, and advances it by the transfer time of `byte_count`.
     pub async fn wait_for_budget(&self, byte_count: usize) {
         let start_time = {
             let mut next_time = self.next_time.lock();

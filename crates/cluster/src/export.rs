@@ -15,7 +15,7 @@ use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result, Schema};
 use userseq_runtime::{NodeId, Request, Task, frame};
 use userseq_storage::{Snapshot, StorageError};
 
-use crate::context::{Context, create_unavailable_error};
+use crate::context::{Context, create_shutdown_error, create_unavailable_error};
 use crate::download::{Download, Offer, Offers};
 use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
@@ -120,7 +120,7 @@ impl Export {
     /// Waits until a batch is buffered or the last page is read.
     pub(crate) async fn fill_buffer(&mut self) -> Result<()> {
         while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
-            let page = task.await.unwrap_or_else(|_| Err(create_unavailable_error("the node shut down")));
+            let page = task.await.unwrap_or_else(|_| Err(create_shutdown_error()));
             let next_hash = page.as_ref().map_or(Some(*first_hash), |(last_hash, _)| last_hash.checked_add(1));
             self.next_page =
                 next_hash.filter(|hash| *hash <= self.reader.last_hash).map(|hash| self.reader.start_page(hash));

@@ -80,8 +80,7 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
     let outcomes = call_nodes(context, node_ids, ReadProgress).await;
     let reports: Reports = outcomes.into_iter().filter_map(|(node_id, report)| Some((node_id, report.ok()?))).collect();
     let state = context.catalog.get_state();
-    let is_listed = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
-    let mut members: Vec<&Member> = state.members.values().filter(is_listed).collect();
+    let mut members: Vec<&Member> = state.members.values().filter(|member| member.is_present()).collect();
     members.sort_by_key(|member| member.join_order);
     let active_count = members.iter().filter(|member| member.lifecycle == Lifecycle::Active).count();
     let lag_seconds = get_lag_seconds(state.published.watermark, context.environment().get_wall_time());

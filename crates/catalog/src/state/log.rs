@@ -14,7 +14,7 @@ use userseq_runtime::{NodeId, frame};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{
-    BootId, CatalogState, DatasetId, Deletion, Lifecycle, Load, LoadId, OFFSET_CONFLICT, Proposal, Sequence, define_id,
+    BootId, CatalogState, DatasetId, Deletion, Load, LoadId, Member, OFFSET_CONFLICT, Proposal, Sequence, define_id,
 };
 use crate::Rejection;
 
@@ -134,10 +134,7 @@ impl CatalogState {
     }
 
     fn check_holders(&self, holders: &[NodeId]) -> Result<(), Rejection> {
-        let is_present = |node_id: &&NodeId| {
-            let lifecycle = self.members.get(*node_id).map(|member| member.lifecycle);
-            matches!(lifecycle, Some(Lifecycle::Active | Lifecycle::Draining))
-        };
+        let is_present = |node_id: &&NodeId| self.members.get(*node_id).is_some_and(Member::is_present);
         let (copy_count, min_copy_count) =
             (holders.iter().filter(is_present).collect::<BTreeSet<_>>().len(), self.get_min_copy_count());
         if copy_count < min_copy_count {

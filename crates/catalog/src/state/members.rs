@@ -55,9 +55,14 @@ pub enum Lifecycle {
 }
 
 impl Member {
+    /// Returns whether the node, up or down, still belongs to the cluster.
+    pub fn is_present(&self) -> bool {
+        matches!(self.lifecycle, Lifecycle::Active | Lifecycle::Draining)
+    }
+
     /// Returns whether the node is believed to be running and in service.
     pub fn is_up(&self) -> bool {
-        self.down_since.is_none() && matches!(self.lifecycle, Lifecycle::Active | Lifecycle::Draining)
+        self.down_since.is_none() && self.is_present()
     }
 
     /// Returns whether the node may receive new segments and replicas.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use userseq_runtime::NodeId;
 
-use crate::{CatalogState, Lifecycle, Member, Position};
+use crate::{CatalogState, Member, Position};
 
 pub(super) const FAN_OUT: usize = 16;
 /// The number of nodes directly below the voters, over all zones.
@@ -64,7 +64,7 @@ struct Heap<'a> {
 fn create_heaps(state: &CatalogState) -> impl Iterator<Item = Heap<'_>> {
     let mut members_by_zone: BTreeMap<&str, Vec<&Member>> = BTreeMap::new();
     for member in state.members.values() {
-        if matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining) {
+        if member.is_present() {
             members_by_zone.entry(&member.zone).or_default().push(member);
         }
     }

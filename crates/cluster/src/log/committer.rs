@@ -13,7 +13,7 @@ use userseq_catalog::{CommitSegments, LeaseId, NewSegment, Sequence};
 use userseq_model::{Error, Result};
 use userseq_runtime::{Cancelled, Task};
 
-use crate::context::{Context, create_unavailable_error};
+use crate::context::{Context, create_shutdown_error};
 
 pub(super) type Reply = oneshot::Sender<Result<Sequence>>;
 
@@ -54,7 +54,7 @@ struct Group {
 
 impl Group {
     fn add(&mut self, pending: PendingSegment, outcome: Result<Result<NewSegment>, Cancelled>) {
-        match outcome.unwrap_or_else(|_| Err(create_unavailable_error("the node shut down"))) {
+        match outcome.unwrap_or_else(|_| Err(create_shutdown_error())) {
             Ok(segment) => {
                 self.segments.push(segment);
                 self.replies.extend(pending.replies);

@@ -19,7 +19,7 @@ use userseq_storage::{Slice, StorageError};
 use super::AppendBatch;
 use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
-use crate::context::{Context, create_unavailable_error};
+use crate::context::{Context, create_shutdown_error};
 use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file, get_relay_prefix_bits};
 
 /// The fewest segments that one writer sorts and replicates at a time.
@@ -63,7 +63,7 @@ impl Writer {
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
         let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, offsets, reply, permit });
-        receiver.await.map_err(|_| create_unavailable_error("the node shut down"))?
+        receiver.await.map_err(|_| create_shutdown_error())?
     }
 }
 

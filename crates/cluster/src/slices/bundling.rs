@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use userseq_model::Result;
 
 use super::{FileKey, SliceFiles};
-use crate::context::create_unavailable_error;
+use crate::context::create_shutdown_error;
 
 /// A larger file is written alone, since copying it would cost more than a sync.
 pub(super) const MAX_BUNDLED_FILE_BYTES: usize = 256 << 10;
@@ -25,7 +25,7 @@ impl SliceFiles {
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the file and with it `reply` are dropped.
         let _ = self.bundle_queue.send(((key, content), reply));
-        receiver.await.map_err(|_| create_unavailable_error("the node shut down"))?
+        receiver.await.map_err(|_| create_shutdown_error())?
     }
 
     pub(super) async fn write_bundles(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<QueuedFile>) {

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, Lifecycle, Load, LoadId, LoadPart, Member, Segment};
+use userseq_catalog::{CatalogState, Load, LoadId, LoadPart, Segment};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::Slice;
@@ -185,8 +185,7 @@ impl SliceFiles {
     async fn search_staged_piece(&self, key: FileKey, range: HashRange) -> Result<Option<Piece>> {
         let state = self.context.catalog.get_state();
         let partitions = state.placement.find_partitions(range);
-        let is_present = |member: &&Member| matches!(member.lifecycle, Lifecycle::Active | Lifecycle::Draining);
-        let node_ids = state.members.values().filter(is_present).map(|member| member.peer.id);
+        let node_ids = state.members.values().filter(|member| member.is_present()).map(|member| member.peer.id);
         let mut peers = self.context.order_peers(&state, node_ids);
         peers.sort_by_key(|&node_id| {
             let is_replica = partitions.iter().any(|partition| partition.is_stored_on(node_id));

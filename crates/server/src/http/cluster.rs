@@ -118,8 +118,7 @@ pub(super) async fn init_cluster(
     if node_count == 0 {
         return Err(Error::invalid_request("node_count is 0, expected at least 1").into());
     }
-    let catalog = api.node.catalog().clone();
-    let created = api.run_to_completion(async move { Ok(catalog.init(node_count).await?) }).await?;
+    let created = api.node.catalog().init(node_count).await?;
     Ok(Json(InitResponse { created }))
 }
 
@@ -167,8 +166,7 @@ fn parse_node_name(text: &str) -> String {
 #[utoipa::path(post, path = "/v1/cluster/override-quorum", responses((status = OK, body = Empty)))]
 pub(super) async fn override_quorum(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<Empty>> {
     claims.authorize_cluster(Role::Admin)?;
-    let catalog = api.node.catalog().clone();
-    api.run_to_completion(async move { Ok(catalog.override_quorum().await?) }).await?;
+    api.node.catalog().override_quorum().await?;
     Ok(Json(Empty {}))
 }
 

@@ -28,7 +28,6 @@ use axum::routing::get;
 use axum::{Json, Router};
 use tokio::sync::Semaphore;
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, Rpc, grpc};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -87,15 +86,6 @@ impl Api {
             running_queries: RunningQueries::default(),
             metrics: Metrics::new(),
         })
-    }
-
-    /// Runs `work` to its end even if the client disconnects.
-    async fn run_to_completion<T: Send + 'static>(
-        &self,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        let outcome = self.environment.spawn(work).await;
-        outcome.map_err(|_| Error::new(ErrorCode::NoQuorum, "the node is shutting down"))?
     }
 }
 
