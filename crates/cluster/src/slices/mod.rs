@@ -95,7 +95,7 @@ pub(crate) struct SliceFiles {
     read_slots: Semaphore,
     /// Every loader may send a slice at once. Each would otherwise take a thread to wait for the same disk.
     staging_slots: Semaphore,
-    bundle_queue: mpsc::UnboundedSender<QueuedFile>,
+    bundle_queue: mpsc::UnboundedSender<(LoadId, QueuedFile)>,
     relay_cache: RelayCache,
 }
 
@@ -155,7 +155,9 @@ impl SliceFiles {
         match key {
             FileKey::Segment(_) if self.contains(key) => Ok(()),
             FileKey::Segment(_) => self.store_files(vec![(key, content)]).await,
-            FileKey::Staged(..) if content.len() <= MAX_BUNDLED_FILE_BYTES => self.write_in_bundle(key, content).await,
+            FileKey::Staged(load_id, _) if content.len() <= MAX_BUNDLED_FILE_BYTES => {
+                self.write_in_bundle(load_id, key, content).await
+            }
             FileKey::Staged(..) => {
                 let _permit = self.staging_slots.acquire().await;
                 self.store_files(vec![(key, content)]).await

@@ -97,6 +97,26 @@ async fn erased_user_leaves_every_file() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn open_load_does_not_retain_the_staged_slices_of_a_concurrent_load() {
+    let mut cluster = Cluster::start_with_secrets(1).await;
+    let begin_load = async || retry(async || cluster.node(0).begin_load(DATASET, None).await).await.load_id;
+    let (open_load_id, load_id) = (begin_load().await, begin_load().await);
+    let (open_batches, batches) = ([create_batch(200..210, 0)], vec![create_user_batch(ERASED_USER, 30..35)]);
+    tokio::join!(
+        biased;
+        cluster.stage_part(0, open_load_id, 0, 1, &open_batches),
+        cluster.stage_part(0, load_id, 0, 1, &batches),
+    );
+    cluster.commit_load(0, (load_id, batches)).await;
+
+    let sequence = cluster.erase_user("key").await;
+    cluster.wait_until_purged(sequence).await;
+    assert_eq!(cluster.search_files("secret"), [""; 0]);
+    cluster.commit_load(0, (open_load_id, open_batches.into())).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_disk_does_not_bring_an_erased_user_back() {
     let mut cluster = Cluster::start_with_secrets(3).await;
     let disk_before_erasure = cluster.disks[1].fork();
