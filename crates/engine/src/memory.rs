@@ -34,8 +34,9 @@ impl MemoryAccount {
         outcome.map_err(|payload| *payload.downcast().unwrap_or_else(|panic| resume_unwind(panic)))
     }
 
-    /// Replaces the charges so far by the measured size of the state.
+    /// Replaces the charges so far by the measured size of the state. Also fails if the scan was cancelled.
     pub fn set_usage(&self, byte_count: usize) -> Result<(), ScanError> {
+        self.control.check_cancelled()?;
         let charged_bytes = self.charged_bytes.swap(byte_count, Ordering::Relaxed);
         self.control.release_memory(charged_bytes.saturating_sub(byte_count));
         self.control.charge_memory(byte_count.saturating_sub(charged_bytes))

@@ -12,6 +12,10 @@ use userseq_model::{Error, Result, catch_panic};
 
 /// How much faster a job's priority value grows with its own service than that of a later arrival.
 const SERVICE_WEIGHT: u32 = 2;
+/// The weight of a job that has had [`LONG_JOB_SERVICE`] per thread. While others wait, it gets 1/16 of the threads'
+/// time, which leaves enough for a node that was already busy.
+const LONG_JOB_WEIGHT: u32 = 16;
+const LONG_JOB_SERVICE: Duration = Duration::from_secs(2);
 
 /// Runs the task with the given index on the thread with the given index.
 type Task = dyn Fn(usize, usize) + Send + Sync;
@@ -38,6 +42,8 @@ struct QueuedJob {
     job: Arc<Job>,
     remaining_tasks: std::ops::Range<usize>,
     priority: Duration,
+    /// The service after which the job counts as long.
+    remaining_allowance: Duration,
 }
 
 struct Job {
@@ -74,10 +80,7 @@ impl Pool {
         }
         let (panics, panic_receiver) = mpsc::channel();
         let job = Arc::new(Job { task: Box::new(task), panics });
-        let mut queue = self.shared.queue.lock();
-        let priority = queue.total_service;
-        queue.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count, priority });
-        drop(queue);
+        self.shared.queue.lock().add_job(job, task_count, LONG_JOB_SERVICE * self.thread_count as u32);
         for _ in 0..task_count.min(self.thread_count) {
             self.shared.has_work.notify_one();
         }
@@ -109,15 +112,26 @@ impl Shared {
                 }
                 start.elapsed()
             });
-            queue.total_service += service;
-            if let Some(queued) = queue.jobs.iter_mut().find(|queued| Arc::as_ptr(&queued.job) == job_address) {
-                queued.priority += service * SERVICE_WEIGHT;
-            }
+            queue.record_service(job_address, service);
         }
     }
 }
 
 impl Queue {
+    fn add_job(&mut self, job: Arc<Job>, task_count: usize, remaining_allowance: Duration) {
+        let priority = self.total_service;
+        self.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count, priority, remaining_allowance });
+    }
+
+    fn record_service(&mut self, job_address: *const Job, service: Duration) {
+        self.total_service += service;
+        if let Some(queued) = self.jobs.iter_mut().find(|queued| Arc::as_ptr(&queued.job) == job_address) {
+            let ordinary_service = service.min(queued.remaining_allowance);
+            queued.remaining_allowance -= ordinary_service;
+            queued.priority += ordinary_service * SERVICE_WEIGHT + (service - ordinary_service) * LONG_JOB_WEIGHT;
+        }
+    }
+
     fn take_task(&mut self) -> Option<(Arc<Job>, usize)> {
         let (index, queued) = self.jobs.iter_mut().enumerate().min_by_key(|(_, queued)| queued.priority)?;
         let task_index = queued.remaining_tasks.next()?;
@@ -147,6 +161,22 @@ mod tests {
         let pool = Pool::new(1);
         assert!(pool.run(3, |index, _| assert_ne!(index, 1)).is_err());
         assert_eq!(pool.run(3, |_, _| ()), Ok(()));
+    }
+
+    #[test]
+    fn a_long_job_does_not_overload_a_busy_pool() {
+        let mut queue = Queue::default();
+        let create_job = || Arc::new(Job { task: Box::new(|_, _| ()), panics: mpsc::channel().0 });
+        queue.add_job(create_job(), usize::MAX, LONG_JOB_SERVICE);
+        for step in 0..2000 {
+            // Short jobs take nine tenths of the time.
+            if step % 10 != 0 {
+                queue.add_job(create_job(), 1, LONG_JOB_SERVICE);
+            }
+            let (job, _) = queue.take_task().unwrap();
+            queue.record_service(Arc::as_ptr(&job), LONG_JOB_SERVICE / 10);
+            assert!(queue.jobs.len() < 12, "{} jobs wait at step {step}", queue.jobs.len());
+        }
     }
 
     #[test]

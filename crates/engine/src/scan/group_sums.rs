@@ -20,6 +20,8 @@ const GROUP_ENTRY_BYTES: usize = size_of::<(LocalKey, Range<usize>, u64, usize)>
 /// These limit the memory that is reserved for groups that may not occur.
 const MAX_RESERVED_GROUP_COUNT: usize = 1 << 15;
 const MAX_RESERVED_ROW_LEN: usize = 4;
+/// The dictionaries are unlocked after this many rows, since a query that meets a new run waits to extend them.
+const ROWS_PER_LOCK: usize = 1 << 14;
 
 /// The counters of all threads of one scan.
 #[derive(Default)]
@@ -83,12 +85,27 @@ impl GroupSums {
 
     /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
     pub fn into_partial(self, plan: &Plan) -> Partial {
+        let counter_count = self.groups.values().map(Range::len).sum();
+        let rows = self.groups.into_iter().map(|(key, range)| ([key], &self.counters[range]));
+        let groups = encode_rows(plan, rows, counter_count);
+        drop(self.counters);
+        let rows = self.group_pairs.iter().map(|(keys, count)| (*keys, std::slice::from_ref(count)));
+        let group_pairs = encode_rows(plan, rows, self.group_pairs.len());
+        Partial { groups: groups.build(), group_pairs: group_pairs.build(), totals: self.totals, ..Partial::default() }
+    }
+}
+
+/// Encodes the keys of `rows`, which have `counter_count` counters in all.
+fn encode_rows<'a, const KEY_COUNT: usize>(
+    plan: &Plan,
+    mut rows: impl ExactSizeIterator<Item = ([LocalKey; KEY_COUNT], &'a [i128])>,
+    counter_count: usize,
+) -> GroupTableBuilder {
+    let mut builder = GroupTableBuilder::with_capacity(rows.len(), counter_count);
+    while rows.len() > 0 {
         // A breakdown may name a field twice, so the locks must be reentrant.
-        let dictionaries: Vec<_> = plan
-            .breakdown
-            .iter()
-            .map(|field| field.dictionary().map(|dictionary| dictionary.read_recursive()))
-            .collect();
+        let dictionaries: Vec<_> =
+            plan.breakdown.iter().map(|field| Some(field.dictionary()?.read_recursive())).collect();
         let encode_key = |key: &LocalKey, bytes: &mut Vec<u8>| {
             for (index, dictionary) in dictionaries.iter().enumerate() {
                 let value = match dictionary {
@@ -102,16 +119,9 @@ impl GroupSums {
                 encode_period(calendar.get_ordinal(key.period as usize), bytes);
             }
         };
-        let mut groups =
-            GroupTableBuilder::with_capacity(self.groups.len(), self.groups.values().map(Range::len).sum());
-        let mut group_pairs = GroupTableBuilder::with_capacity(self.group_pairs.len(), self.group_pairs.len());
-        for (key, range) in self.groups {
-            groups.add_row(|bytes| encode_key(&key, bytes), &self.counters[range]);
+        for (keys, counters) in rows.by_ref().take(ROWS_PER_LOCK) {
+            builder.add_row(|bytes| keys.iter().for_each(|key| encode_key(key, bytes)), counters);
         }
-        drop(self.counters);
-        for (keys, count) in self.group_pairs {
-            group_pairs.add_row(|bytes| keys.iter().for_each(|key| encode_key(key, bytes)), &[count]);
-        }
-        Partial { groups: groups.build(), group_pairs: group_pairs.build(), totals: self.totals, ..Partial::default() }
     }
+    builder
 }
