@@ -72,7 +72,7 @@ Wrong guess: packing the state into one word, so that it fits the first-level ca
 arithmetic costs what the saved stores gain. With unpacking, these loops bound reach at about 220 ms, the held funnel at
 about 400 and time decay at about 450. The three together exceed the 830 ms that 60 times less CPU than ClickHouse
 allows for all ten, so that goal needs stored per-user summaries or shared scans, not faster loops. Summaries were not
-built, because the analyst mix draws a new time range for every query.
+built, because the analyst mix draws a new time range for every query. `group-counters.md` corrects this roofline.
 
 ## What a delta costs
 
