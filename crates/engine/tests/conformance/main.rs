@@ -153,7 +153,7 @@ fn ad_datasets_match_the_reference() {
 }
 
 #[test]
-#[ignore = "each seed takes about a minute and 3 GB"]
+#[ignore = "each seed takes half a minute of CPU and about 1 GB"]
 fn large_ad_datasets_match_the_reference() {
     check_random_scenarios(ScenarioSize::LARGE_ADS, 4, |seed| StoredDataset::with_min_block_rows(seed, 20_000));
 }
