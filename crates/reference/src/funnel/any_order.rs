@@ -9,7 +9,7 @@ use userseq_model::{Query, Timestamp};
 use super::matching::Matching;
 use super::{BestChains, Chain};
 use crate::event::EventRef;
-use crate::matcher::is_match;
+use crate::matcher::{is_match, is_match_in_range};
 use crate::table::RowKey;
 
 pub(super) fn find_chains(query: &Query, funnel: &Funnel, events: &[EventRef], chains: &mut BestChains) {
@@ -26,17 +26,13 @@ pub(super) fn find_chains(query: &Query, funnel: &Funnel, events: &[EventRef], c
         });
         candidates.filter(|candidates| matching.add_step(candidates)).count()
     };
-    let mut timestamps: Vec<Timestamp> = step_matches.iter().flatten().map(|index| events[*index].timestamp).collect();
-    timestamps.sort_unstable();
-    timestamps.dedup();
-    let mut best_depth = 0;
-    for (index, &start) in timestamps.iter().enumerate().filter(|(_, start)| query.range.contains(start)) {
+    let is_attempt = |event: &&EventRef| funnel.steps.iter().any(|step| is_match_in_range(query, step, **event));
+    for attempt in events.iter().filter(is_attempt) {
+        let (key, start) = (RowKey::from_event(query, funnel.interval, *attempt), attempt.timestamp);
         let depth = count_filled_steps(start, start + funnel.window);
-        if depth > best_depth {
-            best_depth = depth;
-            let ends = &timestamps[index..];
-            let end = ends[ends.partition_point(|end| count_filled_steps(start, *end) < depth)];
-            chains.add_chain(RowKey::default(), Chain { depth, start, end });
+        if chains.0.get(&key).is_none_or(|earlier| earlier.depth < depth) {
+            let end = events[events.partition_point(|end| count_filled_steps(start, end.timestamp) < depth)].timestamp;
+            chains.add_chain(key, Chain { depth, start, end });
         }
     }
 }

@@ -63,19 +63,32 @@ fn summarize_ordered_chains(query: &Query, funnel: &Funnel, events: &[Event]) ->
     summaries
 }
 
-/// Gives each event in turn to any unfilled step that it matches, or to none.
+/// Gives the attempt to any step that it matches, and each other event of its window to any unfilled one, or to none.
 fn summarize_unordered_chains(query: &Query, funnel: &Funnel, events: &[Event]) -> BTreeSet<Summary> {
-    // The bit set of the filled steps, and the first and last timestamps.
-    let mut chains: BTreeSet<(u32, Timestamp, Timestamp)> = BTreeSet::new();
-    for event in events {
-        for (filled_steps, start, _) in chains.clone().into_iter().chain([(0, event.timestamp, 0)]) {
-            let steps = (0..funnel.steps.len())
-                .filter(|step| filled_steps >> step & 1 == 0 && is_match(&funnel.steps[*step], event));
-            chains.extend(steps.map(|step| (filled_steps | 1 << step, start, event.timestamp)));
+    let list_step_bits = |event: &Event| -> Vec<u32> {
+        (0..funnel.steps.len()).filter(|step| is_match(&funnel.steps[*step], event)).map(|step| 1 << step).collect()
+    };
+    let mut summaries = BTreeSet::new();
+    for (attempt_index, attempt) in
+        events.iter().enumerate().filter(|(_, event)| query.range.contains(&event.timestamp))
+    {
+        let (cell, start) = (get_cell(query, funnel.interval, attempt), attempt.timestamp);
+        // The bit set of the filled steps, and the last timestamp.
+        let mut chains: BTreeSet<(u32, Timestamp)> =
+            list_step_bits(attempt).into_iter().map(|bit| (bit, start)).collect();
+        for (index, event) in events.iter().enumerate() {
+            if index != attempt_index && (start..=start + funnel.window).contains(&event.timestamp) {
+                let step_bits = list_step_bits(event);
+                for (filled_steps, _) in chains.clone() {
+                    let free_bits = step_bits.iter().filter(|bit| filled_steps & **bit == 0);
+                    chains.extend(free_bits.map(|bit| (filled_steps | bit, event.timestamp)));
+                }
+            }
         }
+        summaries
+            .extend(chains.into_iter().map(|(steps, end)| (cell.clone(), steps.count_ones() as usize, start, end)));
     }
-    chains.retain(|(_, start, end)| query.range.contains(start) && end - start <= funnel.window);
-    chains.into_iter().map(|(steps, start, end)| (Cell::default(), steps.count_ones() as usize, start, end)).collect()
+    summaries
 }
 
 fn build_times(bounds: &[i64], durations: &[i64]) -> TimeToConvert {
