@@ -100,20 +100,24 @@ impl Workload {
         max_task_count: usize,
         create_task: impl Fn(Arc<Session>) -> F + Send + 'static,
     ) {
-        let (session, is_stopping) = (self.session.clone(), self.is_stopping.subscribe());
+        let (session, mut is_stopping) = (self.session.clone(), self.is_stopping.subscribe());
         self.loops.push(self.runtime.spawn(async move {
             let mut ticks = tokio::time::interval(Duration::from_secs_f64(1.0 / rate));
             ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
             let mut tasks: JoinSet<Result<()>> = JoinSet::new();
             while !*is_stopping.borrow() || !tasks.is_empty() {
-                ticks.tick().await;
-                while let Some(outcome) = tasks.try_join_next() {
-                    if let Err(error) = outcome.map_err(anyhow::Error::new).flatten() {
-                        session.report_violation(format!("{error:#}"));
+                tokio::select! {
+                    _ = ticks.tick() => {
+                        if !*is_stopping.borrow() && tasks.len() < max_task_count {
+                            tasks.spawn(create_task(session.clone()));
+                        }
                     }
-                }
-                if !*is_stopping.borrow() && tasks.len() < max_task_count {
-                    tasks.spawn(create_task(session.clone()));
+                    Some(outcome) = tasks.join_next() => {
+                        if let Err(error) = outcome.map_err(anyhow::Error::new).flatten() {
+                            session.report_violation(format!("{error:#}"));
+                        }
+                    }
+                    Ok(()) = is_stopping.changed() => {}
                 }
             }
         }));
