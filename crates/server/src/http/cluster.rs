@@ -7,7 +7,7 @@ use userseq_client::wire::{
     ClusterStatus, DataAbandonment, Empty, InitRequest, InitResponse, Loss, NodeRemoval, NodeStatus, Partition,
     PartitionList, SnapshotStatus,
 };
-use userseq_model::{Error, HashRange, format_timestamp, get_lag_seconds};
+use userseq_model::{Error, ErrorCode, HashRange, format_timestamp, get_lag_seconds};
 
 use super::access::Caller;
 use super::error::ApiResult;
@@ -153,7 +153,9 @@ pub(super) async fn abandon_data(
 ) -> ApiResult<Json<Empty>> {
     claims.authorize_cluster(Role::Admin)?;
     let (node, names) = (api.node.clone(), Vec::from_iter(lost_nodes.iter().map(|text| parse_node_name(text))));
-    api.run_to_completion(async move { node.abandon_data(&names).await }).await?;
+    // A task continues between the two catalog commands even if the client disconnects.
+    let outcome = api.environment.spawn(async move { node.abandon_data(&names).await }).await;
+    outcome.map_err(|_| Error::new(ErrorCode::NoQuorum, "the node is shutting down"))??;
     Ok(Json(Empty {}))
 }
 
