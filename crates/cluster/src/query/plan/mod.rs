@@ -64,6 +64,8 @@ struct Branch {
     node_ids: Vec<NodeId>,
     ranges: Vec<HashRange>,
     has_heavy_user: bool,
+    /// Whether the replicas hold a heavy user, who blocks a scan thread for long.
+    is_near_heavy_user: bool,
 }
 
 /// The part of a plan that depends on the placement alone. Creating it takes time linear in the requested partitions,
@@ -124,19 +126,20 @@ impl Layout {
         describe_node: impl Fn(NodeId) -> Option<Candidate>,
     ) -> Result<Vec<Call>, HashRange> {
         let (mut calls, mut shares) = (Vec::new(), BTreeMap::<Peer, Vec<HashRange>>::new());
-        for Branch { node_ids, ranges, has_heavy_user } in &self.branches {
+        for Branch { node_ids, ranges, has_heavy_user, is_near_heavy_user } in &self.branches {
+            let has_heavy_user = *has_heavy_user || (*is_near_heavy_user && !routing.divides_ranges);
             let nodes: Vec<Candidate> = node_ids.iter().copied().filter_map(&describe_node).collect();
             let best_nodes = select_best_nodes(&nodes);
             let index = choose_node(&best_nodes, routing.rotation).ok_or(ranges[0])?;
             let peer = best_nodes[index].peer.clone();
-            if self.is_delegation || *has_heavy_user {
+            if self.is_delegation || has_heavy_user {
                 let following_nodes = best_nodes[index + 1..].iter().chain(&best_nodes[..index]);
                 calls.push(Call {
                     peer,
                     alternates: following_nodes.take(MAX_ALTERNATE_COUNT).map(|node| node.peer.clone()).collect(),
                     ranges: ranges.clone(),
                     is_delegation: self.is_delegation,
-                    has_heavy_user: *has_heavy_user,
+                    has_heavy_user,
                 });
             } else if routing.divides_ranges {
                 assign_shares(ranges, &nodes, &best_nodes, &mut shares);
@@ -195,15 +198,22 @@ fn create_subtree(groups: &[Group]) -> Branch {
         node_ids: delegates.iter().take(DELEGATE_GROUP_COUNT).flat_map(|group| &group.node_ids).copied().collect(),
         ranges: coalesce_ranges(ranges.copied().collect()),
         has_heavy_user: groups.iter().any(|group| !group.heavy_ranges.is_empty()),
+        is_near_heavy_user: false,
     }
 }
 
 /// Returns a branch for each range with a heavy user, and one for all other ranges.
 fn create_leaves(group: Group) -> impl Iterator<Item = Branch> {
+    let is_near_heavy_user = !group.heavy_ranges.is_empty();
     let heavy_parts = coalesce_ranges(group.heavy_ranges).into_iter().map(|range| (vec![range], true));
     let parts = heavy_parts.chain([(coalesce_ranges(group.ordinary_ranges), false)]);
     let parts = parts.filter(|(ranges, _)| !ranges.is_empty());
-    parts.map(move |(ranges, has_heavy_user)| Branch { node_ids: group.node_ids.clone(), ranges, has_heavy_user })
+    parts.map(move |(ranges, has_heavy_user)| Branch {
+        node_ids: group.node_ids.clone(),
+        ranges,
+        has_heavy_user,
+        is_near_heavy_user,
+    })
 }
 
 /// Gives each replica its own share of `ranges`, and divides the share of a worse replica among the `best_nodes`.

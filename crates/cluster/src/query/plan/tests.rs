@@ -122,6 +122,10 @@ fn a_heavy_user_gets_a_call_that_any_replica_can_take() {
     assert_eq!((&first[0].ranges[..], first[0].alternates.len()), (&[HashRange::new(0, 99)][..], 2));
     assert_ne!(first[0].peer, second[0].peer);
     assert_eq!(first[1..], second[1..], "the shares of the other ranges do not rotate");
+
+    let (scans, _) = expand_tree(&placement, &[HashRange::FULL], Routing { divides_ranges: false, ..DIVIDED }, None);
+    let alternate_counts: Vec<usize> = scans.iter().map(|scan| scan.alternates.len()).collect();
+    assert_eq!(alternate_counts, [2, 2, 0], "the undivided ranges of the same group avoid a busy replica too");
 }
 
 #[test]
