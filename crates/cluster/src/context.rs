@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use userseq_catalog::{Catalog, CatalogState, DatasetId, IdempotencyKey};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, NodeId, Request, Rpc};
-use userseq_storage::{Disk, StorageError};
+use userseq_storage::{Disk, StorageError, WithPath};
 
 use crate::space::DiskSpace;
 use crate::{NodeConfig, Settings};
@@ -175,7 +175,7 @@ impl Context {
     ) -> Result<T, StorageError> {
         let context = self.clone();
         let guarded_job = move || {
-            context.check_in_service().map_err(io::Error::other).map_err(with_path(""))?;
+            context.check_in_service().map_err(io::Error::other).with_path("")?;
             job(&context).inspect_err(|error| {
                 if matches!(error, StorageError::Io { .. }) {
                     context.catalog.take_out_of_service(&error.to_string());
@@ -197,11 +197,6 @@ pub(crate) async fn wait_for<T>(changes: &Notify, mut find: impl FnMut() -> Opti
         }
         change.await;
     }
-}
-
-/// Returns a function that adds `path` to an I/O error.
-pub(crate) fn with_path(path: &str) -> impl FnOnce(io::Error) -> StorageError {
-    move |source| StorageError::Io { path: path.to_owned(), source }
 }
 
 pub(crate) fn create_unavailable_error(message: impl Into<String>) -> Error {

@@ -15,6 +15,7 @@ use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result, Schema};
 use userseq_runtime::{NodeId, Request, Task, frame};
 use userseq_storage::{Snapshot, StorageError};
 
+use crate::Node;
 use crate::context::{Context, create_shutdown_error, create_unavailable_error};
 use crate::download::{Download, Offer, Offers};
 use crate::pins::PinGuard;
@@ -90,18 +91,13 @@ type Page = (u64, VecDeque<Vec<u8>>);
 
 impl Export {
     /// Starts to read a snapshot, which the replicas retain until the result is dropped.
-    pub(crate) async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
+    async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
         let pin = PinGuard::acquire(context.clone(), dataset.id, sequence).await;
         Self { _pin: Some(pin), ..Self::start_unpinned(context, dataset, sequence, HashRange::FULL) }
     }
 
     /// Starts to read the users in `range` of a snapshot that the caller keeps readable.
-    pub(crate) fn start_unpinned(
-        context: Arc<Context>,
-        dataset: Arc<Dataset>,
-        sequence: Sequence,
-        range: HashRange,
-    ) -> Self {
+    fn start_unpinned(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence, range: HashRange) -> Self {
         let reader = Arc::new(PageReader { context, dataset, sequence, last_hash: range.last });
         let next_page = Some(reader.start_page(range.first));
         Self { reader, next_page, encoded_batches: VecDeque::new(), _pin: None }
@@ -118,7 +114,7 @@ impl Export {
     }
 
     /// Waits until a batch is buffered or the last page is read.
-    pub(crate) async fn fill_buffer(&mut self) -> Result<()> {
+    async fn fill_buffer(&mut self) -> Result<()> {
         while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
             let page = task.await.unwrap_or_else(|_| Err(create_shutdown_error()));
             let next_hash = page.as_ref().map_or(Some(*first_hash), |(last_hash, _)| last_hash.checked_add(1));
@@ -191,5 +187,36 @@ impl PageReader {
             encoded_batches.push_back(download.read_chunks(file_index).try_collect::<Vec<Bytes>>().await?.concat());
         }
         Ok((last_hash, encoded_batches))
+    }
+}
+
+impl Node {
+    /// Starts to read the snapshot `sequence`, or the newest, of a dataset.
+    pub async fn export(&self, dataset_name: &str, sequence: Option<Sequence>) -> Result<Export> {
+        self.get_dataset(dataset_name).await?;
+        let sequence = self.find_exported_snapshot(sequence).await?;
+        // Read after the snapshot, so that the schema has every property of its events.
+        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
+        Ok(Export::start(self.context.clone(), dataset, sequence).await)
+    }
+
+    /// Starts to read the users in `range` of the snapshot `sequence`, which must be recent or pinned.
+    pub async fn export_range(&self, dataset_name: &str, sequence: Sequence, range: HashRange) -> Result<Export> {
+        self.get_dataset(dataset_name).await?;
+        match self.find_exported_snapshot(Some(sequence)).await {
+            // Only the replicas know whether it is pinned.
+            Err(error) if error.code != ErrorCode::SnapshotExpired => return Err(error),
+            _ => {}
+        }
+        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
+        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range);
+        export.fill_buffer().await.map(|()| export)
+    }
+
+    pub(crate) async fn find_exported_snapshot(&self, sequence: Option<Sequence>) -> Result<Sequence> {
+        match sequence {
+            Some(sequence) => Ok(self.coordinator.find_requested_snapshot(sequence).await?.sequence),
+            None => Ok(self.catalog().get_state().published.sequence),
+        }
     }
 }

@@ -14,6 +14,7 @@
 //! [`userseq_storage::Disk`], so it runs deterministically under simulation.
 
 mod abandonment;
+mod compaction;
 mod config;
 mod context;
 mod deletion;

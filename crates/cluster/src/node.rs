@@ -1,14 +1,12 @@
 //! The interface of one node to its HTTP server and to tests.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use userseq_catalog::{
-    AbortLoad, BeginLoad, Catalog, CatalogState, Dataset, DrainMember, FinishPart, IdempotencyKey, Lifecycle, LoadId,
-    LoadPart, OFFSET_CONFLICT, Progress, PutDataset, PutProvisionalDataset, Sequence,
+    Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, Lifecycle, OFFSET_CONFLICT, Progress, PutDataset,
+    PutProvisionalDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, HashRange, OffsetUpdate, Property, QueryResponse, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, Schema};
 use userseq_runtime::Rpc;
 use userseq_storage::{Disk, StoreStatistics};
 
@@ -16,12 +14,11 @@ use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
 use crate::log::{AppendBatch, Log};
-use crate::multicast::call_storing_nodes;
 use crate::query::Coordinator;
-use crate::replica::{CompactDataset, Replicas};
+use crate::replica::Replicas;
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
-use crate::{ClusterStatus, Export, LoadHandle, NodeConfig, SliceAddress, load, log, status};
+use crate::{ClusterStatus, NodeConfig, log, status};
 
 /// The acknowledgement of a live batch or a bulk load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +36,7 @@ pub struct Node {
     pub(crate) files: Arc<SliceFiles>,
     pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
-    coordinator: Arc<Coordinator>,
+    pub(crate) coordinator: Arc<Coordinator>,
 }
 
 impl Node {
@@ -192,96 +189,6 @@ impl Node {
             return Err(Error::new(ErrorCode::Conflict, message));
         }
         Ok(CommitReceipt { sequence, event_count })
-    }
-
-    /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
-    pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
-        let dataset_id = self.get_dataset(dataset_name).await?.id;
-        let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
-        let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
-        Ok(LoadHandle::from(&*self.catalog().propose(BeginLoad { dataset_id, key }).await?))
-    }
-
-    /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
-    pub async fn add_load_slice(&self, load_id: u64, address: SliceAddress, slice: Bytes) -> Result<u64> {
-        self.catalog().check_ready()?;
-        load::stage_slice(&self.context, &self.files, LoadId(load_id), address, slice).await
-    }
-
-    /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts.
-    pub async fn finish_load_part(&self, load_id: u64, part_number: u32, part: LoadPart) -> Result<()> {
-        self.catalog().check_ready()?;
-        self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;
-        Ok(())
-    }
-
-    /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
-    pub async fn commit_load(&self, load_id: u64) -> Result<CommitReceipt> {
-        self.catalog().check_ready()?;
-        load::commit_load(&self.context, LoadId(load_id)).await
-    }
-
-    /// Discards a load that is not committed.
-    pub async fn abort_load(&self, load_id: u64) -> Result<()> {
-        self.catalog().check_ready()?;
-        Ok(self.catalog().propose(AbortLoad { load_id: LoadId(load_id) }).await?)
-    }
-
-    /// Folds every commit acknowledged so far into the base of each live replica, and waits until it is visible.
-    pub async fn compact(&self, dataset_name: &str) -> Result<()> {
-        self.catalog().check_ready()?;
-        let state = self.catalog().read_linearizable().await?;
-        let request = CompactDataset { dataset_id: state.get_dataset(dataset_name)?.id, sequence: state.last_sequence };
-        self.wait_until_published(request.sequence).await?;
-        let results = call_storing_nodes(&self.context, request).await;
-        let ranges: BTreeSet<HashRange> = results.values().flatten().flatten().copied().collect();
-        let is_compacted =
-            |hash| ranges.range(..=HashRange::new(hash, u64::MAX)).rev().any(|range| range.contains(hash));
-        // A hash without a compacted replica lies at the start of the hash space or right after a compacted range.
-        let range_starts = ranges.iter().filter_map(|range| range.last.checked_add(1));
-        let Some(hash) = range_starts.chain([0]).find(|hash| !is_compacted(*hash)) else { return Ok(()) };
-        let failure = results.into_values().find_map(Result::err).unwrap_or(create_unavailable_error("none is up"));
-        Err(failure.with_context(format!("no replica of hash {hash:016x} was compacted")))
-    }
-
-    async fn wait_until_published(&self, sequence: Sequence) -> Result<()> {
-        let find_outcome = |state: Arc<CatalogState>| match state.count_unavailable_partitions() {
-            _ if state.published.sequence >= sequence => Some(Ok(())),
-            0 => None,
-            count => Some(Err(create_unavailable_error(format!("{count} partitions have no live replica")))),
-        };
-        let outcome =
-            tokio::time::timeout(self.context.settings().bulk_rpc_timeout, self.context.wait_for(find_outcome));
-        outcome.await.map_err(|_| Error::new(ErrorCode::Timeout, format!("sequence {sequence} is not visible yet")))?
-    }
-
-    /// Starts to read the snapshot `sequence`, or the newest, of a dataset.
-    pub async fn export(&self, dataset_name: &str, sequence: Option<Sequence>) -> Result<Export> {
-        self.get_dataset(dataset_name).await?;
-        let sequence = self.find_exported_snapshot(sequence).await?;
-        // Read after the snapshot, so that the schema has every property of its events.
-        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
-        Ok(Export::start(self.context.clone(), dataset, sequence).await)
-    }
-
-    /// Starts to read the users in `range` of the snapshot `sequence`, which must be recent or pinned.
-    pub async fn export_range(&self, dataset_name: &str, sequence: Sequence, range: HashRange) -> Result<Export> {
-        self.get_dataset(dataset_name).await?;
-        match self.find_exported_snapshot(Some(sequence)).await {
-            // Only the replicas know whether it is pinned.
-            Err(error) if error.code != ErrorCode::SnapshotExpired => return Err(error),
-            _ => {}
-        }
-        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
-        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range);
-        export.fill_buffer().await.map(|()| export)
-    }
-
-    pub(crate) async fn find_exported_snapshot(&self, sequence: Option<Sequence>) -> Result<Sequence> {
-        match sequence {
-            Some(sequence) => Ok(self.coordinator.find_requested_snapshot(sequence).await?.sequence),
-            None => Ok(self.catalog().get_state().published.sequence),
-        }
     }
 }
 

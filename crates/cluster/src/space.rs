@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use userseq_model::{Error, ErrorCode, Result};
+use userseq_storage::WithPath;
 
-use crate::context::{Context, with_path};
+use crate::context::Context;
 
 /// The free bytes of the disk, and those that the node is about to write.
 #[derive(Default)]
@@ -36,7 +37,7 @@ impl Drop for Reservation {
 impl Context {
     /// Returns the free space of the disk.
     pub async fn read_available_bytes(self: &Arc<Self>) -> Result<u64> {
-        let byte_count = self.run_storage_job(|context| context.disk.available_bytes().map_err(with_path(""))).await?;
+        let byte_count = self.run_storage_job(|context| context.disk.available_bytes().with_path("")).await?;
         self.space.available.store(byte_count, Ordering::Relaxed);
         Ok(byte_count)
     }

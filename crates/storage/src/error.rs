@@ -73,7 +73,8 @@ impl From<StorageError> for Error {
 }
 
 /// Adds the path to an I/O error.
-pub(crate) trait WithPath<T> {
+pub trait WithPath<T> {
+    /// Converts the error to [`StorageError::Io`] for `path`.
     fn with_path(self, path: &str) -> Result<T>;
 }
 

@@ -21,7 +21,7 @@ mod store;
 pub mod sync;
 
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
-pub use error::{Result, StorageError};
+pub use error::{Result, StorageError, WithPath};
 pub use format::{Dictionary, EventIds, IdBuffer, PropertyView, StoredIds, Uuids};
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;

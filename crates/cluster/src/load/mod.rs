@@ -7,12 +7,12 @@
 mod commit;
 mod staging;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{Load, LoadStatus};
+use userseq_catalog::{AbortLoad, BeginLoad, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus};
+use userseq_model::Result;
 
-pub(crate) use self::commit::commit_load;
-pub(crate) use self::staging::stage_slice;
-use crate::CommitReceipt;
+use crate::{CommitReceipt, Node};
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,5 +43,40 @@ impl From<&Load> for LoadHandle {
             LoadStatus::Open | LoadStatus::Sealed => None,
         };
         Self { load_id: load.id.0, finished_parts: load.parts.keys().copied().collect(), committed }
+    }
+}
+
+impl Node {
+    /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
+    pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
+        let dataset_id = self.get_dataset(dataset_name).await?.id;
+        let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
+        let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
+        Ok(LoadHandle::from(&*self.catalog().propose(BeginLoad { dataset_id, key }).await?))
+    }
+
+    /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
+    pub async fn add_load_slice(&self, load_id: u64, address: SliceAddress, slice: Bytes) -> Result<u64> {
+        self.catalog().check_ready()?;
+        staging::stage_slice(&self.context, &self.files, LoadId(load_id), address, slice).await
+    }
+
+    /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts.
+    pub async fn finish_load_part(&self, load_id: u64, part_number: u32, part: LoadPart) -> Result<()> {
+        self.catalog().check_ready()?;
+        self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;
+        Ok(())
+    }
+
+    /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
+    pub async fn commit_load(&self, load_id: u64) -> Result<CommitReceipt> {
+        self.catalog().check_ready()?;
+        commit::commit_load(&self.context, LoadId(load_id)).await
+    }
+
+    /// Discards a load that is not committed.
+    pub async fn abort_load(&self, load_id: u64) -> Result<()> {
+        self.catalog().check_ready()?;
+        Ok(self.catalog().propose(AbortLoad { load_id: LoadId(load_id) }).await?)
     }
 }

@@ -11,11 +11,11 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use userseq_catalog::DatasetId;
 use userseq_model::HashRange;
-use userseq_storage::{StorageError, Store};
+use userseq_storage::{StorageError, Store, WithPath};
 
 use super::Replicas;
 use super::state::{OpenStore, Replica, ReplicaKey};
-use crate::context::{Context, with_path};
+use crate::context::Context;
 
 const ROOT: &str = "replicas";
 
@@ -99,7 +99,7 @@ pub(super) fn open_store(context: &Context, directory: Arc<Directory>) -> Result
 }
 
 pub(super) fn list_directories(context: &Context) -> Result<Vec<(String, ReplicaKey)>, StorageError> {
-    let names = context.disk.list(ROOT).map_err(with_path(ROOT))?;
+    let names = context.disk.list(ROOT).with_path(ROOT)?;
     Ok(names.into_iter().filter_map(|name| Some((format!("{ROOT}/{name}"), parse_name(&name)?))).collect())
 }
 

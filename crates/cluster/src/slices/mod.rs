@@ -27,6 +27,7 @@ use tokio::time::Instant;
 use userseq_catalog::LoadId;
 use userseq_model::{HashRange, Result};
 use userseq_runtime::{NodeId, Request};
+use userseq_storage::WithPath;
 
 use self::bundling::{MAX_BUNDLED_FILE_BYTES, QueuedFile};
 pub(crate) use self::fetch::FetchError;
@@ -34,7 +35,7 @@ pub(crate) use self::file::{FileKey, Piece, encode_file};
 use self::relay::RelayCache;
 pub(crate) use self::relay::get_relay_prefix_bits;
 use self::stored::{DIRECTORY, KeyedFiles, StoredFile, open_files, parse_file_name, write_files};
-use crate::context::{Context, create_unavailable_error, with_path};
+use crate::context::{Context, create_unavailable_error};
 use crate::multicast::{Multicast, register_relay};
 
 const MIN_STAGING_SLOT_COUNT: usize = 4;
@@ -133,7 +134,7 @@ impl SliceFiles {
     /// Returns whether the disk has a file that nobody needs any more.
     pub async fn has_garbage(&self) -> Result<bool> {
         let state = self.context.catalog.get_state();
-        let list_names = |context: &Context| context.disk.list(DIRECTORY).map_err(with_path(DIRECTORY));
+        let list_names = |context: &Context| context.disk.list(DIRECTORY).with_path(DIRECTORY);
         let names = self.context.run_storage_job(list_names).await?;
         Ok(names.iter().filter_map(|name| parse_file_name(name)).any(|key| key.is_garbage(&state)))
     }

@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use userseq_storage::{Disk, StorageError};
+use userseq_storage::{Disk, StorageError, WithPath};
 
 use super::file::{FileKey, Piece, decode_file, decode_sections, encode_sections};
-use crate::context::with_path;
 
 pub(super) const DIRECTORY: &str = "slices";
 const BUNDLE_SUFFIX: &str = ".bundle";
@@ -58,7 +57,7 @@ impl StoredFile {
     }
 
     fn read_content(&self, disk: &dyn Disk) -> Result<Bytes, StorageError> {
-        let Some((bundle, index)) = &self.bundle else { return disk.read(&self.path).map_err(with_path(&self.path)) };
+        let Some((bundle, index)) = &self.bundle else { return disk.read(&self.path).with_path(&self.path) };
         let mut contents = bundle.contents.lock();
         if contents.is_empty() {
             *contents = read_bundle(disk, &self.path)?;
@@ -79,7 +78,7 @@ impl StoredFile {
         self.is_damaged.store(true, Ordering::Relaxed);
         match &self.bundle {
             Some((bundle, _)) if bundle.remaining_count.fetch_sub(1, Ordering::Relaxed) > 1 => Ok(()),
-            _ => disk.remove_file(&self.path).map_err(with_path(&self.path)),
+            _ => disk.remove_file(&self.path).with_path(&self.path),
         }
     }
 }
@@ -92,25 +91,25 @@ pub(super) fn write_files(
 ) -> Result<KeyedFiles, StorageError> {
     let path = format!("{DIRECTORY}/{}.{nonce}", contents[0].0);
     if let [(key, content)] = contents {
-        disk.write_atomic(&path, content).map_err(with_path(&path))?;
+        disk.write_atomic(&path, content).with_path(&path)?;
         return Ok(vec![(*key, StoredFile::new(path.into(), None))]);
     }
     let (path, bundle) =
         (path + BUNDLE_SUFFIX, encode_sections(contents.iter().map(|(key, content)| (key, &content[..]))));
-    disk.write_atomic(&path, &bundle).map_err(with_path(&path))?;
+    disk.write_atomic(&path, &bundle).with_path(&path)?;
     Ok(describe_bundle(path.into(), contents))
 }
 
 /// Lists the files on disk and removes those whose write was interrupted.
 pub(super) fn open_files(disk: &dyn Disk) -> Result<KeyedFiles, StorageError> {
-    disk.create_directory(DIRECTORY).map_err(with_path(DIRECTORY))?;
+    disk.create_directory(DIRECTORY).with_path(DIRECTORY)?;
     // A process that was killed may have renamed a file without syncing the name.
-    disk.sync_directory(DIRECTORY).map_err(with_path(DIRECTORY))?;
+    disk.sync_directory(DIRECTORY).with_path(DIRECTORY)?;
     let mut files = Vec::new();
-    for name in disk.list(DIRECTORY).map_err(with_path(DIRECTORY))? {
+    for name in disk.list(DIRECTORY).with_path(DIRECTORY)? {
         let path = format!("{DIRECTORY}/{name}");
         if name.ends_with(".tmp") {
-            disk.remove_file(&path).map_err(with_path(&path))?;
+            disk.remove_file(&path).with_path(&path)?;
         } else if name.ends_with(BUNDLE_SUFFIX)
             && let Ok(contents) = read_bundle(disk, &path)
         {
@@ -131,7 +130,7 @@ pub(super) fn parse_file_name(name: &str) -> Option<FileKey> {
 }
 
 fn read_bundle(disk: &dyn Disk, path: &str) -> Result<Vec<(FileKey, Bytes)>, StorageError> {
-    decode_sections(path, &disk.read(path).map_err(with_path(path))?)
+    decode_sections(path, &disk.read(path).with_path(path)?)
 }
 
 fn describe_bundle(path: Arc<str>, contents: &[(FileKey, Bytes)]) -> KeyedFiles {
