@@ -75,6 +75,12 @@ enum Command {
     /// Copy a Kafka topic into a dataset, exactly once
     #[cfg(feature = "kafka")]
     Consume(consume::ConsumeArguments),
+    /// Copy a Kafka topic into a dataset (needs a build with --features kafka)
+    #[cfg(not(feature = "kafka"))]
+    Consume {
+        #[arg(hide = true, allow_hyphen_values = true)]
+        _arguments: Vec<String>,
+    },
     /// Run a JSON query
     Query(query::QueryArguments),
     /// List or cancel the running queries of the nodes in --url
@@ -153,6 +159,8 @@ impl CommandLine {
             Command::Ingest(arguments) => arguments.run(client).await,
             #[cfg(feature = "kafka")]
             Command::Consume(arguments) => arguments.run(client).await,
+            #[cfg(not(feature = "kafka"))]
+            Command::Consume { .. } => anyhow::bail!("`consume` needs a build with `--features kafka`"),
             Command::Query(arguments) => arguments.run(client).await,
             Command::Queries(command) => command.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),

@@ -15,6 +15,13 @@ fn client_commands_explain_a_missing_or_unreachable_url() {
     assert_contains(&shell.run_failing(&format!("status --url http://{address}")), &[&address]);
 }
 
+#[cfg(not(feature = "kafka"))]
+#[test]
+fn consume_names_the_missing_feature() {
+    let error = Shell::create_offline().run_failing("consume ads --brokers 127.0.0.1:9092 --topic events");
+    assert_contains(&error, &["--features kafka"]);
+}
+
 #[test]
 fn completions_list_the_commands() {
     assert_contains(&Shell::create_offline().run("completions bash"), &["load-commit", "--idempotency-key"]);
