@@ -90,12 +90,9 @@ impl RetentionScanner {
                 let end_time = first_period.start + (first_period.end - first_period.start) * period_count as i64;
                 let (times, mut occupied) = (first_period.start.max(start.time)..end_time, 0);
                 // A date that the time zone skipped is an empty period.
-                for cursor in returns.iter_user(user).take_while(|_| !times.is_empty()) {
+                for (_, cursor) in returns.enumerate_user(user, times.end - 1).take_while(|_| !times.is_empty()) {
                     if (cursor.first_time < times.end) & (cursor.last_time >= times.start) {
                         occupied |= find_returns(simd, cursor, start, &times, &first_period, &mut self.timestamps);
-                    }
-                    if cursor.rest_time >= times.end {
-                        break;
                     }
                 }
                 add_bits(
@@ -193,12 +190,15 @@ impl BatchScanner for RetentionScanner {
             batch.selections[RETURN].skip_before(&probes);
         }
         let starts = batch.selections[START].list_found_events(&probes);
-        let add_member = |(probe, start): (&Probe, _)| {
-            let offset = self.grouper.get_group(&start) * (self.period_count + 1);
+        let mut groups = Vec::new();
+        self.grouper.list_groups(&starts, &mut groups);
+        let add_member = |((probe, start), group): ((&Probe, _), u32)| {
+            let offset = group as usize * (self.period_count + 1);
             grow_to(&mut self.counters, offset + self.period_count + COUNTER_SLACK)[offset] += 1;
             Member { user: probe.user, start, counts_offset: offset + 1 }
         };
-        let (members, returns) = (Vec::from_iter(probes.iter().zip(starts).map(add_member)), &batch.selections[RETURN]);
+        let (members, returns) =
+            (Vec::from_iter(probes.iter().zip(starts).zip(groups).map(add_member)), &batch.selections[RETURN]);
         if self.mode == RetentionMode::On {
             dispatch!(Level::new(), simd => self.count_every_return(simd, returns, &members));
         } else {

@@ -163,6 +163,12 @@ impl<'a> IdSetReader<'a> {
             low_bytes |= lanes.select(look_up(&self.tables[0], raw_values), zeros);
             high_bytes |= lanes.select(look_up(&self.tables[1], raw_values), zeros);
             (row, lane_bits) = (row + LANE_COUNT, u64::MAX);
+            while test.accepts_all() && row + LANE_COUNT < rows.end {
+                let raw_values = read_vector(simd, &self.codes, row);
+                low_bytes |= look_up(&self.tables[0], raw_values);
+                high_bytes |= look_up(&self.tables[1], raw_values);
+                row += LANE_COUNT;
+            }
         }
         let words: u64x4<S> = (low_bytes.zip_low(high_bytes) | low_bytes.zip_high(high_bytes)).bitcast();
         let word = words[0] | words[1] | words[2] | words[3];

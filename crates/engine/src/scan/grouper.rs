@@ -117,6 +117,29 @@ impl Grouper {
         self.numbering.get_group(event.source, self.fields.clone(), event.row, period) as usize
     }
 
+    /// Sets `groups` to the group of each of `events`.
+    pub fn list_groups(&mut self, events: &[EventRef], groups: &mut Vec<u32>) {
+        groups.clear();
+        let Numbering::Direct { radixes, order, .. } = &self.numbering else {
+            return groups.extend(events.iter().map(|event| self.get_group(event) as u32));
+        };
+        groups.resize(events.len(), 0);
+        for (field_index, &radix) in self.fields.clone().zip(radixes) {
+            for (group, event) in groups.iter_mut().zip(events) {
+                *group = *group * radix + event.source.fields[field_index].get_id(event.row);
+            }
+            if field_index == self.fields.start {
+                groups.iter_mut().for_each(|id| *id = order.get_digit(*id));
+            }
+        }
+        if let Some(&radix) = radixes.get(self.fields.len()) {
+            groups
+                .iter_mut()
+                .zip(events)
+                .for_each(|(group, event)| *group = *group * radix + self.find_period(event.time));
+        }
+    }
+
     /// Returns the group of each event of `chunk`.
     #[inline]
     pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {

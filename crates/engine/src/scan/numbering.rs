@@ -28,10 +28,20 @@ impl<'a> UserNumbering<'a> {
         let mut candidates = first_indexes.clone();
         let numbers = indexes.map(|index| {
             let (hash, id) = (hashes.get(index), ids.get(index));
+            if !candidates.is_empty()
+                && first_hashes.get(candidates.start) == hash
+                && first_ids.get(candidates.start) == id
+            {
+                candidates.start += 1;
+                return (candidates.start - 1 - first_indexes.start) as u32;
+            }
             candidates.start = first_hashes.gallop(candidates.clone(), |other| (other as u64) < hash as u64);
             let mut colliding = candidates.clone().take_while(|candidate| first_hashes.get(*candidate) == hash);
             match colliding.find(|candidate| first_ids.get(*candidate) == id) {
-                Some(candidate) => (candidate - first_indexes.start) as u32,
+                Some(candidate) => {
+                    candidates.start = candidate + 1;
+                    (candidate - first_indexes.start) as u32
+                }
                 None => self.get_other_number(hash as u64, id),
             }
         });

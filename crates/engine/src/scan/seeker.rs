@@ -55,7 +55,9 @@ fn run_seeks(cursors: &[Cursor], seeks: &mut [Seek], first_margin: f64) {
     dispatch!(Level::new(), simd => {
         let (mut searches, mut open_indexes) = (Vec::with_capacity(BLOCK_LEN / LANE_COUNT), Vec::new());
         for seeks in seeks.chunks_mut(BLOCK_LEN) {
-            for seeks in seeks.chunks(LANE_COUNT) {
+            let (seek_vectors, other_seeks) = seeks.as_chunks_mut::<LANE_COUNT>();
+            let padded_seeks = other_seeks.last().map(|last| std::array::from_fn(|lane| *other_seeks.get(lane).unwrap_or(last)));
+            for seeks in seek_vectors.iter().chain(&padded_seeks) {
                 let search = VectorSearch::new(simd, cursors, seeks);
                 open_indexes.push_if(search.is_wider_than(BISECTED_ROWS), searches.len());
                 searches.push(search);
@@ -80,10 +82,8 @@ fn run_seeks(cursors: &[Cursor], seeks: &mut [Seek], first_margin: f64) {
                     search.low_rows = search.read_values().simd_lt(search.targets).select(search.rows, search.low_rows);
                 }
             }
-            for (seeks, search) in seeks.chunks_mut(LANE_COUNT).zip(&searches) {
-                let rows = to_integers(search.low_rows + 1.0).to_array();
-                seeks.iter_mut().zip(rows).for_each(|(seek, row)| seek.row = row as u32);
-            }
+            seek_vectors.iter_mut().zip(&searches).for_each(#[inline(always)] |(seeks, search)| search.write_rows(seeks));
+            searches[searches.len() - 1].write_rows(other_seeks);
             searches.clear();
         }
     });
@@ -114,24 +114,28 @@ struct VectorSearch<S: Simd> {
 
 impl<S: Simd> VectorSearch<S> {
     #[inline(always)]
-    fn new(simd: S, cursors: &[Cursor], seeks: &[Seek]) -> Self {
-        let [mut addresses, mut widths, mut scales, mut starts, mut ends] = [[0; LANE_COUNT]; _];
-        let [mut bases, mut times, mut first_times, mut last_times] = [[0; LANE_COUNT]; _];
-        for lane in 0..LANE_COUNT {
-            let seek = &seeks[lane.min(seeks.len() - 1)];
+    fn new(simd: S, cursors: &[Cursor], seeks: &[Seek; LANE_COUNT]) -> Self {
+        let [mut starts, mut ends, mut times, mut first_times, mut last_times] = [[0; LANE_COUNT]; _];
+        let mut columns = [&cursors[seeks[0].cursor_index as usize].source.timestamps; LANE_COUNT];
+        for (lane, seek) in seeks.iter().enumerate() {
             let cursor = &cursors[seek.cursor_index as usize];
-            let (column, rows) = (&cursor.source.timestamps, cursor.rows());
+            (starts[lane], ends[lane], times[lane]) = (cursor.start.into(), cursor.end.into(), seek.time as u64);
+            (first_times[lane], last_times[lane]) = (cursor.first_time as u64, cursor.last_time as u64);
+            columns[lane] = &cursor.source.timestamps;
+        }
+        let [mut addresses, mut widths, mut scales, mut bases] = [[0; LANE_COUNT]; _];
+        for (lane, column) in columns.into_iter().enumerate() {
             addresses[lane] = column.bytes().as_ptr().expose_provenance() as u64;
-            if !rows.is_empty() && rows.end <= column.len() && (cursor.last_time - column.base()) >> FLOAT_BITS == 0 {
-                (widths[lane], scales[lane], bases[lane]) =
-                    (column.width().into(), column.scale(), column.base() as u64);
-                (starts[lane], ends[lane], times[lane]) = (rows.start as u64, rows.end as u64, seek.time as u64);
-                (first_times[lane], last_times[lane]) = (cursor.first_time as u64, cursor.last_time as u64);
-            } else {
+            (widths[lane], scales[lane], bases[lane]) = (column.width().into(), column.scale(), column.base() as u64);
+            if starts[lane] >= ends[lane]
+                || ends[lane] > column.len() as u64
+                || last_times[lane].wrapping_sub(bases[lane]) >> FLOAT_BITS != 0
+            {
                 std::hint::cold_path();
                 // The lane starts with adjacent bounds, and reads a constant that equals its target.
-                let row = u64::from(seek_alone(cursor, seek.time));
-                (starts[lane], ends[lane], scales[lane]) = (row.saturating_sub(1), row + 1, 1);
+                let row = u64::from(seek_alone(&cursors[seeks[lane].cursor_index as usize], seeks[lane].time));
+                (starts[lane], ends[lane], widths[lane], scales[lane]) = (row.saturating_sub(1), row + 1, 0, 1);
+                [bases[lane], times[lane], first_times[lane], last_times[lane]] = [0; _];
             }
         }
         let (widths, bases) = (u64x8::load_array(simd, widths), u64x8::load_array(simd, bases));
@@ -157,6 +161,12 @@ impl<S: Simd> VectorSearch<S> {
     #[inline(always)]
     fn is_wider_than(&self, row_count: u32) -> bool {
         (self.high_rows - self.low_rows).simd_gt(f64::from(row_count)).any_true()
+    }
+
+    #[inline(always)]
+    fn write_rows(&self, seeks: &mut [Seek]) {
+        let rows = to_integers(self.low_rows + 1.0).to_array();
+        seeks.iter_mut().zip(rows).for_each(|(seek, row)| seek.row = row as u32);
     }
 
     /// Chooses the rows to read next, and starts loading them.

@@ -36,12 +36,21 @@ pub(crate) enum FieldColumn<'a> {
 
 impl FieldColumn<'_> {
     /// Returns the number or the text id of `row`.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> Option<i64> {
         match self {
-            Self::ConstantText(id) => (*id != 0).then_some(i64::from(*id)),
-            Self::Text { codes, ids } => Some(i64::from(ids[codes.get(row) as usize])).filter(|id| *id != 0),
             Self::Numbers { values, validity } => (validity.get(row) != 0).then(|| values.get(row)),
+            _ => Some(i64::from(self.get_id(row))).filter(|id| *id != 0),
+        }
+    }
+
+    /// Returns the text id of `row`.
+    #[inline(always)]
+    pub fn get_id(&self, row: usize) -> u32 {
+        match self {
+            Self::ConstantText(id) => *id,
+            Self::Text { codes, ids } => ids[codes.get(row) as usize],
+            Self::Numbers { .. } => unreachable!("a numeric field has no ids"),
         }
     }
 }

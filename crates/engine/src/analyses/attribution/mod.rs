@@ -13,6 +13,7 @@ mod shares;
 mod single_touch;
 mod tier;
 mod time_decay;
+mod touch_search;
 mod touches;
 mod windows;
 

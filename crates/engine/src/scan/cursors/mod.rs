@@ -120,16 +120,18 @@ impl<'a> Cursors<'a> {
     /// Iterates over the cursors of `user`, including those that have no rows left.
     #[inline]
     pub fn iter_user(&self, user: u32) -> impl Iterator<Item = &Cursor<'a>> {
-        self.enumerate_user(user).map(|(_, cursor)| cursor)
+        self.enumerate_user(user, NEVER).map(|(_, cursor)| cursor)
     }
 
-    /// Like [`Self::iter_user`], with the index of each cursor in [`Self::as_slice`].
+    /// Like [`Self::iter_user`], with the index of each cursor in [`Self::as_slice`]. Cursors that start after
+    /// `max_time` may be left out.
     #[inline]
-    pub fn enumerate_user(&self, user: u32) -> impl Iterator<Item = (u32, &Cursor<'a>)> {
-        let mut index = self.head_indexes[user as usize];
+    pub fn enumerate_user(&self, user: u32, max_time: Timestamp) -> impl Iterator<Item = (u32, &Cursor<'a>)> {
+        let mut next_index = self.find_first_index(user);
         std::iter::from_fn(move || {
-            let cursor = (index != END_INDEX).then(|| &self.cursors[index as usize])?;
-            Some((std::mem::replace(&mut index, cursor.next_index), cursor))
+            let (index, cursor) = (next_index?, &self.cursors[next_index? as usize]);
+            next_index = cursor.find_next_index(max_time);
+            Some((index, cursor))
         })
     }
 

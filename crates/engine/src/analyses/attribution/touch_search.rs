@@ -1,0 +1,204 @@
+//! Finds the first or the last touch of many conversions at once, of many users or of one bot.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+
+use crate::scan::{Chunk, ChunkBuffer, Cursors, EventRef, NEVER, Piece, Seek, WorkList, rank_times, seek_all};
+
+/// From this many conversions on, a run is read by vectors and its touches are bounded before they are searched.
+const LONG_RUN_LEN: usize = 16;
+/// With up to this many rows per conversion, decoding them all costs less than a search for each conversion.
+const MAX_DECODED_ROWS: usize = 32;
+
+#[derive(Clone, Copy)]
+pub(super) struct Conversion<'a> {
+    pub time: Timestamp,
+    /// The stored value, with 0 for null.
+    pub value: i64,
+    /// The best touch so far. Its time is [`NEVER`], or the negation for the last touch, if there is none.
+    pub touch: EventRef<'a>,
+}
+
+impl<'a> Conversion<'a> {
+    #[inline]
+    pub fn has_touch(&self) -> bool {
+        self.touch.time.abs() != NEVER
+    }
+
+    /// Returns the time that the first touch is the first event from, or the last touch the last event before.
+    #[inline]
+    fn get_boundary<const IS_FIRST: bool>(&self, lookback: i64) -> Timestamp {
+        if IS_FIRST { self.time - lookback } else { self.time + 1 }
+    }
+
+    /// Takes `event` as the touch if it is within `lookback` and better than the touch so far.
+    #[inline(always)]
+    fn offer_touch<const IS_FIRST: bool>(&mut self, event: EventRef<'a>, lookback: i64) {
+        let is_in_window = (self.time - event.time) as u64 <= lookback as u64;
+        let is_better = if event.time == self.touch.time {
+            event.compare(&self.touch).is_lt() == IS_FIRST
+        } else {
+            (event.time < self.touch.time) == IS_FIRST
+        };
+        let is_taken = is_in_window & is_better;
+        self.touch = EventRef {
+            source: select_unpredictable(is_taken, event.source, self.touch.source),
+            row: select_unpredictable(is_taken, event.row, self.touch.row),
+            time: select_unpredictable(is_taken, event.time, self.touch.time),
+        };
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TouchSearch<'a> {
+    pub conversions: Vec<Conversion<'a>>,
+    /// The user and the indexes of each *run*: conversions of one user that ascend in time.
+    runs: Vec<(u32, Range<usize>)>,
+    seeks: Vec<Seek>,
+    /// The index of the conversion of each seek.
+    seek_indexes: Vec<usize>,
+    times: ChunkBuffer<Timestamp>,
+    values: ChunkBuffer<i64>,
+    rows: ChunkBuffer<u32>,
+    ranks: Vec<u32>,
+}
+
+impl<'a> TouchSearch<'a> {
+    pub fn clear(&mut self) {
+        self.conversions.clear();
+        self.runs.clear();
+    }
+
+    #[inline]
+    pub fn add_conversions(&mut self, user: u32, chunk: &Chunk<'a, '_>, has_value: bool) {
+        let touch = EventRef { source: chunk.source, row: 0, time: NEVER };
+        self.runs.push((user, self.conversions.len()..self.conversions.len() + chunk.len()));
+        if has_value && chunk.len() >= LONG_RUN_LEN {
+            let values = chunk.read_operands(&mut self.values, &mut self.times);
+            let pairs = chunk.read_timestamps(&mut self.times).iter().zip(values);
+            self.conversions.extend(pairs.map(|(&time, &value)| Conversion { time, value, touch }));
+        } else {
+            let values = has_value.then(|| chunk.source.get_operand());
+            let get_value = |row| values.and_then(|values| values.get(row)).unwrap_or(0);
+            self.conversions.extend(chunk.iter_events().map(|event| Conversion {
+                time: event.time,
+                value: get_value(event.row),
+                touch,
+            }));
+        }
+    }
+
+    /// Removes the conversions that have a touch.
+    pub fn remove_attributed(&mut self) {
+        let mut end = 0;
+        self.runs.retain_mut(|(_, indexes)| {
+            let count = self.conversions[indexes.clone()].iter().filter(|conversion| !conversion.has_touch()).count();
+            (*indexes, end) = (end..end + count, end + count);
+            count > 0
+        });
+        self.conversions.retain(|conversion| !conversion.has_touch());
+    }
+
+    /// Sets the touch of each conversion, given the touches of each class and its lookback.
+    pub fn find_touches<const IS_FIRST: bool>(&mut self, classes: &[Cursors<'a>], lookbacks: &[i64]) {
+        let no_time = if IS_FIRST { NEVER } else { -NEVER };
+        self.conversions.iter_mut().for_each(|conversion| conversion.touch.time = no_time);
+        for (touches, &lookback) in classes.iter().zip(lookbacks) {
+            (0..self.runs.len()).for_each(|run_index| self.visit_cursors::<IS_FIRST>(run_index, touches, lookback));
+            let (cursors, conversions) = (touches.as_slice(), &mut self.conversions[..]);
+            seek_all(cursors, &mut self.seeks);
+            if touches.is_filtered() {
+                self.seeks.iter().for_each(|seek| cursors[seek.cursor_index as usize].prefetch_test(seek.row as usize));
+            }
+            for (seek, index) in self.seeks.iter().zip(&self.seek_indexes) {
+                if let Some(event) = cursors[seek.cursor_index as usize].find_adjacent::<IS_FIRST>(seek.row as usize) {
+                    conversions[*index].offer_touch::<IS_FIRST>(event, lookback);
+                }
+            }
+            self.seeks.clear();
+            self.seek_indexes.clear();
+        }
+    }
+
+    /// Offers each conversion of a run the outermost touch of each cursor of its user, and lists a seek where its
+    /// boundary lies inside the cursor.
+    #[inline(always)]
+    fn visit_cursors<const IS_FIRST: bool>(&mut self, run_index: usize, touches: &Cursors<'a>, lookback: i64) {
+        let (user, indexes) = self.runs[run_index].clone();
+        let times = bound_touch_times::<IS_FIRST>(&self.conversions[indexes.clone()], touches, user, lookback);
+        for (cursor_index, cursor) in touches.enumerate_user(user, times.end - 1) {
+            if cursor.first_time >= times.end || cursor.last_time < times.start {
+                continue;
+            }
+            if indexes.len() >= LONG_RUN_LEN
+                && self.merge_touches::<IS_FIRST>(indexes.clone(), &cursor.to_piece(), lookback)
+            {
+                continue;
+            }
+            let outer_row = if IS_FIRST { cursor.rows().start } else { cursor.rows().end };
+            let outermost = cursor.is_unfiltered().then(|| cursor.get_outer_row::<IS_FIRST>());
+            let Some(event) = outermost.or_else(|| cursor.find_adjacent::<IS_FIRST>(outer_row)) else { continue };
+            for (conversion, index) in self.conversions[indexes.clone()].iter_mut().zip(indexes.start..) {
+                conversion.offer_touch::<IS_FIRST>(event, lookback);
+                let time = conversion.get_boundary::<IS_FIRST>(lookback);
+                self.seeks.push_if(cursor.has_rows_around(time), Seek { time, cursor_index, row: 0 });
+                self.seek_indexes.push_if(cursor.has_rows_around(time), index);
+            }
+        }
+    }
+
+    /// Offers each conversion of a run its best touch of `piece`, unless too many rows lie between their boundaries.
+    /// Returns whether it did.
+    fn merge_touches<const IS_FIRST: bool>(&mut self, indexes: Range<usize>, piece: &Piece<'a>, lookback: i64) -> bool {
+        let get_boundary = |conversion: &Conversion| conversion.get_boundary::<IS_FIRST>(lookback);
+        let mut run = &mut self.conversions[indexes];
+        let rows = piece.find_rows(&(get_boundary(&run[0])..get_boundary(&run[run.len() - 1])));
+        if rows.len() > MAX_DECODED_ROWS * run.len() {
+            return false;
+        }
+        self.ranks.resize(run.len(), 0);
+        let mut previous = if IS_FIRST { None } else { piece.find_previous(rows.start) };
+        piece.for_each_chunk(rows.clone(), |chunk| {
+            let (times, rows) = (chunk.read_timestamps(&mut self.times), chunk.read_rows(0, &mut self.rows));
+            let get_event =
+                |index: usize| EventRef { source: piece.source, row: rows[index] as usize, time: times[index] };
+            let last = get_event(chunk.len() - 1);
+            let count = run.partition_point(|conversion| get_boundary(conversion) <= last.time);
+            let conversions = run.split_off_mut(..count).unwrap_or_default();
+            rank_times(times, conversions, get_boundary, &mut self.ranks);
+            for (conversion, &rank) in conversions.iter_mut().zip(&self.ranks) {
+                if let Some(event) = (rank as usize).checked_sub(usize::from(!IS_FIRST)).map(get_event).or(previous) {
+                    conversion.offer_touch::<IS_FIRST>(event, lookback);
+                }
+            }
+            previous = Some(last);
+        });
+        if let Some(event) = if IS_FIRST { piece.find_next(rows.end) } else { previous } {
+            run.iter_mut().for_each(|conversion| conversion.offer_touch::<IS_FIRST>(event, lookback));
+        }
+        true
+    }
+}
+
+/// Returns times that hold the best of `touches` for every conversion of `run`.
+#[inline(always)]
+fn bound_touch_times<const IS_FIRST: bool>(
+    run: &[Conversion],
+    touches: &Cursors,
+    user: u32,
+    lookback: i64,
+) -> Range<Timestamp> {
+    let (first_time, last_time) = (run[0].time, run[run.len() - 1].time);
+    let times = first_time - lookback..last_time + 1;
+    if run.len() < LONG_RUN_LEN {
+        return times;
+    }
+    // A touch that all of the conversions can take bounds the search, which spares a bot most of its time slices.
+    let cursors = touches.iter_user(user).filter(|cursor| cursor.is_unfiltered());
+    let known_times = cursors.flat_map(|cursor| [cursor.first_time, cursor.last_time]);
+    known_times.filter(|time| (last_time - lookback..=first_time).contains(time)).fold(times, |times, time| {
+        if IS_FIRST { times.start..times.end.min(time + 1) } else { times.start.max(time)..times.end }
+    })
+}
