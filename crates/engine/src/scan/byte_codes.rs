@@ -86,6 +86,12 @@ impl<'a> ByteCodeTest<'a> {
     }
 
     #[inline(always)]
+    pub fn is_match(&self, row: usize) -> bool {
+        let raw = usize::from(self.codes.get_raw(row) as u8);
+        self.accepted[raw / 8] >> (raw % 8) & 1 != 0
+    }
+
+    #[inline(always)]
     fn match_vector<S: Simd>(&self, simd: S, row: usize) -> u64 {
         const BITS: [u8; TABLE_LEN] = [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0];
         let raw_values = read_vector(simd, &self.codes, row);

@@ -66,15 +66,15 @@ impl<'a> Cursor<'a> {
     /// Returns the first match from `row`, or the last one before it.
     #[inline(always)]
     pub fn find_adjacent<const IS_FIRST: bool>(&self, row: usize) -> Option<EventRef<'a>> {
-        if !self.is_unfiltered() {
-            return if IS_FIRST { self.to_piece().find_next(row) } else { self.to_piece().find_previous(row) };
-        }
-        let row = if IS_FIRST {
-            Some(row).filter(|_| row < self.rows().end)
+        let adjacent_row =
+            if IS_FIRST { (row < self.rows().end).then_some(row) } else { (row > self.rows().start).then(|| row - 1) }?;
+        if self.source.test.is_known_match(adjacent_row) {
+            Some(EventRef { source: self.source, row: adjacent_row, time: self.source.timestamps.get(adjacent_row) })
+        } else if IS_FIRST {
+            self.to_piece().find_next(row)
         } else {
-            (row > self.rows().start).then(|| row - 1)
-        }?;
-        Some(EventRef { source: self.source, row, time: self.source.timestamps.get(row) })
+            self.to_piece().find_previous(row)
+        }
     }
 
     /// Makes the result of [`Self::find_adjacent`] the first or the last row, and returns its time.

@@ -198,6 +198,12 @@ impl<'a> RowTest<'a> {
         if start < end { listed[start] as usize..listed[end - 1] as usize + 1 } else { 0..0 }
     }
 
+    /// Returns whether `row` passes, or `false` if finding that out takes more than one value.
+    #[inline(always)]
+    pub fn is_known_match(&self, row: usize) -> bool {
+        self.accepts_all() || matches!(self, Self::ByteCodes(test) if test.is_match(row))
+    }
+
     /// Returns the first of `rows` that passes, or their end.
     #[inline(always)]
     pub fn find_match<S: Simd>(&self, simd: S, rows: Range<usize>) -> usize {

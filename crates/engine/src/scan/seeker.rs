@@ -47,18 +47,26 @@ pub(crate) fn seek_near_ends(cursors: &[Cursor], seeks: &mut [Seek]) {
 }
 
 fn run_seeks(cursors: &[Cursor], seeks: &mut [Seek], first_margin: f64) {
-    if seeks.len() < LANE_COUNT / 2 {
+    if seeks.len() < LANE_COUNT {
         return seeks
             .iter_mut()
             .for_each(|seek| seek.row = seek_alone(&cursors[seek.cursor_index as usize], seek.time));
     }
     dispatch!(Level::new(), simd => {
-        let (mut searches, mut open_indexes) = (Vec::with_capacity(BLOCK_LEN / LANE_COUNT), Vec::new());
+        let mut searches = Vec::with_capacity(seeks.len().min(BLOCK_LEN).div_ceil(LANE_COUNT));
+        let (mut inputs, mut open_indexes) = (Vec::new(), Vec::with_capacity(searches.capacity()));
         for seeks in seeks.chunks_mut(BLOCK_LEN) {
             let (seek_vectors, other_seeks) = seeks.as_chunks_mut::<LANE_COUNT>();
             let padded_seeks = other_seeks.last().map(|last| std::array::from_fn(|lane| *other_seeks.get(lane).unwrap_or(last)));
-            for seeks in seek_vectors.iter().chain(&padded_seeks) {
-                let search = VectorSearch::new(simd, cursors, seeks);
+            inputs.resize(seek_vectors.len() + usize::from(padded_seeks.is_some()), SearchInput::default());
+            for (seeks, input) in seek_vectors.iter().chain(&padded_seeks).zip(&mut inputs) {
+                for (lane, seek) in seeks.iter().enumerate() {
+                    input.set_lane(lane, &cursors[seek.cursor_index as usize], seek.time);
+                }
+            }
+            // A vector load stalls on lanes that were only just stored, so the inputs are read in a second pass.
+            for input in &inputs {
+                let search = VectorSearch::new(simd, input);
                 open_indexes.push_if(search.is_wider_than(BISECTED_ROWS), searches.len());
                 searches.push(search);
             }
@@ -93,6 +101,41 @@ fn seek_alone(cursor: &Cursor, time: Timestamp) -> u32 {
     cursor.to_piece().seek(time) as u32
 }
 
+/// Per lane: the parameters of a column, of a cursor in it, and the time sought.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct SearchInput {
+    addresses: [u64; LANE_COUNT],
+    widths: [u64; LANE_COUNT],
+    scales: [u64; LANE_COUNT],
+    bases: [u64; LANE_COUNT],
+    starts: [u64; LANE_COUNT],
+    ends: [u64; LANE_COUNT],
+    first_times: [u64; LANE_COUNT],
+    last_times: [u64; LANE_COUNT],
+    times: [u64; LANE_COUNT],
+}
+
+impl SearchInput {
+    #[inline(always)]
+    fn set_lane(&mut self, lane: usize, cursor: &Cursor, time: Timestamp) {
+        let (column, rows) = (&cursor.source.timestamps, cursor.rows());
+        self.addresses[lane] = column.bytes().as_ptr().expose_provenance() as u64;
+        (self.scales[lane], self.bases[lane]) = (column.scale(), column.base() as u64);
+        (self.first_times[lane], self.last_times[lane]) = (cursor.first_time as u64, cursor.last_time as u64);
+        if !rows.is_empty() && rows.end <= column.len() && (cursor.last_time - column.base()) >> FLOAT_BITS == 0 {
+            (self.starts[lane], self.ends[lane]) = (rows.start as u64, rows.end as u64);
+            (self.widths[lane], self.times[lane]) = (column.width().into(), time as u64);
+        } else {
+            std::hint::cold_path();
+            // The lane starts with adjacent bounds, and reads a constant that equals its target.
+            let row = u64::from(seek_alone(cursor, time));
+            (self.starts[lane], self.ends[lane]) = (row.saturating_sub(1), row + 1);
+            (self.widths[lane], self.times[lane]) = (0, column.base() as u64);
+        }
+    }
+}
+
 /// A *value* is the raw form of a timestamp plus [`FLOAT_OFFSET`].
 struct VectorSearch<S: Simd> {
     column_addresses: u64x8<S>,
@@ -114,30 +157,8 @@ struct VectorSearch<S: Simd> {
 
 impl<S: Simd> VectorSearch<S> {
     #[inline(always)]
-    fn new(simd: S, cursors: &[Cursor], seeks: &[Seek; LANE_COUNT]) -> Self {
-        let [mut starts, mut ends, mut times, mut first_times, mut last_times] = [[0; LANE_COUNT]; _];
-        let mut columns = [&cursors[seeks[0].cursor_index as usize].source.timestamps; LANE_COUNT];
-        for (lane, seek) in seeks.iter().enumerate() {
-            let cursor = &cursors[seek.cursor_index as usize];
-            (starts[lane], ends[lane], times[lane]) = (cursor.start.into(), cursor.end.into(), seek.time as u64);
-            (first_times[lane], last_times[lane]) = (cursor.first_time as u64, cursor.last_time as u64);
-            columns[lane] = &cursor.source.timestamps;
-        }
-        let [mut addresses, mut widths, mut scales, mut bases] = [[0; LANE_COUNT]; _];
-        for (lane, column) in columns.into_iter().enumerate() {
-            addresses[lane] = column.bytes().as_ptr().expose_provenance() as u64;
-            (widths[lane], scales[lane], bases[lane]) = (column.width().into(), column.scale(), column.base() as u64);
-            if starts[lane] >= ends[lane]
-                || ends[lane] > column.len() as u64
-                || last_times[lane].wrapping_sub(bases[lane]) >> FLOAT_BITS != 0
-            {
-                std::hint::cold_path();
-                // The lane starts with adjacent bounds, and reads a constant that equals its target.
-                let row = u64::from(seek_alone(&cursors[seeks[lane].cursor_index as usize], seeks[lane].time));
-                (starts[lane], ends[lane], widths[lane], scales[lane]) = (row.saturating_sub(1), row + 1, 0, 1);
-                [bases[lane], times[lane], first_times[lane], last_times[lane]] = [0; _];
-            }
-        }
+    fn new(simd: S, input: &SearchInput) -> Self {
+        let SearchInput { addresses, widths, scales, bases, starts, ends, first_times, last_times, times } = *input;
         let (widths, bases) = (u64x8::load_array(simd, widths), u64x8::load_array(simd, bases));
         let scales = to_floats(u64x8::load_array(simd, scales));
         let inverse_scales = scales.recip();
@@ -206,7 +227,7 @@ impl<S: Simd> VectorSearch<S> {
         let mut words = [0; LANE_COUNT];
         for (word, address) in words.iter_mut().zip(&self.addresses) {
             let pointer = std::ptr::with_exposed_provenance::<u64>(*address as usize);
-            // SAFETY: the address is that of a row between bounds that `new` checked against the column's length, or
+            // SAFETY: the address is that of a row between bounds that `set_lane` checked against the column's length, or
             // the column's start, and more than eight bytes of padding follow a column. `run_seeks` borrows the column.
             *word = u64::from_le(unsafe { pointer.read_unaligned() });
         }

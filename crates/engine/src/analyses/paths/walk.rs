@@ -10,11 +10,11 @@ use foldhash::HashMap;
 use userseq_model::query::{Direction, Paths};
 
 use super::counts::{PathCounts, ScannedPaths};
-use super::heads::Heads;
+use super::heads::{Head, Heads};
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
 use crate::group_key::to_value;
-use crate::scan::{Batch, BatchScanner, Cursors, EventRef, MemoryCheck, Plan, WorkList};
+use crate::scan::{Batch, BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, WorkList, simd};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
@@ -35,7 +35,7 @@ pub(crate) struct PathScanner {
 }
 
 /// The state of one user's path.
-struct Walk<'a> {
+struct Walk<'a, const IS_FORWARD: bool> {
     last_event: EventRef<'a>,
     last_label: u32,
     /// The number of labels so far.
@@ -43,9 +43,10 @@ struct Walk<'a> {
     end: Option<EventRef<'a>>,
     /// The last position within the window.
     window_end: i64,
+    idle_gap: i64,
     head_vectors: Range<usize>,
-    /// The head of the last event, if its cursor can only repeat the label. It is skipped until another label follows.
-    passed_head: Option<usize>,
+    /// The cursor of the last event, if it can only repeat the label. It is skipped until another label follows.
+    passed_cursor: Option<u32>,
 }
 
 impl PathScanner {
@@ -107,14 +108,15 @@ impl PathScanner {
         let (mut walks, mut open_indexes) = (Vec::new(), Vec::new());
         let mut paths = vec![0; probes.len().min(WALK_COUNT) * self.max_len];
         for (probes, anchors) in probes.chunks(WALK_COUNT).zip(anchors.chunks(WALK_COUNT)) {
+            anchors.iter().for_each(|anchor| simd::prefetch_row(&anchor.source.timestamps, anchor.row + 1));
             for ((probe, anchor), path) in probes.iter().zip(anchors).zip(paths.chunks_mut(self.max_len)) {
                 let max_time = anchor.time + if IS_FORWARD { self.window } else { 0 };
                 path[0] = self.get_label(anchor);
-                walks.push(Walk {
+                let walk = walks.push_mut(Walk {
                     last_event: *anchor,
                     last_label: path[0],
                     len: 1,
-                    end: batch.selections.get(END).and_then(|ends| find_end::<IS_FORWARD>(ends, probe.user, anchor)),
+                    end: None,
                     window_end: Heads::<IS_FORWARD>::get_position(anchor.time) + self.window,
                     head_vectors: heads.add_user(
                         probe.user,
@@ -123,8 +125,12 @@ impl PathScanner {
                         #[inline(always)]
                         |event| self.find_constant_label(event),
                     ),
-                    passed_head: None,
+                    passed_cursor: None,
+                    idle_gap: self.idle_gap.unwrap_or(self.window),
                 });
+                if let Some(ends) = batch.selections.get(END) {
+                    walk.end = find_end::<IS_FORWARD>(ends, probe.user, anchor);
+                }
             }
             open_indexes.extend(0..walks.len());
             while !open_indexes.is_empty() {
@@ -146,41 +152,39 @@ impl PathScanner {
     fn resume_walk<'a, S: Simd, const IS_FORWARD: bool>(
         &mut self,
         simd: S,
-        walk: &mut Walk<'a>,
+        walk: &mut Walk<'a, IS_FORWARD>,
         path: &mut [u32],
         heads: &mut Heads<'a, IS_FORWARD>,
     ) -> bool {
-        let (get_position, is_before) = (Heads::<IS_FORWARD>::get_position, Heads::<IS_FORWARD>::is_before);
         while walk.len < self.max_len {
-            let last_position = get_position(walk.last_event.time);
-            let max_position = self.idle_gap.map_or(walk.window_end, |gap| walk.window_end.min(last_position + gap));
-            let next = heads
-                .find_first_head(simd, walk.head_vectors.clone(), walk.last_label)
-                .map(|head| (head, heads.get_event(head)));
-            let is_on_path = |event: &EventRef| {
-                get_position(event.time) <= max_position && walk.end.is_none_or(|end| is_before(event, &end))
-            };
-            let Some((head, event)) = next.filter(|(_, event)| is_on_path(event)) else {
-                if let Some(end) = walk.end.filter(|end| get_position(end.time) <= max_position) {
+            let head = heads.find_first_head(simd, walk.head_vectors.clone(), walk.last_label);
+            let Some(Head { event, cursor_index, constant_label }) = head.filter(|head| walk.can_reach(head.event))
+            else {
+                if let Some(end) = walk.end.take().filter(|end| walk.can_reach(*end)) {
                     walk.append_label(path, self.get_label(&end), self.collapse_repeats);
                 }
                 break;
             };
-            let mut passed_head = Some(head);
-            if get_position(event.time) > last_position || is_before(&walk.last_event, &event) {
-                let constant_label = heads.get_constant_label(head);
-                let label = match constant_label {
-                    Some(label) => label,
-                    None => self.get_label(&event),
-                };
-                walk.append_label(path, label, self.collapse_repeats);
+            let mut passed_cursor = Some(cursor_index);
+            if Heads::<IS_FORWARD>::is_before(walk.last_event, event) {
                 walk.last_event = event;
-                let previous_head = std::mem::replace(&mut walk.passed_head, constant_label.and(passed_head));
-                passed_head = if constant_label.is_some() { previous_head } else { passed_head };
+                if constant_label != 0 {
+                    walk.append_label(path, constant_label, false);
+                    std::mem::swap(&mut walk.passed_cursor, &mut passed_cursor);
+                } else {
+                    walk.passed_cursor = None;
+                    if !walk.append_label(path, self.get_label(&event), self.collapse_repeats) {
+                        let cursor = heads.suspend_head(cursor_index);
+                        walk.skip_repeats(
+                            &cursor,
+                            heads.find_first_head(simd, walk.head_vectors.clone(), walk.last_label),
+                        );
+                    }
+                }
             }
-            if let Some(head) = passed_head
+            if let Some(cursor_index) = passed_cursor
                 && walk.len < self.max_len
-                && heads.advance_head(head, &walk.last_event)
+                && heads.advance_head(cursor_index, &walk.last_event)
             {
                 return true;
             }
@@ -199,12 +203,34 @@ fn find_end<'a, const IS_FORWARD: bool>(ends: &Cursors<'a>, user: u32, anchor: &
     }
 }
 
-impl Walk<'_> {
+impl<'a, const IS_FORWARD: bool> Walk<'a, IS_FORWARD> {
+    /// Returns whether the window, the idle gap and the end allow `event` to be the next one.
     #[inline(always)]
-    fn append_label(&mut self, path: &mut [u32], label: u32, collapse_repeats: bool) {
-        path[self.len] = label;
-        self.len += usize::from(!collapse_repeats || label != self.last_label);
-        self.last_label = label;
+    fn can_reach(&self, event: EventRef) -> bool {
+        let get_position = Heads::<IS_FORWARD>::get_position;
+        get_position(event.time) <= self.window_end.min(get_position(self.last_event.time) + self.idle_gap)
+            && self.end.is_none_or(|end| Heads::<IS_FORWARD>::is_before(event, end))
+    }
+
+    /// Returns whether the path has grown.
+    #[inline(always)]
+    fn append_label(&mut self, path: &mut [u32], label: u32, collapse_repeats: bool) -> bool {
+        let is_appended = !collapse_repeats || label != self.last_label;
+        (path[self.len], self.last_label) = (label, label);
+        self.len += usize::from(is_appended);
+        is_appended
+    }
+
+    /// Passes the events of `cursor` that directly follow the last event, have its label, and precede `next_head`.
+    fn skip_repeats(&mut self, cursor: &Cursor<'a>, next_head: Option<Head>) {
+        let value = self.last_event.get_operand();
+        while let Some(event) = cursor.find_adjacent::<IS_FORWARD>(self.last_event.row + usize::from(IS_FORWARD))
+            && event.get_operand() == value
+            && next_head.is_none_or(|head| Heads::<IS_FORWARD>::is_before(event, head.event))
+            && self.can_reach(event)
+        {
+            self.last_event = event;
+        }
     }
 }
 
