@@ -6,7 +6,7 @@ use userseq_model::DECIMAL_SCALE;
 
 use crate::Config;
 use crate::population::User;
-use crate::random::{Purpose, Random, Zipf, mix_bits};
+use crate::random::{StreamKind, Random, Zipf, mix_bits};
 
 /// The values of the property `device`.
 pub const DEVICES: [&str; 3] = ["mobile", "desktop", "tablet"];
@@ -77,7 +77,7 @@ impl Behavior {
     }
 
     pub(crate) fn get_profile(&self, user: User) -> Profile {
-        let mut random = Random::new(self.seed, Purpose::Profile, user.0);
+        let mut random = Random::new(self.seed, StreamKind::Profile, user.0);
         let affinity = random.draw_fraction();
         Profile {
             home_device: [0, 0, 0, 1, 1, 2][random.draw_below(6) as usize],
@@ -107,7 +107,7 @@ impl Behavior {
         }
         let choice = random.draw_fraction();
         match previous {
-            Action::Impression { campaign } if choice < profile.click_rate * get_appeal(campaign) => {
+            Action::Impression { campaign } if choice < profile.click_rate * get_click_rate_factor(campaign) => {
                 Action::Click { campaign }
             }
             Action::Impression { .. } if choice > 1.0 - ORGANIC_VISIT_RATE => {
@@ -164,7 +164,7 @@ impl Behavior {
 
 /// Returns the factor, from 0.5 to 1.5, by which a campaign's click rate differs from the mean.
 #[inline]
-fn get_appeal(campaign: u32) -> f64 {
+fn get_click_rate_factor(campaign: u32) -> f64 {
     0.5 + Random::from_key(campaign.into()).draw_fraction()
 }
 

@@ -6,7 +6,7 @@ use userseq_model::{EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND};
 
 use crate::batch::{BatchBuilder, GeneratedEvent};
 use crate::behavior::DEVICES;
-use crate::random::{Purpose, Random};
+use crate::random::{StreamKind, Random};
 use crate::{Generator, PART_EVENT_COUNT};
 
 const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;
@@ -26,7 +26,7 @@ impl Generator {
             while let Some(original_position) = self.find_original_position(position) {
                 position = original_position;
             }
-            self.generate_feed_event(position, Purpose::Live)
+            self.generate_feed_event(position, StreamKind::Live)
         })
     }
 
@@ -41,11 +41,11 @@ impl Generator {
         assert!(part_index < self.nightly_part_count(event_count), "nightly part {part_index} does not exist");
         let start = part_index as u64 * PART_EVENT_COUNT;
         self.generate_positions(start..event_count.min(start + PART_EVENT_COUNT), |position| {
-            let random = &mut Random::new(self.config.seed, Purpose::Nightly, position);
+            let random = &mut Random::new(self.config.seed, StreamKind::Nightly, position);
             if random.draw_boolean(NIGHTLY_ONLY_SHARE) || self.find_original_position(position).is_some() {
-                return self.generate_feed_event(position, Purpose::NightlyOnly);
+                return self.generate_feed_event(position, StreamKind::NightlyOnly);
             }
-            let mut event = self.generate_feed_event(position, Purpose::Live);
+            let mut event = self.generate_feed_event(position, StreamKind::Live);
             if random.draw_boolean(CORRECTION_SHARE) {
                 event.action = self.behavior.draw_correction(event.action, random);
                 event.device = (event.device + 1) % DEVICES.len() as u32;
@@ -62,13 +62,13 @@ impl Generator {
 
     /// Returns the earlier position that `position` repeats, if it is a duplicate.
     fn find_original_position(&self, position: u64) -> Option<u64> {
-        let mut random = Random::new(self.config.seed, Purpose::Duplicate, position);
+        let mut random = Random::new(self.config.seed, StreamKind::Duplicate, position);
         let is_duplicate = position > 0 && random.draw_boolean(self.config.duplicate_share);
         is_duplicate.then(|| position - 1 - random.draw_below(position.min(MAX_DUPLICATE_DISTANCE)))
     }
 
-    fn generate_feed_event(&self, position: u64, purpose: Purpose) -> GeneratedEvent {
-        let random = &mut Random::new(self.config.seed, purpose, position);
+    fn generate_feed_event(&self, position: u64, stream_kind: StreamKind) -> GeneratedEvent {
+        let random = &mut Random::new(self.config.seed, stream_kind, position);
         let user = self.population.draw_user(random);
         let profile = self.behavior.get_profile(user);
         let elapsed = (u128::from(position) * MICROS_PER_SECOND as u128 / u128::from(self.config.live_rate)) as i64;
@@ -77,7 +77,7 @@ impl Generator {
         GeneratedEvent {
             user,
             timestamp: self.config.get_end() + elapsed - lateness as i64,
-            event_number: self.ids.get_live_number(position, matches!(purpose, Purpose::NightlyOnly)),
+            event_number: self.ids.get_live_number(position, matches!(stream_kind, StreamKind::NightlyOnly)),
             action: self.behavior.draw_independent_action(&profile, random),
             device: self.behavior.draw_device(&profile, random),
         }

@@ -6,7 +6,7 @@ use userseq_model::{EventBatch, Id, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp
 
 use crate::batch::{BatchBuilder, GeneratedEvent};
 use crate::population::User;
-use crate::random::{Purpose, Random};
+use crate::random::{StreamKind, Random};
 use crate::{Generator, PART_EVENT_COUNT};
 
 /// The chance that a session ends after each event.
@@ -78,7 +78,7 @@ impl Generator {
     }
 
     fn generate_person(&self, user: User, mut event_indexes: Range<u64>, builder: &mut BatchBuilder<'_>) {
-        let random = &mut Random::new(self.config.seed, Purpose::History, event_indexes.start);
+        let random = &mut Random::new(self.config.seed, StreamKind::History, event_indexes.start);
         let (profile, active_days, end) =
             (self.behavior.get_profile(user), self.draw_active_days(random), self.config.get_end());
         while !event_indexes.is_empty() {
@@ -125,7 +125,7 @@ impl Generator {
         let (user, event_count) = (User::from_bot_number(bot_number), self.population.bot_event_count);
         let first_index = self.population.get_event_indexes(user).start;
         let positions = slice_index * PART_EVENT_COUNT..event_count.min((slice_index + 1) * PART_EVENT_COUNT);
-        let random = &mut Random::new(self.config.seed, Purpose::History, first_index + positions.start);
+        let random = &mut Random::new(self.config.seed, StreamKind::History, first_index + positions.start);
         let tie_event_count = (bot_number == 1).then(|| BOT_TIE_EVENT_COUNT.min(event_count.div_ceil(10)));
         let span = self.config.get_end() - self.config.start;
 

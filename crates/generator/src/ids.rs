@@ -3,7 +3,7 @@
 use userseq_model::{Id, IdColumn};
 
 use crate::population::User;
-use crate::random::{Purpose, Random, mix_bits};
+use crate::random::{StreamKind, Random, mix_bits};
 use crate::{Config, IdStyle};
 
 const ID_BIT_COUNT: u32 = 62;
@@ -24,7 +24,7 @@ pub(crate) struct Ids {
 
 impl Ids {
     pub(crate) fn new(config: &Config) -> Self {
-        let key = Random::new(config.seed, Purpose::Identifiers, 0).draw_bits();
+        let key = Random::new(config.seed, StreamKind::Identifiers, 0).draw_bits();
         Self { style: config.id_style, key, history_limit: config.event_count.next_power_of_two() }
     }
 

@@ -3,9 +3,9 @@
 
 const GOLDEN_GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// What a random sequence is for. Sequences with different purposes or indexes are independent.
+/// What a random sequence is for. Sequences with different kinds or indexes are independent.
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose {
+pub(crate) enum StreamKind {
     Profile,
     History,
     Live,
@@ -19,8 +19,8 @@ pub(crate) enum Purpose {
 pub(crate) struct Random(u64);
 
 impl Random {
-    pub(crate) fn new(seed: u64, purpose: Purpose, index: u64) -> Self {
-        Self(mix_bits(mix_bits(mix_bits(seed) ^ purpose as u64) ^ index))
+    pub(crate) fn new(seed: u64, stream_kind: StreamKind, index: u64) -> Self {
+        Self(mix_bits(mix_bits(mix_bits(seed) ^ stream_kind as u64) ^ index))
     }
 
     /// Returns the sequence that `key` alone determines.

@@ -1,4 +1,4 @@
-//! A cluster of catalogs whose replicas are imitated: they report whatever the placement asks of them.
+//! A cluster of catalogs whose replicas are simulated: they report whatever the placement asks of them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use userseq_runtime::{Environment, NodeId};
 use userseq_storage::MemoryDisk;
 
 const COPY_DURATION: Duration = Duration::from_secs(1);
-/// The imitated data: events per hash range. The second range is a hot spot.
+/// The simulated data: events per hash range. The second range is a hot spot.
 const EVENT_COUNTS: [(HashRange, f64); 2] =
     [(HashRange::FULL, 1e8), (HashRange { first: 0, last: u64::MAX / 16 }, 3e7)];
 
@@ -76,7 +76,7 @@ impl Cluster {
         let environment = rpc.environment().clone();
         let config = CatalogConfig { zone: format!("zone{}", index % 3), ..self.config.clone() };
         let catalog = Catalog::start(rpc, Arc::new(disk.clone()), config).await.unwrap();
-        environment.spawn(imitate_replicas(catalog.clone()));
+        environment.spawn(simulate_replicas(catalog.clone()));
         Node { catalog, environment, host, disk }
     }
 
@@ -182,7 +182,7 @@ impl Drop for Cluster {
     }
 }
 
-async fn imitate_replicas(catalog: Catalog) {
+async fn simulate_replicas(catalog: Catalog) {
     catalog.wait_until_ready().await;
     let mut states = catalog.watch_state();
     let mut copy_starts = BTreeMap::new();

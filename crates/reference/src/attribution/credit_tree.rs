@@ -1,6 +1,6 @@
 //! A segment tree that spreads credit over ranges of touches in proportion to their weights.
 //!
-//! Credit is deposited on the few nodes that tile the ranges, and pushed down to the touches once at the end. Weights
+//! Credit is added to the few nodes that tile the ranges, and pushed down to the touches once at the end. Weights
 //! are only added and are relative to the latest touch of their node, so nothing cancels or becomes NaN.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ struct Node {
 /// Node `i` has the children `2i` and `2i + 1`, and the second half of the nodes are the touches.
 pub struct CreditTree {
     nodes: Vec<Node>,
-    /// The credit deposited on each node.
+    /// The credit added to each node.
     credits: BTreeMap<usize, [f64; 2]>,
     half_life: f64,
 }
@@ -46,7 +46,7 @@ impl CreditTree {
                 (start, end) = (start.div_ceil(2), end / 2);
             }
         }
-        self.deposit_credit(&indexes, credit.map(|counter| counter as f64));
+        self.add_node_credit(&indexes, credit.map(|counter| counter as f64));
     }
 
     /// Removes all credit, and calls `add_credit` with that of each touch.
@@ -54,7 +54,7 @@ impl CreditTree {
         while let Some((index, credit)) = self.credits.pop_first() {
             match index.checked_sub(self.nodes.len() / 2) {
                 Some(touch) => add_credit(touch, credit.map(|counter| counter.round() as i128)),
-                None => self.deposit_credit(&[2 * index, 2 * index + 1], credit),
+                None => self.add_node_credit(&[2 * index, 2 * index + 1], credit),
             }
         }
     }
@@ -72,7 +72,7 @@ impl CreditTree {
         Node { latest_timestamp, weight }
     }
 
-    fn deposit_credit(&mut self, indexes: &[usize], credit: [f64; 2]) {
+    fn add_node_credit(&mut self, indexes: &[usize], credit: [f64; 2]) {
         let total = self.combine_nodes(indexes);
         for &index in indexes {
             let share = self.get_weight(index, total.latest_timestamp) / total.weight;

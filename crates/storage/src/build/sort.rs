@@ -1,6 +1,6 @@
 //! A stable distribution sort for keys that are spread about evenly, such as hashes and timestamps.
 //!
-//! One pass scatters the items into about as many buckets as there are items, and an insertion sort finishes. Crowded
+//! One pass scatters the items into about as many buckets as there are items, and an insertion sort finishes. Large
 //! buckets are scattered again over their own key range, so skewed keys cost more passes but never quadratic time.
 
 /// The largest bucket that is left to the insertion sort.
@@ -25,11 +25,11 @@ pub(crate) fn sort_by_spread_key<T: Copy>(items: &mut [T], scratch: &mut Vec<T>,
 
     let mut cursors = vec![0u32; ((max - min) >> shift) as usize + 1];
     items.iter().for_each(|item| cursors[get_bucket(item)] += 1);
-    let (mut start, mut crowded_buckets) = (0, Vec::new());
+    let (mut start, mut oversized_buckets) = (0, Vec::new());
     for cursor in &mut cursors {
         let len = std::mem::replace(cursor, start as u32) as usize;
         if len > MAX_INSERTION_LEN {
-            crowded_buckets.push(start..start + len);
+            oversized_buckets.push(start..start + len);
         }
         start += len;
     }
@@ -42,7 +42,7 @@ pub(crate) fn sort_by_spread_key<T: Copy>(items: &mut [T], scratch: &mut Vec<T>,
     }
 
     let mut sorted_end = 0;
-    for bucket in crowded_buckets {
+    for bucket in oversized_buckets {
         sort_by_insertion(&mut items[sorted_end..bucket.start], get_key);
         sorted_end = bucket.end;
         sort_by_spread_key(&mut items[bucket], scratch, get_key);

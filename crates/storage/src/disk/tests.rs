@@ -22,7 +22,7 @@ fn check_file_operations(disk: &dyn Disk) -> io::Result<()> {
 }
 
 #[test]
-fn local_and_memory_disks_behave_alike() -> io::Result<()> {
+fn local_and_memory_disks_behave_identically() -> io::Result<()> {
     check_file_operations(&LocalDisk::open(tempfile::tempdir()?.path())?)?;
     check_file_operations(&MemoryDisk::new())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use userseq_model::{DeletionFilter, Event, OwnedId, Value};
 
-use super::{AWKWARD_IDS, Domain, Random, pick, pick_skewed};
+use super::{EDGE_CASE_IDS, Domain, Random, pick, pick_skewed};
 
 /// Few enough for some events to get the same id by chance.
 const EVENT_ID_COUNT: u32 = 1_000;
@@ -69,7 +69,7 @@ impl Domain {
         } else if !random.random_bool(self.text_id_share) {
             OwnedId::Integer(random.random_range(0..u64::from(id_count)))
         } else if random.random_bool(0.5) {
-            OwnedId::parse(pick(random, &AWKWARD_IDS))
+            OwnedId::parse(pick(random, &EDGE_CASE_IDS))
         } else {
             OwnedId::parse(&format!("e{:x}", random.random_range(0..id_count)))
         }

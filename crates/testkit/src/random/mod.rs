@@ -40,7 +40,7 @@ const TICKS: [i64; 9] = [
     7 * MICROS_PER_DAY,
 ];
 
-/// Time zones, each with an instant around which its calendar is awkward.
+/// Time zones, each with an instant around which its calendar is irregular.
 const CALENDARS: [(&str, &str); 11] = [
     ("UTC", "2024-03-01T00:00:00Z"),
     ("UTC", "1970-01-01T00:00:00Z"),
@@ -60,7 +60,7 @@ const CALENDARS: [(&str, &str); 11] = [
 
 const EVENT_TYPES: [&str; 8] = ["impression", "click", "page_view", "purchase", "Signup", "add", "add_to_cart", "é"];
 /// Ids that differ only in spelling, or that lie on the borders of the integer representation.
-const AWKWARD_IDS: [&str; 12] =
+const EDGE_CASE_IDS: [&str; 12] =
     ["7", "07", "0", "-1", "9", "10", "a", "aa", "ü", "4294967296", "9223372036854775807", "9223372036854775808"];
 const TEXTS: [&str; 10] = ["a", "ab", "abc", "B", "b", "click", "", "é", "10", "9"];
 /// The property whose values reach the limits of 64 bits.
@@ -116,8 +116,8 @@ impl Domain {
                 EVENT_TYPES.choose_multiple(random, order_length).map(|name| name.to_string()).collect();
         }
         let (timezone, origin) = pick(random, &CALENDARS);
-        let awkward_user_count = pick(random, &[0, AWKWARD_IDS.len()]);
-        let user_ids = (0..size.user_count).map(|index| match AWKWARD_IDS[..awkward_user_count].get(index) {
+        let edge_case_user_count = pick(random, &[0, EDGE_CASE_IDS.len()]);
+        let user_ids = (0..size.user_count).map(|index| match EDGE_CASE_IDS[..edge_case_user_count].get(index) {
             Some(text) => OwnedId::parse(text),
             None => OwnedId::Integer(100 + index as u64),
         });

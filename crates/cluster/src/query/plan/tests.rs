@@ -78,7 +78,7 @@ fn remaining_replicas_keep_their_thirds_and_divide_the_other() {
 }
 
 #[test]
-fn a_replica_believed_down_is_the_last_resort() {
+fn a_replica_marked_down_is_chosen_last() {
     let calls = plan_query(1, |id| if id == 2 { Rank::Down } else { Rank::Excluded }).unwrap();
     assert_tiling(&calls);
     assert_eq!(calls.iter().map(|call| call.peer.id).collect::<Vec<_>>(), [NodeId(2)]);
