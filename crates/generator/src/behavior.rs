@@ -6,7 +6,7 @@ use userseq_model::DECIMAL_SCALE;
 
 use crate::Config;
 use crate::population::User;
-use crate::random::{StreamKind, Random, Zipf, mix_bits};
+use crate::random::{Random, StreamKind, Zipf, mix_bits};
 
 /// The values of the property `device`.
 pub const DEVICES: [&str; 3] = ["mobile", "desktop", "tablet"];

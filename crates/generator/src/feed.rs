@@ -6,7 +6,7 @@ use userseq_model::{EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND};
 
 use crate::batch::{BatchBuilder, GeneratedEvent};
 use crate::behavior::DEVICES;
-use crate::random::{StreamKind, Random};
+use crate::random::{Random, StreamKind};
 use crate::{Generator, PART_EVENT_COUNT};
 
 const MAX_LATENESS: i64 = 2 * MICROS_PER_DAY;

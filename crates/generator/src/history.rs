@@ -6,7 +6,7 @@ use userseq_model::{EventBatch, Id, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp
 
 use crate::batch::{BatchBuilder, GeneratedEvent};
 use crate::population::User;
-use crate::random::{StreamKind, Random};
+use crate::random::{Random, StreamKind};
 use crate::{Generator, PART_EVENT_COUNT};
 
 /// The chance that a session ends after each event.

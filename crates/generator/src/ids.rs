@@ -3,7 +3,7 @@
 use userseq_model::{Id, IdColumn};
 
 use crate::population::User;
-use crate::random::{StreamKind, Random, mix_bits};
+use crate::random::{Random, StreamKind, mix_bits};
 use crate::{Config, IdStyle};
 
 const ID_BIT_COUNT: u32 = 62;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use userseq_model::{DeletionFilter, Event, OwnedId, Value};
 
-use super::{EDGE_CASE_IDS, Domain, Random, pick, pick_skewed};
+use super::{Domain, EDGE_CASE_IDS, Random, pick, pick_skewed};
 
 /// Few enough for some events to get the same id by chance.
 const EVENT_ID_COUNT: u32 = 1_000;

@@ -1,0 +1,76 @@
+//! The bodies that define and describe datasets.
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use userseq_model::{Property, PropertyType, Schema};
+use utoipa::ToSchema;
+
+/// Creates a dataset or adds properties to it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DatasetDefinition {
+    /// The type of each property: `string`, `integer`, `decimal` or `boolean`. Existing ones may be left out.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    pub properties: IndexMap<String, PropertyType>,
+    /// The order of event types that share a timestamp. It cannot change once the dataset exists.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_order: Option<Vec<String>>,
+}
+
+impl DatasetDefinition {
+    /// Declares the properties of `schema`, and its event order unless that is the default.
+    pub fn from_schema(schema: &Schema) -> Self {
+        let has_own_order = schema.event_order != Schema::default().event_order;
+        Self { properties: index_properties(schema), event_order: has_own_order.then(|| schema.event_order.clone()) }
+    }
+}
+
+/// A dataset.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Dataset {
+    /// The name in URLs.
+    pub name: String,
+    /// The type of each property, in the order of declaration.
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    pub properties: IndexMap<String, PropertyType>,
+    /// The event types that come first among events with one timestamp.
+    pub event_order: Vec<String>,
+    /// The age at which events are deleted. Absent if they are kept forever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_to_live_seconds: Option<u64>,
+    /// Present if the dataset has lost acknowledged events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
+}
+
+impl Dataset {
+    /// Describes the dataset `name`, without a time to live.
+    pub fn from_schema(name: &str, schema: &Schema) -> Self {
+        Self {
+            name: name.to_owned(),
+            properties: index_properties(schema),
+            event_order: schema.event_order.clone(),
+            time_to_live_seconds: None,
+            warning: None,
+        }
+    }
+
+    /// Returns the dataset's schema.
+    pub fn to_schema(&self) -> Schema {
+        let properties =
+            self.properties.iter().map(|(name, &property_type)| Property { name: name.clone(), property_type });
+        Schema { properties: properties.collect(), event_order: self.event_order.clone() }
+    }
+}
+
+fn index_properties(schema: &Schema) -> IndexMap<String, PropertyType> {
+    schema.properties.iter().map(|property| (property.name.clone(), property.property_type)).collect()
+}
+
+/// The datasets that the caller may read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DatasetList {
+    /// The datasets, by name.
+    pub datasets: Vec<Dataset>,
+}

@@ -1,0 +1,65 @@
+//! The JSON bodies and headers of the HTTP interface. `docs/http-api.md` lists the endpoints.
+//!
+//! Requests reject unknown fields. Responses accept them, so that an older client can read a newer node.
+
+mod cluster;
+mod datasets;
+mod loads;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub use self::cluster::*;
+pub use self::datasets::*;
+pub use self::loads::*;
+
+/// The request header that makes a commit safe to repeat.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The response header of an export that names its snapshot.
+pub const SNAPSHOT_HEADER: &str = "userseq-snapshot";
+/// The content type of a slice that a loader has already sorted and encoded.
+pub const SLICE_CONTENT_TYPE: &str = "application/vnd.userseq.slice";
+/// The size limit of a live batch or a slice, as sent.
+pub const MAX_EVENT_BODY_BYTES: usize = 128 << 20;
+
+/// The body of every response whose status is not 2xx.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    /// The code and message.
+    pub error: userseq_model::Error,
+}
+
+/// The body of a response that has nothing to report.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Empty {}
+
+/// The acknowledgement of a live batch or a bulk load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Commit {
+    /// The position of the commit. Pass it as `min_snapshot` to read the commit.
+    pub sequence: u64,
+    /// The number of rows received, duplicates included.
+    pub event_count: u64,
+}
+
+/// The queries that one node is coordinating and that the caller may cancel.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryList {
+    /// The queries, longest running first.
+    pub queries: Vec<RunningQuery>,
+}
+
+/// A query in progress.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RunningQuery {
+    /// The id that cancels it.
+    pub id: String,
+    /// The dataset that it reads.
+    pub dataset: String,
+    /// The name in the token of whoever sent it.
+    pub caller: String,
+    /// The time since it arrived.
+    pub elapsed_seconds: f64,
+    /// Its JSON text.
+    pub query: String,
+}
