@@ -12,13 +12,17 @@ use userseq_model::Timestamp;
 use userseq_model::query::{Attempts, Funnel, StepOrder, UNBOUNDED_RANGE};
 
 use super::super::{grow_to, swap_states};
-use super::Steps;
 use super::start_stamps::StartStamps;
+use super::{FunnelScanner, Steps};
 use crate::control::get_heap_bytes;
 use crate::scan::{Batch, ChunkBuffer, GroupSums, Grouper, Piece, Plan, Scanner, Series, SortedRuns, User, rank_times};
 
 /// The deadline of an event that no start precedes.
 const NO_START: Timestamp = Timestamp::MIN;
+
+const MAX_STEPS: usize = 8;
+/// The join needs about 100 bytes for each event of the later held steps. A user with more of them is swept instead.
+const MAX_LISTED_ROWS: usize = 1 << 20;
 
 /// The last event of a chain.
 #[derive(Clone, Copy)]
@@ -49,6 +53,9 @@ pub(crate) struct ForwardJoinScanner {
     pauses: Vec<u32>,
     chunk_stamps: ChunkBuffer<u32>,
     chunk_times: ChunkBuffer<Timestamp>,
+    funnel: Arc<Funnel>,
+    /// Created for the first user who exceeds [`MAX_LISTED_ROWS`].
+    sweep_scanner: Option<Box<FunnelScanner<MAX_STEPS>>>,
 }
 
 impl ForwardJoinScanner {
@@ -56,6 +63,7 @@ impl ForwardJoinScanner {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Option<Self> {
         let (steps, key) = (Steps::new(plan, funnel), plan.key.as_ref()?);
         let is_supported = steps.held.start == 0
+            && steps.count <= MAX_STEPS
             && (funnel.order, funnel.attempts) == (StepOrder::Sequential, Attempts::All)
             && funnel.breakdown_step_index == 0
             && funnel.step_limits.iter().all(Option::is_none)
@@ -77,6 +85,8 @@ impl ForwardJoinScanner {
             pauses: Vec::new(),
             chunk_stamps: ChunkBuffer::default(),
             chunk_times: ChunkBuffer::default(),
+            funnel: Arc::new(funnel.clone()),
+            sweep_scanner: None,
             steps: Arc::new(steps),
         })
     }
@@ -217,6 +227,10 @@ impl Scanner for ForwardJoinScanner {
     }
 
     fn scan_user(&mut self, user: User) {
+        if user.get_union(1..self.steps.held.end).count_rows() > MAX_LISTED_ROWS {
+            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel));
+            return self.sweep_scanner.get_or_insert_with(create_scanner).scan_user(user);
+        }
         let (starts, range) = (user.get_series(0), &self.steps.start_times);
         let Some(first_start) = starts.find_first(range.clone()) else { return };
         let end_time = starts.pieces.iter().fold(range.start, |end, piece| end.max(piece.last_time + 1)).min(range.end);
@@ -236,9 +250,11 @@ impl Scanner for ForwardJoinScanner {
             + get_heap_bytes(&self.chains)
             + self.events.memory_bytes()
             + get_heap_bytes(&self.pauses)
+            + self.sweep_scanner.as_ref().map_or(0, |scanner| scanner.memory_bytes())
     }
 
     fn finish(self, output: &mut GroupSums) {
+        self.sweep_scanner.into_iter().for_each(|scanner| scanner.finish(output));
         if self.plan.breakdown.is_empty() {
             let grouper = Grouper::for_breakdown(&self.plan, size_of::<u32>());
             return grouper.add_rows_to_sums(&self.depth_counts[1..], self.steps.count, output);
