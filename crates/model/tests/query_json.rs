@@ -25,8 +25,8 @@ fn errors_name_the_field_and_the_value() {
             "steps[1].where[0].value: \"revenue\" has type decimal, found \"x\"",
         ),
         (
-            r#"{"type": "funnel", "steps": [{}, {}], "order": "any", "interval": "day"}"#,
-            "order any: cannot be combined with interval",
+            r#"{"type": "funnel", "steps": [{}, {}], "order": "any", "attempts": "first"}"#,
+            "order any: cannot be combined with attempts first",
         ),
         (r#"{"type": "funnel", "steps": [{}, {}], "time_to_convert": ["2h", "1h"]}"#, "increasing durations"),
         (

@@ -147,7 +147,6 @@ fn check_options(fields: &Fields, funnel: &Funnel, breakdown: &[Field]) -> Resul
         let message = format!("order any takes at most {MAX_ANY_ORDER_STEPS} steps, found {}", funnel.steps.len());
         return Err(fields.reject("steps", message));
     }
-    let breakdown = ("breakdown", !breakdown.is_empty());
     let interval = ("interval", funnel.interval.is_some());
     let exclude = ("exclude", !funnel.exclusions.is_empty());
     let hold = ("hold_constant", funnel.hold_constant.is_some());
@@ -158,7 +157,7 @@ fn check_options(fields: &Fields, funnel: &Funnel, breakdown: &[Field]) -> Resul
     fields.reject_combinations(
         "order any",
         funnel.order == StepOrder::Any,
-        &[breakdown, interval, exclude, hold, within, first],
+        &[later_step, exclude, hold, within, first],
     )?;
     fields.reject_combinations("order adjacent", funnel.order == StepOrder::Adjacent, &[exclude])?;
     let unheld_limits = funnel.hold_constant.iter().flat_map(|hold| &funnel.step_limits[..=hold.step_indexes.start]);

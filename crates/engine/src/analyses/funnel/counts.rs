@@ -9,6 +9,7 @@ use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
 
 use super::super::grow_to;
 use super::Steps;
+use super::steps::iter_steps;
 use crate::control::get_heap_bytes;
 use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, User};
 
@@ -170,9 +171,11 @@ fn list_user_groups(steps: &Steps, user: User, grouper: &mut Grouper) -> u64 {
     }
     let times = if steps.breakdown_step == 0 { steps.start_times.clone() } else { steps.find_chain_times(user) };
     let mut groups = 0;
-    steps.get_series(user, steps.breakdown_step).for_each_chunk(&times, |chunk| {
-        grouper.read_groups(chunk).for_each_distinct(|group| groups |= 1u64.wrapping_shl(group as u32));
-    });
+    for step in iter_steps(steps.get_grouped_steps()) {
+        steps.get_series(user, step).for_each_chunk(&times, |chunk| {
+            grouper.read_groups(chunk).for_each_distinct(|group| groups |= 1u64.wrapping_shl(group as u32));
+        });
+    }
     groups
 }
 

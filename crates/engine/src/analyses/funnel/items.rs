@@ -20,7 +20,7 @@ pub(super) struct Item {
     pub roles: Roles,
     /// The number of the held value within the user, or 0 if it matches no held step.
     pub value: u32,
-    /// 0 unless it matches the breakdown step.
+    /// 0 unless it matches one of [`Steps::get_grouped_steps`].
     pub group: u32,
 }
 
@@ -46,7 +46,7 @@ pub(super) fn merge_duplicates(items: &mut Vec<Item>) {
 
 #[derive(Clone)]
 pub(super) struct ItemReader {
-    breakdown_step: usize,
+    grouped_steps: StepSet,
     held_steps: StepSet,
     held_grouper: Grouper,
     values: ValueNumbers,
@@ -60,7 +60,7 @@ impl ItemReader {
     pub fn new(plan: &Arc<Plan>, steps: &Steps) -> Self {
         let (values, timestamps, rows, value_numbers, groups) = Default::default();
         Self {
-            breakdown_step: steps.breakdown_step,
+            grouped_steps: steps.get_grouped_steps(),
             held_steps: build_step_set(steps.held.clone()),
             held_grouper: Grouper::for_key(plan, size_of::<u32>()),
             values,
@@ -84,7 +84,7 @@ impl ItemReader {
     #[inline]
     pub fn read_event(&mut self, event: &EventRef, roles: Roles, grouper: &mut Grouper) -> Item {
         let mut item = Item { time: event.time, event: event.id(), roles, ..Item::default() };
-        if roles.has_step(self.breakdown_step) {
+        if roles.steps & self.grouped_steps != 0 {
             item.group = grouper.get_group(event) as u32;
         }
         if roles.steps & self.held_steps != 0 {
@@ -97,7 +97,7 @@ impl ItemReader {
     #[inline]
     pub fn read_chunk(&mut self, chunk: &Chunk, roles: Roles, grouper: &mut Grouper) -> impl Iterator<Item = Item> {
         let (groups, values) = (self.groups.get_slice(chunk), self.value_numbers.get_slice(chunk));
-        if roles.has_step(self.breakdown_step) {
+        if roles.steps & self.grouped_steps != 0 {
             grouper.read_groups(chunk).for_each_with(&mut *groups, |group, slot| *slot = group as u32);
         } else {
             groups.fill(0);

@@ -51,7 +51,7 @@ impl<const N: usize> FunnelScanner<N> {
             },
         };
         match steps.order {
-            StepOrder::Any => self.any_order.add_chain(steps, user, slabs, counts),
+            StepOrder::Any => self.any_order.add_chains(steps, user, slabs, counts),
             StepOrder::Adjacent => adjacent::add_chains(steps, user, only_start, slabs, counts),
             StepOrder::Sequential => {
                 let start_times = only_start.map_or(steps.start_times.clone(), |start| start.time..start.time + 1);

@@ -156,6 +156,11 @@ impl Steps {
         user.get_series(self.roles.len() - 1)
     }
 
+    /// Returns the steps whose events can give a chain its group.
+    pub fn get_grouped_steps(&self) -> StepSet {
+        if self.order == StepOrder::Any { build_step_set(0..self.count) } else { 1 << self.breakdown_step }
+    }
+
     /// Returns the number of steps before the first that has no rows.
     #[inline]
     pub fn find_max_depth(&self, user: User) -> usize {
