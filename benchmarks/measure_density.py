@@ -25,6 +25,7 @@ P99_LIMIT_SECONDS = 5
 MAX_LIMIT_SECONDS = 10
 FAULT_RATE_SHARE = 0.6
 KILL_DELAY_SECONDS = 3
+CALIBRATION_QUERY_COUNT = 300
 
 
 def is_rate_held(run: Record) -> bool:
@@ -44,9 +45,9 @@ class DensityTest:
     def run_bench(self, cluster: Cluster, title: str, *options: object, has_shapes: bool = False) -> Record:
         return run_bench(cluster, self.arguments.directory / "evidence", title, *options, has_shapes=has_shapes)
 
-    def run_mix(self, cluster: Cluster, title: str, rate: float, query_count: int | None = None) -> Record:
-        query_count = query_count or math.ceil(rate * self.arguments.seconds)
-        return self.run_bench(cluster, f"{title} at {rate:.2f}/s", "mix", f"--rate={rate}", f"--queries={query_count}")
+    def run_mix(self, cluster: Cluster, title: str, rate: float, query_count: int, has_shapes: bool = False) -> Record:
+        options = [f"--rate={rate}", f"--queries={query_count}"]
+        return self.run_bench(cluster, f"{title} at {rate:.2f}/s", "mix", *options, has_shapes=has_shapes)
 
     def load_history(self) -> None:
         """Load on every core of the machine, since this is not what the test measures."""
@@ -67,21 +68,21 @@ class DensityTest:
         self.run_bench(cluster, "warm-up", "dashboard", "--queries=20", "--distinct-queries=20")
 
     def search_rate(self, cluster: Cluster) -> None:
-        """Estimate the capacity from the CPU time of a first run, then try 80% of it and 90% or 70%."""
-        first_run = self.run_mix(cluster, "mix", self.rate)
-        query_cpu_seconds = first_run["node_cpu_seconds"] / first_run["queries"][-1]["query_count"]
-        capacity = len(self.arguments.node_cores) / query_cpu_seconds
-        if is_rate_held(self.run_mix(cluster, "mix", 0.8 * capacity)):
-            self.rate = capacity * (0.9 if is_rate_held(self.run_mix(cluster, "mix", 0.9 * capacity)) else 0.8)
-        elif is_rate_held(self.run_mix(cluster, "mix", 0.7 * capacity)):
-            self.rate = 0.7 * capacity
+        """Estimate the capacity from the CPU time of a short run, then sustain 80% of it, and then 90% or 70%."""
+        first_run = self.run_mix(cluster, "calibration", self.rate, CALIBRATION_QUERY_COUNT)
+        capacity = len(self.arguments.node_cores) * CALIBRATION_QUERY_COUNT / first_run["node_cpu_seconds"]
+
+        def is_share_held(share: float) -> bool:
+            return is_rate_held(self.sustain_rate(cluster, share * capacity))
+
+        if is_share_held(0.8):
+            self.rate = capacity * (0.9 if is_share_held(0.9) else 0.8)
         else:
-            self.rate = 0.5 * capacity
+            self.rate = capacity * (0.7 if is_share_held(0.7) else 0.6)
         print(f"the following phases assume {self.rate:.2f}/s")
 
-    def sustain_rate(self, cluster: Cluster) -> None:
-        options = [f"--rate={self.rate}", f"--queries={self.arguments.queries}"]
-        self.run_bench(cluster, f"mix at {self.rate:.2f}/s", "mix", *options, has_shapes=True)
+    def sustain_rate(self, cluster: Cluster, rate: float | None = None) -> Record:
+        return self.run_mix(cluster, "mix", rate or self.rate, self.arguments.queries, has_shapes=True)
 
     def send_dashboards(self, cluster: Cluster) -> None:
         for _ in range(3):
@@ -115,7 +116,7 @@ class DensityTest:
         self.run_mix(replace(cluster, nodes=survivors), "zone down", rate, self.arguments.fault_queries)
 
 
-PINNED_PHASES: dict[str, Callable[[DensityTest, Cluster], None]] = {
+PINNED_PHASES: dict[str, Callable[[DensityTest, Cluster], object]] = {
     "search": DensityTest.search_rate,
     "sustain": DensityTest.sustain_rate,
     "dashboard": DensityTest.send_dashboards,
@@ -134,8 +135,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--all-cores", type=parse_cores, default=range(os.cpu_count() or 1), help="for load")
     parser.add_argument("--events", type=float, help="the size of the history (default: 125e6 for each node core)")
     parser.add_argument("--rate", type=float, default=4, help="the queries a second that hold; search replaces it")
-    parser.add_argument("--seconds", type=float, default=60, help="the length of a run of search")
-    parser.add_argument("--queries", type=int, default=3000, help="the length of a run of sustain")
+    parser.add_argument("--queries", type=int, default=3000, help="the length of a run of search or sustain")
     parser.add_argument("--fault-queries", type=int, default=600, help="that of overload, nightly and zone-down")
     arguments = parser.parse_args()
     if "zone-down" in arguments.phases[:-1]:
