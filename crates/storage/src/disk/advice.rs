@@ -16,8 +16,16 @@ fn give_advice(bytes: &[u8], advice: Advice) {
     let _ = unsafe { madvise(start.cast(), page_offset + bytes.len(), advice) };
 }
 
+/// Makes page faults in `mapping` read huge pages, which cost far less to map, to scan and to evict than small ones.
+pub(super) fn request_huge_pages(mapping: &[u8]) {
+    #[cfg(target_os = "linux")]
+    give_advice(mapping, Advice::LinuxHugepage);
+}
+
 /// Makes a page fault in `mapping` read only its own page.
 pub(super) fn disable_read_ahead(mapping: &[u8]) {
+    #[cfg(target_os = "linux")]
+    give_advice(mapping, Advice::LinuxNoHugepage);
     give_advice(mapping, Advice::Random);
 }
 

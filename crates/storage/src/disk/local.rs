@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use memmap2::Mmap;
 
+use super::advice::{disable_read_ahead, request_huge_pages};
 use super::memory_limit::enforce_memory_limit;
 use super::page_cache::PageCache;
 use super::{Disk, DiskFile, split_path};
@@ -89,13 +90,14 @@ impl Disk for LocalDisk {
         }
         // SAFETY: this process owns the directory, and `Disk` has no operation that truncates or overwrites a file.
         let mapping = Arc::new(unsafe { Mmap::map(&file)? });
+        request_huge_pages(&mapping);
         self.page_cache.add_mapping(metadata.ino(), &mapping);
         Ok(Bytes::from_owner(SharedMapping(mapping)))
     }
 
     fn advise_scattered_reads(&self, content: &Bytes) {
         if content.len() as u64 >= MIN_MAPPED_BYTES {
-            super::advice::disable_read_ahead(content);
+            disable_read_ahead(content);
         }
     }
 
