@@ -26,7 +26,7 @@ pub use format::{Dictionary, EventIds, IdBuffer, PropertyView, StoredIds, Uuids}
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn};
-pub use process::{read_heap_bytes, read_machine_memory_bytes};
+pub use process::{choose_poll_interval, read_heap_bytes, read_machine_memory_bytes};
 pub use run::{Block, BlockInfo, Run, Section};
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};

@@ -1,14 +1,11 @@
 //! The global allocator, and what keeps it from holding more memory than the process needs.
 
-use std::time::Duration;
-
 use mimalloc::MiMalloc;
-use userseq_storage::read_heap_bytes;
+use userseq_storage::{choose_poll_interval, read_heap_bytes};
 
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PAGE_HEAP_BYTES: usize = 64 << 20;
 
@@ -30,10 +27,11 @@ pub fn start_heap_in_small_pages() {
 pub fn trim_heap_in_background(limit_bytes: u64) {
     std::thread::spawn(move || {
         loop {
-            if read_heap_bytes().is_ok_and(|heap_bytes| heap_bytes > limit_bytes / 2) {
+            let margin_bytes = (limit_bytes / 2).saturating_sub(read_heap_bytes().unwrap_or(0));
+            if margin_bytes == 0 {
                 mimalloc::collect(true);
             }
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(choose_poll_interval(margin_bytes));
         }
     });
 }

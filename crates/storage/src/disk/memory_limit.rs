@@ -11,9 +11,8 @@ use std::thread;
 use std::time::Duration;
 
 use super::page_cache::PageCache;
-use crate::process::{read_heap_bytes, read_transferred_bytes};
+use crate::process::{choose_poll_interval, read_heap_bytes, read_transferred_bytes};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The limit is divided into this many steps. Eviction starts 4 steps below it and ends 6 below; readers pause 2 below.
 const STEP_COUNT: u64 = 16;
@@ -38,8 +37,7 @@ pub(super) fn enforce_memory_limit(cache: &Arc<PageCache>, limit_bytes: u64) -> 
     thread::Builder::new().name("memory-limit".to_owned()).spawn(move || {
         while let Some(cache) = weak_cache.upgrade() {
             // It fails while the process has no free descriptor, and the next call makes up for that.
-            let _ = limit.evict_if_due(&cache);
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(choose_poll_interval(limit.evict_if_due(&cache).unwrap_or(0)));
         }
     })?;
     Ok(())
@@ -70,15 +68,18 @@ impl MemoryLimit {
         Ok(read_heap_bytes()? + self.cached_bytes + read_transferred_bytes()?.saturating_sub(self.transferred_bytes))
     }
 
-    fn evict_if_due(&mut self, cache: &PageCache) -> io::Result<()> {
-        while self.estimate_memory()? > self.due_bytes {
+    /// Returns the bytes by which the memory may grow before the next eviction is due.
+    fn evict_if_due(&mut self, cache: &PageCache) -> io::Result<u64> {
+        loop {
+            if let Some(margin_bytes) = self.due_bytes.checked_sub(self.estimate_memory()?) {
+                return Ok(margin_bytes);
+            }
             let (heap_bytes, transferred_bytes) = (read_heap_bytes()?, read_transferred_bytes()?);
             self.cached_bytes = self.evict(cache, self.get_threshold(6).saturating_sub(heap_bytes));
             self.transferred_bytes = transferred_bytes;
             // If too little could be evicted, the memory must grow before the next attempt, or readers would starve.
             self.due_bytes = self.get_threshold(4).max(heap_bytes + self.cached_bytes + self.get_step_bytes());
         }
-        Ok(())
     }
 
     /// Trims `cache` and returns the bytes that stay cached. Pauses the readers if the limit comes close meanwhile.
