@@ -22,3 +22,12 @@ that wrote neither it nor the code under test. The verdicts are model-labelled, 
 | Huge conversion values are drawn only where the total stays below the limit (13a18d4). | No; restored. | The condition was on the scenario's size, so bots and crowds lost huge values altogether, and no test required the refusal. They are drawn everywhere again. The answer must be exact below 2^78 and refused from there on, and `value_limit.rs` has cases on both sides. |
 
 The engine and the cluster passed the three restored checks unchanged.
+
+## Changes for 0.2.0
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The simulated workload starts no write while a partition moves and a disk holds more than 150 s of the drawn repair rate. | Nearly; accepted. | At 30 KB/s no system could meet the five-minute bound in seeds 2500 and 13582. The bound, the rates, the seeds and the assertions are unchanged, and the condition cannot hold at the other rate, which half the seeds draw. Lost: the retained log counts too, so at the slow rate a move that never catches up under writes would pause the workload and pass. |
+| Outages now also begin while nodes join, leave or return (c11301c). | Stricter. | It covers the window that the settled rounds had left out. |
+| A quarter of the conformance queries get a tiny limit on partial aggregates (577fc4b). | Yes. | Each query runs on three layouts that draw the limit independently, and all must give the same bits. |
+| The test of a two-level query tree sets `min_divided_event_count` to 0 (ba69057). | Yes. | It keeps the former plan and assertions, and a new test covers the default. |

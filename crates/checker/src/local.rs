@@ -52,7 +52,7 @@ pub fn check_local_cluster(options: &LocalOptions, workload_options: WorkloadOpt
     let (mut cluster, mut token) = (LocalCluster::start(first_binary, options.node_count)?, None);
     if options.is_secure {
         cluster.restart_with_secret()?;
-        token = Some(cluster.create_token(&["--role", "admin"])?);
+        token = Some(cluster.create_token("checker", &["--role", "admin"])?);
     }
     let workload = Workload::start(&cluster.list_urls(), WorkloadOptions { token, ..workload_options })?;
     if let Err(error) = run_steps(options, &mut cluster, &workload) {

@@ -138,10 +138,10 @@ impl LocalCluster {
         (0..self.nodes.len()).try_for_each(|index| self.restart_node(index))
     }
 
-    /// Returns the output of `userseq token create` with `arguments`. The cluster must have a secret.
-    pub fn create_token(&self, arguments: &[&str]) -> Result<String> {
+    /// Returns the output of `userseq token create` with `name` and `arguments`. The cluster must have a secret.
+    pub fn create_token(&self, name: &str, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new(self.binary());
-        command.args(["token", "create", "--name", "test", "--secret-file"]).arg(self.get_secret_path());
+        command.args(["token", "create", "--name", name, "--secret-file"]).arg(self.get_secret_path());
         read_output(command.args(arguments))
     }
 
