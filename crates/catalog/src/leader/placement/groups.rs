@@ -36,7 +36,7 @@ pub(super) fn arrange(groups: &mut Vec<Vec<NodeId>>, members: &[&Member]) -> Vec
             layout.add_best_member(group_index, None);
         }
     }
-    while layout.improve() {}
+    while layout.improve() || layout.insert_unused_member() {}
     *groups = layout.groups.iter().map(|group| group.iter().map(|&member| members[member].peer.id).collect()).collect();
     new_indexes
 }
@@ -53,6 +53,9 @@ fn count_groups(members: &[&Member]) -> usize {
     }
     members.len().div_ceil(REPLICA_COUNT).max(count_for(|member| &member.zone)).max(count_for(|member| &member.machine))
 }
+
+/// The index of a group, and an index within it.
+type Position = (usize, usize);
 
 /// Groups of indexes into `members`.
 struct Layout<'a> {
@@ -118,5 +121,36 @@ impl Layout<'_> {
             }
         }
         has_changed
+    }
+
+    /// Gives a member without a group the position of another, which in turn replaces a member that has two groups.
+    /// With more than three zones, the direct replacement that [`Self::improve`] looks for may not exist.
+    fn insert_unused_member(&mut self) -> bool {
+        let Some((unused, (first_group, first_index), (second_group, second_index))) = self.find_exchange() else {
+            return false;
+        };
+        let moved = std::mem::replace(&mut self.groups[first_group][first_index], unused);
+        let released = std::mem::replace(&mut self.groups[second_group][second_index], moved);
+        self.group_counts[unused] += 1;
+        self.group_counts[released] -= 1;
+        true
+    }
+
+    fn find_exchange(&self) -> Option<(usize, Position, Position)> {
+        let positions =
+            (0..self.groups.len()).flat_map(|group| (0..self.groups[group].len()).map(move |index| (group, index)));
+        let get_member = |(group, index): Position| self.groups[group][index];
+        let fits = |member: usize, position: Position| {
+            let others = self.groups[position.0].iter().filter(|&&other| other != get_member(position));
+            count_conflicts(self.members[member], others.map(|&other| self.members[other])) == (0, 0)
+        };
+        let shared: Vec<Position> =
+            positions.clone().filter(|&position| self.group_counts[get_member(position)] > 1).collect();
+        (0..self.members.len()).filter(|&member| self.group_counts[member] == 0).find_map(|unused| {
+            positions.clone().rev().filter(|&first| fits(unused, first)).find_map(|first| {
+                let second = shared.iter().find(|&&second| second.0 != first.0 && fits(get_member(first), second))?;
+                Some((unused, first, *second))
+            })
+        })
     }
 }

@@ -136,6 +136,18 @@ fn every_cluster_size_uses_every_node_and_spreads_copies_over_machines_and_zones
 }
 
 #[test]
+fn four_zones_of_any_sizes_use_every_node() {
+    for code in 0..6_usize.pow(4) {
+        let zone_sizes = [0, 1, 2, 3].map(|zone| 1 + code / 6_usize.pow(zone) % 6);
+        let fixture = Fixture::new((0..4).flat_map(|zone| vec![zone; zone_sizes[zone]]).zip(0..));
+        let partitions = &fixture.state.placement.partitions;
+        let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iterate_nodes).collect();
+        assert_eq!(used_nodes.len(), fixture.state.members.len(), "{zone_sizes:?}");
+        assert!(partitions.iter().all(|partition| fixture.count_distinct(partition, |member| &member.zone) == 3));
+    }
+}
+
+#[test]
 fn no_loss_of_one_replica_per_partition_takes_a_majority_of_the_voters() {
     for zone_sizes in [[3, 2, 2], [5, 1, 1], [4, 4, 1], [3, 3, 3], [4, 3, 3]] {
         let mut fixture = Fixture::new((0..3).flat_map(|zone| vec![zone; zone_sizes[zone]]).zip(0..));
