@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Error, HashRange};
 use userseq_runtime::NodeId;
 
-use super::{CatalogState, Commit, DatasetId, Lifecycle, LogRecord, Member, Proposal, Sequence};
+use super::{CatalogState, Commit, DatasetId, Lifecycle, LogRecord, Member, Proposal, REPLICA_COUNT, Sequence};
 use crate::Rejection;
 
 /// Acknowledged events that one dataset no longer has.
@@ -95,8 +95,12 @@ impl Proposal for AbandonNodes {
         {
             Arc::make_mut(&mut state.segments[&segment.id]).holders.retain(|node_id| previous.is_up(*node_id));
         }
-        let spare = previous.members.values().find(|member| member.accepts_data());
-        let spare = spare.ok_or_else(|| Error::invalid_request("no node would be left to store data"))?;
+        // The voters are spread over the zones, and most of them are up. Rebalancing takes over from there.
+        let spares =
+            Vec::from_iter(previous.voters.list_node_ids().into_iter().filter(|node_id| previous.is_up(*node_id)));
+        if spares.is_empty() {
+            return Err(Rejection::Stale("no voter is up".to_owned()));
+        }
         let placement = Arc::make_mut(&mut state.placement);
         for partition in &mut placement.partitions {
             partition.replicas.retain(|node_id| previous.is_up(*node_id));
@@ -105,7 +109,11 @@ impl Proposal for AbandonNodes {
                 // The group includes every move target, and a target may have a complete copy.
                 let group = placement.groups[partition.group_index].iter().copied();
                 partition.replicas = group.filter(|node_id| previous.is_up(*node_id)).collect();
-                partition.replicas.extend(partition.replicas.is_empty().then_some(spare.peer.id));
+                for spare in &spares {
+                    if partition.replicas.len() < REPLICA_COUNT && !partition.replicas.contains(spare) {
+                        partition.replicas.push(*spare);
+                    }
+                }
                 partition.incoming.clear();
             }
         }

@@ -23,6 +23,7 @@ fn cluster_start_describes_its_nodes_stops_them_and_reopens() {
     let last_node = &description["nodes"][2];
     assert_eq!(last_node["url"], format!("http://127.0.0.1:{}", port + 2));
     assert_eq!(last_node["data_dir"].as_str(), shell.get_path("data/node-2").canonicalize().unwrap().to_str());
+    assert_eq!(last_node["argv"].as_array().unwrap().last(), Some(&shell.run_json("status")["cluster_id"]));
     assert_contains(&shell.run("status"), &["zone-a", "zone-b", "zone-c", "0 under-replicated, 0 unavailable"]);
     shell.write_file("a.csv", format_purchases(&[(1, "1.5"), (2, "2")]));
     shell.run("load ads a.csv");
@@ -121,4 +122,30 @@ fn status_reports_dead_nodes_and_their_partitions_without_a_quorum() {
         Ok(down_count == 5 && status["unavailable_partitions"] != 0)
     };
     wait_until("five nodes are down and a partition is unavailable", is_reported).unwrap();
+}
+
+#[test]
+fn abandon_data_resumes_queries_and_every_read_reports_the_loss() {
+    let mut shell = Shell::start_cluster(6);
+    shell.write_file("a.csv", format_purchases(&Vec::from_iter((0..100).map(|user_id| (user_id, "1")))));
+    shell.run("load ads a.csv");
+    let status = shell.run_json("status");
+    let (cluster, nodes) = (shell.cluster.as_mut().unwrap(), status["nodes"].as_array().unwrap());
+    let lost_urls = nodes.iter().filter(|node| node["voter"] == false).map(|node| node["url"].as_str().unwrap());
+    let lost_urls: Vec<&str> = lost_urls.collect();
+    for url in &lost_urls {
+        cluster.kill_node(cluster.nodes.iter().position(|node| node.url == *url).unwrap()).unwrap();
+    }
+    wait_until("the nodes are down", || Ok(shell.run_json("status")["unavailable_partitions"] != 0)).unwrap();
+    assert_contains(&shell.run_failing("cluster abandon-data --accept-data-loss"), &["these nodes are down"]);
+    let output = shell.run(&format!("cluster abandon-data {} --accept-data-loss", lost_urls.join(" ")));
+    assert_contains(&output, &["LOST from ads", "50.00% of the users"]);
+
+    shell.run("load ads a.csv --idempotency-key again");
+    assert_eq!(shell.count_events("ads"), 100);
+    shell.write_file("count.json", r#"{"type": "count"}"#);
+    assert_contains(&shell.run("query ads count.json"), &["the dataset is incomplete"]);
+    let backup = shell.spawn("backup ads saved").wait_with_output().unwrap();
+    assert!(backup.status.success());
+    assert_contains(&String::from_utf8_lossy(&backup.stderr), &["the dataset is incomplete"]);
 }
