@@ -6,7 +6,6 @@ set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 pattern=${1:-}
 copy=$root/target/planted-bugs
-export RUSTFLAGS=-Awarnings
 missed_count=0
 
 rm -rf "$copy/crates"
@@ -21,8 +20,8 @@ plant_bug() {
   source=$(<"$file")
   [[ $source == *"$3"* ]] || { echo "$name: $file no longer contains: $3" >&2; exit 2; }
   printf '%s\n' "${source/"$3"/"$4"}" >"$file"
-  local test_command=(cargo test --quiet --profile simulation --package userseq-simulation --test simulation)
-  "${test_command[@]}" --no-run
+  local test_command=(cargo test --quiet --package userseq-simulation --test simulation)
+  "${test_command[@]}" --no-run 2>build.log || { cat build.log >&2; exit 2; }
   if report=$("${test_command[@]}" -- --skip under_random_faults 2>&1 && "${test_command[@]}" under_random_faults 2>&1); then
     echo "MISSED $name"
     missed_count=$((missed_count + 1))
@@ -33,9 +32,9 @@ plant_bug() {
   cp "$root/$file" "$file"
 }
 
-plant_bug "skipped fsync of segments and staged slices" cluster/src/slices/mod.rs \
-  'context.disk.write_atomic(&path, &content)' \
-  'context.disk.create_file(&path).and_then(|mut file| file.append(&content))'
+plant_bug "skipped fsync of segments and staged slices" cluster/src/slices/stored.rs \
+  'disk.write_atomic(&path, content)' \
+  'disk.create_file(&path).and_then(|mut file| file.append(content))'
 plant_bug "delta retired early" storage/src/store/merge.rs \
   'Some(if keeps_history { 0 } else { output.sequences[0] })' 'Some(0)'
 plant_bug "range answered twice" cluster/src/query/scanner.rs \
@@ -53,5 +52,13 @@ plant_bug "one copy acknowledged" catalog/src/state/members.rs '.take(2).count()
 plant_bug "voters not announced" catalog/src/invitation.rs 'identity.adopt_voters(voters)' '()'
 plant_bug "former voter starts after an override" catalog/src/raft/lifecycle.rs \
   ' && survey.voters.nodes.contains_key(&id)' ''
+plant_bug "running voters not fenced" catalog/src/raft/quorum_override.rs \
+  'context.voter.get_log() else' 'context.voter.get_log().filter(|_| false) else'
+plant_bug "superseded leader keeps leading" catalog/src/invitation.rs 'save_voters(context, &voters).await' '()'
+plant_bug "learner hides the voter of its node" catalog/src/leader/voters.rs \
+  'learners.into_iter().chain(voters)' 'voters.into_iter().chain(learners)'
+plant_bug "voters move before the partitions" catalog/src/leader/voters.rs '&& state.are_voters_anchored()' '&& false'
+plant_bug "merge forgets a concurrent load or deletion" storage/src/store/merge.rs \
+  'output.hide_rows(sequence, masks)' '()'
 
 exit $((missed_count > 0))
