@@ -19,6 +19,8 @@ use crate::context::create_unavailable_error;
 
 /// The number of staged slices that one replica copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
+/// Pieces of this many rows in all are cut without a thread. A relay gets dozens of such requests at once.
+const MAX_INLINE_ROW_COUNT: usize = 4096;
 /// The number of staged files that one job reads. Live segments wait for a read slot behind such a job.
 const STAGED_READ_BATCH_SIZE: usize = 16;
 
@@ -64,7 +66,11 @@ impl SliceFiles {
                 Some(slice) if piece.range != range => Piece::cut(slice, range).ok(),
                 _ => Some(piece),
             };
+        let row_count: usize = pieces.iter().flatten().flat_map(|piece| &piece.slice).map(Slice::row_count).sum();
         let narrow_pieces = move || pieces.into_iter().map(|piece| piece.and_then(narrow_piece)).collect();
+        if row_count <= MAX_INLINE_ROW_COUNT {
+            return narrow_pieces();
+        }
         self.context.environment().run_blocking(narrow_pieces).await
     }
 

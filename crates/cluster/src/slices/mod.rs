@@ -204,6 +204,9 @@ impl SliceFiles {
     /// Returns, for each of `keys`, a local piece that covers `range`.
     async fn read_pieces(&self, keys: &[FileKey], range: HashRange) -> Vec<Option<Piece>> {
         let files_by_key: Vec<_> = keys.iter().map(|key| self.get_files(*key)).collect();
+        if files_by_key.iter().all(Vec::is_empty) {
+            return vec![None; keys.len()];
+        }
         let disk = self.context.disk.clone();
         let find_piece = move |file: &Arc<StoredFile>| {
             file.read_pieces(&*disk)?.iter().find(|piece| piece.range.covers(range)).cloned()
