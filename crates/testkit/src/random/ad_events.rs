@@ -52,6 +52,8 @@ struct Distributions {
     /// The share of events whose channel is not that of their campaign.
     channel_exception_share: f64,
     null_share: f64,
+    /// The share of user ids and event ids that are UUIDs.
+    uuid_share: f64,
     /// Whether every type has every property; otherwise only ads have a campaign, and so on.
     has_dense_properties: bool,
 }
@@ -76,6 +78,13 @@ fn generate_zipf(random: &mut Random, max_value: usize) -> usize {
     }
 }
 
+/// Draws a UUID, very rarely in upper case, which makes it another id.
+fn generate_uuid(random: &mut Random) -> OwnedId {
+    let mut text = format!("{:032x}", random.random::<u128>());
+    [20, 16, 12, 8].into_iter().for_each(|offset| text.insert(offset, '-'));
+    OwnedId::parse(&if random.random_ratio(1, 50_000) { text.to_uppercase() } else { text })
+}
+
 impl UsualValue {
     fn generate(random: &mut Random, value_count: usize, exception_shares: &[f64]) -> Self {
         Self { index: generate_zipf(random, value_count) - 1, exception_share: pick(random, exception_shares) }
@@ -96,9 +105,15 @@ impl AdTraffic {
             revenue_unit: pick(random, &[1, 10_000, 1_000_000]),
             channel_exception_share: pick(random, &EXCEPTION_SHARES),
             null_share: pick(random, &[0.0, 0.0, 0.0003, 0.1]),
+            uuid_share: pick(random, &[0.0, 0.0, 0.5, 0.9997, 1.0]),
             has_dense_properties: random.random_bool(0.25),
         };
         let mut domain = generate_domain(random, size, &distributions);
+        for user_id in &mut domain.user_ids {
+            if random.random_bool(distributions.uuid_share) {
+                *user_id = generate_uuid(random);
+            }
+        }
         let mut events = Vec::new();
         for (user_id, event_count) in domain.user_ids.iter().zip(generate_event_counts(random, size, max_event_count)) {
             for stream in generate_streams(random, &domain, &distributions, user_id, event_count) {
@@ -210,11 +225,12 @@ fn generate_time_range(random: &mut Random, domain: &Domain, burst_share: f64) -
 impl Stream {
     fn generate_event(&self, random: &mut Random, domain: &Domain, distributions: &Distributions) -> Event {
         let timestamp = random.random_range(self.time_range.clone());
+        let has_uuid = random.random_bool(distributions.uuid_share);
         Event {
             user_id: self.user_id.clone(),
             timestamp: timestamp - (timestamp - domain.origin).rem_euclid(self.resolution),
             event_type: self.event_type.to_owned(),
-            event_id: domain.generate_event_id(random, 1 << 30),
+            event_id: if has_uuid { generate_uuid(random) } else { domain.generate_event_id(random, 1 << 30) },
             properties: self.generate_properties(random, distributions),
         }
     }
