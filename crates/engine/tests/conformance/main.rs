@@ -7,6 +7,7 @@ mod fuzz;
 mod layout;
 mod lookups;
 mod memory_budget;
+mod packed_widths;
 mod scatter;
 mod value_limit;
 mod warnings;
