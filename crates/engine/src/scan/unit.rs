@@ -66,7 +66,11 @@ fn list_blocks(plan: &Plan, input_index: usize) -> Vec<ScannedBlock> {
             let &BlockInfo { first_hash, last_hash, .. } = info;
             let (block_range, event_count) = (HashRange::new(first_hash, last_hash), info.event_count as u64);
             if let Some(hash_range) = block_range.intersect(run.hash_range) {
-                let density = (u128::from(event_count) << 64) / block_range.width();
+                // Equal densities keep the time slices of a user in order, which lets searches skip the later ones.
+                let density = match info.user_count {
+                    1 => u128::MAX,
+                    _ => (u128::from(event_count) << 64) / block_range.width(),
+                };
                 blocks.push(ScannedBlock {
                     address: BlockAddress { run_index, block_index },
                     hash_range,

@@ -1,5 +1,6 @@
-//! Attribution. First and last touch are one search per conversion. The other models are in [`shares`], [`shapley`]
-//! and [`journeys`], and each takes time near-linear in touches plus conversions.
+//! Attribution. First and last touch are one search per conversion, and [`single_touch`] does those in bulk if the
+//! query has no other model. The others are in [`shares`], [`shapley`] and [`journeys`], and each takes time near-linear
+//! in touches plus conversions.
 
 mod credit;
 mod credit_table;

@@ -22,6 +22,8 @@ pub(crate) struct Cursors<'a> {
     head_indexes: Vec<u32>,
     /// Per user: the time of the earliest row that was added.
     min_times: Vec<Timestamp>,
+    /// The earliest and the latest time of the sources.
+    time_span: Option<(Timestamp, Timestamp)>,
     /// Whether a row of some cursor may fail its source's test.
     is_filtered: bool,
     row_count: usize,
@@ -71,6 +73,9 @@ impl<'a> Cursors<'a> {
             row_count += (end - start) as usize;
         }
         self.cursors.truncate(len);
+        let (first_time, last_time) = source.section.time_range();
+        let span = self.time_span.get_or_insert((first_time, last_time));
+        *span = (span.0.min(first_time), span.1.max(last_time));
         if std::mem::replace(&mut self.row_count, row_count) < row_count {
             self.is_filtered |= !source.test.accepts_all();
         }

@@ -81,7 +81,9 @@ impl<'a> Cursors<'a> {
 
     /// Skips the rows before each probe.
     pub fn skip_before(&mut self, probes: &[Probe]) {
-        self.advance_cursors(probes, |_, _, _| {});
+        if self.time_span.is_some_and(|(first_time, _)| probes.iter().any(|probe| first_time < probe.time)) {
+            self.advance_cursors(probes, |_, _, _| {});
+        }
     }
 
     /// Skips the rows before each probe, and passes them to `visit` with their cursor.
@@ -114,6 +116,9 @@ impl<'a> Cursors<'a> {
 
     /// Ends at each probe the cursors that have a row before it.
     pub fn truncate_at(&mut self, probes: &[Probe]) {
+        if self.time_span.is_none_or(|(_, last_time)| probes.iter().all(|probe| last_time < probe.time)) {
+            return;
+        }
         self.seek_probes(probes, |_, _, _| {});
         let cursors = &mut self.cursors[..];
         for seek in &self.seeks {
