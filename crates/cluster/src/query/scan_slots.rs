@@ -10,13 +10,15 @@ use userseq_model::{Error, ErrorCode, Result};
 
 /// Enough that a few long scans do not block short ones; few enough that each has a useful share of memory.
 pub(super) const MAX_RUNNING_SCANS: usize = 8;
+/// A node that runs this many scans refuses hedges. They would rarely win, and would lengthen the queue that caused them.
+const BUSY_SCAN_COUNT: usize = 2;
 
-/// How a scan is treated when all slots are taken.
+/// How a scan is treated on a busy node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Priority {
     /// The share of another replica that is slow. It is refused.
     Hedge,
-    /// The first round of a query. It waits.
+    /// The first round of a query. It waits for a slot.
     FirstRound,
     /// A later round. It runs at once, since it usually reads only what the first round left in memory.
     LaterRound,
@@ -35,11 +37,13 @@ impl ScanSlots {
 
     /// Waits until a scan may run. The slot, if the scan got one, is free again when the result is dropped.
     pub async fn acquire_slot(&self, priority: Priority) -> Result<Option<OwnedSemaphorePermit>> {
-        match (Arc::clone(&self.0).try_acquire_owned(), priority) {
-            (Ok(slot), _) => Ok(Some(slot)),
-            (Err(_), Priority::Hedge) => Err(Error::new(ErrorCode::Overloaded, "no scan slot is free")),
-            (Err(_), Priority::FirstRound) => Ok(Arc::clone(&self.0).acquire_owned().await.ok()),
-            (Err(_), Priority::LaterRound) => Ok(None),
+        let slots = Arc::clone(&self.0);
+        match priority {
+            Priority::Hedge if self.count_running_scans() >= BUSY_SCAN_COUNT => {
+                Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"))
+            }
+            Priority::Hedge | Priority::FirstRound => Ok(slots.acquire_owned().await.ok()),
+            Priority::LaterRound => Ok(slots.try_acquire_owned().ok()),
         }
     }
 }
@@ -52,11 +56,13 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn priority_decides_when_all_slots_are_taken() {
+    async fn priority_decides_on_a_busy_node() {
         let slots = ScanSlots::new();
-        let _taken = try_join_all((0..MAX_RUNNING_SCANS).map(|_| slots.acquire_slot(Priority::Hedge))).await.unwrap();
+        let take_slots = |count, priority| try_join_all((0..count).map(|_| slots.acquire_slot(priority)));
         let poll_slot = |priority| slots.acquire_slot(priority).now_or_never().map(|outcome| outcome.is_ok());
+        let _hedges = take_slots(BUSY_SCAN_COUNT, Priority::Hedge).await.unwrap();
         assert_eq!(poll_slot(Priority::Hedge), Some(false));
+        let _scans = take_slots(MAX_RUNNING_SCANS - BUSY_SCAN_COUNT, Priority::FirstRound).await.unwrap();
         assert_eq!(poll_slot(Priority::FirstRound), None);
         assert_eq!(poll_slot(Priority::LaterRound), Some(true));
     }

@@ -234,8 +234,8 @@ impl Tree {
         let round = Round { priority: Priority::Hedge, ..round.clone() };
         let reason = Error::new(ErrorCode::Timeout, "the node is slow");
         let aggregate = self.reroute_call(&round, call, exclusions, reason).await.ok()?;
-        // A delegate is as slow as the slowest node below it, which says nothing about the delegate.
-        if !call.is_delegation {
+        // A delegate is as slow as the slowest node below it, and a heavy user needs all of its replicas.
+        if !call.is_delegation && !call.has_heavy_user {
             self.health.record_slow_call(&call.peer);
         }
         Some(aggregate)
