@@ -29,3 +29,18 @@ cost of five minutes of log on disk.
 
 Records that delete data are conditional on the boot ids behind the reports. Listing 3,000 ids in each record was replaced by
 one counter that grows with every change of any member.
+
+## Voters during moves
+The voters were chosen from the groups, which are goals. The promise concerns replicas, which follow later.
+
+| option | outcome |
+|---|---|
+| Move the voters after each promotion | A window of two Raft changes remains, each time. |
+| Hold back the promotion in the voters' last partition | It deadlocks if that is the group's only partition. |
+| **Promote, but release no voter from that partition (the *anchor*) until the voters have moved** | Chosen. The anchor has four or more replicas meanwhile, and the voters move only to a set that has anchors too. |
+
+A change to a disjoint group passed through four voters, the new three and the leader, which two losses stop. It now keeps a
+second old voter. Segments had the same flaw and now go to the replicas of a partition.
+
+One case cannot be closed. While a node is down, a stand-in from another group votes, and it cannot be exchanged in the
+instant that the node returns. So `under_replicated_partitions` stays above 0 until the voters are anchored again.

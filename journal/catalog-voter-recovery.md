@@ -64,3 +64,21 @@ Heartbeats every 150 ms; a follower campaigns after 1.35 to 1.8 s. From the faul
 | in-memory network, 4 nodes, 24 seeds | leader killed, paused, isolated or unable to receive | 1.28 to 1.62 |
 | 3 processes, HTTP ingest, shared machine at load average 60, 5 runs | `SIGKILL` of the leader | 1.52 to 1.71 |
 | the same, before the probe at election | `SIGSTOP` of the leader | 5.00 to 5.01: the segment write waited out its timeout for the third copy |
+
+## Overriding the quorum
+The first override only made the most advanced voter the sole one, a thousand terms ahead, and trusted the others to notice.
+
+| option | outcome |
+|---|---|
+| Give the others the higher vote | They elect a leader one term further. |
+| Delete their logs first | A failure of the survivor in between loses the catalog. |
+| A durable fence | After a failed override a voter stays out for good, and the leader does not notice. |
+| **Restart them as after a crash, and let no survey complete for 30 s** | Chosen. Afterwards the survey needs the survivor, which names the new membership. If the override failed, they resume. |
+
+A second survey confirms that every fence held, and only then is the survivor chosen. It takes a new voter id, so that
+appends from an unreached majority are refused. That majority cannot be stopped before contact; its leader calls every node
+that it has as down, gets the new membership in reply and deletes its log.
+
+The wait that makes an override necessary is wider than three-node clusters: it also arises when a voter restarts in the
+seconds before a dead one is replaced, or when one never returns from a power loss of the cluster. The counterexample above
+applies to both, so they remain.

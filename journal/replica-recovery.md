@@ -38,6 +38,27 @@ saturated most of the time; it was not built. In the same six rounds, writes res
 Three more rounds at commit `06aaf13`, with the disk busy and taking 234 to 272 MB/s, rebuilt at 70%, 99% and 84% of its
 rate. Writes resumed after at most 1.9 s when the leader was killed, and 2.3 s when it was paused.
 
+## Abandoning data
+
+**Problem.** A partition without a replica stopped publishing for good. Recreating it empty is not enough: the lost group also
+held the newest segments, which the other partitions have applied on all, some or none of their replicas.
+
+| Option | Outcome |
+|---|---|
+| Void the lost segments everywhere | Replicas that have applied one disagree with those that skip it. |
+| Copy every partition from its most advanced replica | Correct, but it moves twice the cluster's data for a second of events. |
+| **Record per hash range which commits are lost** | Chosen. A replica remains a function of the log, also after an old disk or a replay. Only one that lacks a segment which its peer applied is copied. |
+
+It takes two commits. After the first no replica applies a segment without a holder, so the flushed positions that they then
+report stay true; the second records the smallest deficit of each partition. Every node that is down must be named and is
+removed, because a replica that did not report could have applied more.
+
+## Damage after verification
+
+A column was verified once per boot, but its mapped pages can be evicted and reread, so queries could use damaged bytes until
+the scrub, up to 18 hours later. Verifying on every use would make a query read whole columns of which it needs a few rows.
+The flag now expires after 100 to 300 seconds, per store, which costs one more checksum of the columns in use per period.
+
 ## Full disks
 
 At first only new segments and copies checked for space. But the replicas of a partition hold the same bytes: a base swap

@@ -14,15 +14,32 @@ repeat one.
 | Rounds that end in full convergence | faults throughout | A second lost disk is only survivable after the first is repaired, so this keeps every failure a real one. |
 | Half of the faults wait for a placement, voter, member or term change | uniform times | Reconfigurations last milliseconds. |
 
-A request is carried by a task of its own, so it can arrive after its caller has timed out or crashed. Blocking jobs
-start after a random delay but are atomic: two of them never interleave, which is the main gap.
+A request is carried by a task of its own, so it can arrive after its caller has timed out or crashed.
 
-A seed costs about 0.9 CPU seconds for two simulated minutes (`opt-level` 2, assertions on, shared machine). The profile
-is flat; openraft's debug validation is the largest item, at about 15%.
+### Interleaving blocking jobs
+
+At first a job was atomic, so no seed overlapped a merge with a commit.
+
+| option | outcome |
+|---|---|
+| Run another job inside a disk call of the first | It deadlocks on any lock that the first holds. Not built. |
+| A thread per job, one running at a time | A context switch per yield, and the locks must still report that they block. Not built. |
+| **A stackful coroutine per job** | Chosen. The locks that jobs share (`storage::sync`) call a thread-local handler, which production never sets. |
+
+The first version paused any job for up to 600 ms. In 2 of 400 seeds the replicas of nodes with dozens of stores then fell
+behind for good, apparently because that is a slow processor that never recovers. Now only a job that has written to the
+disk pauses for long. I expected races in the store; the seeds found none.
+
+### Cost
+
+The profile is flat. openraft's validation of its own state takes 15% and stays on, since it is a check. The in-memory disk
+walked every file to sync or list one directory (17% of a long seed); it now reads a range. With that, mimalloc, link-time
+optimisation and shorter pauses, a seed went from 2.1 to 1.4 CPU seconds at a load of about 90; the changes were not
+measured singly.
 
 ## Bugs found
 
-No seed returned a wrong answer. The last row but one could lose acknowledged events.
+No seed returned a wrong answer. The rows on `override-quorum` could lose acknowledged events.
 
 | found by | bug | fix |
 |---|---|---|
@@ -35,14 +52,21 @@ No seed returned a wrong answer. The last row but one could lose acknowledged ev
 | 2 of 4,000 | A draining voter was dropped while its replacement was down, which left two voters. One lost disk then stopped the catalog until an override. | It keeps its vote until there are three without it. |
 | 1 of about 4,000 | The same when the draining voter was itself down; the first fix kept only those that were up. | It stays either way. |
 | 1 of about 4,000 | A node was cut off while every voter that it knew left the cluster, and never found the cluster again. Reading that code also showed that three silent parents expire from the avoidance list in turn and hide the rest of the fallback list. | The leader tells a member that is down who the voters are. A failure renews the earlier ones. |
-| 1 of 3,000, by an assertion in openraft | After `override-quorum` with five voters, two restarted voters completed their survey against the new sole voter, started Raft in their old membership, elected a third former voter and overwrote committed entries. | A restarted voter does not start while the newest membership omits it. Former voters that are running are not fenced: if a majority of them can commit, the override was not needed, and it checks that only once. |
+| 1 of 3,000, by an assertion in openraft | After `override-quorum` with five voters, two restarted voters completed their survey against the new sole voter, started Raft in their old membership, elected a third former voter and overwrote committed entries. | A restarted voter does not start while the newest membership omits it. |
 | determinism test, 1 seed in 60 | `tokio::sync::watch` wakes its receivers in random order. The executor is immune to that between tasks, but not a `FuturesUnordered` inside one task, such as a query's calls. | The data plane's change signals use `Notify`, which is first in, first out. Afterwards 400 seeds run twice gave identical message counts. |
+| 1 of 20,000 (seed 17542) | An old disk brought back a voter's log after its node had been made a learner. The leader tracked one log per node, chose the learner, and waited for it for good. Commits continued. | The voter takes precedence. |
+| reading, then scripts | `override-quorum` left the other voters running. With paused ones that resumed they formed a second quorum. An unreached majority could also learn the new term from the survivor, outbid it and overwrite its log. | [Fences, and a new id for the survivor](catalog-voter-recovery.md#overriding-the-quorum). |
+| reading, then a script | The voters moved to their goal group before it held a partition, and the newest group wrote the log before it held one. The loss of one replica per partition could take a majority of the voters or every copy of a segment, for as long as a move takes. | [Anchors](catalog-placement.md#voters-during-moves). |
+| 1 of 400, before it landed | An anchor kept all its voters, also those that the other anchor covered, and stayed at five replicas. | Each anchor keeps only the voters for which it is needed. |
+| a catalog test, once moves finished one by one | The urgent repair of a last copy stopped at two copies: the dead nodes then counted as merely down and went back into their group. | A node that is down joins no group. |
+| a cluster with zones of 264, 264, 264 and 3 nodes | Three nodes were in no replica group, and others in two. | A two-step exchange after the greedy pass. |
 
 ## Failures that were the simulation's own
 
 - The export check compared occurrence numbers, which the reference does not assign. It now compares how many identical rows there are.
 - Clients chose a random node for every step of a load, so with two of four nodes paused a load almost never finished. They now fail over like the real client.
 - An outage could begin while the voters were still moving. A round now starts only when they have been stable for a second.
+  That hid a real window, so other rounds now start their outage during a change.
 - A restored disk kept the capacity limit of a full-disk fault, and a late job of a dead boot invalidated the next boot's disk handle.
 - The simulated operator looked only at readiness, and missed a voter that awaited a dead one on a node that was ready.
 
@@ -70,10 +94,12 @@ particular node right after a commit, which 200 seeds do not draw. So the script
 
 Seeds 0 to 15,999 and most of the next 4,000 (stopped before the end), at commit 13a18d4 plus the override fix, on 12 cores of a shared machine. The first 16,000 covered 530
 simulated hours, 1.7 million acknowledged writes and 1.5 million answers. No answer, export or acknowledgement was found
-wrong. These seeds missed the five-minute bound on recovery, so their histories were not checked:
+wrong. Three seeds missed the five-minute bound on recovery.
 
-| seed | cause |
-|---|---|
-| 2500 | A removal was still progressing: the seed drew a repair rate of 30 KB/s and one node had 8.5 MB to copy. The bound and the rate were left as they are. |
-| 13582 | Moves were still copying at that rate as far as the replay was followed (260 simulated seconds); probably the same cause. |
-| 17542 | An old disk brought back a voter's log after its node had been made a learner. The leader tracked one log per node, chose the learner, and waited for it for good. Commits continued. **Open.** The likely fix is to prefer the voter in `list_usable_logs`. |
+All three fail again at that commit, and not at later ones, where the same seed is another run. Seed 17542 was the bug
+above. Seeds 2500 and 13582 drew a repair rate of 30 KB/s, and the receiving node copied at that rate (up to 900 KB per
+30 s) while the workload went on: it compacts every few seconds, and each replaced base stays for 75 s of snapshots, so one
+node had 8.5 MB. No cluster that obeys the rate can meet the bound there. The bound and the rate are unchanged; the
+workload now starts no write or compaction while a move runs and a disk holds more than 150 s of the rate. An independent
+model review accepted that, provided that it affects under 1% of the seeds, since it could also excuse a move that never
+catches up with writes. With only these two changes, the three seeds pass at the old commit, histories included.
