@@ -9,14 +9,29 @@ Most paths over URLs are unique. Listing them all is a shuffle, and cutting each
 1. **Thresholds on local counts.** A path with 100 users over 1,000 nodes has a local count of 0 or 1, so nothing is
    pruned. Not built.
 2. **Prefix counts, one round per label.** Up to 17 rounds. Not built.
-3. **Hashed counters.** Each node sends 131,072 counters, about 128 KB. A counter bounds every path in its bucket, so
-   the next round lists only the highest buckets, and the result proves whether that was enough. Chosen. Nodes keep
-   their paths between rounds, so only the first round scans.
+3. **Hashed counters.** A counter bounds every path in its bucket, so the next round lists only the highest buckets, and
+   the result proves whether that was enough. Chosen. Nodes keep their paths between rounds, so only the first round scans.
 
-`paths_before_purchase` on 300 million events takes two rounds.
+## One level of counters was not enough
 
-## Where it fails
+The first version sent 131,072 dense counters, then listed 16 buckets per requested path. If the last of the top paths had
+about as few users as an average bucket, it listed every path. The second version changes four things:
 
-If the last of the top paths has about as few users as an average bucket, nearly every bucket must be listed. Paths of
-nine pages, which are almost all unique, took three rounds and listed every path: 530 ms of CPU for 450,000 users, most
-of it in merging text. The answer is exact, but the traffic then grows with the number of users.
+- Counters are sparse and compressed, and there are 65,536 at first.
+- Candidate buckets that hold many paths are split into 256 finer ones per path, which costs under two bytes per path.
+- Buckets with one user are never listed. Unique paths rank by their labels, so each node sends only its first `limit`.
+- Large tables of different threads are not merged, since most of their paths are never listed.
+
+They were measured together, on three nodes with 500,000 users and a million pages (medians of three, busy machine):
+
+| paths of | rounds | bytes sent | CPU | wall |
+|---|---|---|---|---|
+| 4 pages | 2 → 2 | 562 → 82 KB | 0.60 → 0.53 s | 0.25 → 0.23 s |
+| 9 pages, nearly all unique | 3 → 6 | 15.4 MB → 463 KB | 2.40 → 0.89 s | 1.62 → 0.47 s |
+| 9 campaigns, nearly all unique | 3 → 4 | 14.0 MB → 597 KB | 2.80 → 0.73 s | 1.51 → 0.40 s |
+
+## What remains
+
+Proving that no two nodes share a path needs some bits for every path. A round takes at most a million counters, so memory
+is bounded, but a billion unique paths would take a thousand rounds, one after the other. Reducers could run them in
+parallel; that was not built.

@@ -1,8 +1,9 @@
-# Query coordination: tree, failover, overload and sharing
+# Query coordination: tree, routing and failover
 
-All figures come from real node processes on one 32-core machine that other builds and benchmarks shared (load average
-35 to 110), so wall times are noisy and CPU times are inflated by contention. Nodes had one scan thread. The data is
-100 million generated events, and the queries are the ten standard shapes.
+Unless they name separate machines, figures come from real node processes on one 32-core machine that other builds and
+benchmarks shared (load average 35 to 220), so wall times are noisy and CPU times are inflated by contention. Nodes had
+one scan thread. The data is 100 million generated events unless stated, and the queries are the ten standard shapes.
+[Admission](query-admission.md) and [partial aggregates](partial-aggregates.md) have their own entries.
 
 ## Shape of the tree
 **Problem.** A flat merge makes the coordinator's work grow with the node count: partial results of 5,000 groups are 70
@@ -23,14 +24,37 @@ Fixed cost of a query on 1,000 events (process CPU including HTTP and the audit 
 | 3 | 2.5 ms | 1.6 ms | 1.5 to 1.7 ms | 8 to 10 ms |
 | 24 | 15 ms | 2.2 to 2.4 ms | 5.9 ms | 17 to 18 ms |
 
-With 5,000 groups on 24 nodes, CPU outside the scans is 130 to 200 ms per query, spread over the nodes; the
-coordinator spends 29 to 45 ms in all.
+## One replica for a small group
+**Problem.** On a node that scans a million events, the call, the plan and the partial aggregate cost more than the scan.
 
-[Large clusters](fleet.md) has the later changes: cached plans, the choice of delegates, and heavy users.
+**Choice.** In a cluster that needs a tree, one replica scans a whole group of fewer than 8 million events. All such
+replicas of a query are in one zone, so it touches a third of the machines and its hedges go to the others. The size comes
+from an earlier answer and travels with requests. Reading it from local replicas was rejected: a new node holds nothing,
+and would make a large dataset look small. Analyst mix on 24 nodes with 24 million events, alternating runs:
+
+| | CPU per query, all nodes | p99 |
+|---|---|---|
+| a third on each replica | 134, 119, 121 ms | 0.85, 0.36, 0.36 s |
+| one replica | 88, 81, 83 ms | 0.23, 0.16, 0.18 s |
+
+The threshold was not tuned. Alternating zones between neighbouring groups would give each machine one scan instead of
+three, but would expose a query to every machine. It was not measured.
+
+**Delegates.** Each caller used to have its own delegate among all nodes of a subtree, so most edges were cold. Now four
+groups per subtree serve, which makes twelve stable trees. A coordinator keeps to one while it runs one query at a time.
+This was not measured alone. A failed delegate is replaced by its replica in the next zone.
+
+**Heavy users.** Replicas used to take turns at random, which is three separate queues. Now the caller probes all three and
+takes the first idle one. On 100 one-core machines with ten bots of 10 million events, p99 was 0.53 s at 10 queries/s, with
+faster kernels as well. The debug log showed that a bot's scan ended 10 of the 14 slowest queries. The other four waited
+about 300 ms on one machine for 30 ms of work. Three siblings share a machine there, so their median does not expose it.
+
+Scan threads at nice 10 gave p99 0.48 s against 0.62 s, in one run each. That is within the noise, and compaction would then
+outrank scans, so it was not adopted.
 
 ## Telling a slow node from a dead one
 A scan takes from a millisecond to many seconds, so no timeout on the call works. Instead a peer with an outstanding
-call is probed every 150 ms, once for all queries, and after 400 ms of silence its ranges also go to the other replicas.
+call is probed every 150 ms, once for all queries, and after 300 ms of silence (400 ms in the first table) its ranges also go to the other replicas.
 The original call stays outstanding, so a false suspicion costs CPU but never fails a query. A responsive straggler is
 hedged at three times the median of its siblings, from a budget of 5% of calls. The HTTP client uses the same idea.
 
@@ -44,40 +68,18 @@ Slowest query at 10 queries/s, with the fault injected during a 9 s run:
 The first version tried a hedge once. A call that hung on a responsive node while the budget was empty would then have
 waited for the query's timeout, so hedges are now retried with backoff.
 
-## Overload
-Admission is on the scanning node, since any node coordinates and only the scanning one sees all demand for its cores.
+The client did not hedge at first, so a paused *coordinator* cost 3.5 s. With its hedge, on 24 nodes with 24 million
+events at 20 queries/s, one run each and no failed query:
 
-**First design:** refuse when the oldest queued scan has waited 2 s, and treat a refusal like any other failure of a
-replica. Throughput held, but two guesses were wrong. The head of the queue is a lagging signal: at five times the
-capacity, 2 s of arrivals are 10 s of work (p99 19.5 s at 120 queries/s). And refused ranges queued on the other
-replicas, so half of the answered queries ran on a single node, which defeats the stable thirds.
-
-**Second design:** also refuse when the queue length times the recent time per admission exceeds 6 s, and offer a
-refused range only to replicas that have a free slot. The two changes were measured together. Three nodes, 60 queries/s
-offered for 20 s (two to three times the capacity, which moved with the machine's load), alternating runs:
-
-| | answered per second | p99 of answered | answered by all three nodes |
-|---|---|---|---|
-| first | 20.0, 20.8, 28.1 | 15.8, 9.9, 11.6 s | 53, 56, 50% |
-| second | 17.1, 29.7, 31.8 | 6.3, 4.7, 4.7 s | 96, 100, 99% |
-
-## Sharing identical queries
-Sharing on the coordinating node alone fails when a dashboard's copies arrive at different nodes. Options:
-
-- Share scans on the leaves. Every copy still pays for its own tree of merges, and path rounds would need equal ids.
-- Always forward a query to a node chosen by its text. Every query pays a hop and a JSON round trip, over connections
-  that are cold in a large cluster.
-- **Forward only while this node is running at least 4 scans** (chosen). The forwarded request carries the pinned
-  snapshot, so the receiving node's own progress cannot make an answer go backwards.
-
-600 queries at once, 30 distinct, spread evenly over the nodes, alternating runs:
-
-| nodes | sharing per node: wall, CPU | with forwarding: wall, CPU |
+| fault | queries | slowest |
 |---|---|---|
-| 3 | 3.1, 4.0, 2.7 s; 9.5, 9.4, 9.2 s | 2.7, 1.4, 1.1 s; 5.8, 4.3, 3.7 s |
-| 24 | 5.0, 7.1, 4.7 s; 80, 83, 89 s | 1.7, 2.3, 1.6 s; 19, 20, 13 s |
+| every node in turn paused for 1.5 s | 1,100 | 1.08 s |
+| a zone paused for 8 s | 300 | 0.94 s |
+| three nodes killed | 240 | 0.20 s |
 
-Finished results are not cached: under a live feed the snapshot changes every second.
+**A budget per caller does not bound hedges per replica.** On 100 machines with a zone cut off, a defect in a kernel made
+one bot take seconds. Three levels of the tree each hedged it, onto the two replicas that were already behind, and queries
+took 7 s. A node now refuses hedges once it runs two scans, not eight.
 
 ## A stale schema is not a client error
 The simulation found that a node cut off from the catalog answered 404 for a dataset that another node had just created.
