@@ -5,6 +5,7 @@ The phases run in the order given and print one summary each. The data directory
 """
 
 import argparse
+import json
 import math
 import os
 import subprocess
@@ -14,7 +15,16 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from local_cluster import DATASET, Cluster, Record, create_parser, format_cores, parse_cores, run_cluster
+from local_cluster import (
+    DATASET,
+    Cluster,
+    Record,
+    create_parser,
+    format_cores,
+    parse_cores,
+    run_cluster,
+    sample_in_background,
+)
 from reports import run_bench
 
 NODE_COUNT = 3
@@ -26,6 +36,13 @@ MAX_LIMIT_SECONDS = 10
 FAULT_RATE_SHARE = 0.6
 KILL_DELAY_SECONDS = 3
 CALIBRATION_QUERY_COUNT = 300
+HUGE_QUERY = {
+    "type": "count",
+    "breakdown": ["campaign", "page", "device"],
+    "interval": "day",
+    "limit": 100,
+    "timeout": "1h",
+}
 
 
 def is_rate_held(run: Record) -> bool:
@@ -92,6 +109,20 @@ class DensityTest:
         self.run_mix(cluster, "overload", 2 * self.rate, self.arguments.fault_queries)
         self.run_mix(cluster, "recovery", FAULT_RATE_SHARE * self.rate, self.arguments.fault_queries)
 
+    def send_huge_queries(self, cluster: Cluster) -> None:
+        """Run a query that groups every event into about a million rows: once alone, then repeatedly beside the mix."""
+
+        def measure_huge_query() -> float:
+            with cluster.open_connection() as connection:
+                answer = cluster.send_request(
+                    connection, f"/v1/datasets/{DATASET}/query", json.dumps(HUGE_QUERY).encode()
+                )
+            return float(json.loads(answer)["stats"]["elapsed_seconds"])
+
+        with sample_in_background(measure_huge_query, 0) as durations:
+            self.run_mix(cluster, "beside huge queries", FAULT_RATE_SHARE * self.rate, self.arguments.fault_queries)
+        print(f"  {len(durations)} huge queries: {durations[0]:.1f} s alone, slowest {max(durations):.1f} s")
+
     def load_nightly_file(self, cluster: Cluster) -> None:
         """Repeat the load and its swap until enough queries have run beside them."""
         rate, query_count = FAULT_RATE_SHARE * self.rate, 0
@@ -121,6 +152,7 @@ PINNED_PHASES: dict[str, Callable[[DensityTest, Cluster], object]] = {
     "sustain": DensityTest.sustain_rate,
     "dashboard": DensityTest.send_dashboards,
     "overload": DensityTest.overload_cluster,
+    "huge": DensityTest.send_huge_queries,
     "nightly": DensityTest.load_nightly_file,
     "zone-down": DensityTest.kill_zone,
 }
@@ -136,7 +168,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--events", type=float, help="the size of the history (default: 125e6 for each node core)")
     parser.add_argument("--rate", type=float, default=4, help="the queries a second that hold; search replaces it")
     parser.add_argument("--queries", type=int, default=3000, help="the length of a run of search or sustain")
-    parser.add_argument("--fault-queries", type=int, default=600, help="that of overload, nightly and zone-down")
+    parser.add_argument("--fault-queries", type=int, default=600, help="that of the phases with a disturbance")
     arguments = parser.parse_args()
     if "zone-down" in arguments.phases[:-1]:
         parser.error("zone-down leaves a node dead, so it must be the last phase")
