@@ -32,6 +32,10 @@ No run found a wrong answer, a lost or doubled event, or an overstated watermark
   This was reproduced with `sleep`. The checker now reports the exit status.
 - A new node answered 404 for every dataset: it had joined the cluster of a concurrent run, through the reused port of a removed
   node in its `--join` list. The fixture now reserves ports. The hazard is real for clusters without a secret: keep join lists current.
+- 55 queries failed with 400 before an upgrade: the earlier release refused options that were added since. Only such refusals from
+  before the restart are now dropped.
+- Visibility of 11 s in the last minute of every run: the clients stopped, and the final queries waited for the next tick of the
+  slow export loop.
 
 ## Planted bugs
 
@@ -44,6 +48,10 @@ Each was patched into the binary and run for about 30 s on three nodes.
 | Idempotency keys are ignored | 185 | one write with two sequences |
 | The watermark is 0.2 s ahead | 629 | an acknowledged write missing from the snapshot |
 | A replica scans a range twice at one snapshot in 5 | 18 | failed queries: the coordinator's own tiling check refused the replies |
+| `purge-status` ignores the runs (2 minutes) | 1 | deleted bytes in files after the confirmation |
+| A `write` token may delete | 25 | the access check, then wrong answers |
+| The client does not fail over after `no_quorum` (six nodes) | 10 | failed queries while zones restart |
+| Log segments are never deleted (a soak of 400 s) | 2 | disk use and file count grew 1.7 and 1.8 times |
 
 At one snapshot in 50 the last bug gave no violation; the run had only about 30 snapshots, so it probably never fired. A
 skipped fsync was not planted here, because a killed process keeps its page cache; the simulation plants it.

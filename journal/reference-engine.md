@@ -72,5 +72,19 @@ touches at the conversion's timestamp (1), and periods by civil date where a clo
 One crowd in 500 summed more than 2^78 of such values, which the engine refuses with a clear error. This check and the one on
 warnings were at first narrowed too far; `check-reviews.md` says how they were restored.
 
-Known limit: the reference computes fractional credit in 64-bit floats, so it cannot judge values above about 10^9 of both
+## Reaching the fast paths
+
+Independent random values and options seldom reach code that is written for ordinary queries on large users, and a large user
+with evenly spread events completes every funnel in so many ways that a skipped event changes nothing. The ad traffic scenarios
+therefore give each user streams with their own time range, rarity and usual values. Line coverage (`-C instrument-coverage`)
+then showed two kernels that still never ran: a property held over three steps of distinct types, and credit that outgrows 64
+bits. Queries that differ from a common shape in one field, and larger revenues, were added for them.
+
+For the SIMD levels, a switch in the engine would need a hook in the product, and the library's `disable_dispatch_*` flags need a
+build per level; neither was tried. Emulation tests the run-time detection of the very same executable, at about a sixth of the
+speed. QEMU's log of translated functions confirmed that each emulated processor runs its own kernels.
+
+## Limit
+
+The reference computes fractional credit in 64-bit floats, so it cannot judge values above about 10^9 of both
 signs that cancel within a group. The scenarios use huge values of one sign only.
