@@ -18,6 +18,10 @@ use crate::scan::{Batch, BatchScanner, Cursors, GroupSums, Grouper, IdSet, Memor
 
 /// The number of steps whose bounds are raised together.
 const LANE_COUNT: usize = 4;
+/// After every this many chains, a user skips the starts that cannot add a group. Only heavy users get that far.
+const CHAINS_PER_SKIP: usize = 64;
+/// The first stride of such a skip is this fraction of the user's remaining time.
+const FIRST_STRIDE_DIVISOR: i64 = 1 << 24;
 
 /// A set of steps, each by its rank in the order of rarity.
 type RankSet = u32;
@@ -76,6 +80,7 @@ impl BatchFunnelScanner {
             } else {
                 search.enqueue_users(search.list_steps(depth).trailing_zeros() as usize, &mut probes);
             }
+            let mut chain_count = 0;
             while search.find_next_rank().is_some() {
                 search.find_chains(depth, &mut probes);
                 probes
@@ -83,6 +88,10 @@ impl BatchFunnelScanner {
                     .for_each(|probe| probe.time = end_time.min(search.get_min_time(probe.user, search.ranks[1]) + 1));
                 search.selections[0].collect_groups_before(&probes, &mut groups);
                 probes.update_and_retain(|probe| groups[probe.user as usize] != possible_groups[probe.user as usize]);
+                chain_count += 1;
+                if chain_count % CHAINS_PER_SKIP == 0 {
+                    skip_known_groups(&mut search.selections[0], &mut probes, &groups, end_time);
+                }
                 search.raise_bounds(&mut probes, search.ranks[0], 0, search.list_steps(depth));
             }
             for (group, count) in counts.iter_mut().enumerate().take(self.grouper.group_count()) {
@@ -99,6 +108,26 @@ impl BatchFunnelScanner {
             possible_groups = groups;
         }
     }
+}
+
+/// Advances `probes` in doubling strides, for as long as all `starts` within a stride are of the user's `groups`. A bot
+/// with one rare group that has no chain would otherwise visit every chain of its other groups.
+fn skip_known_groups(starts: &mut Cursors, probes: &mut Vec<Probe>, groups: &[IdSet], end_time: Timestamp) {
+    let (mut moving_probes, mut seen_groups) = (std::mem::take(probes), groups.to_vec());
+    let mut divisor = FIRST_STRIDE_DIVISOR;
+    while divisor > 0 && !moving_probes.is_empty() {
+        let advance = |probe: &Probe| Probe { time: probe.time + (end_time - probe.time) / divisor, ..*probe };
+        let positions = starts.save_positions();
+        starts.collect_groups_before(&Vec::from_iter(moving_probes.iter().map(advance)), &mut seen_groups);
+        starts.restore_positions(&positions);
+        probes.extend(
+            moving_probes.extract_if(.., |probe| seen_groups[probe.user as usize] != groups[probe.user as usize]),
+        );
+        moving_probes.iter_mut().for_each(|probe| *probe = advance(probe));
+        starts.skip_before(&moving_probes);
+        divisor /= 2;
+    }
+    probes.append(&mut moving_probes);
 }
 
 impl BatchScanner for BatchFunnelScanner {
