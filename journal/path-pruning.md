@@ -30,6 +30,10 @@ They were measured together, on three nodes with 500,000 users and a million pag
 | 9 pages, nearly all unique | 3 → 6 | 15.4 MB → 463 KB | 2.40 → 0.89 s | 1.62 → 0.47 s |
 | 9 campaigns, nearly all unique | 3 → 4 | 14.0 MB → 597 KB | 2.80 → 0.73 s | 1.51 → 0.40 s |
 
+Nodes do not learn that a query has ended, and keeping its tables for ten seconds made each query fault in new memory. Now
+the next path query drops the tables of those that have had their usual last round. `paths_before_purchase` on 300 million
+events went from 105, 111 and 118 ms to 100, 96 and 104.
+
 ## What remains
 
 Proving that no two nodes share a path needs some bits for every path. A round takes at most a million counters, so memory

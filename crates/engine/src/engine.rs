@@ -74,11 +74,14 @@ impl Engine {
             first_output => first_output,
         };
         let key = (request.query_id, inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect());
-        let output = self.outputs.get_or_compute(key, || {
+        let output = self.outputs.get_or_compute(&key, || {
             let output = first_output.map_or_else(run_scan, Ok)?;
             let byte_count = output.memory_bytes();
             Ok((output, byte_count))
         })?;
+        if matches!(&request.round, Round::Paths(round) if round.is_usually_last()) {
+            self.outputs.mark_finished(&key);
+        }
         Ok(output.answer_round(request))
     }
 
@@ -131,6 +134,8 @@ impl Engine {
                 sample_users(&scan, sample, PathScanner::new(&plan, analysis), into_partial)?
             }
             Analysis::Paths(analysis) => {
+                // The new tables then reuse their memory, instead of faulting in new pages.
+                self.outputs.evict_finished_entries();
                 let scanned_paths = scan_users(&self.pool, &plan, control, PathScanner::new(&plan, analysis));
                 paths = Some(HashedPaths::new(scanned_paths?));
                 Partial::default()

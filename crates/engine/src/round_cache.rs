@@ -28,6 +28,8 @@ struct Entry<T> {
     slot: Slot<T>,
     byte_count: usize,
     is_recently_used: bool,
+    /// Whether the query has probably had its last round.
+    is_finished: bool,
 }
 
 impl<T> RoundCache<T> {
@@ -38,17 +40,26 @@ impl<T> RoundCache<T> {
     /// Returns the value of `key`. If there is none, `compute` returns it and its size.
     pub fn get_or_compute(
         &self,
-        key: CacheKey,
+        key: &CacheKey,
         compute: impl FnOnce() -> Result<(T, usize), ScanError>,
     ) -> Result<Arc<T>, ScanError> {
-        let slot = self.touch_entry(&key, |entry| entry.slot.clone());
+        let slot = self.touch_entry(key, |entry| entry.slot.clone());
         let mut value = slot.lock();
         if let Some(value) = &*value {
             return Ok(value.clone());
         }
         let (computed, byte_count) = compute()?;
-        self.touch_entry(&key, |entry| (entry.slot, entry.byte_count) = (slot.clone(), byte_count));
+        self.touch_entry(key, |entry| (entry.slot, entry.byte_count) = (slot.clone(), byte_count));
         Ok(value.insert(Arc::new(computed)).clone())
+    }
+
+    /// Notes that the entry of `key` is probably not needed again. Using it undoes that.
+    pub fn mark_finished(&self, key: &CacheKey) {
+        self.touch_entry(key, |entry| entry.is_finished = true);
+    }
+
+    pub fn evict_finished_entries(&self) {
+        self.entries.lock().retain(|entry| !entry.is_finished);
     }
 
     /// Drops the entries that were not used since the previous call.
@@ -61,7 +72,7 @@ impl<T> RoundCache<T> {
         let mut entries = self.entries.lock();
         let existing = entries.iter().position(|entry| entry.key == *key).and_then(|index| entries.remove(index));
         let (slot, byte_count) = existing.map(|entry| (entry.slot, entry.byte_count)).unwrap_or_default();
-        let mut entry = Entry { key: key.clone(), slot, byte_count, is_recently_used: true };
+        let mut entry = Entry { key: key.clone(), slot, byte_count, is_recently_used: true, is_finished: false };
         let outcome = update(&mut entry);
         let other_byte_limit = self.max_byte_count.saturating_sub(entry.byte_count);
         while entries.len() >= MAX_ENTRY_COUNT
@@ -85,7 +96,7 @@ mod tests {
             is_cached = false;
             Ok(((), 4))
         };
-        cache.get_or_compute((query_id, Vec::new()), compute).unwrap();
+        cache.get_or_compute(&(query_id, Vec::new()), compute).unwrap();
         is_cached
     }
 
@@ -96,6 +107,18 @@ mod tests {
             [1, 2, 1, 3, 1, 2].map(|query_id| use_entry(&cache, query_id)),
             [false, false, true, false, true, false]
         );
+    }
+
+    #[test]
+    fn a_finished_entry_is_evicted_unless_it_was_used_again() {
+        let cache = RoundCache::new(8);
+        for query_id in [1, 2] {
+            use_entry(&cache, query_id);
+            cache.mark_finished(&(query_id, Vec::new()));
+        }
+        assert!(use_entry(&cache, 1));
+        cache.evict_finished_entries();
+        assert_eq!([1, 2].map(|query_id| use_entry(&cache, query_id)), [true, false]);
     }
 
     #[test]

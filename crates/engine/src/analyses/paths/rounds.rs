@@ -35,6 +35,12 @@ pub(crate) enum PathRound {
     ListFirst(usize),
 }
 
+impl PathRound {
+    pub fn is_usually_last(&self) -> bool {
+        matches!(self, Self::List { bits: FIRST_ROUND_BITS, .. } | Self::ListFirst(_))
+    }
+}
+
 pub(crate) enum Conclusion {
     Done(QueryResult),
     NextRound(PathRound, PathSearch),
