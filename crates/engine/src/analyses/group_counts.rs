@@ -11,7 +11,7 @@ use crate::scan::Groups;
 use crate::scan::simd::vectorize;
 
 /// The second update of an event costs as much as comparing this many counters of the histogram.
-const GROUPS_PER_UPDATE: usize = 24;
+const GROUPS_PER_UPDATE: usize = 16;
 /// With more groups, emptying the histogram would cost more than it saves.
 const MAX_HISTOGRAM_GROUPS: usize = 1 << 15;
 /// Differs from every count of the histogram.

@@ -8,7 +8,7 @@ use userseq_storage::PackedColumn;
 use super::code_order::CodeOrder;
 use super::filter::{MASK_ROWS, RowTest};
 use super::source::{FieldColumn, Source};
-use super::{EventRef, Piece, simd};
+use super::{EventRef, Piece, RawTimes, simd};
 
 pub(super) const CHUNK_ROWS: usize = 1024;
 
@@ -94,6 +94,17 @@ impl<'a> Chunk<'a, '_> {
     #[inline]
     pub fn read_timestamps<'b>(&self, buffer: &'b mut ChunkBuffer<Timestamp>) -> &'b [Timestamp] {
         self.read_column(&self.source.timestamps, buffer)
+    }
+
+    #[inline]
+    pub fn read_raw_times<'b>(&self, buffer: &'b mut ChunkBuffer<i64>) -> RawTimes<'b> {
+        let column = &self.source.timestamps;
+        if self.listed_rows.is_empty() {
+            simd::unpack_raw_values(column, self.rows.clone(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| column.get_raw(row) as i64);
+        }
+        RawTimes::new(buffer.get_slice(self), column)
     }
 
     #[inline]

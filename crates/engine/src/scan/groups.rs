@@ -28,7 +28,7 @@ impl<'a> Groups<'a> {
 
     #[inline(always)]
     pub fn for_each(self, mut visit: impl FnMut(usize)) {
-        let (blocks, rest) = self.groups.as_chunks::<4>();
+        let (blocks, rest) = self.groups.as_chunks::<8>();
         blocks.iter().for_each(|block| block.iter().for_each(|group| visit(*group as usize)));
         rest.iter().for_each(|group| visit(*group as usize));
     }

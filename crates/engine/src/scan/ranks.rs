@@ -18,7 +18,9 @@ pub(crate) fn rank_times<T>(
     let (target_groups, other_targets) = targets.as_chunks::<SEARCH_LANES>();
     let (rank_groups, other_ranks) = ranks[..targets.len()].as_chunks_mut::<SEARCH_LANES>();
     for (targets, ranks) in target_groups.iter().zip(rank_groups) {
-        *ranks = search_together(sorted_times, targets.each_ref().map(&get_time));
+        let mut times = [0; SEARCH_LANES];
+        times.iter_mut().zip(targets).for_each(|(time, target)| *time = get_time(target));
+        *ranks = search_together(sorted_times, times);
     }
     for (target, rank) in other_targets.iter().zip(other_ranks) {
         [*rank] = search_together(sorted_times, [get_time(target)]);

@@ -117,11 +117,11 @@ macro_rules! define_unpacker {
                 std::array::from_fn(|lane| column.get_raw(row + lane) as $lane)
             }
 
-            /// Like [`Self::read_next`], for a pass that will go on to the following rows or the next user's.
+            /// Loads ahead, for a pass that will go on to the following rows or the next user's.
             #[inline(always)]
-            fn stream_next(&mut self) -> $vector<S> {
+            fn prefetch(&mut self) -> &mut Self {
                 prefetch_address(self.bytes.as_ptr().wrapping_add(STREAM_PREFETCH_BYTES * size_of::<$lane>()));
-                self.read_next()
+                self
             }
         }
     };
@@ -188,7 +188,7 @@ pub(crate) fn unpack_codes(
 ) -> usize {
     dispatch!(Level::new(), simd => {
         let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
-        store_narrow(simd, rows.len(), mask, output, #[inline(always)] || unpacker.stream_next())
+        store_narrow(simd, rows.len(), mask, output, #[inline(always)] || unpacker.prefetch().read_next())
     })
 }
 
@@ -201,7 +201,15 @@ pub(crate) fn unpack_numbers(
 ) -> usize {
     dispatch!(Level::new(), simd => {
         let mut unpacker = WideUnpacker::new(simd, column, rows.start);
-        store_wide(simd, rows.len(), mask, output, #[inline(always)] || unpacker.stream_next().bitcast())
+        store_wide(simd, rows.len(), mask, output, #[inline(always)] || unpacker.prefetch().read_next().bitcast())
+    })
+}
+
+/// Like [`unpack_numbers`], before the scale and the base are applied.
+pub(super) fn unpack_raw_values(column: &PackedColumn, rows: Range<usize>, mask: Option<&[u64]>, output: &mut [i64]) {
+    dispatch!(Level::new(), simd => {
+        let mut unpacker = WideUnpacker::new(simd, column, rows.start);
+        store_wide(simd, rows.len(), mask, output, #[inline(always)] || unpacker.prefetch().read_next_raw().bitcast());
     })
 }
 

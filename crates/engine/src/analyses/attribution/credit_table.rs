@@ -1,5 +1,7 @@
 //! Sums the credit of each group under one model.
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, f64x2, f64x4, f64x8, i64x2, i64x8};
 use userseq_model::PropertyType;
 
 use super::super::{grow_to, swap_states};
@@ -7,7 +9,7 @@ use super::credit::{FixedCredit, Rate, scale_rate};
 use super::touches::Touches;
 use crate::control::get_heap_bytes;
 use crate::scan::Groups;
-use crate::scan::simd::{round_to_integer, vectorize};
+use crate::scan::simd::{ROUNDING_OFFSET, round_to_integer};
 
 /// Half the limit of [`round_to_integer`].
 const MAX_NARROW_CREDIT: f64 = (1u64 << 50) as f64;
@@ -63,34 +65,28 @@ impl CreditTable {
     /// `is_narrow`.
     #[inline]
     pub fn add_weighted(&mut self, touches: &Touches, rates: &[Rate], is_narrow: bool) {
+        dispatch!(Level::new(), simd => self.add_spans(simd, touches, rates, is_narrow));
+    }
+
+    #[inline(always)]
+    fn add_spans<S: Simd>(&mut self, simd: S, touches: &Touches, rates: &[Rate], is_narrow: bool) {
         let dropped_bits = if is_narrow { self.dropped_bits } else { [0; 2] };
         let scales = scale_rate(dropped_bits.map(|bits| 1.0 / f64::from(1u32 << bits)));
         grow_to(&mut self.narrow, touches.group_count);
-        vectorize(
-            #[inline(always)]
-            || {
-                for span in touches.get_spans() {
-                    let (groups, weights) = (&touches.groups[span.get_indexes()], &touches.weights[span.get_indexes()]);
-                    let rate = [0, 1].map(|index| rates[span.segment as usize][index] * scales[index]);
-                    let max_credit = (rate[0].abs() + rate[1].abs()) * weights[weights.len() - 1];
-                    if is_narrow && max_credit < MAX_NARROW_CREDIT {
-                        add_narrow_credits(&mut self.narrow, groups, weights, rate);
-                        self.narrow_bound += (max_credit + 1.0) * f64::from(weights.len() as u32);
-                        if self.narrow_bound > NARROW_CAPACITY {
-                            self.widen_sums();
-                        }
-                    } else {
-                        add_wide_credits(
-                            grow_to(&mut self.wide, touches.group_count),
-                            groups,
-                            weights,
-                            rate,
-                            dropped_bits,
-                        );
-                    }
+        for span in touches.get_spans() {
+            let (groups, weights) = (&touches.groups[span.get_indexes()], &touches.weights[span.get_indexes()]);
+            let rate = [0, 1].map(|index| rates[span.segment as usize][index] * scales[index]);
+            let max_credit = (rate[0].abs() + rate[1].abs()) * weights[weights.len() - 1];
+            if is_narrow && max_credit < MAX_NARROW_CREDIT {
+                add_narrow_credits(simd, &mut self.narrow, groups, weights, rate);
+                self.narrow_bound += (max_credit + 1.0) * f64::from(weights.len() as u32);
+                if self.narrow_bound > NARROW_CAPACITY {
+                    self.widen_sums();
                 }
-            },
-        );
+            } else {
+                add_wide_credits(grow_to(&mut self.wide, touches.group_count), groups, weights, rate, dropped_bits);
+            }
+        }
     }
 
     #[cold]
@@ -106,8 +102,21 @@ impl CreditTable {
 }
 
 #[inline(always)]
-fn add_narrow_credits(sums: &mut [[i64; 2]], groups: &[u32], weights: &[f64], rate: Rate) {
-    for (group, weight) in groups.iter().zip(weights) {
+fn add_narrow_credits<S: Simd>(simd: S, sums: &mut [[i64; 2]], groups: &[u32], weights: &[f64], rate: Rate) {
+    let ((group_blocks, other_groups), (weight_blocks, other_weights)) =
+        (groups.as_chunks::<4>(), weights.as_chunks::<4>());
+    let rates = f64x8::block_splat(f64x2::load_array(simd, rate));
+    for (groups, weights) in group_blocks.iter().zip(weight_blocks) {
+        let weights = f64x4::load_array_ref(simd, weights);
+        let credits = weights.zip_low(weights).combine(weights.zip_high(weights)) * rates;
+        let (low, high) =
+            ((credits + ROUNDING_OFFSET).bitcast::<i64x8<S>>() - ROUNDING_OFFSET.to_bits() as i64).split();
+        for (group, credit) in groups.iter().zip([low.split().0, low.split().1, high.split().0, high.split().1]) {
+            let sum = &mut sums[*group as usize];
+            (i64x2::load_array_ref(simd, sum) + credit).store_array(sum);
+        }
+    }
+    for (group, weight) in other_groups.iter().zip(other_weights) {
         let sum = &mut sums[*group as usize];
         *sum = [sum[0] + round_to_integer(rate[0] * weight), sum[1] + round_to_integer(rate[1] * weight)];
     }

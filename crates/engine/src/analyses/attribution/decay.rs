@@ -4,8 +4,11 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f64x8, i64x8};
 use userseq_model::Timestamp;
 
-use crate::scan::simd::{ROUNDING_OFFSET, to_float, vectorize};
+use crate::scan::RawTimes;
+use crate::scan::simd::{ROUNDING_OFFSET, vectorize};
 
+/// Shorter durations, up to 142 years, fit the fraction bits of a float.
+const MAX_AGE: i64 = 1 << 52;
 /// Weights are computed and summed this many at a time.
 pub(super) const WEIGHT_LANES: usize = 8;
 /// A fixed-point weight is summed as two integers of this many bits.
@@ -24,12 +27,12 @@ const EXP2_COEFFICIENTS: [f64; 8] = [
     0.000_015_196_156_655_266_323,
 ];
 
-/// Returns `2^exponent` for an `exponent` from -1000 to 0, using only operations that IEEE 754 defines exactly.
+/// Returns `2^(left * right)` for a product from -1000 to 0, using only operations that IEEE 754 defines exactly.
 #[inline(always)]
-fn exp2(exponent: f64) -> f64 {
+fn exp2(left: f64, right: f64) -> f64 {
     // The low bits of the sum hold the nearest whole number.
-    let rounded = exponent + ROUNDING_OFFSET;
-    let fraction = exponent - (rounded - ROUNDING_OFFSET);
+    let rounded = left.mul_add(right, ROUNDING_OFFSET);
+    let fraction = left.mul_add(right, ROUNDING_OFFSET - rounded);
     let [coefficients @ .., highest] = EXP2_COEFFICIENTS;
     let power = coefficients.iter().rfold(highest, |sum, coefficient| sum.mul_add(fraction, *coefficient));
     f64::from_bits(power.to_bits().wrapping_add(rounded.to_bits() << 52))
@@ -48,34 +51,44 @@ impl Decay {
         Self { reference_time, exponent_per_micro: -1.0 / half_life as f64 }
     }
 
-    /// Returns the weight of a touch at `time`, which is from 0 to 1,000 half-lives before the reference time.
-    #[inline(always)]
+    /// Returns the weight of a touch at `time`, which precedes the reference time by at most 1,000 half-lives.
+    #[inline]
     pub fn get_weight(self, time: Timestamp) -> f64 {
-        exp2(to_float((self.reference_time - time) as u64) * self.exponent_per_micro)
+        exp2((self.reference_time - time) as f64, self.exponent_per_micro)
     }
 
-    /// Writes the weight of each of `times`.
+    /// Writes the [`Self::get_weight`] of each of `times`.
     #[inline]
-    pub fn compute_weights(self, times: &[Timestamp], weights: &mut [f64]) {
+    pub fn compute_weights(self, times: RawTimes, weights: &mut [f64]) {
+        if self.reference_time - times.to_time(times.values[0]) >= MAX_AGE {
+            let pairs = weights.iter_mut().zip(times.values);
+            return pairs.for_each(|(weight, value)| *weight = self.get_weight(times.to_time(*value)));
+        }
         vectorize(
             #[inline(always)]
-            || self.compute_weight_vectors(times, &mut weights[..times.len()]),
+            || self.compute_weight_vectors(times, times.values, &mut weights[..times.values.len()]),
         );
     }
 
+    /// As a parameter of its own, `values` is known not to overlap `weights`.
     #[inline(always)]
-    fn compute_weight_vectors(self, times: &[Timestamp], weights: &mut [f64]) {
-        let mut len = times.len();
+    fn compute_weight_vectors(self, times: RawTimes, values: &[i64], weights: &mut [f64]) {
+        const OFFSET: f64 = MAX_AGE as f64;
+        let (mut len, last_age) = (values.len(), (self.reference_time - times.get_last_time()) as f64);
+        let last_bits = OFFSET.to_bits().wrapping_add(values[len - 1] as u64);
+        // The ticks before the last touch, and the age computed from them, are exact.
+        let count_ticks = |value: i64| f64::from_bits(last_bits.wrapping_sub(value as u64)) - OFFSET;
+        let (scale, exponent_per_micro) = (times.scale as f64, self.exponent_per_micro);
         // The last vector overlaps the one before it, which saves a scalar loop.
-        if let (Some(times), Some(weights)) = (times.last_chunk(), weights.last_chunk_mut::<WEIGHT_LANES>()) {
-            let times: [Timestamp; WEIGHT_LANES] = *times;
+        if let (Some(values), Some(weights)) = (values.last_chunk(), weights.last_chunk_mut::<WEIGHT_LANES>()) {
+            let values: [i64; WEIGHT_LANES] = *values;
             for lane in 0..WEIGHT_LANES {
-                weights[lane] = self.get_weight(times[lane]);
+                weights[lane] = exp2(count_ticks(values[lane]).mul_add(scale, last_age), exponent_per_micro);
             }
             len -= len % WEIGHT_LANES;
         }
-        for (weight, time) in weights[..len].iter_mut().zip(times) {
-            *weight = self.get_weight(*time);
+        for (weight, value) in weights[..len].iter_mut().zip(values) {
+            *weight = exp2(count_ticks(*value).mul_add(scale, last_age), exponent_per_micro);
         }
     }
 }
@@ -118,14 +131,14 @@ mod tests {
     #[test]
     fn exp2_is_accurate_and_exact_at_whole_numbers() {
         for exponent in (0..100_000).map(|step| f64::from(step) * -0.00997) {
-            assert!((exp2(exponent) / exponent.exp2() - 1.0).abs() < 5e-11, "{exponent}");
+            assert!((exp2(exponent, 1.0) / exponent.exp2() - 1.0).abs() < 5e-11, "{exponent}");
         }
-        assert_eq!([0.0, -0.0, -3.0].map(exp2), [1.0, 1.0, 0.125]);
+        assert_eq!([0.0, -0.0, -3.0].map(|exponent| exp2(exponent, 1.0)), [1.0, 1.0, 0.125]);
     }
 
     #[test]
     fn sums_keep_every_bit_of_small_weights() {
-        let weights: Vec<f64> = (0..40).map(|step| exp2(f64::from(step) * -1.03)).collect();
+        let weights: Vec<f64> = (0..40).map(|step| exp2(step.into(), -1.03)).collect();
         for len in 1..=weights.len() - WEIGHT_LANES {
             let sum = fearless_simd::dispatch!(fearless_simd::Level::new(), simd => sum_weights(simd, &weights, len));
             assert_eq!(sum, weights[..len].iter().copied().map(to_fixed_weight).sum::<i128>(), "{len}");

@@ -9,7 +9,7 @@ use super::super::grow_to;
 use super::decay::{Decay, WEIGHT_LANES, sum_weights};
 use super::windows::{SLAB_LEN, Slab};
 use crate::control::get_heap_bytes;
-use crate::scan::{ChunkBuffer, Grouper, Series, rank_times};
+use crate::scan::{ChunkBuffer, Grouper, RawTimes, Series, rank_times};
 
 /// Consecutive touches of one chunk in one segment, in time order.
 #[derive(Clone, Copy, Default)]
@@ -79,11 +79,11 @@ impl Touches {
                         grow_to(&mut self.groups, end)[self.len..end].copy_from_slice(groups.as_slice());
                         self.group_count = groups.group_count;
                     }
-                    let times = chunk.read_timestamps(&mut self.chunk_times);
+                    let times = chunk.read_raw_times(&mut self.chunk_times);
                     if let Some(decay) = decay {
                         decay.compute_weights(times, &mut grow_to(&mut self.weights, end + WEIGHT_LANES)[self.len..]);
                     }
-                    let spans = &mut grow_to(&mut self.spans, self.span_count + times.len() + 1)[self.span_count..];
+                    let spans = &mut grow_to(&mut self.spans, self.span_count + chunk.len() + 1)[self.span_count..];
                     self.span_count += cut_spans(times, self.len as u32, slab, &mut self.ranks, spans);
                     self.len = end;
                 });
@@ -113,20 +113,20 @@ impl Touches {
 
 /// Writes the spans of touches at the sorted `times`, which are numbered from `first_index`, and returns their count.
 #[inline]
-fn cut_spans(times: &[Timestamp], first_index: u32, slab: &Slab, ranks: &mut [u32], spans: &mut [Span]) -> usize {
-    let edge_times = &slab.edge_times[..slab.len];
-    rank_times(edge_times, &[times[0], times[times.len() - 1]], |time| time + 1, ranks);
+fn cut_spans(times: RawTimes, first_index: u32, slab: &Slab, ranks: &mut [u32], spans: &mut [Span]) -> usize {
+    let (edge_times, len) = (&slab.edge_times[..slab.len], times.values.len());
+    rank_times(edge_times, &[times.values[0], times.values[len - 1]], |value| times.to_time(*value) + 1, ranks);
     let (first_segment, edge_times) = (ranks[0], &edge_times[ranks[0] as usize..ranks[1] as usize]);
     // The elements of the shorter list are searched for in the longer one.
-    if times.len() < edge_times.len() {
-        rank_times(edge_times, times, |time| time + 1, ranks);
-        for ((span, rank), start) in spans.iter_mut().zip(&ranks[..times.len()]).zip(first_index..) {
+    if len < edge_times.len() {
+        rank_times(edge_times, times.values, |value| times.to_time(*value) + 1, ranks);
+        for ((span, rank), start) in spans.iter_mut().zip(&ranks[..len]).zip(first_index..) {
             *span = Span { segment: first_segment + rank, start, end: start + 1 };
         }
-        return times.len();
+        return len;
     }
-    rank_times(times, edge_times, |time| *time, ranks);
-    ranks[edge_times.len()] = times.len() as u32;
+    times.count_until(edge_times, |time| time - 1, ranks);
+    ranks[edge_times.len()] = len as u32;
     let (mut span_count, mut start) = (0, first_index);
     for (rank, segment) in ranks[..=edge_times.len()].iter().zip(first_segment..) {
         let end = first_index + rank;

@@ -15,7 +15,7 @@ use super::super::{grow_to, swap_states};
 use super::start_stamps::StartStamps;
 use super::{FunnelScanner, Steps};
 use crate::control::get_heap_bytes;
-use crate::scan::{Batch, ChunkBuffer, GroupSums, Grouper, Piece, Plan, Scanner, Series, SortedRuns, User, rank_times};
+use crate::scan::{Batch, ChunkBuffer, GroupSums, Grouper, Piece, Plan, Scanner, Series, SortedRuns, User};
 
 /// The deadline of an event that no start precedes.
 const NO_START: Timestamp = Timestamp::MIN;
@@ -118,12 +118,13 @@ impl ForwardJoinScanner {
         };
         let mut index = events.partition_point(|event| event.time < piece.first_time);
         piece.for_each_chunk(rows.clone(), |chunk| {
-            let (groups, times) = (held_grouper.read_groups(chunk), chunk.read_timestamps(chunk_times));
+            let (groups, times) = (held_grouper.read_groups(chunk), chunk.read_raw_times(chunk_times));
             let stamps = chunk.read_rows(first_stamp.wrapping_sub(rows.start as u32), chunk_stamps);
-            let event_count = events[index..].partition_point(|event| event.time < times[times.len() - 1]);
+            let last_time = times.get_last_time();
+            let event_count = events[index..].partition_point(|event| event.time < last_time);
             let (events, pauses) =
                 (&mut events[index..][..event_count], &mut grow_to(pauses, event_count)[..event_count]);
-            rank_times(times, events, |event| event.time + 1, pauses);
+            times.count_until(events, |event| event.time, pauses);
             latest.grow(groups.group_count);
             latest.join_starts((groups.as_slice(), stamps), events.iter().map(|event| event.held_group), pauses);
             events.iter_mut().zip(pauses).for_each(|(event, stamp)| link(event, *stamp));

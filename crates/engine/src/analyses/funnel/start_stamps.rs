@@ -7,7 +7,7 @@ use crate::scan::simd::vectorize;
 /// Starts are stored this many at a time.
 const BLOCK_LEN: usize = 16;
 /// Counting a user at each start costs as much per start as comparing this many stamps afterwards.
-const GROUPS_PER_COUNTED_START: usize = 16;
+const GROUPS_PER_COUNTED_START: usize = 8;
 
 /// A *pass* numbers its starts in time order. Each pass shifts its numbers above those of all earlier passes, so that
 /// `stamps` never needs clearing.
@@ -46,10 +46,10 @@ impl StartStamps {
     #[inline]
     pub fn end_user(&mut self) {
         if self.is_count_deferred {
-            let (user_stamp, pairs) = (self.user_stamp, self.user_counts.iter_mut().zip(&self.stamps));
+            let (older_stamp, pairs) = (self.user_stamp as i32 - 1, self.user_counts.iter_mut().zip(&self.stamps));
             vectorize(
                 #[inline(always)]
-                move || pairs.for_each(|(user_count, stamp)| *user_count += u32::from(*stamp >= user_stamp)),
+                move || pairs.for_each(|(user_count, stamp)| *user_count += u32::from(*stamp as i32 > older_stamp)),
             );
         }
     }
@@ -57,7 +57,8 @@ impl StartStamps {
     /// Begins a pass whose numbers are below `len`, and returns the stamp of number 0.
     #[inline]
     pub fn begin_pass(&mut self, len: usize) -> u32 {
-        if self.next_stamp.checked_add(len as u32).is_none() {
+        // AVX2 compares only signed integers in one instruction.
+        if self.next_stamp as usize + len > i32::MAX as usize {
             self.stamps.iter_mut().for_each(|stamp| *stamp = u32::from(*stamp >= self.user_stamp));
             (self.user_stamp, self.next_stamp) = (1, 2);
         }
@@ -149,7 +150,8 @@ mod tests {
     #[test]
     fn a_user_counts_once_when_the_stamps_restart_between_passes() {
         for start_count in [0, 100] {
-            let mut latest = StartStamps { stamps: vec![7; 3], next_stamp: u32::MAX - 2, ..StartStamps::default() };
+            let mut latest =
+                StartStamps { stamps: vec![7; 3], next_stamp: i32::MAX as u32 - 2, ..StartStamps::default() };
             latest.grow(3);
             latest.begin_user(start_count);
             let stamp = latest.begin_pass(1);
