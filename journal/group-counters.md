@@ -49,6 +49,10 @@ addresses stall the loads behind them. The earlier roofline had left it out, and
 | For large users a 16-bit histogram and a vector pass | reach | 341 to 268 | 181 to 166 | 19 to 13 |
 | For large users plain stores in blocks of 16 and a vector pass | held funnel | 886 to 842 | 240 to 244 | 65 to 65 |
 | Prefetching 6 KB of timestamps ahead instead of 2 | held funnel | 842 to 823 | 244 to 236 | 65 to 64 |
+| AVX2: weights from unscaled timestamps, and four credits per vector | time decay | 752 to 682 | 210 to 201 | |
+| AVX2: ranks among unscaled timestamps (4% slower on AVX-512, for a division per click) | held funnel | 701 to 695 | 346 to 342 | |
+| AVX2: vector passes only for larger users, by their instruction counts | reach | 251 to 244 | 155 to 147 | |
+| The same, and a signed comparison | held funnel | 932 to 912 | 298 to 286 | |
 | Unpacking by 16-byte blocks on AVX2 (not paired; share of the profile) | reach and held funnel | 15% to 8% | | |
 
 The parts of the first three rows were not timed apart.
@@ -61,7 +65,9 @@ The parts of the first three rows were not timed apart.
 | Chunks of 256 rows, for shorter bursts of cache misses | 4 to 8% slower. |
 | Prefetching from inside the counting loop instead of the decoder | 3 to 15% slower. |
 | No prefetch of a user's first rows | From 5% faster to 7% slower; kept, in a simpler form. |
-| Four credits per vector, a shorter chain in `exp2`, 32-bit products in the decoder | 1 to 4% on AVX-512 and nothing on AVX2. Reverted. |
+| Four credits per vector, a shorter chain in `exp2`, 32-bit products in the decoder | 1 to 4% on AVX-512 and nothing on AVX2, where the last two cancelled the gain of the first. |
+| Prefetching into the second-level cache only | 1 to 3% slower. |
+| Padding the last searches of a chunk to four lanes | Nothing. |
 | Link-time optimisation with one codegen unit; x86-64-v3 as the baseline | Within 3% on all ten queries. |
 | Files written in 2 MB pieces, and so mapped in huge pages, against 16 KB | Nothing for these three queries, up to 7% for those that search. |
 
