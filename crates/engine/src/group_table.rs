@@ -33,7 +33,15 @@ struct Offsets {
 
 /// Collects the rows of a [`GroupTable`], with distinct keys and in any order.
 #[derive(Default)]
-pub(crate) struct GroupTableBuilder(GroupTable);
+pub(crate) struct GroupTableBuilder<C> {
+    keys: Vec<u8>,
+    rows: Vec<UnsortedRow<C>>,
+}
+
+struct UnsortedRow<C> {
+    key: Range<usize>,
+    counters: C,
+}
 
 #[derive(Serialize, Deserialize)]
 struct WireTable {
@@ -105,50 +113,47 @@ pub(crate) fn add_in_place(counters: &mut [i128], addends: &[i128]) {
 impl<K: AsRef<[u8]>, C: AsRef<[i128]>> FromIterator<(K, C)> for GroupTable {
     /// Collects rows with distinct keys, in any order.
     fn from_iter<I: IntoIterator<Item = (K, C)>>(rows: I) -> Self {
-        let mut builder = GroupTableBuilder::default();
+        let mut builder = GroupTableBuilder::with_capacity(0);
         for (key, counters) in rows {
-            builder.add_row(|bytes| bytes.extend_from_slice(key.as_ref()), counters.as_ref());
+            builder.add_row(|bytes| bytes.extend_from_slice(key.as_ref()), counters);
         }
         builder.build()
     }
 }
 
-impl GroupTableBuilder {
-    /// Creates a builder with room for `row_count` rows that have `counter_count` counters in all.
-    pub fn with_capacity(row_count: usize, counter_count: usize) -> Self {
-        let mut table = GroupTable::default();
-        reserve_charged(&mut table.ends, row_count);
-        reserve_charged(&mut table.keys, row_count * TYPICAL_KEY_BYTES);
-        reserve_charged(&mut table.counters, counter_count);
-        Self(table)
+impl<C: AsRef<[i128]>> GroupTableBuilder<C> {
+    /// Creates a builder with room for `row_count` rows.
+    pub fn with_capacity(row_count: usize) -> Self {
+        let (mut keys, mut rows) = Default::default();
+        reserve_charged(&mut rows, row_count);
+        reserve_charged(&mut keys, row_count * TYPICAL_KEY_BYTES);
+        Self { keys, rows }
     }
 
     /// Adds a row whose key is the bytes that `write_key` appends.
     #[inline]
-    pub fn add_row(&mut self, write_key: impl FnOnce(&mut Vec<u8>), counters: &[i128]) {
-        let keys = &mut self.0.keys;
-        let key_capacity = keys.capacity();
+    pub fn add_row(&mut self, write_key: impl FnOnce(&mut Vec<u8>), counters: C) {
+        let keys = &mut self.keys;
+        let (key_start, key_capacity) = (keys.len(), keys.capacity());
         write_key(keys);
         if keys.capacity() > key_capacity {
             charge_growth(keys.capacity() - key_capacity);
         }
-        self.0.push_row(&[], counters);
+        self.rows.push(UnsortedRow { key: key_start..keys.len(), counters });
     }
 
     /// Sorts the rows by eight bytes of their keys at a time, so that most comparisons are of integers.
     pub fn build(self) -> GroupTable {
-        let rows = self.0;
-        let mut order: Vec<(u64, usize)> = (0..rows.row_count()).map(|row| (0, row)).collect();
+        let get_key = |row: usize| &self.keys[self.rows[row].key.clone()];
+        let mut order: Vec<(u64, usize)> = (0..self.rows.len()).map(|row| (0, row)).collect();
         let mut unsorted_ranges = vec![(0..order.len(), 0)];
         while let Some((range, offset)) = unsorted_ranges.pop() {
             let (mut start, entries) = (range.start, &mut order[range]);
-            if entries.len() <= MAX_COMPARISON_SORT_LEN
-                || entries.iter().any(|entry| rows.get_key(entry.1).len() < offset)
-            {
-                entries.sort_unstable_by_key(|(_, row)| rows.get_key(*row));
+            if entries.len() <= MAX_COMPARISON_SORT_LEN || entries.iter().any(|entry| get_key(entry.1).len() < offset) {
+                entries.sort_unstable_by_key(|(_, row)| get_key(*row));
                 continue;
             }
-            entries.iter_mut().for_each(|(word, row)| *word = read_word(&rows.get_key(*row)[offset..]));
+            entries.iter_mut().for_each(|(word, row)| *word = read_word(&get_key(*row)[offset..]));
             entries.sort_unstable_by_key(|(word, _)| *word);
             for ties in entries.chunk_by(|left, right| left.0 == right.0) {
                 if ties.len() > 1 {
@@ -157,8 +162,11 @@ impl GroupTableBuilder {
                 start += ties.len();
             }
         }
-        let mut table = GroupTable::with_capacity_of(&[&rows]);
-        order.iter().for_each(|(_, row)| table.push_row(rows.get_key(*row), rows.get_counters(*row)));
+        let mut table = GroupTable::default();
+        reserve_charged(&mut table.ends, self.rows.len());
+        reserve_charged(&mut table.keys, self.keys.len());
+        reserve_charged(&mut table.counters, self.rows.iter().map(|row| row.counters.as_ref().len()).sum());
+        order.iter().for_each(|(_, row)| table.push_row(get_key(*row), self.rows[*row].counters.as_ref()));
         table
     }
 }

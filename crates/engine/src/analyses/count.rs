@@ -92,7 +92,7 @@ impl Scanner for CountScanner {
             self.counts.into_counts().enumerate().filter(|(_, counts)| counts.0 > 0)
         {
             let counters = [event_count.into(), user_count.into(), self.sums.get(group).copied().unwrap_or(0)];
-            self.grouper.add_to_sums(group, &counters, output);
+            self.grouper.add_to_sums(group, &counters[..SUM + usize::from(self.plan.operand.is_some())], output);
         }
     }
 }

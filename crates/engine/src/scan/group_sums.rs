@@ -12,46 +12,55 @@ use super::grouper::LocalKey;
 use super::plan::FieldPlan;
 use crate::Partial;
 use crate::group_key::{GroupValue, encode_period, encode_value, to_value};
-use crate::group_table::{GroupTableBuilder, add_in_place};
+use crate::group_table::{GroupTable, GroupTableBuilder, add_in_place};
 use crate::memory::{charge_growth, reserve_charged};
 
 /// The key and value of a group, with its hash and its index in the map.
-const GROUP_ENTRY_BYTES: usize = size_of::<(LocalKey, Range<usize>, u64, usize)>();
-/// These limit the memory that is reserved for groups that may not occur.
-const MAX_RESERVED_GROUP_COUNT: usize = 1 << 15;
-const MAX_RESERVED_ROW_LEN: usize = 4;
+const GROUP_ENTRY_BYTES: usize = size_of::<(LocalKey, CounterRange, u64, usize)>();
+/// Limits the memory that is reserved for the counters of groups that may not occur.
+const MAX_RESERVED_COUNTERS: usize = 1 << 17;
 /// The dictionaries are unlocked after this many rows, since a query that meets a new run waits to extend them.
 const ROWS_PER_LOCK: usize = 1 << 14;
+
+/// Indexes into [`GroupSums::counters`]; empty for a group without a row.
+type CounterRange = Range<u32>;
 
 /// The counters of all threads of one scan.
 #[derive(Default)]
 pub(crate) struct GroupSums {
-    /// The range of each group in `counters`.
-    groups: IndexMap<LocalKey, Range<usize>, RandomState>,
+    /// If groups are mixed-radix numbers: the radixes, and the counters of every possible group.
+    radixes: Vec<u32>,
+    direct_groups: Vec<CounterRange>,
+    /// If they are hashed: the counters of each group that occurs.
+    hashed_groups: IndexMap<LocalKey, CounterRange, RandomState>,
     counters: Vec<i128>,
     group_pairs: HashMap<[LocalKey; 2], i128>,
     pub totals: Vec<i128>,
 }
 
 impl GroupSums {
-    /// Adds `addends` to the counters of `key`, which is one of at most `max_group_count` groups of its thread.
+    /// Adds `addends` to the counters of `group`, whose digits are the text ids and the period.
     #[inline]
-    pub(super) fn add_row(&mut self, key: LocalKey, addends: &[i128], max_group_count: impl FnOnce() -> usize) {
-        if self.groups.len() == self.groups.capacity() {
-            let group_count = self.groups.len().max(max_group_count().clamp(1, MAX_RESERVED_GROUP_COUNT));
-            charge_growth(group_count * GROUP_ENTRY_BYTES);
-            self.groups.reserve(group_count);
-            reserve_charged(&mut self.counters, group_count * addends.len().min(MAX_RESERVED_ROW_LEN));
+    pub(super) fn add_direct_row(&mut self, group: usize, radixes: &[u32], addends: &[i128]) {
+        if self.direct_groups.is_empty() {
+            let group_count = radixes.iter().product::<u32>() as usize;
+            reserve_charged(&mut self.direct_groups, group_count);
+            reserve_charged(&mut self.counters, (group_count * addends.len()).min(MAX_RESERVED_COUNTERS));
+            self.direct_groups.resize(group_count, 0..0);
+            self.radixes = radixes.to_vec();
         }
-        let range = self.groups.entry(key).or_default();
-        if range.len() < addends.len() {
-            let start = self.counters.len();
-            reserve_charged(&mut self.counters, start + addends.len());
-            self.counters.extend_from_within(range.clone());
-            self.counters.resize(start + addends.len(), 0);
-            *range = start..self.counters.len();
+        add_to_range(&mut self.counters, &mut self.direct_groups[group], addends);
+    }
+
+    /// Adds `addends` to the counters of `key`, which is one of `group_count` groups of its thread.
+    #[inline]
+    pub(super) fn add_hashed_row(&mut self, key: LocalKey, group_count: usize, addends: &[i128]) {
+        if self.hashed_groups.len() == self.hashed_groups.capacity() {
+            let added_count = self.hashed_groups.len().max(group_count);
+            charge_growth(added_count * GROUP_ENTRY_BYTES);
+            self.hashed_groups.reserve(added_count);
         }
-        add_in_place(&mut self.counters[range.clone()], addends);
+        add_to_range(&mut self.counters, self.hashed_groups.entry(key).or_default(), addends);
     }
 
     pub(super) fn add_pair(&mut self, keys: [LocalKey; 2], count: u64) {
@@ -80,29 +89,52 @@ impl GroupSums {
                 .enumerate()
                 .all(|(index, (field, value))| has_value(key, index, field, value))
         };
-        self.groups.retain(|key, _| groups.iter().any(|values| is_group(key, values)));
+        let is_kept = |key: &LocalKey| groups.iter().any(|values| is_group(key, values));
+        self.hashed_groups.retain(|key, _| is_kept(key));
+        for (group, range) in self.direct_groups.iter_mut().enumerate().filter(|(_, range)| range.start < range.end) {
+            if !is_kept(&LocalKey::from_digits(group, &self.radixes, plan.breakdown.len())) {
+                *range = 0..0;
+            }
+        }
     }
 
     /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
     pub fn into_partial(self, plan: &Plan) -> Partial {
-        let counter_count = self.groups.values().map(Range::len).sum();
-        let rows = self.groups.into_iter().map(|(key, range)| ([key], &self.counters[range]));
-        let groups = encode_rows(plan, rows, counter_count);
-        drop(self.counters);
+        let get_counters = |range: &CounterRange| &self.counters[range.start as usize..range.end as usize];
+        let direct_groups = self.direct_groups.iter().enumerate().filter(|(_, range)| !range.is_empty());
+        let row_count = direct_groups.clone().count() + self.hashed_groups.len();
+        let rows = direct_groups
+            .map(|(group, range)| (LocalKey::from_digits(group, &self.radixes, plan.breakdown.len()), range))
+            .chain(self.hashed_groups.iter().map(|(key, range)| (*key, range)));
+        let groups = encode_rows(plan, rows.map(|(key, range)| ([key], get_counters(range))), row_count);
         let rows = self.group_pairs.iter().map(|(keys, count)| (*keys, std::slice::from_ref(count)));
         let group_pairs = encode_rows(plan, rows, self.group_pairs.len());
-        Partial { groups: groups.build(), group_pairs: group_pairs.build(), totals: self.totals, ..Partial::default() }
+        Partial { groups, group_pairs, totals: self.totals, ..Partial::default() }
     }
 }
 
-/// Encodes the keys of `rows`, which have `counter_count` counters in all.
+/// Adds `addends` to a `range` of `counters`, which moves to their end if it is too short.
+#[inline]
+fn add_to_range(counters: &mut Vec<i128>, range: &mut CounterRange, addends: &[i128]) {
+    let (start, new_start) = (range.start as usize, counters.len());
+    if range.len() >= addends.len() {
+        return add_in_place(&mut counters[start..], addends);
+    }
+    reserve_charged(counters, new_start + addends.len());
+    counters.extend_from_slice(addends);
+    let (old_counters, new_counters) = counters.split_at_mut(new_start);
+    add_in_place(new_counters, &old_counters[start..range.end as usize]);
+    *range = new_start as u32..u32::try_from(counters.len()).expect("the counters take less than 64 GiB");
+}
+
+/// Builds the table of `row_count` `rows`.
 fn encode_rows<'a, const KEY_COUNT: usize>(
     plan: &Plan,
-    mut rows: impl ExactSizeIterator<Item = ([LocalKey; KEY_COUNT], &'a [i128])>,
-    counter_count: usize,
-) -> GroupTableBuilder {
-    let mut builder = GroupTableBuilder::with_capacity(rows.len(), counter_count);
-    while rows.len() > 0 {
+    mut rows: impl Iterator<Item = ([LocalKey; KEY_COUNT], &'a [i128])>,
+    row_count: usize,
+) -> GroupTable {
+    let mut builder = GroupTableBuilder::with_capacity(row_count);
+    for _ in 0..row_count.div_ceil(ROWS_PER_LOCK) {
         // A breakdown may name a field twice, so the locks must be reentrant.
         let dictionaries: Vec<_> =
             plan.breakdown.iter().map(|field| Some(field.dictionary()?.read_recursive())).collect();
@@ -123,5 +155,5 @@ fn encode_rows<'a, const KEY_COUNT: usize>(
             builder.add_row(|bytes| keys.iter().for_each(|key| encode_key(key, bytes)), counters);
         }
     }
-    builder
+    builder.build()
 }

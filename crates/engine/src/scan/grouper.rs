@@ -203,7 +203,10 @@ impl Grouper {
 
     /// Adds `counters` to the node's sums for `group`.
     pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
-        sums.add_row(self.get_key(group), counters, || self.group_count());
+        match &self.numbering {
+            Numbering::Direct { radixes, .. } => sums.add_direct_row(self.restore_id_order(group), radixes, counters),
+            Numbering::Hashed(groups) => sums.add_hashed_row(groups.get_key(group), groups.group_count(), counters),
+        }
     }
 
     /// Adds each group's `width` `counters` to the node's sums, without their trailing zeros.
@@ -225,19 +228,18 @@ impl Grouper {
     fn get_key(&self, group: usize) -> LocalKey {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
-            Numbering::Direct { radixes, order, .. } => {
-                let (mut key, mut remainder) = (LocalKey::default(), group as u32);
-                for (index, radix) in radixes.iter().enumerate().rev() {
-                    match remainder % radix {
-                        period if index == self.fields.len() => key.period = period,
-                        0 => {}
-                        digit => key.set_value(index, if index == 0 { order.get_id(digit) } else { digit }.into()),
-                    }
-                    remainder /= radix;
-                }
-                key
+            Numbering::Direct { radixes, .. } => {
+                LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
             }
         }
+    }
+
+    /// Returns the number that `group` had before any [`Self::align_codes`].
+    #[inline]
+    fn restore_id_order(&self, group: usize) -> usize {
+        let Numbering::Direct { radixes, order, .. } = &self.numbering else { return group };
+        let (group, stride) = (group as u32, radixes.iter().skip(1).product::<u32>());
+        (order.get_id(group / stride) * stride + group % stride) as usize
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -265,6 +267,20 @@ impl Numbering {
 }
 
 impl LocalKey {
+    /// Decodes a mixed-radix `group` whose digits are `field_count` text ids, and possibly a period.
+    pub fn from_digits(group: usize, radixes: &[u32], field_count: usize) -> Self {
+        let (mut key, mut remainder) = (Self::default(), group as u32);
+        for (index, radix) in radixes.iter().enumerate().rev() {
+            match remainder % radix {
+                period if index == field_count => key.period = period,
+                0 => {}
+                id => key.set_value(index, id.into()),
+            }
+            remainder /= radix;
+        }
+        key
+    }
+
     #[inline]
     pub fn set_value(&mut self, index: usize, value: i64) {
         self.values[index] = value;

@@ -114,7 +114,7 @@ impl HashedPaths {
         paths.for_each(|(path, user_count)| distinct_paths.add_path(path, user_count));
         let (dictionary, mut builder) = (self.labels.read(), GroupTableBuilder::default());
         for (path, user_count) in distinct_paths.iter_paths() {
-            builder.add_row(|key| encode_path(iter_labels(dictionary.entries(), path), key), &[user_count.into()]);
+            builder.add_row(|key| encode_path(iter_labels(dictionary.entries(), path), key), [user_count.into()]);
         }
         builder.build()
     }
