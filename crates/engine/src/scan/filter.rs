@@ -190,14 +190,6 @@ impl<'a> RowTest<'a> {
         matches!(self, Self::Constant(false))
     }
 
-    /// Narrows `rows` to exclude leading and trailing rows that are known to fail without being read.
-    #[inline]
-    pub fn trim_rows(&self, rows: Range<usize>) -> Range<usize> {
-        let Self::Listed(listed) = self else { return rows };
-        let [start, end] = [rows.start, rows.end].map(|limit| listed.partition_point(|row| (*row as usize) < limit));
-        if start < end { listed[start] as usize..listed[end - 1] as usize + 1 } else { 0..0 }
-    }
-
     /// Returns whether `row` passes, or `false` if finding that out takes more than one value.
     #[inline(always)]
     pub fn is_known_match(&self, row: usize) -> bool {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 use userseq_storage::compare_event_ids;
 
-use super::filter::{FIRST_PROBE_ROWS, MASK_ROWS};
+use super::filter::{FIRST_PROBE_ROWS, MASK_ROWS, RowTest};
 use super::simd;
 use super::source::Source;
 
@@ -181,10 +181,11 @@ impl<'a> Piece<'a> {
 
     /// Returns the end of the non-matching rows that start at `start`.
     fn skip_gap_forward(&self, start: usize) -> usize {
+        if let RowTest::Listed(rows) = self.source.test {
+            return *rows.get(rows.partition_point(|row| (*row as usize) < start)).unwrap_or(&self.end) as usize;
+        }
         let mut known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
-        let candidates = self.source.test.trim_rows(start..self.end as usize);
-        let (mut gap, mut probe_rows) =
-            (start..if candidates.is_empty() { self.end as usize } else { candidates.start }, FIRST_PROBE_ROWS);
+        let (mut gap, mut probe_rows) = (start..start, FIRST_PROBE_ROWS);
         while gap.end < self.end as usize {
             if known_gap.contains(&gap.end) {
                 gap = gap.start.min(known_gap.start)..known_gap.end;
@@ -205,9 +206,12 @@ impl<'a> Piece<'a> {
 
     /// Returns the start of the non-matching rows that end at `end`.
     fn skip_gap_backward(&self, end: usize) -> usize {
+        if let RowTest::Listed(rows) = self.source.test {
+            let earlier_rows = &rows[..rows.partition_point(|row| (*row as usize) < end)];
+            return earlier_rows.last().map_or(self.start, |row| row + 1) as usize;
+        }
         let mut known_gap = self.gap.get().0 as usize..self.gap.get().1 as usize;
-        let candidates = self.source.test.trim_rows(self.start as usize..end);
-        let (mut gap, mut probe_rows) = (candidates.end.max(self.start as usize)..end, FIRST_PROBE_ROWS);
+        let (mut gap, mut probe_rows) = (end..end, FIRST_PROBE_ROWS);
         while gap.start > self.start as usize {
             if known_gap.contains(&(gap.start - 1)) {
                 gap = known_gap.start..gap.end.max(known_gap.end);

@@ -41,6 +41,8 @@ use crate::scan::{
 const CONVERSION: usize = 0;
 /// How many conversions ahead touches are prefetched.
 const PREFETCHED_CONVERSION_COUNT: usize = 4;
+/// More conversions lie so close together that their touches are in the cache already.
+const MAX_PREFETCHED_BATCH_LEN: usize = 1024;
 /// The models need up to 150 bytes per conversion of a batch, and each batch reads a lookback of touches again.
 const MAX_BATCH_CONVERSIONS: usize = (40 << 20) / size_of::<Conversion>();
 
@@ -249,7 +251,9 @@ fn credit_one_touch(
 ) -> FixedCredit {
     let mut attributed = FixedCredit::default();
     for (index, conversion) in batch.conversions.iter().enumerate() {
-        if let Some(later) = batch.conversions.get(index + PREFETCHED_CONVERSION_COUNT) {
+        if batch.conversions.len() <= MAX_PREFETCHED_BATCH_LEN
+            && let Some(later) = batch.conversions.get(index + PREFETCHED_CONVERSION_COUNT)
+        {
             batch.prefetch_touch(model, later.time());
         }
         let touch = if model == AttributionModel::FirstTouch {

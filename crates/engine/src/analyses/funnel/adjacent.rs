@@ -11,6 +11,9 @@ use super::slab::SlabReader;
 use super::steps::Roles;
 use crate::scan::{EventRef, Series, User};
 
+/// This many are searched for even if the steps are common. A small user has no more, and one of them is often final.
+const MIN_SEARCHED_CHAINS: usize = 4;
+
 /// Records the chains of `user`: all of them, or the one from `only_start`.
 pub(super) fn add_chains<'a>(
     steps: &Steps,
@@ -21,28 +24,35 @@ pub(super) fn add_chains<'a>(
 ) {
     let (starts, seconds, events) = (steps.get_series(user, 0), steps.get_series(user, 1), steps.get_all_events(user));
     let (start_count, second_count) = (starts.count_rows(), seconds.count_rows());
-    let reader = &mut slabs.item_reader;
-    reader.begin_user();
+    slabs.item_reader.begin_user();
     if let Some(start) = only_start {
-        return search_chain(steps, user, start, reader, counts);
+        return search_chain(steps, user, start, &mut slabs.item_reader, counts);
     }
     // This leaves only the starts that an event of the second step follows.
     if steps.breakdown_step == 0 {
         starts.pieces.iter().for_each(|piece| counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0));
     }
-    if start_count.min(second_count) * steps.count * estimate_search_cost(events) > events.count_rows() {
-        read_all_chains(steps, user, slabs, counts);
-    } else if start_count <= second_count {
-        starts.for_each_chunk(&steps.start_times, |chunk| {
-            chunk.iter_events().for_each(|start| search_chain(steps, user, start, reader, counts));
-        });
-    } else {
-        seconds.for_each_chunk(&steps.find_chain_times(user), |chunk| {
-            let previous_events = chunk.iter_events().filter_map(|second| events.find_preceding(&second));
-            previous_events
-                .filter(|event| steps.start_times.contains(&event.time) && starts.contains(event))
-                .for_each(|start| search_chain(steps, user, start, reader, counts));
-        });
+    let is_search_cheaper =
+        start_count.min(second_count) * steps.count * estimate_search_cost(events) <= events.count_rows();
+    let (rare_step, times) = (usize::from(second_count < start_count), steps.find_chain_times(user));
+    let (rare_series, max_depth) = (steps.get_series(user, rare_step), steps.find_max_depth(user));
+    let matches =
+        std::iter::successors(rare_series.find_first(times.clone()), |event| rare_series.find_following(event));
+    for (index, event) in matches.take_while(|event| event.time < times.end).enumerate() {
+        if index == MIN_SEARCHED_CHAINS && !is_search_cheaper {
+            return read_all_chains(steps, user, slabs, counts);
+        }
+        let start = if rare_step == 0 {
+            Some(event)
+        } else {
+            events.find_preceding(&event).filter(|event| starts.contains(event))
+        };
+        if let Some(start) = start.filter(|start| steps.start_times.contains(&start.time)) {
+            search_chain(steps, user, start, &mut slabs.item_reader, counts);
+            if counts.is_user_final(steps, user, max_depth) {
+                return;
+            }
+        }
     }
 }
 
