@@ -4,7 +4,6 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
-use userseq_model::query::UNBOUNDED_RANGE;
 
 use super::work_list::WorkList;
 use super::{Cursors, NEVER, Piece, Probe, User};
@@ -36,7 +35,7 @@ impl<'a> Batch<'a> {
             let mut cursors = Cursors::new(users.len(), users.len());
             for (user, number) in users.iter().zip(0..) {
                 for piece in user.get_series(index).pieces.iter().rev() {
-                    cursors.add_pieces(piece.source, std::iter::once((number, piece.clone())), &UNBOUNDED_RANGE);
+                    cursors.add_pieces(piece.source, std::iter::once((number, piece.clone())));
                 }
             }
             cursors

@@ -59,5 +59,6 @@ pub(crate) use raw_times::RawTimes;
 pub(crate) use scanner::{BatchScanner, MemoryCheck, Scanner};
 pub(crate) use seeker::{Seek, seek_all, seek_near_ends};
 pub(crate) use series::Series;
+pub(crate) use source::Source;
 pub(crate) use users::User;
 pub(crate) use work_list::WorkList;

@@ -76,6 +76,17 @@ impl EventRef<'_> {
 }
 
 impl Cursor<'_> {
+    /// Prepares for reading about `row_count` events from the first row on, or from the last row back.
+    #[inline(always)]
+    pub fn prefetch_outer_rows<const IS_FIRST: bool>(&self, row_count: usize) {
+        let move_inward =
+            |count: usize| if IS_FIRST { self.rows().start + count } else { self.rows().end.saturating_sub(count) };
+        prefetch_row(&self.source.timestamps, move_inward(2 * row_count));
+        if let Some(FieldColumn::Text { codes, .. }) = self.source.fields.last() {
+            prefetch_row(codes, move_inward(row_count / 2));
+        }
+    }
+
     /// Prepares for a search for a match near `row`.
     #[inline(always)]
     pub fn prefetch_test(&self, row: usize) {

@@ -10,10 +10,10 @@ use super::chunk::split_rows;
 use super::numbering::UserNumbering;
 use super::source::{SectionContext, Source};
 use super::unit::Unit;
-use super::{Batch, Cursors, Piece, Plan, Series, simd};
+use super::{Batch, Cursors, Piece, Plan, Series, WorkList, simd};
 
-/// The number of entries that are decoded at once; they fit the first-level cache.
-const ENTRY_CHUNK_LEN: usize = 256;
+/// The number of entries that are decoded at once; they fit the first-level cache, and a byte indexes them.
+const ENTRY_CHUNK_LEN: usize = 1 << u8::BITS;
 
 /// The events of one user.
 #[derive(Clone, Copy)]
@@ -159,34 +159,42 @@ impl<'a> UnitSources<'a> {
         cursors: &mut Cursors<'a>,
     ) -> Result<(), StorageError> {
         let (section, users) = (&bound.source.section, &self.blocks[bound.block_index]);
-        let EntryBuffers { user_indexes, row_offsets, first_times, last_times } = buffers;
+        let EntryBuffers { user_indexes, row_offsets, first_times, last_times, indexes } = buffers;
         // One more entry holds the end of the last user's rows.
         simd::unpack_codes(&section.user_offsets()?, entries.start..entries.end + 1, None, row_offsets);
         simd::unpack_numbers(&section.first_timestamps()?, entries.clone(), None, first_times);
         simd::unpack_numbers(&section.last_timestamps()?, entries.clone(), None, last_times);
         simd::unpack_codes(&section.user_indexes()?, entries.clone(), None, user_indexes);
         let (user_numbers, first_user_index) = (&users.user_numbers[..], users.indexes.start);
-        let pieces = (0..entries.len().min(ENTRY_CHUNK_LEN)).map(|index| {
-            let rows = row_offsets[index] as usize..row_offsets[index + 1] as usize;
-            let piece = Piece::new(&bound.source, rows, first_times[index], last_times[index]);
-            (user_numbers[user_indexes[index] as usize - first_user_index], piece)
-        });
-        let times = &self.plan.selections[bound.selection_index].times;
-        match &bound.unmasked {
-            None => cursors.add_pieces(&bound.source, pieces, times),
-            Some((hidden_rows, unmasked)) => {
-                let mut masked_pieces = Vec::new();
-                let unmasked_pieces = pieces.filter(|(user, piece)| {
-                    let hidden_count = hidden_rows.count_ones(piece.rows());
-                    if (1..piece.rows().len()).contains(&hidden_count) {
-                        masked_pieces.push((*user, piece.clone()));
-                    }
-                    hidden_count == 0
-                });
-                cursors.add_pieces(unmasked, unmasked_pieces, times);
-                cursors.add_pieces(&bound.source, masked_pieces.into_iter(), times);
-            }
+        let get_rows = |index: usize| row_offsets[index] as usize..row_offsets[index + 1] as usize;
+        let mut add_pieces = |source, indexes: &[u8]| {
+            let build_piece = |index: usize| {
+                let user = user_numbers[user_indexes[index] as usize - first_user_index];
+                (user, Piece::new(source, get_rows(index), first_times[index], last_times[index]))
+            };
+            cursors.add_pieces(source, indexes.iter().map(|index| build_piece((*index).into())));
+        };
+        let (times, (first_time, last_time)) =
+            (self.plan.selections[bound.selection_index].times.clone(), section.time_range());
+        let all_indexes = (0..entries.len().min(ENTRY_CHUNK_LEN)).map(|index| index as u8);
+        if times.contains(&first_time) && times.contains(&last_time) {
+            indexes.clear();
+            indexes.extend(all_indexes);
+        } else {
+            let is_needed = |index: usize| (first_times[index] < times.end) & (last_times[index] >= times.start);
+            indexes.assign_selected(all_indexes.map(|index| (is_needed(index.into()), index)));
         }
+        if let Some((hidden_rows, unmasked)) = &bound.unmasked {
+            let mut unmasked_indexes = Vec::with_capacity(indexes.len());
+            indexes.update_and_retain(|&mut index| {
+                let rows = get_rows(index.into());
+                let hidden_count = hidden_rows.count_ones(rows.clone());
+                unmasked_indexes.push_if(hidden_count == 0, index);
+                (1..rows.len()).contains(&hidden_count)
+            });
+            add_pieces(unmasked, &unmasked_indexes);
+        }
+        add_pieces(&bound.source, indexes);
         Ok(())
     }
 }
@@ -197,10 +205,12 @@ struct EntryBuffers {
     row_offsets: [u32; ENTRY_CHUNK_LEN + 1 + simd::OUTPUT_SLACK],
     first_times: [Timestamp; ENTRY_CHUNK_LEN + simd::OUTPUT_SLACK],
     last_times: [Timestamp; ENTRY_CHUNK_LEN + simd::OUTPUT_SLACK],
+    /// The entries that the selection needs.
+    indexes: Vec<u8>,
 }
 
 impl Default for EntryBuffers {
     fn default() -> Self {
-        Self { user_indexes: [0; _], row_offsets: [0; _], first_times: [0; _], last_times: [0; _] }
+        Self { user_indexes: [0; _], row_offsets: [0; _], first_times: [0; _], last_times: [0; _], indexes: Vec::new() }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
-use crate::scan::{Chunk, ChunkBuffer, Cursors, EventRef, NEVER, Piece, Seek, WorkList, rank_times, seek_all};
+use crate::scan::{Chunk, ChunkBuffer, Cursors, EventRef, NEVER, Piece, Seek, rank_times, seek_all};
 
 /// From this many conversions on, a run is read by vectors and its touches are bounded before they are searched.
 const LONG_RUN_LEN: usize = 16;
@@ -122,8 +122,8 @@ impl<'a> TouchSearch<'a> {
         }
     }
 
-    /// Offers each conversion of a run the outermost touch of each cursor of its user, and lists a seek where its
-    /// boundary lies inside the cursor.
+    /// For each conversion of a run and each cursor of its user, lists a seek if the boundary lies inside the cursor,
+    /// and otherwise offers the cursor's outermost touch.
     #[inline(always)]
     fn visit_cursors<const IS_FIRST: bool>(&mut self, run_index: usize, touches: &Cursors<'a>, lookback: i64) {
         let (user, indexes) = self.runs[run_index].clone();
@@ -137,14 +137,18 @@ impl<'a> TouchSearch<'a> {
             {
                 continue;
             }
-            let outer_row = if IS_FIRST { cursor.rows().start } else { cursor.rows().end };
-            let outermost = cursor.is_unfiltered().then(|| cursor.get_outer_row::<IS_FIRST>());
-            let Some(event) = outermost.or_else(|| cursor.find_adjacent::<IS_FIRST>(outer_row)) else { continue };
             for (conversion, index) in self.conversions[indexes.clone()].iter_mut().zip(indexes.start..) {
-                conversion.offer_touch::<IS_FIRST>(event, lookback);
                 let time = conversion.get_boundary::<IS_FIRST>(lookback);
-                self.seeks.push_if(cursor.has_rows_around(time), Seek { time, cursor_index, row: 0 });
-                self.seek_indexes.push_if(cursor.has_rows_around(time), index);
+                if cursor.has_rows_around(time) {
+                    self.seeks.push(Seek { time, cursor_index, row: 0 });
+                    self.seek_indexes.push(index);
+                } else if cursor.is_unfiltered() {
+                    conversion.offer_touch::<IS_FIRST>(cursor.get_outer_row::<IS_FIRST>(), lookback);
+                } else if let Some(event) =
+                    cursor.find_adjacent::<IS_FIRST>(if IS_FIRST { cursor.rows().start } else { cursor.rows().end })
+                {
+                    conversion.offer_touch::<IS_FIRST>(event, lookback);
+                }
             }
         }
     }

@@ -177,7 +177,7 @@ struct BatchSearch<'a> {
 impl<'a> BatchSearch<'a> {
     fn new(steps: &Arc<Steps>, selections: Vec<Cursors<'a>>, user_count: usize) -> Self {
         let (mut ranked_steps, mut ranks) = (Vec::from_iter(0..steps.count), Vec::from_iter(0..steps.count));
-        ranked_steps.sort_by_key(|step| selections[*step].row_count());
+        ranked_steps.sort_by_cached_key(|step| selections[*step].count_rows());
         ranks.sort_by_key(|rank| ranked_steps[*rank]);
         let find_max_lead = |step: usize, other_step: usize| {
             let limits = (other_step + 1..=step).map(|step| steps.limits[step].unwrap_or(steps.window));

@@ -5,6 +5,7 @@ mod buckets;
 mod counts;
 mod heads;
 mod partial;
+mod plain;
 mod replies;
 mod rounds;
 #[cfg(test)]

@@ -11,10 +11,11 @@ use userseq_model::query::{Direction, Paths};
 
 use super::counts::{PathCounts, ScannedPaths};
 use super::heads::{Head, Heads};
+use super::plain::PlainWalk;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
 use crate::group_key::to_value;
-use crate::scan::{Batch, BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, WorkList, simd};
+use crate::scan::{Batch, BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, WorkList, simd};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
@@ -97,12 +98,16 @@ impl PathScanner {
     #[inline(always)]
     fn walk_paths<S: Simd, const IS_FORWARD: bool>(&mut self, simd: S, mut batch: Batch) {
         let mut probes = batch.find_first_times(ANCHOR, &self.plan.range);
-        let anchors = batch.selections[ANCHOR].list_found_events(&probes);
+        let mut anchors = batch.selections[ANCHOR].list_found_events(&probes);
         if IS_FORWARD {
             batch.selections[EVENTS..].iter_mut().for_each(|cursors| cursors.skip_before(&probes));
         } else {
             probes.iter_mut().for_each(|probe| probe.time += 1);
             batch.selections[EVENTS..].iter_mut().for_each(|cursors| cursors.truncate_at(&probes));
+        }
+        let has_options = self.idle_gap.is_some() || self.number_labels.is_some() || batch.selections.len() > END;
+        if !has_options && !batch.selections[EVENTS].is_filtered() {
+            (probes, anchors) = self.walk_plain_paths::<IS_FORWARD>(&batch.selections[EVENTS], &probes, &anchors);
         }
         let mut heads = Heads::<IS_FORWARD>::new(std::mem::take(&mut batch.selections[EVENTS]));
         let (mut walks, mut open_indexes) = (Vec::new(), Vec::new());
@@ -145,6 +150,37 @@ impl PathScanner {
             }
             heads.clear();
         }
+    }
+
+    /// Counts the paths that [`PlainWalk`] can follow, and returns the probes and anchors of the others.
+    #[inline(never)]
+    fn walk_plain_paths<'a, const IS_FORWARD: bool>(
+        &mut self,
+        events: &Cursors,
+        probes: &[Probe],
+        anchors: &[EventRef<'a>],
+    ) -> (Vec<Probe>, Vec<EventRef<'a>>) {
+        let Self { window, collapse_repeats, max_len, ref type_labels, ref mut counts, .. } = *self;
+        let mut walk = PlainWalk::<IS_FORWARD> { window, collapse_repeats, type_labels, events, readers: Vec::new() };
+        let (mut paths, mut lens, mut others) =
+            (vec![0; probes.len() * max_len], Vec::with_capacity(probes.len()), (Vec::new(), Vec::new()));
+        simd::vectorize(
+            #[inline(always)]
+            || {
+                anchors.iter().for_each(|anchor| simd::prefetch_row(&anchor.source.timestamps, anchor.row));
+                events.as_slice().iter().for_each(|cursor| cursor.prefetch_outer_rows::<IS_FORWARD>(max_len));
+                for ((probe, anchor), path) in probes.iter().zip(anchors).zip(paths.chunks_exact_mut(max_len)) {
+                    lens.push(walk.walk_path(probe.user, anchor, path));
+                }
+            },
+        );
+        for (index, (len, path)) in lens.into_iter().zip(paths.chunks_exact(max_len)).enumerate() {
+            match len {
+                Some(len) => counts.add_path(&path[..len], 1),
+                None => others.extend([(probes[index], anchors[index])]),
+            }
+        }
+        others
     }
 
     /// Writes further labels to `path` until it ends or needs a search. Returns whether it does.

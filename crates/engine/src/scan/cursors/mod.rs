@@ -2,9 +2,6 @@
 
 mod search;
 
-use std::hint::select_unpredictable;
-use std::ops::Range;
-
 use userseq_model::Timestamp;
 
 pub(crate) use self::search::Probe;
@@ -26,7 +23,6 @@ pub(crate) struct Cursors<'a> {
     time_span: Option<(Timestamp, Timestamp)>,
     /// Whether a row of some cursor may fail its source's test.
     is_filtered: bool,
-    row_count: usize,
     visits: Vec<Visit>,
     seeks: Vec<Seek>,
     /// The index and the previous first row of the cursors that a search has advanced.
@@ -43,47 +39,41 @@ impl<'a> Cursors<'a> {
         }
     }
 
-    /// Puts each piece that overlaps `times` at the front of its user's list. All `pieces` have `source`. Searches are
-    /// fastest if the earliest pieces are added last.
+    /// Puts each piece at the front of its user's list. All `pieces` have `source`. Searches are fastest if the earliest
+    /// pieces are added last.
     #[inline]
-    pub(super) fn add_pieces(
-        &mut self,
-        source: &'a Source<'a>,
-        pieces: impl Iterator<Item = (u32, Piece<'a>)>,
-        times: &Range<Timestamp>,
-    ) {
-        let (mut len, max_count) =
-            (self.cursors.len().max(1), pieces.size_hint().1.expect("pieces has a known length"));
-        let (first_time, last_time, rest_time) = (NEVER, NEVER, Timestamp::MAX);
-        self.cursors.resize(
-            len + max_count,
-            Cursor { source, first_time, last_time, rest_time, start: 0, end: 0, next_index: END_INDEX, user: 0 },
-        );
-        let (cursors, head_indexes) = (&mut self.cursors[..], &mut self.head_indexes[..]);
-        let (min_times, mut row_count) = (&mut self.min_times[..head_indexes.len()], self.row_count);
-        for (user, piece) in pieces {
-            let Piece { first_time, last_time, .. } = piece;
-            let (start, end) = (piece.rows().start as u32, piece.rows().end as u32);
-            let is_needed = (first_time < times.end) & (last_time >= times.start);
-            let (next_index, rest_time) = (head_indexes[user as usize], min_times[user as usize]);
-            head_indexes[user as usize] = select_unpredictable(is_needed, len as u32, next_index);
-            min_times[user as usize] = select_unpredictable(is_needed, rest_time.min(first_time), rest_time);
-            cursors[len] = Cursor { source, first_time, last_time, rest_time, start, end, next_index, user };
-            len += usize::from(is_needed);
-            row_count += (end - start) as usize;
-        }
-        self.cursors.truncate(len);
+    pub(super) fn add_pieces(&mut self, source: &'a Source<'a>, pieces: impl Iterator<Item = (u32, Piece<'a>)>) {
         let (first_time, last_time) = source.section.time_range();
         let span = self.time_span.get_or_insert((first_time, last_time));
         *span = (span.0.min(first_time), span.1.max(last_time));
-        if std::mem::replace(&mut self.row_count, row_count) < row_count {
-            self.is_filtered |= !source.test.accepts_all();
+        if self.cursors.is_empty() {
+            let (first_time, last_time, rest_time) = (NEVER, NEVER, Timestamp::MAX);
+            self.cursors.push(Cursor {
+                source,
+                first_time,
+                last_time,
+                rest_time,
+                start: 0,
+                end: 0,
+                next_index: END_INDEX,
+                user: 0,
+            });
         }
+        let (first_index, head_indexes) = (self.cursors.len(), &mut self.head_indexes[..]);
+        let (min_times, mut index) = (&mut self.min_times[..head_indexes.len()], first_index as u32);
+        self.cursors.extend(pieces.map(move |(user, piece)| {
+            let Piece { first_time, last_time, .. } = piece;
+            let (start, end) = (piece.rows().start as u32, piece.rows().end as u32);
+            let (next_index, rest_time) = (head_indexes[user as usize], min_times[user as usize]);
+            (head_indexes[user as usize], min_times[user as usize]) = (index, rest_time.min(first_time));
+            index += 1;
+            Cursor { source, first_time, last_time, rest_time, start, end, next_index, user }
+        }));
+        self.is_filtered |= self.cursors.len() > first_index && !source.test.accepts_all();
     }
 
-    /// Returns the number of rows of all pieces, needed or not.
-    pub fn row_count(&self) -> usize {
-        self.row_count
+    pub fn count_rows(&self) -> usize {
+        self.cursors.iter().map(|cursor| (cursor.end - cursor.start) as usize).sum()
     }
 
     /// Returns whether some row may fail to match.
