@@ -81,6 +81,10 @@ events at 20 queries/s, one run each and no failed query:
 one bot take seconds. Three levels of the tree each hedged it, onto the two replicas that were already behind, and queries
 took 7 s. A node now refuses hedges once it runs two scans, not eight.
 
+**Waits that added up.** The simulation's clusters are too small to delegate, so it was run once with a fan-out of 3. Its 150
+random seeds passed, but a query over a lost partition took more than 20 s to fail: each silent delegate was given its 3 s only
+after its replacement had failed. These waits now overlap.
+
 ## A stale schema is not a client error
 The simulation found that a node cut off from the catalog answered 404 for a dataset that another node had just created.
 An error that a stale state could explain is now confirmed by a linearizable read, and is `no_quorum` if that fails.

@@ -7,10 +7,11 @@
 //! Cancellation: nothing is spawned, so dropping the future of a gather cancels its whole subtree.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, FutureExt, select};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -188,11 +189,13 @@ impl Tree {
         };
         let failover = async {
             let reason = self.wait_until_failed(&call.peer, &node_error, FAILOVER_SILENCE).await;
-            let outcome = self.reroute_call(round, call, exclusions, reason).await;
-            if outcome.is_err() {
-                self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE).await;
+            // The silence counts while the call is rerouted, so that the waits of nested failovers do not add up.
+            let abandonment = pin!(self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE));
+            match select(pin!(self.reroute_call(round, call, exclusions, reason)), abandonment).await {
+                Either::Left((Err(error), abandonment)) => abandonment.map(|_| Err(error)).await,
+                Either::Left((outcome, _)) => outcome,
+                Either::Right((_, rerouted_call)) => rerouted_call.await,
             }
-            outcome
         };
         let hedge = async {
             let extra_delay = HEAVY_USER_HEDGE_DELAY * call.has_heavy_user.into()

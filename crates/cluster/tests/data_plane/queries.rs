@@ -87,6 +87,15 @@ async fn one_replica_scans_a_small_group_and_a_silent_zone_delays_no_query_by_tw
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_coordinator_that_reaches_no_delegate_fails_the_query_before_its_timeout() {
+    let cluster = start_cluster(24).await;
+    (1..24).for_each(|index| block_link(&cluster, 0, index));
+    let error = run_query(&cluster, 0, &format!(r#"{COUNT}, "timeout": "15s""#)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::PartitionUnavailable);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn queries_of_different_coordinators_wait_in_one_queue() {
     let cluster = start_cluster(3).await;
     let uncached = format!(r#"{COUNT}, "cache": false"#);
