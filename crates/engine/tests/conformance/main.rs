@@ -8,6 +8,7 @@ mod layout;
 mod lookups;
 mod memory_budget;
 mod packed_widths;
+mod rare_groups;
 mod scatter;
 mod value_limit;
 mod warnings;

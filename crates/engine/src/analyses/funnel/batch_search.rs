@@ -114,9 +114,10 @@ impl BatchFunnelScanner {
 /// with one rare group that has no chain would otherwise visit every chain of its other groups.
 fn skip_known_groups(starts: &mut Cursors, probes: &mut Vec<Probe>, groups: &[IdSet], end_time: Timestamp) {
     let (mut moving_probes, mut seen_groups) = (std::mem::take(probes), groups.to_vec());
-    let mut divisor = FIRST_STRIDE_DIVISOR;
+    // Without a `to`, a stride up to `end_time` would span days.
+    let (end_time, mut divisor) = (end_time.min(starts.get_max_time() + 1), FIRST_STRIDE_DIVISOR);
     while divisor > 0 && !moving_probes.is_empty() {
-        let advance = |probe: &Probe| Probe { time: probe.time + (end_time - probe.time) / divisor, ..*probe };
+        let advance = |probe: &Probe| Probe { time: probe.time + (end_time - probe.time).max(0) / divisor, ..*probe };
         let positions = starts.save_positions();
         starts.collect_groups_before(&Vec::from_iter(moving_probes.iter().map(advance)), &mut seen_groups);
         starts.restore_positions(&positions);

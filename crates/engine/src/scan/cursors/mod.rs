@@ -72,6 +72,11 @@ impl<'a> Cursors<'a> {
         self.is_filtered |= self.cursors.len() > first_index && !source.test.accepts_all();
     }
 
+    /// Returns a time that no row is later than.
+    pub fn get_max_time(&self) -> Timestamp {
+        self.time_span.map_or(-NEVER, |(_, last_time)| last_time)
+    }
+
     pub fn count_rows(&self) -> usize {
         self.cursors.iter().map(|cursor| (cursor.end - cursor.start) as usize).sum()
     }
