@@ -44,5 +44,37 @@ or 1/32 of the store. Since these merges write nothing they can be eager. The pr
 merge after a restart, and CPU: merging rose from 0.8 to 1.5 µs per event in the sparse test, which at that rate is far
 below 1% of a core, and from 170 to 230 ns in the dense one.
 
-**Not reached:** 4x in the sparse case. The first write of each flush is about 4x by itself. Omitting the derivable
-columns (hash, first and last timestamp) from small runs would save about a third of it, by estimate; it was not built.
+## Merges that queries pay for
+
+With those ratios a day of delta still cost queries 1.43 times the CPU of compacted data. By that figure a query spends
+about 165 ns on each (user, layer) pair, and a merge 40 ns on each row, so a merge of the whole delta pays for itself
+within a few dozen queries. Only the bytes written stood in the way.
+
+| Option | Outcome |
+|---|---|
+| Fold the delta into the base during the day | Rejected on paper: one fold writes ten times the delta. |
+| A very low ratio for cached layers | Rejected on paper: it spends the same CPU with no queries as with many, and at full ingest too. |
+| **Cache up to an eighth of the store, and merge when scans have spent the merge's cost** | Built. |
+
+Each layer sums the users that scans have read from the layers below it. Two things had to change for a cached layer to
+be this large. A load or a deletion used to force it to disk, which would now stall the follower for a whole day's delta,
+so they mask its backing files too. And reaching 256 files used to rewrite all of it; now only the small files are merged.
+
+One query a second, one run each, on a quiet machine (Zen 3). The dense feed ran for 300 epochs.
+
+| | Sparse, before | after | Dense, before | after |
+|---|---|---|---|---|
+| Runs per user | 2.81 | 2.05 | 4.83 | 3.85 |
+| Layers | 7.8 | 5.7 | 6.8 | 5.3 |
+| Amplification of runs | 5.83 | 4.80 | 2.91 | 2.91 |
+| With the log | | 7.3 | | 5.2 |
+| Merging, µs per event | 2.2 | 12.6 | 0.29 | 0.36 |
+
+12.6 µs is 0.15% of a core for a store of 93 million events. In a real node with 500 million events, a day of delta then
+cost 1.13 times the CPU of compacted data.
+
+**Not reached:** an amplification of 4. In the sparse case the log is 2.5 and the first write of each flush over 3.
+Omitting the derivable columns (hash, first and last timestamp) from small runs would save about a third of the latter, and
+storing only the non-null properties of slices about 0.4, both by estimate; neither was built. Over 900 million events
+into a history of 300 million it is 6.2, because the base is rewritten three times. Caching several times the base would
+bring that to about 4.5 by estimate, for 5 to 10 GB of heap per node and no gain at production's proportions.

@@ -35,5 +35,7 @@ three nodes, in three alternating runs on the same shared machine:
 | on | 44 to 49 MB | 14.2, 8.5, 13.7 | 10.4, 11.1, 9.5 | 15.7, 12.8, 13.5 |
 | off | 25 to 27 MB | 11.4, 9.5, 9.0 | 12.2, 9.0, 9.7 | 14.4, 13.7, 14.8 |
 
-Only the idle memory differs by more than the noise. They stay on, because these runs were small and on tmpfs, and so say
-little about scans of large files, which matter more than 20 MB.
+Only the idle memory differs by more than the noise. These runs were small, so huge pages stay on except in the first 64 MB
+of the heap. That cut an idle node's heap from 20 to 9 MB. Reserving a separate arena of small pages at the start of `main`
+did nothing, because the allocator's default arena exists by then. The other 28 MB of an idle node are pages of the
+executable and its libraries, which all nodes of a machine share.

@@ -49,6 +49,31 @@ The gain in `read` belongs to the Parquet reader. A nightly load takes 90 to 160
 `perf`, took 490 ns per event in loader and node together, before the last two changes; 28% of it was the kernel zeroing
 fresh pages.
 
+**Format 2 and a direct slice encoder.** These were measured together, in three alternating runs of `measure_load.py` on 200
+million events (16 quiet Zen 3 cores, one replica, TLS):
+
+- Columns are scattered from the batches into the packing buffer, with no table in between, and rows are sorted as 8-byte
+  keys instead of 24-byte spans. `write_path live` shows this stage alone: 119 to 93 ns.
+- Builds unpack 256 values at a time, several per load. The base swap shows it alone: 60 to 48 ns in the dense feed, but 41
+  to 44 in the sparse one, so the gain is not established.
+- Slices store no user hashes, and those of loads no batch indexes.
+
+| | Loader CPU s | Node CPU s | Million events per CPU s | Loader memory | Peak bytes per event |
+|---|---|---|---|---|---|
+| Before | 61, 64, 65 | 49, 37, 36 | 1.81, 1.97, 1.99 | 2.5 GB | 26.6 |
+| After | 49, 54, 54 | 33, 34, 32 | 2.44, 2.29, 2.32 | 1.7 GB | 24.6 |
+
+I expected twice that gain, from a profile in which the kernel's page zeroing took 23%. That was an artefact of a crowded
+host: on the quiet one it is under 1%, and the profile is flat (zstd 8%, ordering rows 10%, scattering 8%, packing 6%,
+unpacking 6%, TLS 2%). The goal of 5 million would need each event to be encoded once instead of twice.
+
+The peak on disk stays at 2.6 times the stored size. Prepared runs do not survive a restart, so the staged slices must stay
+until the commit is flushed. Freeing them sooner needs durable prepared loads; a load in several commits avoids the peak.
+
+**UUID event ids** as two 64-bit columns cut a base with UUID ids from 44.8 to 22.1 bytes per event, and the bytes that
+runs write from 87 to 43. Each merge now formats and parses them, so the live total rose from 1,199 to 1,330 ns. User ids
+stay text, because scans borrow them and there are few.
+
 **Other shapes** (live total, ns per event, one run each): a million pages 531, 200 event types 579, second-resolution
 timestamps 519, two bots of 10 million events 423, 10 events per user 753, UUID ids 1,074.
 
