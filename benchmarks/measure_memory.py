@@ -59,7 +59,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_parser(__doc__)
     parser.add_argument("directory", type=Path, help="a new directory on the disk to measure")
     parser.add_argument("--queries", type=Path, default=Path(__file__).with_name("queries.json"))
-    parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--events", type=float, default=450e6, help="the size of the history")
     parser.add_argument("--memory-limit", default="1GB")
     return parser.parse_args()

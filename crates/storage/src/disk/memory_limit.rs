@@ -17,6 +17,8 @@ const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The limit is divided into this many steps. Eviction starts 4 steps below it and ends 6 below; readers pause 2 below.
 const STEP_COUNT: u64 = 16;
 const MAX_STEP_BYTES: u64 = 2 << 30;
+/// Readers get this much between two evictions, even above the limit. With less, a merge rereads its input many times.
+const MIN_GROWTH_BYTES: u64 = 96 << 20;
 
 static ARE_READERS_PAUSED: AtomicBool = AtomicBool::new(false);
 
@@ -78,7 +80,8 @@ impl MemoryLimit {
             self.cached_bytes = self.evict(cache, self.get_threshold(6).saturating_sub(heap_bytes));
             self.transferred_bytes = transferred_bytes;
             // If too little could be evicted, the memory must grow before the next attempt, or readers would starve.
-            self.due_bytes = self.get_threshold(4).max(heap_bytes + self.cached_bytes + self.get_step_bytes());
+            let growth_bytes = self.get_step_bytes().max(MIN_GROWTH_BYTES);
+            self.due_bytes = self.get_threshold(4).max(heap_bytes + self.cached_bytes + growth_bytes);
         }
     }
 
