@@ -10,6 +10,7 @@ use super::counts::Chain;
 use super::items::Item;
 use super::steps::{StepSet, iter_steps};
 use crate::control::get_heap_bytes;
+use crate::scan::simd::vectorize;
 
 /// The time of a step that no chain reaches. A window can be subtracted from it, and it stays unreachable.
 const UNREACHABLE: Timestamp = i64::MAX;
@@ -36,7 +37,7 @@ impl<const N: usize> StepTimes<N> {
     }
 
     #[inline(always)]
-    pub fn min(&self, other: &Self) -> Self {
+    fn min(&self, other: &Self) -> Self {
         Self::from_fn(|step| self.0[step].min(other.0[step]))
     }
 
@@ -119,11 +120,21 @@ impl<const N: usize> FinishTimes<N> {
         StepTimes::from_fn(|step| times.0[step].min(next.earlier_step_mask.0[step].max(time)))
     }
 
+    /// Lowers `times` to the result of [`Self::continue_chain`].
+    pub fn lower_times(&self, step: usize, time: Timestamp, value: u32, times: &mut StepTimes<N>) {
+        vectorize(
+            #[inline(always)]
+            || *times = times.min(&self.continue_chain(step, time, value)),
+        );
+    }
+
     /// Records chains that enter `step` at `time`.
-    #[inline(always)]
     pub fn add_chain(&mut self, step: usize, time: Timestamp, value: u32, times: &StepTimes<N>) {
-        let state = &self.steps[step];
-        self.lower_row(state.get_row_index(value), state.exclusion_time, time, times);
+        let (index, max_time) = (self.steps[step].get_row_index(value), self.steps[step].exclusion_time);
+        vectorize(
+            #[inline(always)]
+            || self.lower_row(index, max_time, time, times),
+        );
     }
 
     /// Records the chains that enter each of `steps` at `item`, the only one of its time.

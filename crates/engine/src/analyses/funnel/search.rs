@@ -57,7 +57,7 @@ impl ChainSearch {
             self.min_times[0] = time - steps.window;
             return Some(0);
         }
-        if time == previous_time && steps.overlaps_other[step] {
+        if time == previous_time && self.found_events[..step].contains(&self.found_events[step]) {
             let has_one_event = |step| steps.get_series(user, step).iter_events_at(time).nth(1).is_none();
             let is_same_event = self.found_events[step] == self.found_events[step - 1];
             let is_same_series = steps.selections[step] == steps.selections[step - 1];

@@ -19,7 +19,7 @@ use super::neighbors::NeighborSearch;
 use super::slab::SlabReader;
 use super::starts::BulkStarts;
 use super::steps::{StepSet, build_step_set, iter_steps};
-use super::ties::{Pin, Tie};
+use super::ties::{Pin, Tie, are_interchangeable};
 use crate::control::get_heap_bytes;
 use crate::scan::simd::vectorize;
 use crate::scan::{EventRef, Piece, Plan, User};
@@ -153,10 +153,16 @@ impl<const N: usize> Sweep<N> {
                     let item = items[end - 1];
                     if end > 1 && items[end - 2].time == item.time {
                         let start = end - items[..end].iter().rev().take_while(|other| other.time == item.time).count();
-                        self.add_tied_items(steps, user, &mut items[start..end], counts);
+                        if are_interchangeable(steps, &items[start..end]) {
+                            self.add_interchangeable_items(steps, user, &mut items[start..end], counts);
+                        } else {
+                            self.add_tied_items(steps, user, &mut items[start..end], counts);
+                        }
                         end = start;
                     } else {
-                        self.add_item(steps, user, item, counts);
+                        if let Some(chain) = self.add_item(steps, user, item) {
+                            counts.add_chain(item.group as usize, chain);
+                        }
                         end -= 1;
                     }
                 }
@@ -165,20 +171,36 @@ impl<const N: usize> Sweep<N> {
         )
     }
 
-    /// Advances the pass over the only item of a timestamp.
+    /// Advances the pass over the only item of a timestamp. Returns its chain, if it matches the breakdown step.
     #[inline(always)]
-    fn add_item(&mut self, steps: &Steps, user: User, item: Item, counts: &mut FunnelCounts) {
-        let Item { time, roles, value, group, .. } = item;
+    fn add_item(&mut self, steps: &Steps, user: User, item: Item) -> Option<Chain> {
+        let (Item { time, roles, value, .. }, mut chain) = (item, None);
         if roles.has_step(steps.breakdown_step) {
             let start = self.latest_starts.starts.pop().unwrap_or(time);
-            let times = self.finish_times.continue_chain(steps.breakdown_step, time, value);
-            counts.add_chain(group as usize, times.build_chain(steps, start));
+            chain = Some(self.finish_times.continue_chain(steps.breakdown_step, time, value).build_chain(steps, start));
         }
         if self.has_bulk_starts && roles.has_step(1) {
             self.bulk_starts.add_second_step(steps, user, &self.finish_times.continue_chain(1, time, value).0);
         }
         self.finish_times.add_item(&item, roles.steps & self.later_steps);
         iter_steps(roles.exclusions).for_each(|step| self.finish_times.add_exclusion(step, time));
+        chain
+    }
+
+    /// Like [`Self::add_tied_items`], if the `items` [`are_interchangeable`]. They then pass one after another, and
+    /// each has the chain of the last.
+    #[inline(always)]
+    fn add_interchangeable_items(&mut self, steps: &Steps, user: User, items: &mut [Item], counts: &mut FunnelCounts) {
+        items.sort_unstable_by_key(|item| item.value);
+        for same_value in items.chunk_by(|left, right| left.value == right.value) {
+            let mut chain = None;
+            for item in same_value.iter().take(steps.count) {
+                chain = self.add_item(steps, user, *item);
+            }
+            if let Some(chain) = chain {
+                same_value.iter().for_each(|item| counts.add_chain(item.group as usize, chain));
+            }
+        }
     }
 
     /// Advances the pass over all `items` of a timestamp, which may fill several steps of one chain.
@@ -224,8 +246,7 @@ impl<const N: usize> Sweep<N> {
         let get_value = |step: usize| steps.held.contains(&step).then_some(value);
         for first_step in iter_steps(matched_steps & self.later_steps) {
             let mut times = StepTimes::default();
-            let mut visit =
-                |step, value, _: &_| times = times.min(&self.finish_times.continue_chain(step, time, value));
+            let mut visit = |step, value, _: &_| self.finish_times.lower_times(step, time, value, &mut times);
             self.tie.fill_steps(steps, first_step..steps.count, get_value(first_step), None, &mut visit);
             self.tied_chains.push((first_step, value, times));
         }

@@ -5,8 +5,18 @@ use std::ops::Range;
 use super::Steps;
 use super::items::Item;
 use super::matching::Matching;
-use super::steps::{Roles, iter_steps};
+use super::steps::{Roles, build_step_set, iter_steps};
 use crate::control::get_heap_bytes;
+
+/// Returns whether no order of the tied `items` is better for a chain than another, so that they need no matching.
+#[inline]
+pub(super) fn are_interchangeable(steps: &Steps, items: &[Item]) -> bool {
+    let (roles, held_steps) = (items[0].roles, build_step_set(steps.held.clone()));
+    steps.breakdown_step == 0
+        && roles.exclusions == 0
+        && (roles.steps & held_steps == 0 || roles.steps & !held_steps == 0)
+        && items.iter().all(|item| item.roles == roles)
+}
 
 /// Fixes the event of the breakdown step.
 #[derive(Clone, Copy)]
