@@ -10,10 +10,13 @@ use userseq_model::query::Field;
 use crate::codec::{PackedCounters, Stream, read_varint, write_varint};
 use crate::group_key::{decode_key, split_key};
 use crate::memory::{charge_growth, reserve_charged};
+use crate::scan::simd::prefetch_address;
 
 /// Up to this many rows are sorted by comparing their whole keys.
 const MAX_COMPARISON_SORT_LEN: usize = 4;
 const TYPICAL_KEY_BYTES: usize = 32;
+/// How many rows ahead their keys and counters are prefetched while they are copied in sorted order.
+const PREFETCH_DISTANCE: usize = 12;
 
 /// Rows of counters, sorted by their [encoded keys](crate::group_key). The analysis defines what the counters mean.
 /// Rows share three buffers, so that a node merges a reply in one pass and with no allocation per row.
@@ -166,7 +169,14 @@ impl<C: AsRef<[i128]>> GroupTableBuilder<C> {
         reserve_charged(&mut table.ends, self.rows.len());
         reserve_charged(&mut table.keys, self.keys.len());
         reserve_charged(&mut table.counters, self.rows.iter().map(|row| row.counters.as_ref().len()).sum());
-        order.iter().for_each(|(_, row)| table.push_row(get_key(*row), self.rows[*row].counters.as_ref()));
+        for (index, &(_, row)) in order.iter().enumerate() {
+            let get_later_row = |distance: usize| &self.rows[order.get(index + distance).map_or(row, |entry| entry.1)];
+            prefetch_address(std::ptr::from_ref(get_later_row(2 * PREFETCH_DISTANCE)).cast());
+            let UnsortedRow { key, counters } = get_later_row(PREFETCH_DISTANCE);
+            prefetch_address(self.keys[key.start..].as_ptr());
+            prefetch_address(counters.as_ref().as_ptr().cast());
+            table.push_row(get_key(row), self.rows[row].counters.as_ref());
+        }
         table
     }
 }
@@ -306,9 +316,15 @@ impl GroupTable {
         let period_len = rows.first().map_or(0, |row| split_key(row.0, breakdown.len()).1.len());
         let is_same_group =
             |left: &[u8], right: &[u8]| left[..left.len() - period_len] == right[..right.len() - period_len];
-        let mut groups: Vec<_> = rows.chunk_by(|left, right| is_same_group(left.0, right.0)).collect();
-        groups.sort_by_cached_key(|rows| Reverse(rows.iter().map(|(_, _, size)| size).sum::<i128>()));
-        let ranked_rows = groups.iter().take(limit).copied().flatten().map(|(key, counters, _)| {
+        let groups: Vec<_> = rows.chunk_by(|left, right| is_same_group(left.0, right.0)).collect();
+        let sizes = groups.iter().map(|rows| Reverse(rows.iter().map(|(_, _, size)| size).sum::<i128>()));
+        let mut ranking: Vec<(_, usize)> = sizes.zip(0..).collect();
+        if limit < ranking.len() {
+            ranking.select_nth_unstable(limit);
+            ranking.truncate(limit);
+        }
+        ranking.sort_unstable();
+        let ranked_rows = ranking.iter().flat_map(|(_, index)| groups[*index]).map(|(key, counters, _)| {
             let (group, period) = decode_key(key, breakdown);
             RankedRow { group, period, counters }
         });

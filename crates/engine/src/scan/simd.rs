@@ -327,7 +327,7 @@ pub(crate) fn prefetch_row(column: &PackedColumn, row: usize) {
 
 /// It has no effect on other architectures than x86-64.
 #[inline(always)]
-pub(super) fn prefetch_address(_address: *const u8) {
+pub(crate) fn prefetch_address(_address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
     unsafe {
