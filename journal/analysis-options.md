@@ -19,7 +19,7 @@ it in turn, so each option has three implementations:
 The two Shapley computations outside the exhaustive search use the same idea, so only the coalitions check it.
 
 The reference equals the exhaustive search on 60,000 scenarios. The engine equals the reference on 20,000 tiny, 30,000
-short, 1,500 tied, 3,000 long, 300 wide, 300 bot and 25 crowd scenarios of about 13 queries each, and on 150 seeds of samples.
+short, 1,500 tied, 3,000 long, 300 wide, 300 bot and 25 many-group scenarios of about 13 queries each, and on 150 seeds of samples.
 The random queries take an attribution `interval` only when the data spans at most 400 days.
 
 ## Differences found

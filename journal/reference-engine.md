@@ -69,7 +69,7 @@ touches at the conversion's timestamp (1), and periods by civil date where a clo
 - One false alarm: at an old snapshot, layouts differ on the warning about an event type that only a later commit added. The
   dataset has seen that type, so both are right.
 
-One crowd in 500 summed more than 2^78 of such values, which the engine refuses with a clear error. This check and the one on
+One many-group scenario in 500 summed more than 2^78 of such values, which the engine refuses with a clear error. This check and the one on
 warnings were at first narrowed too far; `check-reviews.md` says how they were restored.
 
 ## Reaching the fast paths

@@ -133,7 +133,7 @@ async fn submit_to_voters(
     while Instant::now() < deadline {
         let leader = context.feed.get_state().leader;
         if candidates.is_empty() {
-            candidates = context.get_known_voters().iterate_peers().cloned().collect();
+            candidates = context.get_known_voters().iter_peers().cloned().collect();
             candidates.sort_by_key(|peer| Some(peer.id) == leader);
         }
         let Some(peer) = candidates.pop() else {
@@ -181,7 +181,7 @@ async fn find_other_leader(context: &Context, silent_peer: &Peer) -> Peer {
         }
     };
     let mut polls = FuturesUnordered::new();
-    for peer in context.get_known_voters().iterate_peers().filter(|peer| peer.id != silent_peer.id) {
+    for peer in context.get_known_voters().iter_peers().filter(|peer| peer.id != silent_peer.id) {
         polls.push(wait_until_leading(context.addresses.resolve(peer)));
     }
     match polls.next().await {

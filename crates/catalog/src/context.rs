@@ -60,7 +60,7 @@ impl Context {
     }
 
     /// Returns the addresses on the join list other than this node's.
-    pub fn iterate_seeds(&self) -> impl Iterator<Item = &String> {
+    pub fn iter_seeds(&self) -> impl Iterator<Item = &String> {
         self.config.join.iter().filter(|address| *address != self.rpc.address())
     }
 

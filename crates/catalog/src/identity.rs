@@ -31,7 +31,7 @@ impl Identity {
     /// Records the committed membership `voters`, unless a newer one is known.
     pub fn adopt_voters(&mut self, voters: &Arc<Voters>) {
         if voters.position > self.voters.position {
-            self.initial_node_count = self.initial_node_count.filter(|_| voters.iterate_peers().count() < 2);
+            self.initial_node_count = self.initial_node_count.filter(|_| voters.iter_peers().count() < 2);
             self.voters = voters.clone();
         }
     }

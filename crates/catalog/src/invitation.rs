@@ -47,7 +47,7 @@ pub(crate) fn register_services(context: &Arc<Context>) {
         context.get_known_voters()
     });
     context.serve(|context, _: ListSeeds| async move {
-        context.identity.get().cluster_id.is_none().then(|| context.iterate_seeds().cloned().collect())
+        context.identity.get().cluster_id.is_none().then(|| context.iter_seeds().cloned().collect())
     });
     context.serve(|context, Invite(discovery)| async move {
         if let Err(error) = adopt_cluster(&context, discovery).await {

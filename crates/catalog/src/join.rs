@@ -55,7 +55,7 @@ pub(crate) async fn found_cluster(context: Arc<Context>, node_count: usize) -> R
     if context.identity.get().cluster_id.is_some() {
         return Ok(false);
     }
-    match (discover(&context, context.iterate_seeds().cloned().collect()).await, context.config.cluster_id) {
+    match (discover(&context, context.iter_seeds().cloned().collect()).await, context.config.cluster_id) {
         (Ok((_, discovery)), _) => return Ok(adopt_cluster(&context, discovery).await.map(|()| false)?),
         (Err(DiscoveryError::NotFound(_)), None) => {}
         (Err(DiscoveryError::NotFound(_)), Some(cluster_id)) => {
@@ -122,7 +122,7 @@ pub(crate) async fn adopt_cluster(context: &Context, (cluster_id, voters): Disco
 
 /// Asks the seeds in turn, forever, and adopts the first cluster found. Returns only if the disk fails.
 async fn search_cluster(context: &Context) -> std::io::Error {
-    let seeds: Vec<String> = context.iterate_seeds().cloned().collect();
+    let seeds: Vec<String> = context.iter_seeds().cloned().collect();
     let mut delay = MIN_RETRY_DELAY;
     for round in seeds.chunks(SEEDS_PER_ROUND).cycle() {
         let mut outcome = discover(context, round.to_vec()).await;
@@ -134,7 +134,7 @@ async fn search_cluster(context: &Context) -> std::io::Error {
         }
         match outcome {
             Ok((seed, discovery)) => {
-                context.tree.introducer.get_or_init(|| seed);
+                context.tree.discovery_seed.get_or_init(|| seed);
                 if let Err(error) = adopt_cluster(context, discovery).await {
                     return error;
                 }
@@ -159,7 +159,7 @@ pub(crate) fn describe_missing_cluster(seed_failures: &[String]) -> String {
 /// Commits this boot's id. That is also the linearizable read without which the node answers nothing.
 async fn register_boot(context: &Context) {
     let set_reason = |reason: String| drop(context.readiness.send_replace(Err(reason)));
-    let voters: Vec<String> = context.get_known_voters().iterate_peers().map(|peer| peer.address.clone()).collect();
+    let voters: Vec<String> = context.get_known_voters().iter_peers().map(|peer| peer.address.clone()).collect();
     set_reason(format!("this node is starting and waits for the voters {}", voters.join(", ")));
     loop {
         match register(context).await {

@@ -18,7 +18,7 @@ use crate::files::damage_files;
 use crate::reader::create_audit_query;
 use crate::record::{FaultWindow, Operation, get_wall_time};
 use crate::session::Node;
-use crate::status::{list_members, list_partitions, wait_for_stable_placement, wait_until_whole};
+use crate::status::{list_members, list_partitions, wait_for_stable_placement, wait_until_healthy};
 use crate::victims::Victims;
 
 /// The lag by which a stalled watermark is told from a normal one.
@@ -48,7 +48,7 @@ pub fn inject_fault(fault: Fault, duration: Duration, cluster: &mut LocalCluster
 }
 
 impl<'a> Injection<'a> {
-    /// Waits until the cluster is whole, and chooses the victims of `fault`.
+    /// Waits until the cluster is healthy, and chooses the victims of `fault`.
     pub fn new(fault: Fault, cluster: &'a mut LocalCluster, workload: &'a Workload) -> Result<Self> {
         let session = &*workload.session;
         // What was written before the fault is visible before it, so that the fault is not charged with that delay.
@@ -58,7 +58,7 @@ impl<'a> Injection<'a> {
             workload.wait_for("partitions stop moving", wait_for_stable_placement(session))?;
         }
         let partitions = workload.wait_for("the placement is known", list_partitions(session))?;
-        let status = workload.wait_for("the cluster is whole", wait_until_whole(session))?;
+        let status = workload.wait_for("the cluster is healthy", wait_until_healthy(session))?;
         let partitions = partitions.into_iter().map(|partition| partition.replicas).collect();
         let victims = fault.victims.choose_urls(list_members(status), partitions, &mut session.fork_random())?;
         let victim_indexes =
@@ -219,9 +219,9 @@ impl<'a> Injection<'a> {
 
     fn wait_for_recovery(&mut self) -> Result<()> {
         let session = &*self.workload.session;
-        let outcome = self.workload.wait_for("the cluster is whole again", async {
+        let outcome = self.workload.wait_for("the cluster is healthy again", async {
             session.wait_for_progress(&session.list_nodes()).await?;
-            wait_until_whole(session).await
+            wait_until_healthy(session).await
         });
         for node in session.list_nodes() {
             let index =

@@ -37,7 +37,7 @@ pub struct Failure {
     pub message: String,
 }
 
-/// A fault, from its injection until the cluster was whole again.
+/// A fault, from its injection until the cluster was healthy again.
 #[derive(Clone, Debug)]
 pub struct FaultWindow {
     pub name: &'static str,

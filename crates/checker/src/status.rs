@@ -37,9 +37,9 @@ pub async fn wait_for_stable_placement(session: &Session) -> Result<Vec<Vec<Stri
 }
 
 /// Waits until every node reports that all are up, that there is a leader and that every partition is replicated.
-pub async fn wait_until_whole(session: &Session) -> Result<ClusterStatus> {
+pub async fn wait_until_healthy(session: &Session) -> Result<ClusterStatus> {
     let nodes = session.list_nodes();
-    let is_whole = |status: &ClusterStatus| {
+    let is_healthy = |status: &ClusterStatus| {
         let members = list_members(status.clone());
         members.len() == nodes.len()
             && members.iter().all(|member| member.state == "up")
@@ -49,7 +49,7 @@ pub async fn wait_until_whole(session: &Session) -> Result<ClusterStatus> {
     let mut confirmations = Vec::new();
     while let Some(node) = nodes.get(confirmations.len()) {
         match node.client.check_readiness().await.and(node.client.get_cluster().await) {
-            Ok(status) if is_whole(&status) => confirmations.push(status),
+            Ok(status) if is_healthy(&status) => confirmations.push(status),
             _ => {
                 confirmations.clear();
                 tokio::time::sleep(POLL_INTERVAL).await;

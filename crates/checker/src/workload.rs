@@ -16,7 +16,7 @@ use userseq_testkit::history::History;
 use crate::Report;
 use crate::record::Operation;
 use crate::session::Session;
-use crate::status::wait_until_whole;
+use crate::status::wait_until_healthy;
 
 /// The queries through a client that fails over, for each query to one node.
 const FAILOVER_QUERY_SHARE: f64 = 0.2;
@@ -67,7 +67,7 @@ impl Workload {
         *session.nodes.lock() = urls.iter().map(|url| session.connect_node(url)).collect::<Result<_>>()?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let mut workload = Self { session, runtime, is_stopping: watch::Sender::new(false), loops: Vec::new() };
-        workload.wait_for("the cluster is whole", wait_until_whole(&workload.session))?;
+        workload.wait_for("the cluster is healthy", wait_until_healthy(&workload.session))?;
         workload.wait_for("the datasets are created", create_datasets(&workload.session))?;
         workload.repeat_task(options.batch_rate, 256, |session| async move {
             session.write_live_batch(session.pick_dataset()).await.map(drop)

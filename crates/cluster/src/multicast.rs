@@ -54,7 +54,7 @@ pub(crate) fn register_relay<R: Multicast>(context: &Arc<Context>) {
 /// Sends `request` to every node that is up and stores or is copying a partition.
 pub(crate) async fn call_storing_nodes<R: Multicast>(context: &Context, request: R) -> Outcomes<R> {
     let state = context.catalog.get_state();
-    let node_ids = state.placement.partitions.iter().flat_map(Partition::iterate_nodes);
+    let node_ids = state.placement.partitions.iter().flat_map(Partition::iter_nodes);
     let node_ids: BTreeSet<NodeId> = node_ids.filter(|node_id| state.is_up(*node_id)).collect();
     drop(state);
     call_nodes(context, node_ids, request).await

@@ -51,7 +51,7 @@ impl Leader<'_> {
     pub(super) async fn probe_suspects(&self) {
         let sender = &self.context.tree.reports.suspects;
         // An election usually means that a voter has failed. Its missed heartbeats went to the previous leader.
-        sender.send_modify(|suspects| suspects.extend(self.get_state().voters.iterate_peers().map(|peer| peer.id)));
+        sender.send_modify(|suspects| suspects.extend(self.get_state().voters.iter_peers().map(|peer| peer.id)));
         let mut receiver = sender.subscribe();
         while receiver.wait_for(|suspects| !suspects.is_empty()).await.is_ok() {
             let state = self.get_state();

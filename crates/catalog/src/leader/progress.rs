@@ -43,7 +43,7 @@ pub(super) fn find_publishable_sequence(
     reports: &ReportTable,
     lagging_index: &mut usize,
 ) -> Option<Sequence> {
-    let next_sequence = state.iterate_epochs(state.published.sequence).next()?.sequence;
+    let next_sequence = state.iter_epochs(state.published.sequence).next()?.sequence;
     let find_majority_sequence = |partition: &Partition| {
         let get_applied =
             |node_id: &NodeId| find_copy(state, reports, partition, *node_id).map_or(0, |copy| copy.applied_sequence);
@@ -80,7 +80,7 @@ pub(super) fn plan_log_floor(
         {
             return None;
         }
-        for node_id in partition.iterate_nodes().filter(is_expected) {
+        for node_id in partition.iter_nodes().filter(is_expected) {
             sequence = sequence.min(find_copy(state, reports, partition, node_id)?.durable_sequence);
         }
     }

@@ -90,7 +90,7 @@ pub(crate) async fn start(context: &Arc<Context>) -> Result<(), CatalogError> {
         context.rpc.set_identity(cluster_id, context.node_id);
     }
     if let Some(role) = identity.voter {
-        let has_other_voters = identity.voters.iterate_peers().any(|peer| peer.id != context.node_id);
+        let has_other_voters = identity.voters.iter_peers().any(|peer| peer.id != context.node_id);
         match launch(context, role.id, Origin::EarlierBoot).await {
             Err(error)
                 if has_other_voters && matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) =>

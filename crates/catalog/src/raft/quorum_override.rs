@@ -68,7 +68,7 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
     let override_id = context.environment().generate_random();
     let survey = fence_reachable_voters(&context, override_id).await?;
     let survivor =
-        survey.iterate_logs().filter(|(_, log)| log.last_log_id.is_some()).max_by_key(|(_, log)| log.last_log_id);
+        survey.iter_logs().filter(|(_, log)| log.last_log_id.is_some()).max_by_key(|(_, log)| log.last_log_id);
     let (address, _) =
         survivor.ok_or_else(|| CatalogError::NoQuorum("no reachable node holds a Raft log".to_owned()))?;
     let term = survey.get_highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_INCREMENT;
@@ -80,14 +80,14 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
 async fn fence_reachable_voters(context: &Context, override_id: u64) -> Result<Survey, CatalogError> {
     let first_survey = Survey::run(context).await;
     let request = FenceVoter { override_id, voters_position: first_survey.voters.position };
-    try_join_all(first_survey.iterate_log_holders().map(|address| call_voter(context, address, &request))).await?;
+    try_join_all(first_survey.iter_log_holders().map(|address| call_voter(context, address, &request))).await?;
     let survey = Survey::run(context).await;
     // A former voter that the newest membership omits is not surveyed again.
     let is_fenced = |address: &String| {
         let response = survey.responses.get(address);
         response.is_none_or(|response| response.as_ref().is_ok_and(|status| status.override_id == Some(override_id)))
     };
-    let are_all_fenced = first_survey.iterate_log_holders().chain(survey.iterate_log_holders()).all(is_fenced);
+    let are_all_fenced = first_survey.iter_log_holders().chain(survey.iter_log_holders()).all(is_fenced);
     are_all_fenced.then_some(survey).ok_or_else(describe_interruption)
 }
 

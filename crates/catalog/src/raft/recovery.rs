@@ -84,7 +84,7 @@ impl Survey {
         loop {
             let mut addresses = survey.list_voter_addresses(context);
             if survey.is_sole_voter(context) || survey.responses.values().any(Result::is_err) {
-                addresses.extend(context.iterate_seeds().take(MAX_SEED_COUNT).cloned());
+                addresses.extend(context.iter_seeds().take(MAX_SEED_COUNT).cloned());
             }
             addresses.retain(|address| !survey.responses.contains_key(address));
             if addresses.is_empty() {
@@ -108,22 +108,22 @@ impl Survey {
         }
         // A founder that expected more nodes cannot tell a crash before they joined from an old copy of its disk.
         let is_forming = context.identity.get().initial_node_count.is_some_and(|node_count| node_count > 1);
-        let mut addresses: Vec<String> = context.iterate_seeds().take(MAX_SEED_COUNT).cloned().collect();
+        let mut addresses: Vec<String> = context.iter_seeds().take(MAX_SEED_COUNT).cloned().collect();
         let seed_count = addresses.len();
         addresses.retain(|address| !matches!(self.responses[address], Ok(_) | Err(RpcError::Refused(_))));
         if is_forming && 2 * addresses.len() >= seed_count { addresses } else { Vec::new() }
     }
 
     pub fn is_sole_voter(&self, context: &Context) -> bool {
-        self.voters.iterate_peers().all(|peer| peer.id == context.node_id)
+        self.voters.iter_peers().all(|peer| peer.id == context.node_id)
     }
 
-    pub fn iterate_logs(&self) -> impl Iterator<Item = (&String, LogStatus)> {
+    pub fn iter_logs(&self) -> impl Iterator<Item = (&String, LogStatus)> {
         self.responses.iter().filter_map(|(address, response)| Some((address, response.as_ref().ok()?.log?)))
     }
 
     /// Returns the addresses that hold a log. One that is fenced may be reopening its log.
-    pub fn iterate_log_holders(&self) -> impl Iterator<Item = &String> {
+    pub fn iter_log_holders(&self) -> impl Iterator<Item = &String> {
         let holds_log = |status: &VoterStatus| status.log.is_some() || status.override_id.is_some();
         self.responses
             .iter()
@@ -139,17 +139,17 @@ impl Survey {
     }
 
     pub fn get_highest_vote(&self) -> Option<Vote> {
-        let votes = self.iterate_logs().filter_map(|(_, log)| log.vote);
+        let votes = self.iter_logs().filter_map(|(_, log)| log.vote);
         votes.max_by_key(|vote| (vote.leader_id, vote.committed))
     }
 
     /// Returns the last entry of the most advanced log among the current voters.
     pub fn get_highest_log_id(&self) -> Option<LogId> {
         let has_vote = |log: &LogStatus| self.voters.nodes.get(&log.voter_id).is_some_and(|voter| !voter.is_learner);
-        self.iterate_logs().filter(|(_, log)| has_vote(log)).filter_map(|(_, log)| log.last_log_id).max()
+        self.iter_logs().filter(|(_, log)| has_vote(log)).filter_map(|(_, log)| log.last_log_id).max()
     }
 
     fn list_voter_addresses(&self, context: &Context) -> BTreeSet<String> {
-        self.voters.iterate_peers().map(|peer| context.addresses.resolve(peer).address).collect()
+        self.voters.iter_peers().map(|peer| context.addresses.resolve(peer).address).collect()
     }
 }

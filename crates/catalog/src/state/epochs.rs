@@ -48,7 +48,7 @@ pub struct RetiredSnapshot {
 
 impl CatalogState {
     /// Returns the epochs above `after`, in order. The list is complete only if `after >= log_floor`.
-    pub fn iterate_epochs(&self, after: Sequence) -> impl Iterator<Item = &Epoch> {
+    pub fn iter_epochs(&self, after: Sequence) -> impl Iterator<Item = &Epoch> {
         self.epochs.range((Bound::Excluded(after), Bound::Unbounded)).map(|(_, epoch)| epoch)
     }
 
@@ -70,7 +70,7 @@ impl CatalogState {
     }
 
     fn hash_open_commits(&self) -> u64 {
-        self.iterate_commits(self.closed_sequence, self.last_sequence).fold(
+        self.iter_commits(self.closed_sequence, self.last_sequence).fold(
             self.closed_hash,
             |hash, (sequence, commit)| {
                 let encoded = match commit {

@@ -109,7 +109,7 @@ pub enum Commit<'a> {
 impl CatalogState {
     /// Returns the commits above `after` and up to `through` in order, each with its last sequence.
     /// The list is complete only if `after >= log_floor`.
-    pub fn iterate_commits(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = (Sequence, Commit<'_>)> {
+    pub fn iter_commits(&self, after: Sequence, through: Sequence) -> impl Iterator<Item = (Sequence, Commit<'_>)> {
         let records = self.log.range((Bound::Excluded(after), Bound::Unbounded));
         records.take_while(move |(sequence, _)| **sequence <= through).map(|(sequence, record)| match record {
             LogRecord::Segment(id) => (*sequence, Commit::Segment(&self.segments[id])),

@@ -65,7 +65,7 @@ impl CatalogState {
 
     /// Returns the lowest sequence from which a replica of `range` of a dataset can follow the log.
     pub fn find_replay_floor(&self, dataset_id: DatasetId, range: HashRange) -> Sequence {
-        let commits = self.iterate_commits(self.log_floor, self.last_sequence);
+        let commits = self.iter_commits(self.log_floor, self.last_sequence);
         let last_unreadable = commits.filter(|(_, commit)| self.is_unreadable(*commit, dataset_id, range)).last();
         last_unreadable.map_or(self.log_floor, |(sequence, _)| sequence)
     }
@@ -158,7 +158,7 @@ impl Proposal for RecordLosses {
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.check_member_version(self.member_version)?;
         state.member_version += 1;
-        for (sequence, commit) in state.clone().iterate_commits(state.log_floor, state.last_sequence) {
+        for (sequence, commit) in state.clone().iter_commits(state.log_floor, state.last_sequence) {
             if let Commit::Segment(segment) = commit
                 && segment.holders.is_empty()
             {

@@ -104,18 +104,18 @@ pub struct Voter {
 
 impl Voters {
     /// Returns the nodes that have a vote.
-    pub fn iterate_peers(&self) -> impl Iterator<Item = &Peer> {
+    pub fn iter_peers(&self) -> impl Iterator<Item = &Peer> {
         self.nodes.values().filter(|voter| !voter.is_learner).map(|voter| &voter.peer)
     }
 
     /// Returns the ids of the nodes that have a vote.
     pub fn list_node_ids(&self) -> BTreeSet<NodeId> {
-        self.iterate_peers().map(|peer| peer.id).collect()
+        self.iter_peers().map(|peer| peer.id).collect()
     }
 
     /// Returns whether `node_id` has a vote.
     pub fn contains(&self, node_id: NodeId) -> bool {
-        self.iterate_peers().any(|peer| peer.id == node_id)
+        self.iter_peers().any(|peer| peer.id == node_id)
     }
 }
 

@@ -80,7 +80,7 @@ pub struct CatalogState {
     pub segments: OrdMap<SegmentId, Arc<Segment>>,
     /// The uncommitted loads, and the committed ones that are above the log floor or less than a day old.
     pub loads: OrdMap<LoadId, Arc<Load>>,
-    /// The commits above the log floor, by their last sequence. Read them with [`Self::iterate_commits`].
+    /// The commits above the log floor, by their last sequence. Read them with [`Self::iter_commits`].
     log: OrdMap<Sequence, LogRecord>,
     /// The epochs above the log floor, by their sequence.
     pub epochs: OrdMap<Sequence, Epoch>,

@@ -52,13 +52,13 @@ pub struct Move {
 
 impl Partition {
     /// Returns the replicas, then the move targets.
-    pub fn iterate_nodes(&self) -> impl Iterator<Item = NodeId> {
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().copied().chain(self.incoming.iter().map(|incoming| incoming.target))
     }
 
     /// Returns whether `node_id` is a replica or a move target.
     pub fn is_stored_on(&self, node_id: NodeId) -> bool {
-        self.iterate_nodes().any(|other| other == node_id)
+        self.iter_nodes().any(|other| other == node_id)
     }
 }
 

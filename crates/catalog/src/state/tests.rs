@@ -168,7 +168,7 @@ fn floors_release_only_published_epochs_and_old_snapshots() {
     fixture.state.apply(&PublishSnapshot { sequence: 1 }).unwrap();
     fixture.state.apply(&fixture.create_floor(2)).unwrap();
     assert_eq!((fixture.state.log_floor, fixture.is_garbage(0), fixture.is_garbage(1)), (1, true, false));
-    assert_eq!(fixture.state.iterate_commits(0, 9).map(|(sequence, _)| sequence).collect::<Vec<_>>(), [2]);
+    assert_eq!(fixture.state.iter_commits(0, 9).map(|(sequence, _)| sequence).collect::<Vec<_>>(), [2]);
     (0..6).for_each(|_| fixture.close_epoch(1));
     assert!(fixture.state.get_snapshot_floor() == 0 && fixture.state.find_snapshot(0).is_some());
     fixture.close_epoch(1);

@@ -78,7 +78,7 @@ async fn follow_parents(context: Arc<Context>) {
             }
             Ok(None) => {
                 empty_poll_count += 1;
-                let is_voter = state.voters.iterate_peers().any(|voter| voter.address == parent);
+                let is_voter = state.voters.iter_peers().any(|voter| voter.address == parent);
                 let max_count = if is_voter { MAX_EMPTY_VOTER_POLL_COUNT } else { MAX_EMPTY_POLL_COUNT };
                 if empty_poll_count >= max_count || !get_topology(&context, &state).parents.contains(&parent) {
                     stale_parents.insert(parent);

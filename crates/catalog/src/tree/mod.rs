@@ -31,7 +31,7 @@ pub(crate) struct Tree {
     pub reports: Reports,
     /// The seed through which this node found the cluster. It is the parent until this node is a member, which spares
     /// the voters a copy of the state for every node of a new cluster.
-    pub introducer: OnceLock<String>,
+    pub discovery_seed: OnceLock<String>,
     topology: Mutex<Option<Arc<Topology>>>,
     avoided_until: Mutex<BTreeMap<String, Instant>>,
 }
@@ -46,8 +46,8 @@ pub(crate) fn find_relay(context: &Context) -> Option<String> {
     let (state, voters) = (context.feed.get_state(), context.get_known_voters());
     let parent = choose_parent(context, &state, &BTreeSet::new()).filter(|_| !voters.contains(context.node_id))?;
     let is_closer =
-        get_topology(context, &state).parents.contains(&parent) || context.tree.introducer.get() == Some(&parent);
-    (is_closer && voters.iterate_peers().all(|voter| voter.address != parent)).then_some(parent)
+        get_topology(context, &state).parents.contains(&parent) || context.tree.discovery_seed.get() == Some(&parent);
+    (is_closer && voters.iter_peers().all(|voter| voter.address != parent)).then_some(parent)
 }
 
 /// Returns the pause between two calls to the parent. In a larger cluster, more travels with each call.
@@ -67,9 +67,9 @@ fn choose_parent(context: &Context, state: &CatalogState, excluded: &BTreeSet<St
     let (topology, voters) = (get_topology(context, state), context.get_known_voters());
     let mut avoided_until = context.tree.avoided_until.lock();
     avoided_until.retain(|_, deadline| *deadline > Instant::now());
-    let voters = voters.iterate_peers().map(|peer| &peer.address);
-    let introducer = context.tree.introducer.get().filter(|_| !state.members.contains_key(&context.node_id));
-    let mut candidates = topology.parents.iter().chain(introducer).chain(voters).chain(context.iterate_seeds());
+    let voters = voters.iter_peers().map(|peer| &peer.address);
+    let discovery_seed = context.tree.discovery_seed.get().filter(|_| !state.members.contains_key(&context.node_id));
+    let mut candidates = topology.parents.iter().chain(discovery_seed).chain(voters).chain(context.iter_seeds());
     let parent = candidates.find(|address| {
         *address != context.rpc.address() && !avoided_until.contains_key(*address) && !excluded.contains(*address)
     });

@@ -81,7 +81,7 @@ struct Contact {
 pub(crate) struct Reports {
     own: Mutex<Option<Report>>,
     outbox: Mutex<Findings>,
-    has_news: Notify,
+    send_request: Notify,
     last_contacts: Mutex<BTreeMap<NodeId, Contact>>,
     /// What has reached this node as the leader of its current term.
     pub table: watch::Sender<ReportTable>,
@@ -97,7 +97,7 @@ impl Reports {
                 number: own.as_ref().map_or(0, |report| report.number + 1),
                 progress: Arc::new(progress),
             });
-            self.has_news.notify_one();
+            self.send_request.notify_one();
         }
     }
 
@@ -106,7 +106,7 @@ impl Reports {
             let mut outbox = self.outbox.lock();
             outbox.reports.merge(findings.reports);
             outbox.suspects.extend(findings.suspects);
-            self.has_news.notify_one();
+            self.send_request.notify_one();
         }
     }
 
@@ -181,7 +181,7 @@ async fn send_heartbeats(context: Arc<Context>) {
         sleep(get_call_interval(&state, MIN_SEND_INTERVAL)).await;
         tokio::select! {
             biased;
-            () = reports.has_news.notified() => {}
+            () = reports.send_request.notified() => {}
             () = sleep(failure_timeout / 3) => {}
         }
     }

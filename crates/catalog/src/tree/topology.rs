@@ -29,10 +29,10 @@ impl Topology {
         let mut parents = Vec::new();
         let mut children = Vec::new();
         for heap in create_heaps(state) {
-            children.extend(heap.iterate_children(|parent_id| parent_id == node_id));
+            children.extend(heap.iter_children(|parent_id| parent_id == node_id));
             if let Some(index) = heap.members.iter().position(|member| member.peer.id == node_id) {
                 // When a zone returns, its nodes keep their parents, which are about to register as well.
-                let usable = heap.iterate_parents(index).filter(|parent| parent.is_up() || !state.is_up(node_id));
+                let usable = heap.iter_parents(index).filter(|parent| parent.is_up() || !state.is_up(node_id));
                 parents.extend(usable.map(|parent| parent.peer.address.clone()));
             }
         }
@@ -47,7 +47,7 @@ impl Topology {
 /// Returns the nodes that are up and are watched by one of `parent_ids`.
 pub(crate) fn list_children(state: &CatalogState, parent_ids: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let is_listed = |parent_id| parent_ids.contains(&parent_id);
-    create_heaps(state).flat_map(|heap| Vec::from_iter(heap.iterate_children(is_listed))).collect()
+    create_heaps(state).flat_map(|heap| Vec::from_iter(heap.iter_children(is_listed))).collect()
 }
 
 fn get_version(state: &CatalogState) -> (u64, Position, Option<NodeId>) {
@@ -87,7 +87,7 @@ impl<'a> Heap<'a> {
     }
 
     /// Returns each ancestor within the zone, followed by the next node of its level that is on another machine.
-    fn iterate_ancestors(&self, index: usize) -> impl Iterator<Item = &'a Member> {
+    fn iter_ancestors(&self, index: usize) -> impl Iterator<Item = &'a Member> {
         let ancestors =
             std::iter::successors(self.find_parent(index), |(level, offset)| self.find_parent(level.start + offset));
         ancestors.flat_map(|(level, offset)| {
@@ -101,24 +101,24 @@ impl<'a> Heap<'a> {
     fn list_voters(&self, member: &Member) -> Vec<&'a Member> {
         let state = self.state;
         let mut voters: Vec<&Member> =
-            state.voters.iterate_peers().filter_map(|peer| state.members.get(&peer.id)).collect();
+            state.voters.iter_peers().filter_map(|peer| state.members.get(&peer.id)).collect();
         voters.sort_by_key(|voter| (voter.zone != member.zone, voter.peer.id.0 ^ member.peer.id.0));
         voters
     }
 
     /// Returns the members that are up and whose best parent satisfies `is_parent`.
-    fn iterate_children(&self, is_parent: impl Fn(NodeId) -> bool) -> impl Iterator<Item = NodeId> {
+    fn iter_children(&self, is_parent: impl Fn(NodeId) -> bool) -> impl Iterator<Item = NodeId> {
         self.members.iter().enumerate().filter(|(_, member)| member.is_up()).filter_map(move |(index, member)| {
-            let parent = self.iterate_parents(index).find(|parent| parent.is_up())?;
+            let parent = self.iter_parents(index).find(|parent| parent.is_up())?;
             is_parent(parent.peer.id).then_some(member.peer.id)
         })
     }
 
     /// Returns the possible parents of the member at `index`, best first, whether or not they are up.
-    fn iterate_parents(&self, index: usize) -> impl Iterator<Item = &'a Member> {
+    fn iter_parents(&self, index: usize) -> impl Iterator<Item = &'a Member> {
         let (state, member) = (self.state, self.members[index]);
         let voters = std::iter::once(member).flat_map(|member| self.list_voters(member));
-        let candidates = (!state.voters.contains(member.peer.id)).then(|| self.iterate_ancestors(index).chain(voters));
+        let candidates = (!state.voters.contains(member.peer.id)).then(|| self.iter_ancestors(index).chain(voters));
         let leader = state.leader.into_iter().filter(|leader| *leader != member.peer.id);
         candidates.into_iter().flatten().chain(leader.filter_map(|leader| state.members.get(&leader)))
     }

@@ -27,7 +27,7 @@ impl Run {
 
     /// Prefers voters, whose failures matter most.
     fn draw_node(&self) -> usize {
-        let voters = if self.cluster.iterate_running().count() > 0 { self.cluster.list_voters() } else { Vec::new() };
+        let voters = if self.cluster.iter_running().count() > 0 { self.cluster.list_voters() } else { Vec::new() };
         voters.get(self.draw(voters.len() + 1)).copied().unwrap_or_else(|| self.draw(self.cluster.nodes.len()))
     }
 
@@ -67,7 +67,7 @@ impl Run {
             assert!(!is_reused, "sequence {sequence} was acknowledged twice; the newest is {newest_sequence:?}");
             assert_eq!(*self.acknowledged.entry(key).or_insert(sequence), sequence);
         }
-        for state in self.cluster.iterate_running().map(|node| node.catalog.get_state()) {
+        for state in self.cluster.iter_running().map(|node| node.catalog.get_state()) {
             assert_eq!(*self.states.entry(state.position.index).or_insert_with(|| state.clone()), state);
         }
         sleep(Duration::from_millis(1 << self.draw(13))).await;

@@ -105,13 +105,13 @@ impl Cluster {
         }
     }
 
-    pub fn iterate_running(&self) -> impl Iterator<Item = &Node> {
+    pub fn iter_running(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| !node.environment.is_shut_down())
     }
 
     /// Returns the newest state on any running node.
     pub fn get_state(&self) -> Arc<CatalogState> {
-        self.iterate_running().map(|node| node.catalog.get_state()).max_by_key(|state| state.position).unwrap()
+        self.iter_running().map(|node| node.catalog.get_state()).max_by_key(|state| state.position).unwrap()
     }
 
     pub fn get_id(&self, index: usize) -> NodeId {
@@ -135,7 +135,7 @@ impl Cluster {
         let deadline = Instant::now() + from_seconds(600);
         while !condition(&self.get_state()) {
             let list_errors =
-                || self.iterate_running().filter_map(|node| node.catalog.check_ready().err()).collect::<Vec<_>>();
+                || self.iter_running().filter_map(|node| node.catalog.check_ready().err()).collect::<Vec<_>>();
             assert!(Instant::now() < deadline, "timeout: {description}\n{:#?}\n{:?}", list_errors(), self.get_state());
             sleep(Duration::from_millis(100)).await;
         }
@@ -150,7 +150,7 @@ impl Cluster {
         };
         let get_version = |state: &CatalogState| (state.placement.version, state.voters.position, state.member_version);
         for _ in 0..200 {
-            self.wait_until("all nodes are up", |state| self.iterate_running().all(|node| is_up(state, node))).await;
+            self.wait_until("all nodes are up", |state| self.iter_running().all(|node| is_up(state, node))).await;
             let before = self.get_state();
             self.wait_until("the clock advances", |state| state.clock > before.clock + from_seconds(8)).await;
             if get_version(&self.get_state()) == get_version(&before) {

@@ -205,7 +205,7 @@ async fn cluster_reopens_at_other_addresses() {
         }
         cluster.wait_until_settled().await;
         assert_eq!(cluster.commit(node_count - 1, "b").await, Ok(2));
-        assert!(cluster.get_state().voters.iterate_peers().all(|peer| cluster.config.join.contains(&peer.address)));
+        assert!(cluster.get_state().voters.iter_peers().all(|peer| cluster.config.join.contains(&peer.address)));
     }
 }
 

@@ -70,7 +70,7 @@ fn assess_placement(state: &CatalogState, polls: &Polls) -> Result<Readiness> {
 
 fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls) -> Result<Readiness> {
     let (mut prepared_nodes, mut preparing_nodes, mut failure) = (Vec::new(), Vec::new(), None);
-    for node_id in partition.iterate_nodes() {
+    for node_id in partition.iter_nodes() {
         let outcome = match polls.get(&node_id) {
             None => continue,
             Some(Err(error)) => Some(Err(FetchError::Failed(error.clone()))),

@@ -66,7 +66,7 @@ fn encode_node_files(state: &CatalogState, key: FileKey, slice: Slice) -> Result
     let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
     for (index, piece) in pieces.iter().enumerate() {
         let partition = &state.placement.find_partitions(piece.range)[0];
-        for node_id in partition.iterate_nodes().filter(|node_id| state.is_up(*node_id)) {
+        for node_id in partition.iter_nodes().filter(|node_id| state.is_up(*node_id)) {
             indexes_by_node.entry(node_id).or_default().push(index);
         }
     }
@@ -98,7 +98,7 @@ async fn write_node_files(
 }
 
 fn check_copies(state: &CatalogState, partition: &Partition, results: &BTreeMap<NodeId, Result<()>>) -> Result<()> {
-    let outcomes = || partition.iterate_nodes().filter_map(|node_id| results.get(&node_id));
+    let outcomes = || partition.iter_nodes().filter_map(|node_id| results.get(&node_id));
     let copy_count = outcomes().filter(|outcome| outcome.is_ok()).count();
     let min_copy_count = state.get_min_copy_count();
     if copy_count >= min_copy_count {

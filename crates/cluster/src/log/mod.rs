@@ -16,7 +16,7 @@ pub(crate) use self::router::{AppendBatch, Log};
 
 /// Returns the event count of each segment in the closed epochs above `after`.
 fn count_live_events(state: &CatalogState, after: Sequence) -> impl Iterator<Item = u64> {
-    state.iterate_commits(after, state.closed_sequence).filter_map(|(_, commit)| match commit {
+    state.iter_commits(after, state.closed_sequence).filter_map(|(_, commit)| match commit {
         Commit::Segment(segment) => Some(segment.batches.iter().map(|batch| batch.event_count).sum()),
         Commit::Load(_) | Commit::Deletion(_) | Commit::Gap(_) => None,
     })

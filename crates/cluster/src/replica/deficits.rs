@@ -34,7 +34,7 @@ impl Replicas {
             return Ok(LostCommits::All);
         }
         let mut sequences = Vec::new();
-        for (sequence, commit) in Vec::from_iter(state.iterate_commits(durable_sequence, state.last_sequence)) {
+        for (sequence, commit) in Vec::from_iter(state.iter_commits(durable_sequence, state.last_sequence)) {
             match commit {
                 Commit::Segment(segment) if segment.holders.is_empty() => {
                     let batches = segment.batches.iter().filter(|batch| batch.dataset_id == dataset_id);

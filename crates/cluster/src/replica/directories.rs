@@ -76,7 +76,7 @@ impl Replicas {
             replica.get_store().is_some_and(|store| store.durable_sequence().max(replica.created_sequence) >= log_floor)
         };
         for (path, key) in directories.into_iter().filter(|(path, _)| !self.directories.is_in_use(path)) {
-            let is_superseded = self.get_table().iterate_replicas(key.dataset_id, key.range).all(is_healthy);
+            let is_superseded = self.get_table().iter_replicas(key.dataset_id, key.range).all(is_healthy);
             let remove_directory = move |context: &Context| {
                 let disk = &*context.disk;
                 if is_superseded || !Store::exists(disk, &path)? { Store::destroy(disk, &path) } else { Ok(()) }

@@ -176,9 +176,9 @@ fn plan_step(
     if applied_sequence < state.log_floor {
         return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
     }
-    let Some(epoch) = state.iterate_epochs(applied_sequence).next() else { return Ok(None) };
+    let Some(epoch) = state.iter_epochs(applied_sequence).next() else { return Ok(None) };
     let (mut last_sequence, mut segments, mut byte_count) = (applied_sequence, Vec::new(), 0);
-    for (sequence, commit) in state.iterate_commits(applied_sequence, epoch.sequence) {
+    for (sequence, commit) in state.iter_commits(applied_sequence, epoch.sequence) {
         match commit {
             Commit::Gap(_) if state.is_unreadable(commit, dataset_id, range) => {
                 return Err(Interruption::Abandoned(sequence));

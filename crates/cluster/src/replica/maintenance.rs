@@ -164,7 +164,7 @@ impl Replicas {
         let CompactDataset { dataset_id, sequence } = request;
         let list_current_stores = || {
             let table = self.get_table();
-            let replicas = table.iterate_replicas(dataset_id, HashRange::FULL);
+            let replicas = table.iter_replicas(dataset_id, HashRange::FULL);
             let stores: Vec<_> = replicas.filter_map(|replica| Some((replica.clone(), replica.get_store()?))).collect();
             stores.iter().all(|(_, store)| store.applied_sequence() >= sequence).then_some(stores)
         };

@@ -67,7 +67,7 @@ struct Table {
 }
 
 impl Table {
-    fn iterate_replicas(&self, dataset_id: DatasetId, range: HashRange) -> impl Iterator<Item = &Arc<Replica>> {
+    fn iter_replicas(&self, dataset_id: DatasetId, range: HashRange) -> impl Iterator<Item = &Arc<Replica>> {
         let first_key = ReplicaKey { dataset_id, range: HashRange::new(0, 0) };
         let replicas = self.replicas.range(first_key..).take_while(move |(key, _)| key.dataset_id == dataset_id);
         replicas.filter(move |(key, _)| key.range.intersect(range).is_some()).map(|(_, replica)| replica)
@@ -175,7 +175,7 @@ impl Replicas {
             return Err(Refusal::Recovering);
         }
         let (state, mut snapshots) = (self.context.catalog.get_state(), Vec::new());
-        for replica in table.iterate_replicas(dataset_id, range) {
+        for replica in table.iter_replicas(dataset_id, range) {
             if sequence < state.get_lost_sequence(dataset_id, replica.key.range) {
                 return Err(Refusal::Expired);
             }
@@ -203,7 +203,7 @@ impl Replicas {
     /// Starts a scrub of the stores that intersect `range`. Those that fail it are replaced by a copy from a peer.
     pub fn report_corruption(&self, dataset_id: DatasetId, range: HashRange) {
         let table = self.get_table();
-        let stores = table.iterate_replicas(dataset_id, range).filter_map(|replica| replica.get_store());
+        let stores = table.iter_replicas(dataset_id, range).filter_map(|replica| replica.get_store());
         stores.for_each(|store| store.scrub_request.notify_one());
     }
 

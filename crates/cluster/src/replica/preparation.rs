@@ -157,7 +157,7 @@ impl Replicas {
             Preparation::Prepared { .. } | Preparation::Taken => Some(Ok(())),
         };
         let table = self.get_table();
-        let replicas = table.iterate_replicas(load.dataset_id, HashRange::FULL);
+        let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);
         replicas.map(|replica| (replica.key.range, get_outcome(replica))).collect()
     }
 }

@@ -55,7 +55,7 @@ impl Replicas {
     }
 
     fn get_purge_delay(&self, store: &OpenStore) -> Duration {
-        let store_count = self.get_table().iterate_replicas(store.key().dataset_id, HashRange::FULL).count();
+        let store_count = self.get_table().iter_replicas(store.key().dataset_id, HashRange::FULL).count();
         let event_count = store.statistics().event_count * store_count as u64;
         let delay = Duration::from_secs(event_count / self.context.settings().purge_events_per_second.max(1));
         delay.min(DELETION_RETENTION / 2)

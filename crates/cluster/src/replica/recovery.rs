@@ -72,8 +72,7 @@ impl Replicas {
             return Ok(self.context.run_storage_job(move |context| open_store(context, directory)).await?);
         }
         let partition = &state.placement.find_partitions(key.range)[0];
-        let sources =
-            self.context.order_peers(&state, partition.iterate_nodes().filter(|node_id| state.is_up(*node_id)));
+        let sources = self.context.order_peers(&state, partition.iter_nodes().filter(|node_id| state.is_up(*node_id)));
         drop(state);
         let _turn = self.limits.copies.wait_for_turn(sources.len(), key).await;
         let mut failure = create_unavailable_error("no other replica is up");
@@ -132,7 +131,7 @@ impl Replicas {
     pub(super) async fn serve_copy(self: Arc<Self>, request: BeginCopy) -> Result<PinnedStore> {
         let key = ReplicaKey { dataset_id: request.dataset_id, range: request.range };
         let table = self.get_table();
-        let replica = table.iterate_replicas(key.dataset_id, key.range).find(|replica| replica.key.covers(key));
+        let replica = table.iter_replicas(key.dataset_id, key.range).find(|replica| replica.key.covers(key));
         let store = replica.and_then(|replica| replica.get_store());
         let address = self.context.rpc.address();
         let store = store.ok_or_else(|| create_unavailable_error(format!("{address} has no store for {key}")))?;

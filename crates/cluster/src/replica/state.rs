@@ -174,7 +174,7 @@ impl OpenStore {
         let Some((sequence, hash)) = self.history_tag().filter(|(sequence, _)| *sequence >= state.log_floor) else {
             return Ok(());
         };
-        let next_epoch = state.iterate_epochs(sequence).next();
+        let next_epoch = state.iter_epochs(sequence).next();
         let expected = next_epoch
             .map_or((state.closed_sequence, state.closed_hash), |epoch| (epoch.previous_sequence, epoch.previous_hash));
         if (sequence, hash) == expected { Ok(()) } else { Err(Interruption::Diverged(sequence)) }

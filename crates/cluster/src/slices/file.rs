@@ -85,8 +85,8 @@ impl Piece {
 
     /// Returns the pieces in which a new file stores `slice`. Nodes that store every partition need no cut.
     pub fn cut_by_partition(slice: Slice, placement: &Placement) -> Result<Vec<Self>, StorageError> {
-        let first_nodes: BTreeSet<NodeId> = placement.partitions[0].iterate_nodes().collect();
-        if placement.partitions.iter().all(|partition| first_nodes == partition.iterate_nodes().collect()) {
+        let first_nodes: BTreeSet<NodeId> = placement.partitions[0].iter_nodes().collect();
+        if placement.partitions.iter().all(|partition| first_nodes == partition.iter_nodes().collect()) {
             return Ok(vec![Self::from(slice)]);
         }
         placement.partitions.iter().map(|partition| Self::cut(&slice, partition.range)).collect()

@@ -117,13 +117,13 @@ impl Cluster {
         self.nodes[index].as_ref().expect("the node is running")
     }
 
-    fn iterate_nodes(&self) -> impl Iterator<Item = &Node> {
+    fn iter_nodes(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().flatten()
     }
 
     /// Returns the most advanced catalog state of any running node.
     pub fn get_state(&self) -> Arc<CatalogState> {
-        self.iterate_nodes().map(|node| node.catalog().get_state()).max_by_key(|state| state.position).unwrap()
+        self.iter_nodes().map(|node| node.catalog().get_state()).max_by_key(|state| state.position).unwrap()
     }
 
     pub async fn add_node(&mut self) {
@@ -147,7 +147,7 @@ impl Cluster {
     }
 
     pub async fn shut_down(self) {
-        for node in self.iterate_nodes() {
+        for node in self.iter_nodes() {
             node.shut_down().await;
         }
     }
@@ -208,10 +208,10 @@ impl Cluster {
     pub async fn wait_until_healthy(&self) {
         let is_healthy = async || {
             let state = self.get_state();
-            let mut nodes = self.iterate_nodes();
+            let mut nodes = self.iter_nodes();
             let is_up = nodes.all(|node| node.check_ready().is_ok() && state.is_up(node.catalog().node_id()));
             let is_stable = state.placement.partitions.iter().all(|partition| partition.incoming.is_empty());
-            let status = self.iterate_nodes().next().unwrap().get_status().await;
+            let status = self.iter_nodes().next().unwrap().get_status().await;
             is_up && is_stable && status.is_ok_and(|status| status.under_replicated_partitions == 0)
         };
         wait_until("the cluster is healthy", is_healthy).await;
@@ -230,7 +230,7 @@ impl Cluster {
     /// Checks that each running node exports exactly the recorded commits. A node exports its own replicas first.
     pub async fn check_events(&self) {
         let last_sequence = self.get_last_sequence();
-        for node in self.iterate_nodes() {
+        for node in self.iter_nodes() {
             let is_visible = async || node.catalog().get_state().published.sequence >= last_sequence;
             wait_until("the last commit is visible", is_visible).await;
             let events = retry(async || read_events(node.export(DATASET, None).await?).await).await;

@@ -24,7 +24,7 @@ use userseq_testkit::{CommitKind, TestDataset};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::Layout;
-use crate::scatter::{Answer, Question, scatter_query};
+use crate::scatter::{Answer, QueryCase, scatter_query};
 use crate::warnings::EventTypeHistory;
 
 struct StoredDataset {
@@ -33,7 +33,7 @@ struct StoredDataset {
     sequence: u64,
     event_types: EventTypeHistory,
     /// The last answer at each snapshot that was queried.
-    earlier_answers: Vec<(Question, Answer)>,
+    earlier_answers: Vec<(QueryCase, Answer)>,
 }
 
 impl StoredDataset {
@@ -58,13 +58,13 @@ impl StoredDataset {
     }
 
     /// Returns the answer that every layout gives.
-    fn ask_layouts(&mut self, question: &Question) -> Result<Answer> {
+    fn query_layouts(&mut self, case: &QueryCase) -> Result<Answer> {
         let mut answers = Vec::new();
         for layout in &mut self.layouts {
-            let snapshots = layout.get_snapshots(question.sequence)?;
-            let answer = scatter_query(question, &snapshots, layout.user_hashes(), &mut self.random);
+            let snapshots = layout.get_snapshots(case.sequence)?;
+            let answer = scatter_query(case, &snapshots, layout.user_hashes(), &mut self.random);
             let mut answer = answer.with_context(|| format!("layout {layout}"))?;
-            self.event_types.check_warnings(question, &std::mem::take(&mut answer.warnings))?;
+            self.event_types.check_warnings(case, &std::mem::take(&mut answer.warnings))?;
             answers.push(answer);
             let (first, last) = (&answers[0], &answers[answers.len() - 1]);
             ensure!(first == last, "the plain layout gives\n{first:?}\nbut layout {layout} gives\n{last:?}");
@@ -85,17 +85,17 @@ impl TestDataset for StoredDataset {
     }
 
     fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
-        self.earlier_answers.retain(|(question, _)| question.sequence < self.sequence);
-        if let Some((question, expected)) = self.earlier_answers.pop() {
-            let actual = self.ask_layouts(&question)?;
-            ensure!(actual == expected, "the answer to {question:?} changed from\n{expected:?}\nto\n{actual:?}");
+        self.earlier_answers.retain(|(case, _)| case.sequence < self.sequence);
+        if let Some((case, expected)) = self.earlier_answers.pop() {
+            let actual = self.query_layouts(&case)?;
+            ensure!(actual == expected, "the answer to {case:?} changed from\n{expected:?}\nto\n{actual:?}");
         }
-        let question = Question { schema: schema.clone(), json: json.to_owned(), sequence: self.sequence, watermark };
-        let answer = self.ask_layouts(&question)?;
+        let case = QueryCase { schema: schema.clone(), json: json.to_owned(), sequence: self.sequence, watermark };
+        let answer = self.query_layouts(&case)?;
         let stored_count = self.layouts[0].count_events(self.sequence)?;
         ensure!(answer.event_count == stored_count, "event_count is {}, expected {stored_count}", answer.event_count);
         log_answer(json, &answer)?;
-        self.earlier_answers.push((question, answer.clone()));
+        self.earlier_answers.push((case, answer.clone()));
         Ok((answer.result, watermark))
     }
 }
@@ -140,8 +140,8 @@ fn bots_match_the_reference() {
 }
 
 #[test]
-fn crowds_match_the_reference() {
-    check_random_scenarios(ScenarioSize::CROWD, 6, StoredDataset::with_large_blocks);
+fn many_groups_match_the_reference() {
+    check_random_scenarios(ScenarioSize::MANY_GROUPS, 6, StoredDataset::with_large_blocks);
 }
 
 #[test]

@@ -21,7 +21,7 @@ static NEXT_QUERY_ID: AtomicU64 = AtomicU64::new(0);
 
 /// A query at one snapshot.
 #[derive(Debug)]
-pub struct Question {
+pub struct QueryCase {
     pub schema: Schema,
     pub json: String,
     pub sequence: u64,
@@ -39,13 +39,13 @@ pub struct Answer {
 type Assignment = (usize, Vec<(Snapshot, HashRange)>);
 
 pub fn scatter_query(
-    question: &Question,
+    case: &QueryCase,
     snapshots: &[Snapshot],
     user_hashes: &[u64],
     random: &mut Random,
 ) -> Result<Answer> {
     let query_id = NEXT_QUERY_ID.fetch_add(1, Ordering::Relaxed).into();
-    let mut request = ScanRequest::new(query_id, &question.json, &question.schema)?;
+    let mut request = ScanRequest::new(query_id, &case.json, &case.schema)?;
     if random.random_bool(0.25) {
         request = request.with_max_partial_bytes(SMALL_PARTIAL_BYTES);
     }
@@ -57,7 +57,7 @@ pub fn scatter_query(
             top_groups.get_or_insert_default().merge(partial);
         }
         let partial = top_groups.map_or_else(|| gather_partials(&request, &assignments, random), Ok)?;
-        match request.finish(partial, question.watermark)? {
+        match request.finish(partial, case.watermark)? {
             Outcome::Done { result, warnings, event_count } => return Ok(Answer { result, warnings, event_count }),
             Outcome::NextRound(next_request) => request = next_request,
         }

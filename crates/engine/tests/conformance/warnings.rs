@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use userseq_model::{Event, Query};
 use userseq_testkit::CommitKind;
 
-use crate::scatter::Question;
+use crate::scatter::QueryCase;
 
 /// The event types of each snapshot of a dataset.
 #[derive(Default)]
@@ -35,15 +35,15 @@ impl EventTypeHistory {
 
     /// A type that no commit has must get a warning, and one that the snapshot has must not. A type that only deleted
     /// events or later commits have may get one, depending on the merges so far.
-    pub fn check_warnings(&self, question: &Question, warnings: &[String]) -> Result<()> {
-        let query = Query::parse(&question.json, &question.schema)?;
+    pub fn check_warnings(&self, case: &QueryCase, warnings: &[String]) -> Result<()> {
+        let query = Query::parse(&case.json, &case.schema)?;
         let names: BTreeSet<&String> =
             query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten()).collect();
         let mut expected = Vec::new();
         for name in names {
             let warning = format!("the dataset has no events of type {name:?}");
             let is_committed = self.types_by_sequence.values().any(|types| types.contains(name));
-            let is_visible = self.types_by_sequence.get(&question.sequence).is_some_and(|types| types.contains(name));
+            let is_visible = self.types_by_sequence.get(&case.sequence).is_some_and(|types| types.contains(name));
             if !is_committed || !is_visible && warnings.contains(&warning) {
                 expected.push(warning);
             }

@@ -52,7 +52,7 @@ impl ScenarioSize {
     pub const BOTS: Self =
         Self::new(DomainSize { user_count: 2, max_tick_count: 20_000, max_step_count: 12 }, 3, 70_000);
     /// Enough users for many thousands of distinct paths and groups.
-    pub const CROWD: Self =
+    pub const MANY_GROUPS: Self =
         Self::new(DomainSize { user_count: 12_000, max_tick_count: 200, max_step_count: 4 }, 2, 120_000);
     /// Ad traffic whose users have up to tens of thousands of events, with every shape of the analyst mix.
     pub const ADS: Self = Self {

@@ -83,19 +83,19 @@ impl Layout<'_> {
         (0..old_count).map(|old_index| old_indexes.binary_search(&old_index).ok()).collect()
     }
 
-    /// Adds the member with the fewest conflicts, then the fewest groups. `incumbent` wins ties.
-    fn add_best_member(&mut self, group_index: usize, incumbent: Option<usize>) -> usize {
+    /// Adds the member with the fewest conflicts, then the fewest groups. `current_member` wins ties.
+    fn add_best_member(&mut self, group_index: usize, current_member: Option<usize>) -> usize {
         let group = &self.groups[group_index];
         let get_cost = |&member: &usize| {
             let conflicts = count_conflicts(self.members[member], group.iter().map(|&other| self.members[other]));
             // A second group goes to the last member to join, because the first ones are the voters.
             let order = (self.group_counts[member] > 0).then_some(Reverse(member));
-            (conflicts, self.group_counts[member], Some(member) != incumbent, order)
+            (conflicts, self.group_counts[member], Some(member) != current_member, order)
         };
         let candidates = (0..self.members.len()).filter(|member| !group.contains(member));
         // Nearly every search of a new cluster ends at the first member without a group or a conflict.
         let is_ideal = |member: &usize| self.group_counts[*member] == 0 && get_cost(member).0 == (0, 0);
-        let ideal_member = incumbent.into_iter().chain(candidates.clone()).find(is_ideal);
+        let ideal_member = current_member.into_iter().chain(candidates.clone()).find(is_ideal);
         let member =
             ideal_member.or_else(|| candidates.min_by_key(get_cost)).expect("a group is never larger than the cluster");
         self.groups[group_index].push(member);

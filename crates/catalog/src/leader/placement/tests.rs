@@ -130,7 +130,7 @@ fn every_cluster_size_uses_every_node_and_spreads_copies_over_machines_and_zones
                 "{shape:?}"
             );
         }
-        let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iterate_nodes).collect();
+        let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iter_nodes).collect();
         assert_eq!(used_nodes.len(), fixture.state.members.len(), "{shape:?}");
     }
 }
@@ -141,7 +141,7 @@ fn four_zones_of_any_sizes_use_every_node() {
         let zone_sizes = [0, 1, 2, 3].map(|zone| 1 + code / 6_usize.pow(zone) % 6);
         let fixture = Fixture::new((0..4).flat_map(|zone| vec![zone; zone_sizes[zone]]).zip(0..));
         let partitions = &fixture.state.placement.partitions;
-        let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iterate_nodes).collect();
+        let used_nodes: BTreeSet<NodeId> = partitions.iter().flat_map(Partition::iter_nodes).collect();
         assert_eq!(used_nodes.len(), fixture.state.members.len(), "{zone_sizes:?}");
         assert!(partitions.iter().all(|partition| fixture.count_distinct(partition, |member| &member.zone) == 3));
     }
