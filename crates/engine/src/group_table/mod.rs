@@ -1,13 +1,15 @@
 //! The partial aggregate of every grouped analysis: integer counters by group and period.
 
+#[cfg(test)]
+mod tests;
+mod wire;
+
 use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use userseq_model::Value;
 use userseq_model::query::Field;
 
-use crate::codec::{PackedCounters, Stream, read_varint, write_varint};
 use crate::group_key::{decode_key, split_key};
 use crate::memory::{charge_growth, reserve_charged};
 use crate::scan::simd::prefetch_address;
@@ -44,53 +46,6 @@ pub(crate) struct GroupTableBuilder<C> {
 struct UnsortedRow<C> {
     key: Range<usize>,
     counters: C,
-}
-
-#[derive(Serialize, Deserialize)]
-struct WireTable {
-    /// Per row: the length of the prefix that its key shares with the previous one, the length of the remainder, the
-    /// remainder, and the number of counters.
-    rows: Stream,
-    counters: PackedCounters,
-}
-
-impl Serialize for GroupTable {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut rows, mut previous_key) = (Vec::with_capacity(self.keys.len()), &[][..]);
-        for (key, counters) in self.iter() {
-            let prefix_len = key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
-            write_varint(prefix_len as u64, &mut rows);
-            write_varint((key.len() - prefix_len) as u64, &mut rows);
-            rows.extend_from_slice(&key[prefix_len..]);
-            write_varint(counters.len() as u64, &mut rows);
-            previous_key = key;
-        }
-        WireTable { rows: Stream::compress(rows), counters: PackedCounters::pack(&self.counters) }.serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for GroupTable {
-    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        WireTable::deserialize(deserializer)?.decode().ok_or_else(|| serde::de::Error::custom("malformed group table"))
-    }
-}
-
-impl WireTable {
-    fn decode(self) -> Option<GroupTable> {
-        let (rows, counters) = (self.rows.decompress()?, self.counters.unpack()?);
-        let (mut ends, mut keys) = (Vec::with_capacity(rows.len() / 4), Vec::with_capacity(3 * rows.len()));
-        let (mut bytes, mut previous_key, mut counter_end) = (&rows[..], 0..0, 0usize);
-        while !bytes.is_empty() {
-            let prefix_len = Some(read_varint(&mut bytes)? as usize).filter(|len| *len <= previous_key.len())?;
-            let remainder_len = read_varint(&mut bytes)? as usize;
-            keys.extend_from_within(previous_key.start..previous_key.start + prefix_len);
-            keys.extend_from_slice(bytes.split_off(..remainder_len)?);
-            counter_end = counter_end.checked_add(read_varint(&mut bytes)? as usize)?;
-            previous_key = previous_key.end..keys.len();
-            ends.push(Offsets { key: keys.len(), counter: counter_end });
-        }
-        (counter_end == counters.len()).then_some(GroupTable { ends, keys, counters })
-    }
 }
 
 /// A row of a [`GroupTable`] that is part of the result.
@@ -329,40 +284,5 @@ impl GroupTable {
             RankedRow { group, period, counters }
         });
         (ranked_rows.collect(), groups.len() > limit)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-
-    /// Returns rows whose keys have long common prefixes and zero bytes, and whose numbers of counters differ.
-    fn generate_rows(random: &mut StdRng) -> BTreeMap<Vec<u8>, Vec<i128>> {
-        let row_count = random.random_range(0..600);
-        let generate_row = |_| {
-            let key = (0..random.random_range(0..20)).map(|_| u8::from(random.random_bool(0.1))).collect();
-            (key, (0..random.random_range(0..4)).map(|_| random.random()).collect())
-        };
-        (0..row_count).map(generate_row).collect()
-    }
-
-    #[test]
-    fn tables_sort_merge_and_round_trip_like_a_map() {
-        let random = &mut StdRng::seed_from_u64(1);
-        for _ in 0..50 {
-            let (mut table, mut expected) = (GroupTable::default(), BTreeMap::<Vec<u8>, Vec<i128>>::new());
-            for _ in 0..3 {
-                let rows = generate_rows(random);
-                let bytes = postcard::to_vec(&GroupTable::from_iter(rows.iter().rev())).unwrap();
-                table.merge(postcard::from_bytes(&bytes).unwrap());
-                rows.into_iter().for_each(|(key, counters)| add_counters(expected.entry(key).or_default(), &counters));
-            }
-            assert!(table.iter().eq(expected.iter().map(|(key, counters)| (&key[..], &counters[..]))));
-        }
     }
 }

@@ -1,0 +1,139 @@
+//! Runs every model of a query on one batch of conversions.
+
+use std::sync::Arc;
+
+use userseq_model::query::{Attribution, AttributionModel};
+
+use super::credit::{FixedCredit, Totals};
+use super::credit_table::CreditTable;
+use super::journeys::Journeys;
+use super::shapley::Shapley;
+use super::shares::Shares;
+use super::tier::{Batch, Conversion, Tier};
+use super::time_decay::TimeDecay;
+use crate::control::get_heap_bytes;
+use crate::scan::{EventRef, Grouper, Plan};
+
+/// How many conversions ahead touches are prefetched.
+pub(super) const PREFETCHED_CONVERSION_COUNT: usize = 4;
+/// More conversions lie so close together that their touches are in the cache already.
+const MAX_PREFETCHED_BATCH_LEN: usize = 1024;
+
+/// The state of all models.
+#[derive(Clone)]
+pub(super) struct Models {
+    pub grouper: Grouper,
+    shares: Shares,
+    time_decay: TimeDecay,
+    shapley: Shapley,
+    /// Present if the Markov model is asked for.
+    pub journeys: Option<Journeys>,
+    pub tables: Vec<(AttributionModel, CreditTable)>,
+    pub totals: Totals,
+    /// The conversions for which no tier has had a touch so far.
+    unattributed: Vec<Conversion>,
+}
+
+impl Models {
+    pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Self {
+        Self {
+            grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()),
+            shares: Shares::new(attribution),
+            time_decay: TimeDecay::new(attribution.half_life),
+            shapley: Shapley::default(),
+            journeys: attribution.models.contains(&AttributionModel::Markov).then(Journeys::default),
+            tables: attribution
+                .models
+                .iter()
+                .map(|model| (*model, CreditTable::new(attribution.value.as_ref().map(|field| field.property_type))))
+                .collect(),
+            totals: Totals::default(),
+            unattributed: Vec::new(),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let Self { grouper, shares, time_decay, shapley, journeys, tables, unattributed, .. } = self;
+        get_heap_bytes(unattributed)
+            + grouper.memory_bytes()
+            + shares.memory_bytes()
+            + time_decay.memory_bytes()
+            + shapley.memory_bytes()
+            + journeys.as_ref().map_or(0, Journeys::memory_bytes)
+            + tables.iter().map(|(_, table)| table.memory_bytes()).sum::<usize>()
+    }
+
+    /// Gives each conversion of `batch`, which has the first tier, to the first tier in which it has a touch.
+    #[inline]
+    pub fn attribute(&mut self, plan: &Plan, tiers: &[Tier], batch: Batch) {
+        self.attribute_by_period(plan, batch);
+        if tiers.len() > 1 {
+            let mut unattributed = std::mem::take(&mut self.unattributed);
+            unattributed.splice(.., batch.conversions.iter().copied());
+            for (previous_tier, tier) in tiers.iter().zip(&tiers[1..]) {
+                unattributed
+                    .retain(|conversion| Batch { tier: previous_tier, ..batch }.find_last_touch(conversion).is_none());
+                self.attribute_by_period(plan, Batch { conversions: &unattributed, tier, ..batch });
+            }
+            self.unattributed = unattributed;
+        }
+    }
+
+    #[inline]
+    fn attribute_by_period(&mut self, plan: &Plan, batch: Batch) {
+        let get_period = |conversion: &Conversion| {
+            plan.calendar.as_ref().map_or(0, |calendar| calendar.find_period(conversion.time()))
+        };
+        for conversions in batch.conversions.chunk_by(|left, right| get_period(left) == get_period(right)) {
+            self.grouper.fix_period(get_period(&conversions[0]));
+            self.run_models(Batch { conversions, ..batch });
+        }
+    }
+
+    fn run_models(&mut self, batch: Batch) {
+        let Self { grouper, shares, time_decay, shapley, tables, totals, .. } = self;
+        // Every model attributes the same conversions.
+        let mut attributed = FixedCredit::default();
+        for (model, table) in tables {
+            attributed = match model {
+                AttributionModel::FirstTouch | AttributionModel::LastTouch => {
+                    credit_one_touch(batch, *model, |touch, credit| table.add(grouper.get_group(touch), credit))
+                }
+                // Its shares are known only once all journeys are counted.
+                AttributionModel::Markov => credit_one_touch(batch, AttributionModel::LastTouch, |_, _| ()),
+                AttributionModel::Shapley => shapley.share_credit(batch, grouper, table),
+                AttributionModel::Linear => shares.share_equally(batch, grouper, table),
+                AttributionModel::PositionBased => shares.share_by_position(batch, grouper, table),
+                AttributionModel::TimeDecay => time_decay.share_credit(batch, shares, grouper, table),
+            };
+        }
+        totals.add_attributed(attributed);
+    }
+}
+
+/// Gives each conversion to its first or last touch, as `model` says, and returns the credit given.
+#[inline]
+fn credit_one_touch(
+    batch: Batch,
+    model: AttributionModel,
+    mut add_credit: impl FnMut(&EventRef, FixedCredit),
+) -> FixedCredit {
+    let mut attributed = FixedCredit::default();
+    for (index, conversion) in batch.conversions.iter().enumerate() {
+        if batch.conversions.len() <= MAX_PREFETCHED_BATCH_LEN
+            && let Some(later) = batch.conversions.get(index + PREFETCHED_CONVERSION_COUNT)
+        {
+            batch.prefetch_touch(model, later.time());
+        }
+        let touch = if model == AttributionModel::FirstTouch {
+            batch.find_first_touch(conversion)
+        } else {
+            batch.find_last_touch(conversion)
+        };
+        if let Some(touch) = touch {
+            add_credit(&touch, FixedCredit::whole(conversion.value));
+            attributed += FixedCredit::whole(conversion.value);
+        }
+    }
+    attributed
+}
