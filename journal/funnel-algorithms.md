@@ -18,8 +18,8 @@ type land on one timestamp.
 Options considered:
 
 1. **The search, once per group or held value.** Near-linear without exclusions. With them, each of 5,000 campaigns can
-   walk the same million events of a bot. Rejected for the main path; a per-depth variant that shares its progress
-   between groups serves the rarer options (`chain_scanner.rs`).
+   walk the same million events of a bot. Rejected. A per-depth variant served the rarer options until the sweep
+   replaced it.
 2. **A backward sweep over all steps, starts included.** Linear for every combination, but a swept event costs about
    40 ns, and the starts are usually the 240 million impressions.
 3. **The sweep over the later steps only, then the starts in bulk.** Chosen. The sweep yields, for each event of step 2,

@@ -192,5 +192,5 @@ fn describe_cell(column: &str, cell: Cell<'_>, problem: Problem) -> Box<RowProbl
         (Cell::Nested(_), Problem::WrongType(_) | Problem::NotTimestamp) => Problem::Nested,
         (_, problem) => problem,
     };
-    RowProblem::new(Some(column), cell.spell().as_deref(), problem)
+    RowProblem::new(Some(column), cell.format_value().as_deref(), problem)
 }

@@ -120,7 +120,7 @@ impl Survey {
             (Role::Property { .. }, _) => {
                 let evidence = Evidence::observe(cell, self.is_semicolon_delimited);
                 if evidence.has_text() && column.first_text.is_none() {
-                    column.first_text = cell.spell().map(|text| (row, shorten_text(&text)));
+                    column.first_text = cell.format_value().map(|text| (row, shorten_text(&text)));
                 }
                 column.evidence |= evidence;
             }

@@ -46,11 +46,11 @@ impl<'a> Id<'a> {
 
     fn compare_spellings(self, other: Self) -> Ordering {
         let (mut left_buffer, mut right_buffer) = (itoa::Buffer::new(), itoa::Buffer::new());
-        let (left, right) = (self.spell(&mut left_buffer), other.spell(&mut right_buffer));
+        let (left, right) = (self.format_text(&mut left_buffer), other.format_text(&mut right_buffer));
         (left.len(), left).cmp(&(right.len(), right))
     }
 
-    fn spell(self, buffer: &'a mut itoa::Buffer) -> &'a str {
+    fn format_text(self, buffer: &'a mut itoa::Buffer) -> &'a str {
         match self {
             Self::Derived(_) => "",
             Self::Integer(value) => buffer.format(value),
@@ -82,7 +82,7 @@ impl PartialOrd for Id<'_> {
 /// Writes the id's spelling; a derived id has an empty one.
 impl fmt::Display for Id<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(self.spell(&mut itoa::Buffer::new()))
+        formatter.pad(self.format_text(&mut itoa::Buffer::new()))
     }
 }
 

@@ -127,7 +127,7 @@ impl GrpcTransport {
         Ok(channel)
     }
 
-    async fn exchange(
+    async fn send_request(
         &self,
         address: &str,
         service: &str,
@@ -149,7 +149,7 @@ impl Transport for GrpcTransport {
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, TransportError>> {
         Box::pin(async move {
-            self.exchange(address, service, request).await.map_err(|error| {
+            self.send_request(address, service, request).await.map_err(|error| {
                 let mut cause: &dyn Error = &*error;
                 while let Some(source) = cause.source() {
                     cause = source;

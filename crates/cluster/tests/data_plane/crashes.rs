@@ -50,7 +50,7 @@ async fn start_single_node(config: NodeConfig) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-async fn flush_and_log_truncation() {
+async fn a_flush_and_log_truncation_survive_a_power_loss() {
     let set_up = async || (start_single_node(create_config()).await, ());
     let scenario = async |cluster: &Cluster, (): &()| {
         wait_until("the segments are deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
@@ -59,14 +59,14 @@ async fn flush_and_log_truncation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn compaction() {
+async fn a_compaction_survives_a_power_loss() {
     let set_up = async || (start_single_node(create_config()).await, ());
     let scenario = async |cluster: &Cluster, (): &()| retry(async || cluster.node(0).compact(DATASET).await).await;
     crash_at_each_step(0, set_up, scenario, async |_, ()| {}).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn load_commit_and_base_swap() {
+async fn a_load_commit_and_base_swap_survive_a_power_loss() {
     let set_up = async || {
         let cluster = start_single_node(create_config()).await;
         let load = cluster.stage_load(0, 50..200).await;
@@ -83,7 +83,7 @@ async fn load_commit_and_base_swap() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn split() {
+async fn a_split_survives_a_power_loss() {
     let set_up = async || {
         let mut config = create_config();
         config.catalog.max_partition_event_count = 100;
@@ -99,7 +99,7 @@ async fn split() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn move_to_a_new_node() {
+async fn a_move_to_a_new_node_survives_a_power_loss() {
     let set_up = async || {
         let mut cluster = start_single_node(create_config()).await;
         cluster.add_node().await;

@@ -67,7 +67,7 @@ impl Converter<'_> {
             let cells = cells.filter(|(column_index, _)| self.targets[*column_index] != Target::Dropped);
             if let Err(problem) = builder.push_row(&self.header, cells.clone()) {
                 let record: serde_json::Value =
-                    cells.map(|(index, cell)| (self.header[index].clone(), cell.spell())).collect();
+                    cells.map(|(index, cell)| (self.header[index].clone(), cell.format_value())).collect();
                 self.binding.reject_row(*problem, first_row + row as u64, &record.to_string())?;
             }
         }
@@ -140,7 +140,10 @@ impl Converter<'_> {
     fn convert_event_types(&self) -> Result<DictionaryColumn, Problem> {
         let column = match self.binding.get_constant_event_type() {
             Cell::Null => self.convert_strings(self.get_column(Reserved::EventType))?,
-            name => DictionaryColumn { codes: vec![1; self.row_count], dictionary: name.spell().into_iter().collect() },
+            name => DictionaryColumn {
+                codes: vec![1; self.row_count],
+                dictionary: name.format_value().into_iter().collect(),
+            },
         };
         column.dictionary.iter().try_for_each(|name| Cell::String(name).to_event_type().map(drop))?;
         if column.codes.contains(&0) { Err(Problem::Missing) } else { Ok(column) }

@@ -43,7 +43,7 @@ pub(crate) enum Cell<'a> {
 impl<'a> Cell<'a> {
     /// Returns the value as text; `None` for null.
     #[inline(always)]
-    pub(crate) fn spell(self) -> Option<Cow<'a, str>> {
+    pub(crate) fn format_value(self) -> Option<Cow<'a, str>> {
         Some(match self {
             Self::Null => return None,
             Self::Bare(text) => text.trim_ascii().into(),
@@ -87,7 +87,7 @@ impl<'a> Cell<'a> {
                 convert_local_time(jiff::tz::Offset::UTC.to_datetime(instant), conventions.get_timezone())
             }
             Self::Integer(number) => convert_epoch(number),
-            _ => parse_timestamp(self.spell().ok_or(Problem::Missing)?.trim_ascii(), conventions),
+            _ => parse_timestamp(self.format_value().ok_or(Problem::Missing)?.trim_ascii(), conventions),
         }
     }
 
@@ -102,7 +102,7 @@ impl<'a> Cell<'a> {
         let occurrence = match self {
             Self::Null => Some(0),
             Self::Integer(value) => value.try_into().ok(),
-            _ => self.spell().and_then(|text| text.parse().ok()),
+            _ => self.format_value().and_then(|text| text.parse().ok()),
         };
         occurrence.ok_or(Problem::NotOccurrence)
     }
@@ -112,7 +112,7 @@ impl<'a> Cell<'a> {
     pub(crate) fn to_text(self) -> Result<Option<Cow<'a, str>>, Problem> {
         match self {
             Self::Nested(_) => Err(Problem::Nested),
-            _ => self.spell().map(|text| check_length(text, MAX_STRING_BYTES)).transpose(),
+            _ => self.format_value().map(|text| check_length(text, MAX_STRING_BYTES)).transpose(),
         }
     }
 
@@ -143,7 +143,7 @@ impl<'a> Cell<'a> {
         column: &str,
         conventions: &Conventions,
     ) -> Result<Option<i64>, Problem> {
-        let spelling = self.spell().unwrap_or_default();
+        let spelling = self.format_value().unwrap_or_default();
         let text = spelling.trim_ascii();
         let wrong_type = Problem::WrongType(property_type);
         let plain = match self {

@@ -60,7 +60,7 @@ impl Claims {
     /// Checks that the bearer has `role` on `dataset`.
     pub(crate) fn authorize_dataset(&self, role: Role, dataset: &str) -> Result<()> {
         if !self.datasets.is_empty() && !self.datasets.iter().any(|allowed| allowed == dataset) {
-            return Err(self.forbid(format!("does not cover dataset {dataset:?}")));
+            return Err(self.create_forbidden_error(format!("does not cover dataset {dataset:?}")));
         }
         self.require_role(role)
     }
@@ -68,19 +68,19 @@ impl Claims {
     /// Checks that the bearer has `role` and is not limited to some datasets.
     pub(crate) fn authorize_cluster(&self, role: Role) -> Result<()> {
         if !self.datasets.is_empty() {
-            return Err(self.forbid(format!("is limited to datasets {:?}", self.datasets)));
+            return Err(self.create_forbidden_error(format!("is limited to datasets {:?}", self.datasets)));
         }
         self.require_role(role)
     }
 
     fn require_role(&self, role: Role) -> Result<()> {
         if self.role < role {
-            return Err(self.forbid(format!("has role {}, and the request requires {role}", self.role)));
+            return Err(self.create_forbidden_error(format!("has role {}, and the request requires {role}", self.role)));
         }
         Ok(())
     }
 
-    fn forbid(&self, reason: String) -> Error {
+    fn create_forbidden_error(&self, reason: String) -> Error {
         Error::new(ErrorCode::Forbidden, format!("token {:?} {reason}", self.name))
     }
 }

@@ -36,7 +36,7 @@ pub(super) fn arrange(groups: &mut Vec<Vec<NodeId>>, members: &[&Member]) -> Vec
             layout.add_best_member(group_index, None);
         }
     }
-    while layout.improve() || layout.insert_unused_member() {}
+    while layout.improve_groups() || layout.insert_unused_member() {}
     *groups = layout.groups.iter().map(|group| group.iter().map(|&member| members[member].peer.id).collect()).collect();
     new_indexes
 }
@@ -105,7 +105,7 @@ impl Layout<'_> {
 
     /// Reconsiders every member that has a conflict or a second group. Each replacement lowers the total of conflicts,
     /// or keeps it and evens out the group counts, so repeating this terminates.
-    fn improve(&mut self) -> bool {
+    fn improve_groups(&mut self) -> bool {
         let mut has_changed = false;
         for group_index in 0..self.groups.len() {
             for _ in 0..self.groups[group_index].len() {
@@ -124,7 +124,7 @@ impl Layout<'_> {
     }
 
     /// Gives a member without a group the position of another, which in turn replaces a member that has two groups.
-    /// With more than three zones, the direct replacement that [`Self::improve`] looks for may not exist.
+    /// With more than three zones, the direct replacement that [`Self::improve_groups`] looks for may not exist.
     fn insert_unused_member(&mut self) -> bool {
         let Some((unused, (first_group, first_index), (second_group, second_index))) = self.find_exchange() else {
             return false;

@@ -30,7 +30,7 @@ pub(super) fn scale_rate(rate: Rate) -> Rate {
 impl FixedCredit {
     /// Returns the credit of one whole conversion.
     #[inline]
-    pub fn whole(value: i64) -> Self {
+    pub fn from_conversion(value: i64) -> Self {
         Self([1 << FRACTION_BITS[0], i128::from(value) << FRACTION_BITS[1]])
     }
 

@@ -131,8 +131,8 @@ fn credit_one_touch(
             batch.find_last_touch(conversion)
         };
         if let Some(touch) = touch {
-            add_credit(&touch, FixedCredit::whole(conversion.value));
-            attributed += FixedCredit::whole(conversion.value);
+            add_credit(&touch, FixedCredit::from_conversion(conversion.value));
+            attributed += FixedCredit::from_conversion(conversion.value);
         }
     }
     attributed

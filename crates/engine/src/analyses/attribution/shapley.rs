@@ -113,8 +113,8 @@ impl Shapley {
             // A conversion does not serve itself.
             own_group.inspect(|group| window.remove_touch(*group, table));
             if window.group_count > 0 {
-                window.total_share += FixedCredit::whole(conversion.value).divide(window.group_count);
-                attributed += FixedCredit::whole(conversion.value);
+                window.total_share += FixedCredit::from_conversion(conversion.value).divide(window.group_count);
+                attributed += FixedCredit::from_conversion(conversion.value);
             }
             own_group.inspect(|group| window.add_touch(*group, table));
         }

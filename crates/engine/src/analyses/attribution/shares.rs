@@ -141,7 +141,7 @@ impl Shares {
     fn sum_attributed(&self, batch: Batch) -> FixedCredit {
         let mut attributed = FixedCredit::default();
         for (conversion, _) in batch.conversions.iter().zip(&self.weight_sums).filter(|(_, sum)| **sum > 0) {
-            attributed += FixedCredit::whole(conversion.value);
+            attributed += FixedCredit::from_conversion(conversion.value);
         }
         attributed
     }
