@@ -52,6 +52,8 @@ struct TierPasses {
     has_own_touches: bool,
     /// The touches that the latest first pass found.
     touch_count: usize,
+    /// The conversions of that pass, by time, that other touches at their own time serve.
+    ties: Vec<Range<usize>>,
 }
 
 impl Shares {
@@ -63,7 +65,7 @@ impl Shares {
             }
         });
         Self {
-            passes: TierPasses { classes: Vec::new(), has_own_touches, touch_count: 0 },
+            passes: TierPasses { classes: Vec::new(), has_own_touches, touch_count: 0, ties: Vec::new() },
             position_weights: attribution.position_weights,
             weight_sums: Vec::new(),
             fixed_rate_sums: Vec::new(),
@@ -78,14 +80,10 @@ impl Shares {
         passes.touch_count = (passes.iter_classes(batch, weighting))
             .map(|(class, series, windows)| class.sum_weights((series, &windows), weighting.decay, grouper, sums))
             .sum();
-        passes.for_each_tie(batch, weighting, |touches, time, indexes| {
-            let touch_count = touches.count_events(&(time..time + 1));
-            let weight = 1 + weighting.decay.map_or(0, |decay| to_fixed_weight(decay.get_weight(time)));
-            for index in indexes {
-                let is_touch = touches.contains(&batch.get_event(&batch.conversions[index]));
-                sums[index] += weight * (touch_count - usize::from(is_touch)) as i128;
-            }
-        });
+        passes.ties.clear();
+        if passes.has_own_touches {
+            passes.add_tied_weights(batch, weighting, sums);
+        }
         sums
     }
 
@@ -148,6 +146,7 @@ impl Shares {
 
     pub fn memory_bytes(&self) -> usize {
         self.passes.classes.iter().map(ClassPasses::memory_bytes).sum::<usize>()
+            + get_heap_bytes(&self.passes.ties)
             + get_heap_bytes(&self.weight_sums)
             + get_heap_bytes(&self.fixed_rate_sums)
     }
@@ -166,24 +165,23 @@ impl TierPasses {
         })
     }
 
-    /// If the passes leave them out, visits the touches, each time of a conversion, and the conversions at that time
-    /// that touches at it serve.
-    #[inline]
-    fn for_each_tie(
-        &self,
-        batch: Batch,
-        weighting: &Weighting,
-        mut visit: impl FnMut(Series, Timestamp, Range<usize>),
-    ) {
-        if !self.has_own_touches {
-            return;
-        }
+    /// Adds to `sums` the weights of the touches at each conversion's own time, and lists the `ties`.
+    fn add_tied_weights(&mut self, batch: Batch, weighting: &Weighting, sums: &mut [i128]) {
         let (touches, mut start) = (batch.get_touches(0..batch.tier.lookbacks.len()), 0);
         for tied in batch.conversions.chunk_by(|left, right| left.time() == right.time()) {
             let time = tied[0].time();
             let served_count = tied.partition_point(|conversion| conversion.min_touch_time <= time);
             if served_count > 0 && weighting.times.contains(&time) {
-                visit(touches, time, start..start + served_count);
+                let (indexes, touch_count) = (start..start + served_count, touches.iter_events_at(time).count());
+                let weight = 1 + weighting.decay.map_or(0, |decay| to_fixed_weight(decay.get_weight(time)));
+                let mut has_other_touch = false;
+                for index in indexes.clone() {
+                    let other_count =
+                        touch_count - usize::from(touches.contains(&batch.get_event(&batch.conversions[index])));
+                    sums[index] += weight * other_count as i128;
+                    has_other_touch |= other_count > 0;
+                }
+                self.ties.extend(has_other_touch.then_some(indexes));
             }
             start += tied.len();
         }
@@ -214,7 +212,9 @@ impl TierPasses {
             });
         }
         // Fixed point lets the share of a conversion that is among the touches be taken back exactly.
-        self.for_each_tie(batch, weighting, |touches, time, indexes| {
+        for indexes in self.ties.drain(..) {
+            let (touches, time) =
+                (batch.get_touches(0..batch.tier.lookbacks.len()), batch.conversions[indexes.start].time());
             let (weight, mut credit_sum) = (decay.map_or(1.0, |decay| decay.get_weight(time)), FixedCredit::default());
             for index in indexes {
                 let credit = join_rate(fixed_rate_sums, index..index + 1, get_rate(index).map(|rate| rate * weight));
@@ -225,7 +225,7 @@ impl TierPasses {
                 }
             }
             touches.for_each_chunk(&(time..time + 1), |chunk| table.add_equal(grouper.read_groups(chunk), credit_sum));
-        });
+        }
     }
 }
 
