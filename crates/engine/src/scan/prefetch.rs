@@ -22,6 +22,18 @@ const ROWS_PER_MARGIN_ROW: usize = 64;
 const STREAM_ROWS: usize = 256;
 
 impl Series<'_> {
+    /// Prepares for many searches in `times`, and for reading the events between them.
+    #[inline]
+    pub fn prefetch_times(self, times: &Range<Timestamp>) {
+        const MAX_ROWS: usize = 2048;
+        for piece in self.pieces {
+            let start = piece.guess_row(times.start);
+            let rows = start..piece.guess_row(times.end).min(start + MAX_ROWS);
+            prefetch_rows(&piece.source.timestamps, rows.clone());
+            piece.source.prefetch_values(rows);
+        }
+    }
+
     /// Prepares for a search for `time`, and for reading the event found.
     #[inline]
     pub fn prefetch_search(self, time: Timestamp) {

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use userseq_model::query::Funnel;
 use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
 
-use super::super::grow_to;
+use super::super::{grow_to, swap_states};
 use super::Steps;
 use super::steps::iter_steps;
 use crate::control::get_heap_bytes;
-use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, User};
+use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, Series, User};
 
 /// Events that fill the first `depth` steps. The times matter only if they fill all.
 #[derive(Clone, Copy, Default)]
@@ -75,6 +75,18 @@ impl FunnelCounts {
 
     pub fn has_durations(&self) -> bool {
         self.durations.is_some()
+    }
+
+    /// Calls [`Grouper::align_codes`] between two users.
+    #[inline]
+    pub fn align_codes(&mut self, series: Series) {
+        self.grouper.align_codes(series, |left, right| {
+            swap_rows(&mut self.user_counts, self.step_count, left, right);
+            if let Some(durations) = &mut self.durations {
+                let width = durations.get_width();
+                swap_rows(&mut durations.counters, width, left, right);
+            }
+        });
     }
 
     /// Records a chain of the current user.
@@ -162,6 +174,10 @@ impl FunnelCounts {
             self.grouper.add_to_sums(group, &counters, output);
         }
     }
+}
+
+fn swap_rows<T: Clone + Default>(counters: &mut Vec<T>, width: usize, left: usize, right: usize) {
+    (0..width).for_each(|offset| swap_states(counters, left * width + offset, right * width + offset));
 }
 
 /// Returns a bit for the group, modulo 64, of each event that can give a chain of `user` its group.

@@ -85,11 +85,14 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
                 .take_while(|series| !series.has_no_rows())
                 .for_each(|series| series.prefetch_search(start_times.start));
         } else {
-            self.steps.get_series(user, *breakdown_step).prefetch_search(start_times.start);
+            self.steps.get_series(user, *breakdown_step).prefetch_times(start_times);
         }
     }
 
     fn scan_user(&mut self, user: User) {
+        if !self.is_searchable {
+            self.counts.align_codes(self.steps.get_series(user, self.steps.breakdown_step));
+        }
         self.add_chains(user);
         self.counts.end_user();
     }
