@@ -1,0 +1,28 @@
+//! Vector kernels over packed columns. The instruction set is chosen at run time.
+
+mod cache;
+mod compare;
+mod periods;
+mod unpack;
+
+use fearless_simd::{Level, dispatch};
+
+pub(crate) use self::cache::{prefetch_address, prefetch_row, prefetch_rows};
+pub(crate) use self::compare::{interpolate_row, match_number_range, search_rows};
+pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};
+pub(crate) use self::unpack::{OUTPUT_SLACK, number_rows, unpack_codes, unpack_numbers, unpack_raw_values};
+
+/// Adding it to a float below 2^51 in magnitude leaves no fraction bits.
+pub(crate) const ROUNDING_OFFSET: f64 = (3u64 << 51) as f64;
+
+/// Runs `kernel` compiled for the best instruction set, so that its plain loops are vectorised.
+#[inline(always)]
+pub(crate) fn vectorize<T>(kernel: impl FnOnce() -> T) -> T {
+    dispatch!(Level::new(), _ => kernel())
+}
+
+/// Rounds a float below 2^51 in magnitude to the nearest integer, with operations that vectorise everywhere.
+#[inline(always)]
+pub(crate) fn round_to_integer(value: f64) -> i64 {
+    (value + ROUNDING_OFFSET).to_bits().wrapping_sub(ROUNDING_OFFSET.to_bits()) as i64
+}
