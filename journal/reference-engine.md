@@ -78,7 +78,8 @@ Independent random values and options seldom reach code that is written for ordi
 with evenly spread events completes every funnel in so many ways that a skipped event changes nothing. The ad traffic scenarios
 therefore give each user streams with their own time range, rarity and usual values. Line coverage (`-C instrument-coverage`)
 then showed two kernels that still never ran: a property held over three steps of distinct types, and credit that outgrows 64
-bits. Queries that differ from a common shape in one field, and larger revenues, were added for them.
+bits. Queries that differ from a common shape in one field reach the first. Wrong guess: that larger revenues would reach the
+second. It takes `huge_user.rs`, which also reaches the batching of conversions and the held funnel's change of algorithm.
 
 For the SIMD levels, a switch in the engine would need a hook in the product, and the library's `disable_dispatch_*` flags need a
 build per level; neither was tried. Emulation tests the run-time detection of the very same executable, at about a sixth of the

@@ -4,6 +4,7 @@
 //! keep its answers through later commits and merges.
 
 mod fuzz;
+mod huge_user;
 mod layout;
 mod lookups;
 mod memory_budget;
