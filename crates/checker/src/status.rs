@@ -28,7 +28,9 @@ pub async fn wait_for_stable_placement(session: &Session) -> Result<Vec<Vec<Stri
     let mut previous_partitions = Vec::new();
     loop {
         let partitions = list_partitions(session).await?;
-        if partitions == previous_partitions && partitions.iter().all(|partition| partition.incoming.is_empty()) {
+        if partitions == previous_partitions
+            && partitions.iter().all(|partition| partition.incoming.is_empty() && partition.replicas.len() <= 3)
+        {
             return Ok(partitions.into_iter().map(|partition| partition.replicas).collect());
         }
         previous_partitions = partitions;

@@ -2,17 +2,16 @@
 //!
 //! Invariants:
 //! - A target becomes a replica only once its current boot reports a durable copy that can continue from the log.
-//! - A replica is released only in exchange for such a target, or when every remaining replica reports such a copy.
+//! - A replica that is down may be released in exchange for such a target. One that is up is released only when every
+//!   remaining replica has reported such a copy since its promotion, because a target may die right after its report.
 //! - An anchor of the voters releases no voter. It has more than [`REPLICA_COUNT`] replicas until the voters have moved.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use userseq_runtime::NodeId;
 
 use super::Inputs;
 use super::balance::estimate_size;
-use super::groups::count_conflicts;
 use crate::leader::progress::find_copy;
 use crate::{Lifecycle, Move, Partition, Placement, REPLICA_COUNT};
 
@@ -26,8 +25,8 @@ pub(super) fn advance(inputs: Inputs, placement: &mut Placement) {
         let group = &placement.groups[partition.group_index];
         partition.incoming.retain(|incoming| group.contains(&incoming.target));
         let pinned = &anchors.get(&partition.range).cloned().unwrap_or_default();
-        promote_targets(inputs, partition, group, pinned);
         release_surplus_replicas(inputs, partition, group, pinned);
+        promote_targets(inputs, partition, group);
         for incoming in partition.incoming.iter().filter(|incoming| inputs.state.is_up(incoming.target)) {
             throttle.add(inputs, partition, incoming.target);
         }
@@ -54,25 +53,20 @@ fn is_caught_up(Inputs { state, reports, .. }: Inputs, partition: &Partition, no
     })
 }
 
-fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId], pinned: &BTreeSet<NodeId>) {
-    let members = &inputs.state.members;
+fn is_leaving(inputs: Inputs, node_id: NodeId) -> bool {
+    inputs.state.members.get(&node_id).is_none_or(|member| member.lifecycle != Lifecycle::Active)
+}
+
+fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId]) {
     while let Some(index) =
         partition.incoming.iter().position(|incoming| is_caught_up(inputs, partition, incoming.target))
     {
         let target = partition.incoming.remove(index).target;
         partition.replicas.push(target);
         if partition.replicas.len() > REPLICA_COUNT {
-            // The least useful replica goes: one without a copy, else the one in the target's machine or zone.
-            let get_value = |node_id: &NodeId| {
-                let has_copy = find_copy(inputs.state, inputs.reports, partition, *node_id).is_some();
-                (
-                    inputs.state.is_up(*node_id),
-                    has_copy,
-                    Reverse(count_conflicts(&members[&target], members.get(node_id).into_iter())),
-                )
-            };
-            let is_releasable = |node_id: &NodeId| !group.contains(node_id) && !pinned.contains(node_id);
-            let released = partition.replicas.iter().copied().filter(is_releasable).min_by_key(get_value);
+            let is_lost = |node_id: &NodeId| !group.contains(node_id) && !inputs.state.is_up(*node_id);
+            let released =
+                partition.replicas.iter().copied().filter(is_lost).max_by_key(|node_id| is_leaving(inputs, *node_id));
             partition.replicas.retain(|node_id| Some(*node_id) != released);
         }
     }
@@ -81,13 +75,15 @@ fn promote_targets(inputs: Inputs, partition: &mut Partition, group: &[NodeId], 
 /// Drops the replicas outside `group` once its members are complete. If that leaves fewer than [`REPLICA_COUNT`], they
 /// must all be leaving the cluster, since one that is merely down may return.
 fn release_surplus_replicas(inputs: Inputs, partition: &mut Partition, group: &[NodeId], pinned: &BTreeSet<NodeId>) {
-    let is_leaving =
-        |node_id: &NodeId| inputs.state.members.get(node_id).is_none_or(|member| member.lifecycle != Lifecycle::Active);
+    let is_confirmed = |node_id: &NodeId| {
+        let progress = inputs.reports.get_progress(inputs.state, *node_id);
+        progress.is_some_and(|progress| progress.placement_version >= inputs.state.placement.version)
+            && partition.replicas.contains(node_id)
+            && is_caught_up(inputs, partition, *node_id)
+    };
     let is_group_sufficient = group.len() == REPLICA_COUNT
-        || partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(node_id));
-    if is_group_sufficient
-        && group.iter().all(|node_id| partition.replicas.contains(node_id) && is_caught_up(inputs, partition, *node_id))
-    {
+        || partition.replicas.iter().all(|node_id| group.contains(node_id) || is_leaving(inputs, *node_id));
+    if is_group_sufficient && group.iter().all(is_confirmed) {
         partition.replicas.retain(|node_id| group.contains(node_id) || pinned.contains(node_id));
     }
 }

@@ -221,6 +221,20 @@ fn target_is_not_promoted_by_a_report_from_before_its_move_or_its_boot() {
 }
 
 #[test]
+fn live_replica_is_not_released_for_a_target_that_is_silent_after_its_promotion() {
+    let mut fixture = Fixture::with_zones(3);
+    (3..6).for_each(|number| fixture.state.apply(&create_registration(number as u64, number % 3, number)).unwrap());
+    fixture.settle(false);
+    let range = fixture.list_moves()[0].0.range;
+    let count_replicas = |fixture: &Fixture| fixture.state.placement.find_partitions(range)[0].replicas.len();
+    fixture.report_all(true);
+    while fixture.step() {}
+    assert_eq!(count_replicas(&fixture), 6);
+    fixture.settle(true);
+    assert_eq!(count_replicas(&fixture), 3);
+}
+
+#[test]
 fn large_partitions_split_but_one_heavy_user_does_not_cause_endless_splits() {
     let mut fixture = Fixture::with_zones(3);
     fixture.config.max_partition_event_count = 600_000;
