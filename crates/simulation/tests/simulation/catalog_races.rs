@@ -199,10 +199,10 @@ fn running_voters_form_no_second_quorum_with_paused_ones_after_an_override() {
             wait_for_state(cluster, "the override", |state| state.position.term >= 1_000).await
         })
         .await?;
+        // The override skips a million ids, which tells its history from that of the former voters in any term.
         let find_old_position = || {
-            let positions =
-                (0..6).filter_map(|index| Some(cluster.get_node(index).ok()?.catalog().get_state().position));
-            positions.filter(|position| position.term < 1_000).max()
+            let states = (0..6).filter_map(|index| Some(cluster.get_node(index).ok()?.catalog().get_state()));
+            states.filter(|state| state.last_id < 1_000_000).map(|state| state.position).max()
         };
         sleep_seconds(2).await;
         let old_position = find_old_position();
