@@ -38,6 +38,20 @@ saturated most of the time; it was not built. In the same six rounds, writes res
 Three more rounds at commit `06aaf13`, with the disk busy and taking 234 to 272 MB/s, rebuilt at 70%, 99% and 84% of its
 rate. Writes resumed after at most 1.9 s when the leader was killed, and 2.3 s when it was paused.
 
+**The 12% round was the leader's polling.** The three rounds at 1 GB/s all took 2.6 to 2.8 s, whatever the disk could do. A node
+received two partitions at a time and the leader planned every 250 ms, so 16 partitions took at least 2 s; the node's log shows
+the eight waves. Now it receives four, and the leader of a small cluster plans after each report. The two changes were measured
+only together: the emptied node on tmpfs, no traffic, versions alternating, at a load of 80 to 110.
+
+| Version | 968 MB rebuilt in | Share of the rate of tmpfs |
+|---|---|---|
+| Before | 3.45, 3.42, 3.68, 3.34, 3.29, 3.26 s | 14, 22, 21, 16, 22, 26% |
+| After | 1.96, 1.72, 2.03, 1.82, 1.82, 1.35 s | 38, 38, 42, 47, 41, 60% |
+
+The default `--repair-rate` alone takes 0.97 s of that, so a disk of 3 GB/s still needs a higher one to reach 30%. The benchmark,
+with traffic and on the shared disk, then rebuilt at 527, 624 and 322 MB/s. That is 185, 188 and 120% of the disk's rate, because
+its probe is one stream on a busy disk. Writes resumed after 1.5 to 1.7 s (leader killed) and 1.4 to 2.7 s (paused).
+
 ## Abandoning data
 
 **Problem.** A partition without a replica stopped publishing for good. Recreating it empty is not enough: the lost group also

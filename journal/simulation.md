@@ -59,6 +59,7 @@ No seed returned a wrong answer. The rows on `override-quorum` could lose acknow
 | reading, then a script | The voters moved to their goal group before it held a partition, and the newest group wrote the log before it held one. The loss of one replica per partition could take a majority of the voters or every copy of a segment, for as long as a move takes. | [Anchors](catalog-placement.md#voters-during-moves). |
 | 1 of 400, before it landed | An anchor kept all its voters, also those that the other anchor covered, and stayed at five replicas. | Each anchor keeps only the voters for which it is needed. |
 | a catalog test, once moves finished one by one | The urgent repair of a last copy stopped at two copies: the dead nodes then counted as merely down and went back into their group. | A node that is down joins no group. |
+| 1 of 8,000 (seed 3793 at 6c1bd39) | Three move targets and one old replica were cut off just after the targets had reported. One placement change then exchanged the live replicas for the unreachable targets. | Promotion and release are two changes, and the new replicas must report in between. |
 | a cluster with zones of 264, 264, 264 and 3 nodes | Three nodes were in no replica group, and others in two. | A two-step exchange after the greedy pass. |
 
 ## Failures that were the simulation's own
@@ -86,9 +87,14 @@ No seed returned a wrong answer. The rows on `override-quorum` could lose acknow
 | one copy acknowledged | **0** | one scripted case fails |
 | voters not announced to a node that is down | not run | its scripted case fails |
 | former voter starts after an override | not run | its scripted case fails, but only since it slows the disks: the first version of the case missed the window and passed |
+| running voters not fenced; superseded leader keeps leading; learner hides its node's voter; voters move before the partitions | not run | the scripted case of each fails |
+| merge forgets a concurrent load or deletion | not run | scripted cases under load fail; it needs interleaved jobs |
 
 I expected the random seeds to catch all of the first eight. The two that they missed need a particular fault on a
 particular node right after a commit, which 200 seeds do not draw. So the script runs the scripted cases first.
+
+With fences, one run missed "former voter starts after an override" and the next, on later code, caught it. The fence now
+covers the first 30 seconds, so that case depends on timing.
 
 ## The long run
 
