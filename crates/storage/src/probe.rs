@@ -14,6 +14,10 @@ use crate::{Block, PackedColumn, Result, Run, RunView, Section, compare_event_id
 /// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
 /// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
 const TARGET_PREFERENCE: usize = 4;
+/// A section that has this many times more entries than are searched in it is read from disk page by page.
+const SPARSE_PROBE_RATIO: usize = 16;
+/// Requesting all the timestamps of a larger user would cost more than the few page faults of a search.
+const MAX_REQUESTED_ROWS: usize = 1 << 16;
 
 /// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
 pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
@@ -97,6 +101,14 @@ impl<'a> Side<'a> {
         })
     }
 
+    fn request_pages(&self) {
+        for column in
+            [self.user_hashes, self.user_indexes, self.user_offsets, self.first_timestamps, self.last_timestamps]
+        {
+            column.request_pages(0..column.len());
+        }
+    }
+
     fn get_user(&self, entry: usize) -> usize {
         self.user_indexes.get(entry) as usize
     }
@@ -121,15 +133,24 @@ struct SectionPair<'a> {
 }
 
 impl SectionPair<'_> {
+    /// Returns whether the inner section is in a file, of which the search needs only a few pages.
+    fn is_sparse(&self) -> bool {
+        let is_in_memory = self.inner.section.run.container.is_verified;
+        !is_in_memory && self.outer_entries.len() * SPARSE_PROBE_RATIO < self.inner.user_indexes.len()
+    }
+
     /// Appends the (outer row, inner row) pairs of equal identity.
     fn find_matches(&self, matches: &mut Vec<(usize, usize)>) -> Result<()> {
         let Self { outer, inner, .. } = self;
         let (entry_count, inner_time_range) = (inner.user_indexes.len(), inner.section.time_range());
-        let mut cursor = 0;
+        let (mut cursor, mut needs_pages) = (0, self.is_sparse());
         for outer_entry in self.outer_entries.clone() {
             let time_range = outer.get_time_range(outer_entry);
             if !overlaps(time_range, inner_time_range) {
                 continue;
+            }
+            if std::mem::take(&mut needs_pages) {
+                inner.request_pages();
             }
             let hash = outer.get_hash(outer_entry);
             let is_before = |user: i64| (inner.user_hashes.get(user as usize) as u64) < hash;
@@ -148,6 +169,9 @@ impl SectionPair<'_> {
         let Self { outer, inner, .. } = self;
         let (outer_timestamps, inner_timestamps) = (outer.section.timestamps()?, inner.section.timestamps()?);
         let (mut outer_rows, mut inner_rows) = (outer.get_rows(outer_entry), inner.get_rows(inner_entry));
+        if self.is_sparse() && inner_rows.len() <= MAX_REQUESTED_ROWS {
+            inner_timestamps.request_pages(inner_rows.clone());
+        }
         let mut is_same_user = false;
         while !outer_rows.is_empty() && !inner_rows.is_empty() {
             let timestamp = outer_timestamps.get(outer_rows.start);

@@ -22,12 +22,12 @@ pub fn start_heap_in_small_pages() {
     }
 }
 
-/// Returns freed memory to the system whenever the heap exceeds half of `limit_bytes`. The allocator keeps it for
+/// Returns freed memory to the system whenever the heap exceeds a third of `limit_bytes`. The allocator keeps it for
 /// reuse, which saves page faults but can triple the size of a busy node.
 pub fn trim_heap_in_background(limit_bytes: u64) {
     std::thread::spawn(move || {
         loop {
-            let margin_bytes = (limit_bytes / 2).saturating_sub(read_heap_bytes().unwrap_or(0));
+            let margin_bytes = (limit_bytes / 3).saturating_sub(read_heap_bytes().unwrap_or(0));
             if margin_bytes == 0 {
                 mimalloc::collect(true);
             }

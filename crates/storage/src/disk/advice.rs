@@ -36,5 +36,10 @@ pub(crate) fn read_ahead(bytes: &[u8], range: Range<usize>) {
     let [start, end] = [range.start, range.end].map(|offset| {
         (offset.min(bytes.len()) + READ_AHEAD_BYTES / 2).next_multiple_of(READ_AHEAD_BYTES).min(bytes.len())
     });
-    bytes[start..end.max(start)].chunks(MAX_REQUEST_BYTES).for_each(|chunk| give_advice(chunk, Advice::WillNeed));
+    request_pages(&bytes[start..end.max(start)]);
+}
+
+/// Starts to read exactly the pages of `bytes`. A page fault would read megabytes around them.
+pub(crate) fn request_pages(bytes: &[u8]) {
+    bytes.chunks(MAX_REQUEST_BYTES).for_each(|chunk| give_advice(chunk, Advice::WillNeed));
 }

@@ -16,7 +16,7 @@ use std::io;
 
 use bytes::Bytes;
 
-pub(crate) use advice::read_ahead;
+pub(crate) use advice::{read_ahead, request_pages};
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
 pub(crate) use memory_limit::wait_for_eviction;
