@@ -8,6 +8,8 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PAGE_HEAP_BYTES: usize = 64 << 20;
+/// By default the allocator returns only whole huge pages, which leaves a fragmented heap more than half larger.
+const MIN_PURGED_KIBIBYTES: u8 = 64;
 
 /// Keeps the start of the heap in small pages. An idle process touches it sparsely, so huge pages would make it several
 /// times larger. Call it first in `main`, while an allocation still comes from the start of the allocator's arena.
@@ -25,6 +27,7 @@ pub fn start_heap_in_small_pages() {
 /// Returns freed memory to the system whenever the heap exceeds a third of `limit_bytes`. The allocator keeps it for
 /// reuse, which saves page faults but can triple the size of a busy node.
 pub fn trim_heap_in_background(limit_bytes: u64) {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGED_KIBIBYTES.into());
     std::thread::spawn(move || {
         loop {
             let margin_bytes = (limit_bytes / 3).saturating_sub(read_heap_bytes().unwrap_or(0));
