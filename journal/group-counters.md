@@ -68,6 +68,7 @@ The parts of the first three rows were not timed apart.
 | Four credits per vector, a shorter chain in `exp2`, 32-bit products in the decoder | 1 to 4% on AVX-512 and nothing on AVX2, where the last two cancelled the gain of the first. |
 | Prefetching into the second-level cache only | 1 to 3% slower. |
 | In the held funnel, a 16-bit tag of each value's latest chunk and a backward vector search per click, so that the counting loop never pauses | 2 to 5% slower on *peer*, 1 to 8% faster on *mix* and 50 to 65% slower on *bots*. Reverted. |
+| A histogram of 65,536 counters, which needs no bounds check | Nothing. |
 | Padding the last searches of a chunk to four lanes | Nothing. |
 | Link-time optimisation with one codegen unit; x86-64-v3 as the baseline | Within 3% on all ten queries. |
 | Files written in 2 MB pieces, and so mapped in huge pages, against 16 KB | Nothing for these three queries, up to 7% for those that search. |
