@@ -99,8 +99,8 @@ async fn submit(
             return Ok(outcome);
         }
     }
-    // If the relays were slow because the leader is overloaded, polls from every node would only add to that.
-    submit_to_voters(context, request, !has_relay, deadline).await
+    let is_from_child = (1..MAX_RELAY_COUNT).contains(&relay_count);
+    submit_to_voters(context, request, has_relay || is_from_child, deadline).await
 }
 
 /// Waits for a parent however busy it is, and starts again if the tree moves this node to another.
@@ -120,12 +120,14 @@ async fn submit_to_parent(context: &Context, relay: Relay) -> Option<Outcome> {
     }
 }
 
-/// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`. With
-/// `may_poll`, it also looks for another leader while a voter does not answer.
+/// Tries the last known leader, the leader that a voter names, and the voters in turn, until `deadline`.
+///
+/// Thousands of relayed requests may be waiting, and their search for a leader would keep the voters too busy to elect
+/// one. With `is_relayed`, it therefore retries slowly and relies on the tree to announce a new leader.
 async fn submit_to_voters(
     context: &Context,
     request: Submit,
-    may_poll: bool,
+    is_relayed: bool,
     deadline: Instant,
 ) -> Result<Outcome, CatalogError> {
     let mut failures = BTreeMap::new();
@@ -149,7 +151,7 @@ async fn submit_to_voters(
                 candidates.clear();
                 continue;
             }
-            new_leader = find_other_leader(context, &peer), if may_poll => {
+            new_leader = find_other_leader(context, &peer), if !is_relayed => {
                 candidates.push(new_leader);
                 continue;
             }
@@ -163,7 +165,12 @@ async fn submit_to_voters(
             Err(error) => error.to_string(),
         };
         failures.insert(peer, reason);
-        sleep(context.environment().add_jitter(RETRY_DELAY)).await;
+        let delay = if is_relayed { context.config.failure_timeout / 2 } else { RETRY_DELAY };
+        tokio::select! {
+            biased;
+            () = sleep(context.environment().add_jitter(delay)) => {}
+            _ = context.feed.wait_until(|state| state.leader != leader), if is_relayed => candidates.clear(),
+        }
     }
     let failures: Vec<String> = failures.iter().map(|(peer, reason)| format!("{}: {reason}", peer.address)).collect();
     Err(CatalogError::NoQuorum(failures.join("; ")))

@@ -167,3 +167,22 @@ async fn a_zone_leaves_and_returns_without_stalling_commits_or_flooding_the_vote
 async fn measure_large_zone_outage() {
     assert!(measure_zone_outage(999, 3).await.acknowledgement_time < Duration::from_secs(10));
 }
+
+#[tokio::test(start_paused = true)]
+async fn requests_from_every_node_do_not_flood_voters_that_have_no_leader() {
+    let node_count = 240;
+    let cluster = Cluster::start(node_count, create_config()).await;
+    let state = cluster.get_state();
+    for source in state.voters.iter_peers() {
+        state.voters.iter_peers().for_each(|target| cluster.network.block_link(&source.address, &target.address));
+    }
+    sleep(Duration::from_secs(2)).await;
+    cluster.network.take_received_counts();
+    let start_time = Instant::now();
+    let outcomes = join_all((0..node_count).map(|index| cluster.node(index).catalog().read_linearizable())).await;
+    assert!(outcomes.iter().all(Result::is_err));
+    let peak_count = cluster.network.take_received_counts().into_values().max().unwrap();
+    let peak_rate = peak_count / start_time.elapsed().as_secs();
+    println!("the busiest node received {peak_rate} messages per second");
+    assert!(peak_rate < node_count as u64);
+}
