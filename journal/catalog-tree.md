@@ -20,7 +20,7 @@ idle three-node cluster used 1.1% of a core on the leader and 0.7% on each follo
 
 ## Up
 Each parent watches its own children and forwards only changed reports and the names of silent nodes. The leader probes
-those directly.
+a few of those itself, and divides more among its children. Each zone has its own subtree ([fleet](fleet.md#a-zone-that-is-cut-off)).
 
 Messages per second that the busiest node of an idle cluster receives, on the in-memory network
 (`cargo test -p userseq-catalog --test cluster -- --ignored --nocapture measure_idle`):
@@ -39,8 +39,9 @@ machine:
 | 300 | 38 KB | 0.08 ms | 0.8 ms |
 | 3,000 | 363 KB | 1.3 ms | 12 ms |
 
-That is about 5% of a core at 3,000 nodes, so it was left linear. It has not been run on real machines at that size. The check
-for publishing stops at the first partition that lacks the next epoch.
+That is about 5% of a core at 3,000 nodes, so it was left linear. The controller now runs less often in a larger cluster, and
+the check for publishing resumes at the partition that last lacked the next epoch. On 1,000 machines the leader used 18% of a
+core, and the other voters 11 to 16%.
 
 A wrong guess: free disk space in the report looked harmless, but it drifts on an idle node and would have made every node
 report every second. Changes below 1% are now ignored.
