@@ -100,11 +100,27 @@ Funnels have three or four steps and a 7-day window. Attribution has clicks for 
 The 43 hard queries took at most 7.6 s on the larger bots (480 ns per event). Doubling the bots multiplied those above 10 ms
 by 1.0 to 2.4, except for two at 3.0 and 3.3 that gave 2.1 to 2.9 when repeated.
 
+## Attribution options on bots
+
+Three bots of 10 million events, one with a million purchases; CPU ms and peak heap, single runs on a loaded machine. A
+node with `--memory-limit 1GiB` gives a scan 256 MB, so each of these failed there.
+
+| option | change | before | after |
+|---|---|---|---|
+| `shapley` | Two queues, for entering and leaving touches, decode a part at a time. | 1,046 ms, 366 MB | 214 ms, 31 MB |
+| `markov` | One pass keeps the range of open journeys, instead of a list of all touches. | 4,136 ms, 911 MB | 1,030 ms, 38 MB |
+| `match_property` device, last touch | 4 bytes per touch instead of 28; one binary search instead of three. | 5,810 ms, 318 MB | 470 to 1,053 ms, 113 MB |
+| `match_property` campaign, linear | A key's rows are gathered. Each rare one had decoded 1,024 rows. | over 30 s of wall time | 1,474 ms, 76 MB |
+| every event a conversion, `shapley` | Conversions are taken 1.3 million at a time. | 4,007 ms, 945 MB | 4,016 ms, 41 MB |
+| every event a conversion, `linear` | No second pass over a tie that holds only the conversion. | 20,018 ms | 8,402 ms |
+| held funnel, dense second step | Such a user is swept instead of joined. | 1,929 ms, 960 MB | 469 ms, 2 MB |
+
+84 queries over all analyses and options then ran on three bots of 5 and of 10 million events. The largest heap was
+185 MB, for a count by three properties and day, and 167 MB otherwise. Doubling the bots multiplied the time of the queries
+above 100 ms by a median of 2.0; single ratios reached 3.1 for short runs under load, and 2.8 for those above 2 s.
+
 ## What remains
 
-- A grouped funnel with `within` or `time_to_convert` searches per start event and costs about ten times the sweep, which
-  knows neither option.
-- Each search looks at every piece of a series, and a bot has one per block and type. That term is quadratic, and is the
-  likely reason why adjacent funnels grow by 2.1 to 3.2 per doubling. Bots far above 10 million events would need the pieces
-  indexed by time.
-- Attribution with `interval` reads a lookback of touches once per period in which the user converts.
+- Attribution reads a lookback of touches once per period in which the user converts, and once per batch of conversions.
+  The second term is quadratic, with 8 batches at 10 million conversions.
+- If every event is a conversion, the fractional models cost 300 to 1,000 ns per event.

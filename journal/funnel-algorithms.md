@@ -38,9 +38,87 @@ milliseconds on 300 million generated events with bots, on a busy machine:
 The last row was a wrong guess: a look-up costs about three swept rows, so it must not replace reading a step of similar
 size. With that threshold the query takes 2,412 ms.
 
+## One sweep for every option
+
+The first sweep made one item per event and step, and knew neither `within`, `time_to_convert` nor a later breakdown
+step. Those ran one search per event and depth, with counters of their own. Forty queries on 30 million events showed
+worse cases than the known ones: 8.8 µs per event for 32 steps that match everything, and 70 s for a held property after
+step 1 on the bot with thousands of events per timestamp.
+
+Options considered:
+
+1. **Forward, one step at a time.** Valid chains are closed under the minimum and the maximum of their times, so the
+   starts that reach an event form an interval, and each step is one two-pointer pass with no vector per event. Not built:
+   it needs a bot's whole lists in memory, and held values break the intervals.
+2. **The search, with jumps over ranges of starts.** Constant memory, but quadratic in the steps, and an exclusion or a
+   limit leaves no jump. Not built.
+3. **Keep the backward sweep, and make an event one item with a set of steps.** Chosen.
+
+What it took, beyond that:
+
+- **Limits** need the entry time beside each finish time. This is exact only where an earlier chain is never worse, which
+  fails up to the first held step. `within` stays refused there.
+- **A later breakdown step** needs the latest start of each of its events. A forward pass finds it, with a saved state per
+  slab, so memory stays bounded. With a held property that pass would need a state per value; this stays refused too.
+- **Ties** get one matching for a start that no other step needs. Only the at most 31 events that this chain takes are
+  then tried alone, which removes the cost of events times values.
+- **A user is final** once all of at most 64 groups are at full depth. That ends most bots after one slab.
+- **Searches have a budget**: what reading the user would cost. Beyond it, or at a tie that needs a matching, the user is
+  swept. Adjacent and any order use the same slabs, which removes their term in pieces times events.
+
+CPU ms on 30 million generated events, engine only, single runs at a load average of 60 to 190 on 32 cores, so only
+factors above 1.5 count. The rows hold several changes each, except as noted below.
+
+| query | ordinary users, before | after | three bots of 10 million, before | after |
+|---|--:|--:|--:|--:|
+| 32 steps of any type, by campaign | 265,490 | 3,264 | stopped | 2,800 |
+| 32 steps of any type within 10 minutes, no groups | 11,648 | 4,358 | 5 | 3 |
+| any order, 8 steps of which 7 match everything | 38,250 | 1,266 | 122,393 | 1,205 |
+| adjacent, the same steps, by campaign | 14,861 | 1,090 | 28,135 | 919 |
+| three impressions and a purchase, steps 2 and 3 held, by campaign | 130 | 119 | 70,384 | 51 |
+| two impressions and a click, all held, by campaign | 1,596 | 535 | 4,471 | 596 |
+| three page views, by the page of step 2 | 1,315 | 151 | 76 | 176 |
+| four steps, by the page of step 3 | 428 | 405 | 95 | 463 |
+
+With both builds sharing one core at the same time, which cancels the load:
+
+| impression, click, purchase unless stated | before | after |
+|---|--:|--:|
+| `time_to_convert`, by campaign | 1,005 | 188 |
+| `within`, by campaign | 767 | 153 |
+| three page views, by page | 363 | 139 |
+| by three properties | 199 | 159 |
+| by campaign | 100 | 110 |
+| steps 1 and 2 held, by device | 253 | 291 |
+| by the campaign of step 2 | 93 | 134 |
+
+The last three are the price of one algorithm: the sweep has no join for held starts, and does not skip the events of a
+group that is already at full depth.
+
+Changes that were timed alone:
+
+| change | query | before | after |
+|---|---|--:|--:|
+| Keep the row slices in registers; compile the loop without limits separately | 32 steps of any type | 8,749 | 5,825 |
+| Without limits, copy the next step's row instead of taking two minima | the same | 5,825 | 3,547 |
+| Pass interchangeable tied events one by one; vectorize the other ties | 32 impressions, seconds, 10 million events | 8,002 | 826 |
+| Let the search continue through a tie of distinct events (with the previous row) | 32 alternating steps, the same data | 1,508 | 439 |
+| Search four chains before reading all events, and stop at a final user | adjacent, three steps | 314 | 69 |
+| Prefetch all timestamps of the starts; count by run codes | by campaign | 163 | 110 |
+
+Wrong guesses:
+
+- Rows of 32 times were expected to cost 40 to 65 ns per event. They cost 290 at first and about 110 now: the index
+  arithmetic and bounds checks of a step outweigh its four vector loads and stores.
+- Ties were taken to be rare even with timestamps in seconds. They made 32 equal steps twice as slow as ClickHouse, which
+  only the comparison on that shape showed.
+- Counters with a stamp per group and three stores per event were no faster than a depth per group and a list of the
+  user's groups. The list is simpler and was kept.
+
+The sizes of slabs, parts and batches are far above those of the random scenarios. With all of them set to 1 to 3 and the
+search budget cut, 2,500 tiny, 2,500 short, 40 long and 40 tied scenarios also equal the reference.
+
 ## Known slow cases
 
-- A funnel of 32 dense steps costs 200 to 300 ns per event (97 s for 32 steps that match every event).
-- A held property on a dense later step is swept whole, at about 15 ns per event.
-- If step 1 shares a type with later steps, the held steps start after it, and thousands of events with thousands of
-  held values share one timestamp, that timestamp costs events times values.
+- 32 dense steps cost about 110 ns per event by campaign, and 300 ns with all steps held or grouped by step 16.
+- A slab never divides a timestamp. It needs about 100 bytes for each event of one user at one time.
