@@ -32,7 +32,7 @@ SHAPES = {
     "200-types": ["--event-types=200"],
     "text-ids": ["--ids=text"],
     "uuids": ["--ids=uuid"],
-    "million-urls": ["--pages=5000000"],
+    "million-urls": ["--pages=12000000"],
     "seconds": ["--resolution=1s"],
     "10-per-user": ["--events-per-user=10"],
     "bots": ["--bots=2", "--bot-events=10e6"],

@@ -7,7 +7,8 @@ compared. `benchmarks/compare_shapes.py` runs 26 queries on nine shapes; `docs/p
 
 ## What it found
 
-CPU ms through a node, on 30 million events, at a load average above 100. The first run lost five times, and none of
+CPU ms through a node, on 30 million events, at a load average above 100. The URL shape then had 848,000 distinct pages.
+The first run lost five times, and none of
 the five involved the scan loops that the ten standard queries exercise.
 
 | shape, query | userseq | ClickHouse | cause |
