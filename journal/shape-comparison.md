@@ -36,7 +36,7 @@ A quarter of the time had been first-touch page faults of buffers that grew by d
 
 Rejected: dropping all but the top groups before their keys are encoded, when one node scans every user. It would make
 this comparison look much better and do nothing for a cluster, where a node cannot know the top groups. ClickHouse has
-that advantage here, and never touches a string, so this query keeps the smallest margin.
+that advantage here, and never touches a string, so this query ends in a tie with a million distinct pages.
 
 ## Not compared
 
