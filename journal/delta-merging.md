@@ -71,7 +71,7 @@ One query a second, one run each, on a quiet machine (Zen 3). The dense feed ran
 | Merging, µs per event | 2.2 | 12.6 | 0.29 | 0.36 |
 
 12.6 µs is 0.15% of a core for a store of 93 million events. In a real node with 500 million events, a day of delta then
-cost 1.13 times the CPU of compacted data.
+cost 1.13 times the CPU of compacted data, and later, with a billion events and faster scans, 1.20 times.
 
 **Not reached:** an amplification of 4. In the sparse case the log is 2.5 and the first write of each flush over 3.
 Omitting the derivable columns (hash, first and last timestamp) from small runs would save about a third of the latter, and

@@ -16,6 +16,7 @@ and thread counts differ, so the rows are not strictly comparable.
 | Four threads evict, and readers pause near the limit | 800 MB, 4 | 722 MB | 954 MB/s | 2,043 |
 | Page faults read huge pages | 500 MB, 4 | 475 MB | 1,292 MB/s | 2,713 |
 | The same, with at least 96 MB between evictions | 1,000 MB, 8 | 988 MB | 1,741 MB/s | 1,841 |
+| Final, beside a density test | 1,000 MB, 8 | 1,045 MB | 1,691 MB/s | 2,720 |
 
 The wrong guess was that freeing pages is cheap beside reading them. Huge pages cut the CPU per gigabyte read from 1.4 to 0.8 s.
 

@@ -67,7 +67,7 @@ I expected twice that gain, from a profile in which the kernel's page zeroing to
 host: on the quiet one it is under 1%, and the profile is flat (zstd 8%, ordering rows 10%, scattering 8%, packing 6%,
 unpacking 6%, TLS 2%). The goal of 5 million would need each event to be encoded once instead of twice.
 
-The peak on disk stays at 2.6 times the stored size. Prepared runs do not survive a restart, so the staged slices must stay
+The peak on disk is still 2.6 times the stored size. Prepared runs do not survive a restart, so the staged slices must stay
 until the commit is flushed. Freeing them sooner needs durable prepared loads; a load in several commits avoids the peak.
 
 **UUID event ids** as two 64-bit columns cut a base with UUID ids from 44.8 to 22.1 bytes per event, and the bytes that
