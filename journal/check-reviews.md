@@ -31,3 +31,5 @@ The engine and the cluster passed the three restored checks unchanged.
 | Outages now also begin while nodes join, leave or return (c11301c). | Stricter. | It covers the window that the settled rounds had left out. |
 | A quarter of the conformance queries get a tiny limit on partial aggregates (577fc4b). | Yes. | Each query runs on three layouts that draw the limit independently, and all must give the same bits. |
 | The test of a two-level query tree sets `min_divided_event_count` to 0 (ba69057). | Yes. | It keeps the former plan and assertions, and a new test covers the default. |
+| The promise check's stable placement also needs at most three replicas per partition. | Stricter. | A move now releases its source in a second step. A surplus replica that stays fails by timeout. |
+| The promise check ignores queries that an earlier release refuses before the upgrade (0b26020). | Yes. | Reviewed by another model than its author. Every answer and write, and every query to the new release, is still checked. |

@@ -95,10 +95,37 @@ random faults: **no violation** in 14,780 commits and 11,809 answers, deletions 
 Earlier commits also passed with a node down for 330 s (past the repair delay), disks 140 s old, growth from 1 to 30 nodes, and
 1.9 million rows on three nodes. Shrinking to one node was last run before the placement fix, and had only that bug's failures.
 
-Not checked here: a full disk, a failed fsync and clock jumps (the simulation has them), backups, and the Kafka and S3 sources.
+Not checked here: a full disk, a failed fsync and clock jumps (the simulation has them), and the Kafka and S3 sources.
 
 ## On the final code of 0.1.0
 
 Commit 54a8fd0, debug build, an otherwise idle machine, each of the 23 faults once: **no violation** in 10,486 commits and
 8,123 answers. Queries failed only while every replica of a partition was killed or paused. Writes resumed 1.6 s after the
 leader was killed or paused.
+
+## Procedures, and the code of 0.2.0
+
+Erasure, backup, restarts and growth each had a test of their own, but none ran under the recorded workload. As procedures they do,
+so every answer meanwhile is checked too. `docs/checking.md` has the figures of the final runs.
+
+**One violation, not fixed.** At 74fbfae, with a load average above 200, `pause-zone` lasted 33 s. The healthy nodes answered
+throughout, with a median of 20 ms. When the zone woke, the 300 or so queries that had waited in its sockets entered the admission
+queue, which is one for the cluster since ba69057. Within the next 4.7 s, 82 queries to healthy nodes or through a failover client
+got 429. That is the documented response to overload, but here a survivable fault caused it, so the check still counts it. The same
+pause at a load average near 100 gave none, and neither did the shorter pauses of the other runs. A likely fix, not tried, is to
+refuse first the queries of the coordinator that has the most in the queue.
+
+### Soaks
+
+The busiest of three nodes, as the mean of each quarter of the run; 20 batches and 5 queries a second.
+
+| code | minutes | MB of anonymous memory | MB on disk |
+|---|---|---|---|
+| 0.1.0 | 25 | 247, 319, 357, 413 | 5.1, 6.2, 5.9, 6.2 |
+| 91f1818 | 75 | 268, 348, 350, 374 | 4.9, 5.5, 6.0, 6.5 |
+| 91f1818 with `MIMALLOC_PURGE_DELAY=0 MIMALLOC_ALLOW_THP=0` | 25 | 81, 103, 106, 110 | 4.3, 5.0, 5.1, 5.5 |
+| 74fbfae | 17 | 234, 299, 303, 293 | 4.2, 4.9, 5.3, 5.1 |
+
+The first row passed with 29% growth and looked like a leak. The third shows that two thirds of the memory is retained by the allocator.
+Files and descriptors were flat. In the long run disk use rose by 0.5 MB per quarter; the catalog's log and its hour of idempotency
+keys are the probable cause, which was not confirmed. A limit of 30% cannot tell so slow a leak from none.
