@@ -96,7 +96,7 @@ particular node right after a commit, which 200 seeds do not draw. So the script
 With fences, one run missed "former voter starts after an override" and the next, on later code, caught it. The fence now
 covers the first 30 seconds, so that case depends on timing.
 
-## The long run
+## The first long run
 
 Seeds 0 to 15,999 and most of the next 4,000 (stopped before the end), at commit 13a18d4 plus the override fix, on 12 cores of a shared machine. The first 16,000 covered 530
 simulated hours, 1.7 million acknowledged writes and 1.5 million answers. No answer, export or acknowledgement was found
@@ -109,3 +109,14 @@ node had 8.5 MB. No cluster that obeys the rate can meet the bound there. The bo
 workload now starts no write or compaction while a move runs and a disk holds more than 150 s of the rate. An independent
 model review accepted that, provided that it affects under 1% of the seeds, since it could also excuse a move that never
 catches up with writes. With only these two changes, the three seeds pass at the old commit, histories included.
+
+## The second long run
+
+| commit | seeds | failed |
+|---|---|---|
+| five commits from 91f3232 on, while the code changed | 0 to 11,999 | 1: seed 3793, above |
+| **74fbfae** | **0 to 19,999**, in 40 batches of one binary | **0** |
+| 13d6f35, after a change to the retries of relayed requests | 20,000 to 20,999 | 0 |
+
+The 20,000 took 7.1 CPU hours for 497 simulated hours, 2.2 million acknowledged writes, 1.9 million checked answers, 5,148
+outages during a change of members and 1,312 quorum overrides. The workload paused for the repair rate in 4 of them (0.02%).
