@@ -35,6 +35,12 @@ pub(super) struct Models {
 }
 
 impl Models {
+    /// Returns whether some model shares a conversion among touches.
+    #[inline]
+    pub fn has_fractional_model(&self) -> bool {
+        self.tables.iter().any(|(model, _)| model.is_fractional())
+    }
+
     pub fn new(plan: &Arc<Plan>, attribution: &Attribution) -> Self {
         Self {
             grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()),

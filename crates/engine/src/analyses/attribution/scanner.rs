@@ -121,7 +121,7 @@ impl Scanner for AttributionScanner {
             return;
         }
         batch.retain_users_with(CONVERSION);
-        if !self.models.tables.iter().any(|(model, _)| model.is_fractional()) {
+        if !self.models.has_fractional_model() {
             return;
         }
         let (range, tier) = (&self.plan.range, &self.tiers[0]);
@@ -144,7 +144,7 @@ impl Scanner for AttributionScanner {
     fn prefetch(&self, user: User) {
         let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
         let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
-        if self.models.tables.iter().any(|(model, _)| model.is_fractional()) {
+        if self.models.has_fractional_model() {
             return batch.iter_classes().for_each(|(series, _)| series.prefetch_stream(true));
         }
         for piece in conversion_series.pieces {
@@ -157,8 +157,8 @@ impl Scanner for AttributionScanner {
 
     fn scan_user(&mut self, user: User) {
         // Journeys hold groups that cannot be swapped.
-        if let Models { grouper, tables, journeys: None, .. } = &mut self.models
-            && tables.iter().any(|(model, _)| model.is_fractional())
+        if self.models.has_fractional_model()
+            && let Models { grouper, tables, journeys: None, .. } = &mut self.models
         {
             let touches = user.get_union(CONVERSION + 1..CONVERSION + 1 + self.tiers[0].lookbacks.len());
             grouper.align_codes(touches, |left, right| {
