@@ -9,7 +9,7 @@ use userseq_model::{FrequencyRow, Query, QueryResult};
 use super::grow_to;
 use crate::control::get_heap_bytes;
 use crate::group_table::GroupTable;
-use crate::scan::{Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
+use crate::scan::{Batch, Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
 
 const EVENTS: usize = 0;
 const CONVERSION: usize = 1;
@@ -71,6 +71,10 @@ impl FrequencyScanner {
 
 impl Scanner for FrequencyScanner {
     type Output = GroupSums;
+
+    fn narrow_batch(&self, batch: &mut Batch) {
+        batch.narrow_to(EVENTS, &self.plan.range);
+    }
 
     fn prefetch(&self, user: User) {
         user.get_series(EVENTS).prefetch_stream(false);
