@@ -8,7 +8,7 @@ use userseq_model::{HashRange, PropertyType, Query, Schema, Timestamp};
 use userseq_storage::{RunView, Snapshot, StorageError};
 
 use super::IdSet;
-use super::filter::ConditionPlan;
+use super::conditions::filter::ConditionPlan;
 use crate::calendar::Calendar;
 use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
 

@@ -1,0 +1,183 @@
+//! Vector kernels over columns whose raw values fit a byte, such as the codes of a small dictionary.
+//!
+//! They are inlined into a caller that has already chosen the instruction set, since most calls read one vector.
+
+use std::ops::Range;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{mask8x32, u8x16, u8x32, u16x16, u64x4};
+use userseq_storage::PackedColumn;
+
+use super::filter::RowTest;
+use crate::scan::events::source::FieldColumn;
+
+pub(crate) const MAX_WIDTH: u32 = u8::BITS;
+/// The number of entries of one byte shuffle.
+const TABLE_LEN: usize = 16;
+const LANE_COUNT: usize = 32;
+
+/// Moves every second value of a 16-byte block to the high byte of a 16-bit lane.
+#[derive(Clone, Copy)]
+struct Extraction {
+    byte_indexes: [u8; LANE_COUNT],
+    /// AVX2 has no variable shift of 16-bit lanes.
+    multipliers: [u16; LANE_COUNT / 2],
+}
+
+/// Indexed by width: the extractions of the even and the odd values.
+static EXTRACTIONS: [[Extraction; 2]; MAX_WIDTH as usize + 1] = {
+    let mut extractions = [[Extraction { byte_indexes: [0; _], multipliers: [0; _] }; 2]; MAX_WIDTH as usize + 1];
+    let mut index = 0;
+    while index < extractions.len() * LANE_COUNT {
+        let (width, lane) = (index / LANE_COUNT, index % LANE_COUNT);
+        let (extraction, bit) = (&mut extractions[width][lane % 2], lane % TABLE_LEN * width);
+        extraction.byte_indexes[lane & !1] = (bit / 8) as u8;
+        extraction.byte_indexes[lane | 1] = ((bit / 8 + 1) % TABLE_LEN) as u8;
+        extraction.multipliers[lane / 2] = 1 << (8 - bit % 8);
+        index += 1;
+    }
+    extractions
+};
+
+/// Returns the raw values of 32 rows from `row`, which must be a multiple of 8 and at most the column's length.
+#[inline(always)]
+fn read_vector<S: Simd>(simd: S, column: &PackedColumn, row: usize) -> u8x32<S> {
+    let width = column.width() as usize;
+    let [even, odd] = &EXTRACTIONS[width];
+    let bytes = &column.bytes()[row / 8 * width..][..LANE_COUNT];
+    let blocks = u8x16::from_slice(simd, &bytes[..16]).combine(u8x16::from_slice(simd, &bytes[2 * width..][..16]));
+    let values = (even.apply(blocks) >> 8) | (odd.apply(blocks) & 0xff00);
+    values.bitcast::<u8x32<S>>() & ((1u32 << width) - 1) as u8
+}
+
+impl Extraction {
+    #[inline(always)]
+    fn apply<S: Simd>(&self, blocks: u8x32<S>) -> u16x16<S> {
+        let words = blocks.swizzle_dyn_within_blocks(u8x32::load_array_ref(blocks.simd, &self.byte_indexes));
+        words.bitcast::<u16x16<S>>() * u16x16::load_array_ref(blocks.simd, &self.multipliers)
+    }
+}
+
+#[inline(always)]
+fn look_up<S: Simd>(table: &[u8; TABLE_LEN], indexes: u8x32<S>) -> u8x32<S> {
+    u8x32::block_splat(u8x16::load_array_ref(indexes.simd, table)).swizzle_dyn_within_blocks(indexes)
+}
+
+/// Iterates over the value of each raw value that `column` can hold.
+fn list_values(column: &PackedColumn) -> impl Iterator<Item = usize> {
+    (column.base() as usize..).step_by(column.scale() as usize).take(1 << column.width())
+}
+
+/// Tests whether the codes of a column are in a set.
+pub(crate) struct ByteCodeTest<'a> {
+    pub codes: PackedColumn<'a>,
+    /// One bit per raw value.
+    accepted: [u8; LANE_COUNT],
+}
+
+impl<'a> ByteCodeTest<'a> {
+    /// Accepts the rows whose code indexes a true entry of `is_accepted`. `codes` has at most [`MAX_WIDTH`] bits.
+    pub fn new(codes: PackedColumn<'a>, is_accepted: &[bool]) -> Self {
+        let mut accepted = [0; _];
+        for (raw, code) in list_values(&codes).enumerate() {
+            accepted[raw / 8] |= u8::from(is_accepted.get(code) == Some(&true)) << (raw % 8);
+        }
+        Self { codes, accepted }
+    }
+
+    #[inline(always)]
+    pub fn is_match(&self, row: usize) -> bool {
+        let raw = usize::from(self.codes.get_raw(row) as u8);
+        self.accepted[raw / 8] >> (raw % 8) & 1 != 0
+    }
+
+    #[inline(always)]
+    fn match_vector<S: Simd>(&self, simd: S, row: usize) -> u64 {
+        const BITS: [u8; TABLE_LEN] = [1, 2, 4, 8, 16, 32, 64, 128, 0, 0, 0, 0, 0, 0, 0, 0];
+        let raw_values = read_vector(simd, &self.codes, row);
+        let bytes = u8x32::load_array_ref(simd, &self.accepted).swizzle_dyn(raw_values >> 3);
+        let bits = look_up(&BITS, raw_values & 7);
+        (bytes & bits).simd_eq(bits).to_bitmask()
+    }
+
+    /// Sets one bit of `masks` for each row from `start` that passes. Bits past the column's end are unspecified.
+    #[inline(always)]
+    pub fn match_rows<S: Simd>(&self, simd: S, start: usize, masks: &mut [u64]) {
+        let (mut row, last_row) = (start & !7, self.codes.len() & !7);
+        let mut low_bits = self.match_vector(simd, row);
+        for mask in masks {
+            let middle_bits = self.match_vector(simd, last_row.min(row + LANE_COUNT));
+            row += 2 * LANE_COUNT;
+            let high_bits = self.match_vector(simd, last_row.min(row));
+            *mask = ((u128::from(high_bits) << 64 | u128::from(middle_bits << 32 | low_bits)) >> (start % 8)) as u64;
+            low_bits = high_bits;
+        }
+    }
+
+    /// Returns the first of `rows` that passes, or their end.
+    #[inline(always)]
+    pub fn find_match<S: Simd>(&self, simd: S, rows: Range<usize>) -> usize {
+        let mut row = rows.start & !7;
+        let mut bits = self.match_vector(simd, row) & (u64::MAX << (rows.start % 8));
+        while (bits == 0) & (row + LANE_COUNT < rows.end) {
+            row += LANE_COUNT;
+            bits = self.match_vector(simd, row);
+        }
+        rows.end.min(row + bits.trailing_zeros() as usize)
+    }
+}
+
+/// A set of dictionary ids, one bit each.
+pub(crate) type IdSet = u16;
+
+/// Finds the distinct ids of a text field whose ids all fit an [`IdSet`].
+pub(crate) struct IdSetReader<'a> {
+    codes: PackedColumn<'a>,
+    /// The low and the high byte of the set of each raw value.
+    tables: [[u8; TABLE_LEN]; 2],
+}
+
+impl<'a> IdSetReader<'a> {
+    pub fn new(field: &FieldColumn<'a>) -> Self {
+        let (codes, ids) = match field {
+            FieldColumn::ConstantText(id) => (PackedColumn::constant(0, 0), std::slice::from_ref(id)),
+            FieldColumn::Text { codes, ids } => (*codes, *ids),
+            FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
+        };
+        let mut tables = [[0; _]; 2];
+        for (raw, id) in list_values(&codes).map_while(|code| ids.get(code)).enumerate() {
+            [tables[0][raw], tables[1][raw]] = IdSet::to_le_bytes(1 << id);
+        }
+        Self { codes, tables }
+    }
+
+    /// Returns the ids of those `rows` that pass `test`.
+    #[inline(always)]
+    pub fn read_ids<S: Simd>(&self, simd: S, rows: Range<usize>, test: &RowTest) -> IdSet {
+        let zeros = u8x32::splat(simd, 0);
+        let (mut low_bytes, mut high_bytes) = (zeros, zeros);
+        let (mut row, mut lane_bits) = (rows.start & !7, u64::MAX << (rows.start % 8));
+        while row < rows.end {
+            let row_count = LANE_COUNT.min(rows.end - row);
+            lane_bits &= (1 << row_count) - 1;
+            match test {
+                RowTest::Constant(true) => {}
+                RowTest::ByteCodes(test) => lane_bits &= test.match_vector(simd, row),
+                _ => lane_bits &= test.match_word(row..row + row_count),
+            }
+            let (raw_values, lanes) = (read_vector(simd, &self.codes, row), mask8x32::from_bitmask(simd, lane_bits));
+            low_bytes |= lanes.select(look_up(&self.tables[0], raw_values), zeros);
+            high_bytes |= lanes.select(look_up(&self.tables[1], raw_values), zeros);
+            (row, lane_bits) = (row + LANE_COUNT, u64::MAX);
+            while test.accepts_all() && row + LANE_COUNT < rows.end {
+                let raw_values = read_vector(simd, &self.codes, row);
+                low_bytes |= look_up(&self.tables[0], raw_values);
+                high_bytes |= look_up(&self.tables[1], raw_values);
+                row += LANE_COUNT;
+            }
+        }
+        let words: u64x4<S> = (low_bytes.zip_low(high_bytes) | low_bytes.zip_high(high_bytes)).bitcast();
+        let word = words[0] | words[1] | words[2] | words[3];
+        (word | word >> 16 | word >> 32 | word >> 48) as IdSet
+    }
+}

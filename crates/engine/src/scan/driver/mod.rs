@@ -1,0 +1,141 @@
+//! Runs an analysis over every user of a plan, on the scan threads.
+
+pub(super) mod scanner;
+pub(super) mod unit;
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use userseq_model::{HashRange, Id};
+
+use self::unit::{Unit, plan_units};
+use crate::memory::MemoryAccount;
+use crate::pool::Pool;
+use crate::scan::users::UnitSources;
+use crate::scan::users::batch::UserList;
+use crate::scan::users::user_filter::apply_user_filters;
+use crate::scan::{Batch, BatchScanner, Plan, User};
+use crate::{ScanControl, ScanError};
+
+/// Passes every user who passes the user filters to a clone of `empty_scanner`, and returns their sum.
+pub(crate) fn scan_users<S: BatchScanner>(
+    pool: &Pool,
+    plan: &Arc<Plan>,
+    control: &ScanControl,
+    empty_scanner: S,
+) -> Result<S::Output, ScanError> {
+    // One per thread, created by its first unit.
+    let scanners: Arc<[Mutex<Option<S>>]> = (0..pool.worker_count()).map(|_| Mutex::new(None)).collect();
+    let shared_scanners = scanners.clone();
+    let scan_unit = move |unit: &OpenUnit| {
+        let mut scanner = shared_scanners[unit.thread_index].lock();
+        let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
+        scanner.scan_batch(unit.read_batch()?, &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
+        Ok(scanner.memory_bytes())
+    };
+    visit_units(pool, plan, control, |_| true, scan_unit)?;
+    let (mut output, account) = (S::Output::default(), MemoryAccount::new(control));
+    for scanner in scanners.iter().filter_map(|scanner| scanner.lock().take()) {
+        let scanner_bytes = scanner.memory_bytes();
+        account.run_charged(|| scanner.finish(&mut output))?;
+        control.release_memory(scanner_bytes);
+    }
+    Ok(output)
+}
+
+/// Opens each unit whose hash range passes `is_needed` when its turn comes, and passes it to `visit`, which returns
+/// the bytes that its thread then uses.
+pub(crate) fn visit_units(
+    pool: &Pool,
+    plan: &Arc<Plan>,
+    control: &ScanControl,
+    is_needed: impl Fn(HashRange) -> bool + Send + Sync + 'static,
+    visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
+) -> Result<(), ScanError> {
+    let scan = Arc::new(Scan {
+        plan: plan.clone(),
+        units: plan_units(plan),
+        control: control.clone(),
+        accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
+        error: Mutex::new(None),
+        is_parallel: pool.has_threads(),
+    });
+    let shared_scan = scan.clone();
+    pool.run(scan.units.len(), move |unit_index, thread_index| {
+        let unit = &shared_scan.units[unit_index];
+        if is_needed(unit.hash_range) {
+            shared_scan.run_task(unit, thread_index, &visit);
+        }
+    })?;
+    scan.error.lock().take().map_or(Ok(()), Err)
+}
+
+type Visitor<'a> = &'a dyn Fn(&OpenUnit) -> Result<usize, ScanError>;
+
+struct Scan {
+    plan: Arc<Plan>,
+    units: Vec<Unit>,
+    control: ScanControl,
+    /// One per thread.
+    accounts: Vec<MemoryAccount>,
+    error: Mutex<Option<ScanError>>,
+    /// Whether units run on other threads than the caller's, whose CPU time is measured already.
+    is_parallel: bool,
+}
+
+impl Scan {
+    fn run_task(&self, unit: &Unit, thread_index: usize, visit: Visitor) {
+        if self.error.lock().is_some() {
+            return;
+        }
+        let visit_unit = || self.accounts[thread_index].run_charged(|| self.visit_unit(unit, thread_index, visit))?;
+        if let Err(error) = if self.is_parallel { self.control.measure_cpu(visit_unit) } else { visit_unit() } {
+            self.error.lock().get_or_insert(error);
+        }
+    }
+
+    fn visit_unit(&self, unit: &Unit, thread_index: usize, visit: Visitor) -> Result<(), ScanError> {
+        self.control.check_cancelled()?;
+        let error = OnceCell::new();
+        let sources = UnitSources::new(&self.plan, unit, &error)?;
+        let memory_bytes = visit(&OpenUnit { scan: self, sources: &sources, users: OnceCell::new(), thread_index })?;
+        drop(sources);
+        if let Some(error) = error.into_inner() {
+            return Err(error.into());
+        }
+        self.accounts[thread_index].set_usage(memory_bytes)
+    }
+}
+
+/// The users of one unit.
+pub(crate) struct OpenUnit<'a> {
+    scan: &'a Scan,
+    sources: &'a UnitSources<'a>,
+    users: OnceCell<UserList<'a>>,
+    thread_index: usize,
+}
+
+/// A user with their id.
+pub(crate) struct IdentifiedUser<'a> {
+    pub hash: u64,
+    pub id: Id<'a>,
+    pub events: User<'a>,
+}
+
+impl<'a> OpenUnit<'a> {
+    /// Returns the users who pass the user filters.
+    fn read_batch(&self) -> Result<Batch<'a>, ScanError> {
+        let mut batch = self.sources.read_batch()?;
+        apply_user_filters(&self.scan.plan, &mut batch);
+        Ok(batch)
+    }
+
+    /// Returns the users who pass the user filters, in no particular order.
+    pub fn identify_users(&self) -> Result<Vec<IdentifiedUser<'_>>, ScanError> {
+        let (batch, ids) = (self.read_batch()?, self.sources.list_user_ids()?);
+        let users = self.users.get_or_init(|| batch.list_users());
+        let ids = batch.users.iter().map(|user| ids[*user as usize]).enumerate();
+        Ok(ids.map(|(index, (hash, id))| IdentifiedUser { hash, id, events: users.get_user(index) }).collect())
+    }
+}

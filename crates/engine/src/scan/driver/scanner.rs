@@ -1,0 +1,72 @@
+//! The two forms of an analysis: one user at a time, or a batch of users at once.
+
+use crate::ScanError;
+use crate::scan::{Batch, User};
+
+/// How many users ahead of the scan [`Scanner::prefetch`] runs.
+const PREFETCH_DISTANCE: usize = 4;
+/// The number of users between two measurements of a scanner. They add the buffers that are not charged as they grow.
+const MEMORY_CHECK_INTERVAL: usize = 1024;
+
+/// Fails if a scanner of the given size exceeds the memory budget.
+pub(crate) type MemoryCheck<'a> = &'a dyn Fn(usize) -> Result<(), ScanError>;
+
+/// The state of an analysis on one thread. Each thread starts from a clone of the same empty scanner.
+pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
+    /// The sum of the scanners of all threads.
+    type Output: Default;
+
+    /// Adds the users of `batch` to the state. A state that one user can grow by much must call `check_memory`.
+    fn scan_batch(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError>;
+
+    /// Returns the size of the state and of the buffers that grow with a user's events.
+    fn memory_bytes(&self) -> usize;
+
+    /// Adds the state to `output`.
+    fn finish(self, output: &mut Self::Output);
+}
+
+/// A [`BatchScanner`] that takes one user at a time.
+pub(crate) trait Scanner: Clone + Send + Sync + 'static {
+    type Output: Default;
+
+    /// Removes from `batch` users and rows that cannot affect the result, before their pieces are built.
+    fn narrow_batch(&self, _batch: &mut Batch) {}
+
+    /// Starts loading the data that [`Self::scan_user`] will soon need for `user`.
+    fn prefetch(&self, user: User);
+
+    /// Adds one user to the state.
+    fn scan_user(&mut self, user: User);
+
+    fn memory_bytes(&self) -> usize;
+
+    fn finish(self, output: &mut Self::Output);
+}
+
+impl<S: Scanner> BatchScanner for S {
+    type Output = S::Output;
+
+    fn scan_batch(&mut self, mut batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        self.narrow_batch(&mut batch);
+        let (users, user_count) = (batch.list_users(), batch.users.len());
+        for index in 0..user_count {
+            if index + PREFETCH_DISTANCE < user_count {
+                self.prefetch(users.get_user(index + PREFETCH_DISTANCE));
+            }
+            self.scan_user(users.get_user(index));
+            if (index + 1) % MEMORY_CHECK_INTERVAL == 0 {
+                check_memory(Scanner::memory_bytes(self))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        Scanner::memory_bytes(self)
+    }
+
+    fn finish(self, output: &mut Self::Output) {
+        Scanner::finish(self, output);
+    }
+}

@@ -1,0 +1,199 @@
+//! Streams the matching rows of a piece in batches that fit the first-level cache.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+use userseq_storage::PackedColumn;
+
+use super::source::{FieldColumn, Source};
+use crate::scan::conditions::filter::{MASK_ROWS, RowTest};
+use crate::scan::grouping::code_order::CodeOrder;
+use crate::scan::{EventRef, Piece, RawTimes, simd};
+
+pub(crate) const CHUNK_ROWS: usize = 1024;
+
+/// Holds one column of a chunk.
+#[derive(Clone)]
+pub(crate) struct ChunkBuffer<T>(Box<Aligned<T>>);
+
+/// No vector of it straddles two cache lines.
+#[derive(Clone)]
+#[repr(align(64))]
+struct Aligned<T>([T; CHUNK_ROWS + simd::OUTPUT_SLACK]);
+
+impl<T: Copy + Default> Default for ChunkBuffer<T> {
+    fn default() -> Self {
+        Self(Box::new(Aligned([T::default(); _])))
+    }
+}
+
+impl<T> ChunkBuffer<T> {
+    /// Returns one element for each event of `chunk`.
+    #[inline]
+    pub fn get_slice(&mut self, chunk: &Chunk) -> &mut [T] {
+        &mut self.0.0[..chunk.len]
+    }
+}
+
+/// The matches among consecutive rows. There is at least one.
+pub(crate) struct Chunk<'a, 'mask> {
+    pub source: &'a Source<'a>,
+    rows: Range<usize>,
+    /// One bit per row; `None` if all match.
+    mask: Option<&'mask [u64]>,
+    /// Unless it is empty, it lists the matches instead of `mask`, and they can be any distance apart.
+    listed_rows: &'a [u32],
+    len: usize,
+}
+
+impl<'a> Piece<'a> {
+    /// Passes the matches among `rows` to `visit`, in order.
+    #[inline]
+    pub fn for_each_chunk(&self, mut rows: Range<usize>, mut visit: impl FnMut(&Chunk<'a, '_>)) {
+        let mut words = [0; CHUNK_ROWS / MASK_ROWS];
+        while !rows.is_empty() {
+            let end = rows.end.min(rows.start + CHUNK_ROWS);
+            let mut chunk = Chunk {
+                source: self.source,
+                len: end - rows.start,
+                rows: rows.start..end,
+                mask: None,
+                listed_rows: &[],
+            };
+            if let RowTest::Listed(listed_rows) = self.source.test {
+                let listed_rows = &listed_rows[listed_rows.partition_point(|row| (*row as usize) < rows.start)..];
+                chunk.len = listed_rows.iter().take(CHUNK_ROWS).take_while(|row| (**row as usize) < rows.end).count();
+                chunk.listed_rows = &listed_rows[..chunk.len];
+                chunk.rows.end = listed_rows.get(chunk.len).map_or(rows.end, |row| *row as usize);
+            } else if !self.is_unfiltered() {
+                let masks = &mut words[..chunk.len.div_ceil(MASK_ROWS)];
+                self.source.test.match_rows(chunk.rows.clone(), masks);
+                chunk.len = masks.iter().map(|mask| mask.count_ones() as usize).sum();
+                chunk.mask = Some(masks);
+            }
+            rows.start = chunk.rows.end;
+            if chunk.len > 0 {
+                visit(&chunk);
+            }
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn split_rows(rows: Range<usize>, row_count: usize) -> impl Iterator<Item = Range<usize>> {
+    rows.clone().step_by(row_count).map(move |start| start..(start + row_count).min(rows.end))
+}
+
+impl<'a> Chunk<'a, '_> {
+    /// Returns the number of matches.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn read_timestamps<'b>(&self, buffer: &'b mut ChunkBuffer<Timestamp>) -> &'b [Timestamp] {
+        self.read_column(&self.source.timestamps, buffer)
+    }
+
+    #[inline]
+    pub fn read_raw_times<'b>(&self, buffer: &'b mut ChunkBuffer<i64>) -> RawTimes<'b> {
+        let column = &self.source.timestamps;
+        if self.listed_rows.is_empty() {
+            simd::unpack_raw_values(column, self.rows.clone(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| column.get_raw(row) as i64);
+        }
+        RawTimes::new(buffer.get_slice(self), column)
+    }
+
+    #[inline]
+    fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
+        if self.listed_rows.is_empty() {
+            simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| column.get(row));
+        }
+        buffer.get_slice(self)
+    }
+
+    #[inline]
+    pub fn read_codes<'b>(&self, codes: &PackedColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
+        if self.listed_rows.is_empty() {
+            simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| codes.get(row) as u32);
+        }
+        buffer.get_slice(self)
+    }
+
+    /// Returns the row of each event plus `offset`, in wrapping arithmetic.
+    #[inline]
+    pub fn read_rows<'b>(&self, offset: u32, buffer: &'b mut ChunkBuffer<u32>) -> &'b [u32] {
+        if self.listed_rows.is_empty() {
+            simd::number_rows(offset.wrapping_add(self.rows.start as u32), self.rows.len(), self.mask, &mut buffer.0.0);
+        } else {
+            self.gather_values(buffer, |row| offset.wrapping_add(row as u32));
+        }
+        buffer.get_slice(self)
+    }
+
+    #[inline(never)]
+    fn gather_values<T>(&self, buffer: &mut ChunkBuffer<T>, get_value: impl Fn(usize) -> T) {
+        buffer.0.0.iter_mut().zip(self.listed_rows).for_each(|(value, row)| *value = get_value(*row as usize));
+    }
+
+    /// Returns the digits that `order` gives the ids of a text field.
+    #[inline]
+    pub fn read_digits<'b>(
+        &self,
+        field: &FieldColumn,
+        order: &CodeOrder,
+        buffer: &'b mut ChunkBuffer<u32>,
+    ) -> &'b mut [u32] {
+        match field {
+            FieldColumn::ConstantText(id) => buffer.get_slice(self).fill(order.get_digit(*id)),
+            FieldColumn::Text { codes, ids } => {
+                self.read_codes(codes, buffer);
+                if !order.is_aligned(ids) {
+                    order.translate_codes(ids, &mut buffer.0.0, self.len);
+                }
+            }
+            FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
+        }
+        buffer.get_slice(self)
+    }
+
+    /// Returns the values of the plan's numeric operand, with 0 for null.
+    pub fn read_operands<'b>(&self, buffer: &'b mut ChunkBuffer<i64>, scratch: &mut ChunkBuffer<i64>) -> &'b [i64] {
+        let FieldColumn::Numbers { values, validity } = self.source.get_operand() else {
+            unreachable!("the operand is numeric");
+        };
+        let values = self.read_column(values, buffer);
+        values.iter_mut().zip(self.read_column(validity, scratch)).for_each(|(value, is_valid)| *value *= *is_valid);
+        values
+    }
+
+    /// Iterates over the matching rows.
+    #[inline]
+    pub fn iter_rows(&self) -> impl Iterator<Item = usize> {
+        let (start, mask, listed_rows) = (self.rows.start, self.mask, self.listed_rows);
+        let (mut word_count, mut bits) = (0, 0u64);
+        (0..self.len).map(move |index| {
+            let Some(mask) = mask else { return listed_rows.get(index).map_or(start + index, |row| *row as usize) };
+            while bits == 0 {
+                (bits, word_count) = (mask[word_count], word_count + 1);
+            }
+            let offset = (word_count - 1) * MASK_ROWS + bits.trailing_zeros() as usize;
+            bits &= bits - 1;
+            start + offset
+        })
+    }
+
+    /// Iterates over the matches.
+    #[inline]
+    pub fn iter_events(&self) -> impl Iterator<Item = EventRef<'a>> {
+        let source = self.source;
+        self.iter_rows().map(move |row| EventRef { source, row, time: source.timestamps.get(row) })
+    }
+}

@@ -1,0 +1,147 @@
+//! One user's events of one selection, searched across all their pieces.
+
+use std::ops::Range;
+
+use userseq_model::Timestamp;
+
+use crate::scan::{Chunk, EventRef, Piece};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Series<'a> {
+    /// In no particular order; they may overlap in time.
+    pub pieces: &'a [Piece<'a>],
+}
+
+impl<'a> Series<'a> {
+    /// Returns whether it is known without a search that there is no event.
+    #[inline]
+    pub fn has_no_rows(self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Returns the number of rows, which bounds the number of events.
+    #[inline]
+    pub fn count_rows(self) -> usize {
+        self.pieces.iter().map(|piece| piece.rows().len()).sum()
+    }
+
+    /// Guesses the number of events without reading a column, for choices that affect only speed.
+    #[inline]
+    pub fn estimate_events(self) -> usize {
+        const ROWS_PER_MATCH: usize = 4;
+        self.pieces
+            .iter()
+            .map(|piece| piece.rows().len() / if piece.is_unfiltered() { 1 } else { ROWS_PER_MATCH })
+            .sum()
+    }
+
+    /// Iterates over the events at exactly `time`, in no particular order.
+    #[inline]
+    pub fn iter_events_at(self, time: Timestamp) -> impl Iterator<Item = EventRef<'a>> {
+        self.pieces.iter().filter(move |piece| (piece.first_time..=piece.last_time).contains(&time)).flat_map(
+            move |piece| {
+                let events =
+                    std::iter::successors(piece.find_next(piece.seek(time)), |event| piece.find_next(event.row + 1));
+                events.take_while(move |event| event.time == time)
+            },
+        )
+    }
+
+    /// Returns the first event in `times`.
+    #[inline]
+    pub fn find_first(self, times: Range<Timestamp>) -> Option<EventRef<'a>> {
+        self.find_first_except(times, None)
+    }
+
+    /// Returns the last event in `times`.
+    #[inline]
+    pub fn find_last(self, times: Range<Timestamp>) -> Option<EventRef<'a>> {
+        self.find_last_except(times, None)
+    }
+
+    /// Returns the first event in `times` other than `skipped`.
+    #[inline]
+    pub fn find_first_except(self, mut times: Range<Timestamp>, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
+        let mut first: Option<EventRef> = None;
+        for piece in self.pieces {
+            if piece.first_time >= times.end || piece.last_time < times.start {
+                continue;
+            }
+            let mut found = piece.find_next(piece.seek(times.start));
+            if let Some(event) = found.filter(|event| is_same_event(event, skipped)) {
+                found = piece.find_next(event.row + 1);
+            }
+            if let Some(event) = found.filter(|event| event.time < times.end)
+                && first.is_none_or(|first| event.compare(&first).is_lt())
+            {
+                (first, times.end) = (Some(event), event.time + 1);
+            }
+        }
+        first
+    }
+
+    /// Returns the last event in `times` other than `skipped`.
+    #[inline]
+    pub fn find_last_except(self, mut times: Range<Timestamp>, skipped: Option<&EventRef>) -> Option<EventRef<'a>> {
+        let mut last: Option<EventRef> = None;
+        for piece in self.pieces.iter().rev() {
+            if piece.last_time < times.start || piece.first_time >= times.end {
+                continue;
+            }
+            let mut found = piece.find_previous(piece.seek(times.end));
+            if let Some(event) = found.filter(|event| is_same_event(event, skipped)) {
+                found = piece.find_previous(event.row);
+            }
+            if let Some(event) = found.filter(|event| event.time >= times.start)
+                && last.is_none_or(|last| event.compare(&last).is_gt())
+            {
+                (last, times.start) = (Some(event), event.time);
+            }
+        }
+        last
+    }
+
+    /// Returns the first event that follows `event` in event order.
+    #[inline]
+    pub fn find_following(self, event: &EventRef) -> Option<EventRef<'a>> {
+        self.pieces.iter().fold(None, |first: Option<EventRef>, piece| {
+            if piece.last_time < event.time || first.is_some_and(|first| first.time < piece.first_time) {
+                return first;
+            }
+            first.into_iter().chain(piece.find_following(event)).min_by(EventRef::compare)
+        })
+    }
+
+    /// Returns the last event that precedes `event` in event order.
+    #[inline]
+    pub fn find_preceding(self, event: &EventRef) -> Option<EventRef<'a>> {
+        self.pieces.iter().rfold(None, |last: Option<EventRef>, piece| {
+            if piece.first_time > event.time || last.is_some_and(|last| last.time > piece.last_time) {
+                return last;
+            }
+            last.into_iter().chain(piece.find_preceding(event)).max_by(EventRef::compare)
+        })
+    }
+
+    /// Returns whether `event`, which may come from another selection, is in the series.
+    #[inline]
+    pub fn contains(self, event: &EventRef) -> bool {
+        self.pieces.iter().any(|piece| piece.contains(event))
+    }
+
+    /// Passes the events in `times` to `visit`, in no particular order.
+    #[inline]
+    pub fn for_each_chunk(self, times: &Range<Timestamp>, mut visit: impl FnMut(&Chunk)) {
+        self.pieces.iter().for_each(|piece| piece.for_each_chunk(piece.find_rows(times), &mut visit));
+    }
+
+    /// Returns the number of events in `times`.
+    pub fn count_events(self, times: &Range<Timestamp>) -> usize {
+        self.pieces.iter().map(|piece| piece.count_matches(piece.find_rows(times))).sum()
+    }
+}
+
+#[inline]
+fn is_same_event(event: &EventRef, other: Option<&EventRef>) -> bool {
+    other.is_some_and(|other| other.id() == event.id())
+}

@@ -1,0 +1,289 @@
+//! Gives each combination of field values and period a small integer, so that analyses count in arrays.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use userseq_model::Timestamp;
+use userseq_model::query::MAX_BREAKDOWN_FIELDS;
+
+use super::code_order::CodeOrder;
+use super::hashed_groups::HashedGroups;
+use crate::scan::events::source::{FieldColumn, Source};
+use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan, Series, simd};
+
+/// The most memory that one thread spends on counters for groups that may never occur.
+const MAX_DIRECT_BYTES: usize = 16 << 20;
+/// Counters for more groups than this are not allocated in advance unless the data has as many rows.
+const MIN_DIRECT_GROUPS: usize = 4096;
+/// Translating this many codes costs about as much as moving the state of one group.
+const ROWS_PER_SWAP: usize = 4;
+
+/// A group in the terms of one scan: the number or text id of each field, and the index of the period.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub(crate) struct LocalKey {
+    pub values: [i64; MAX_BREAKDOWN_FIELDS],
+    /// One bit per field.
+    pub validity: u32,
+    pub period: u32,
+}
+
+#[derive(Clone)]
+pub(crate) struct Grouper {
+    plan: Arc<Plan>,
+    /// Indexes into the fields of a source.
+    fields: Range<usize>,
+    has_period: bool,
+    /// Replaces the period of every event.
+    fixed_period: Option<u32>,
+    numbering: Numbering,
+    groups: ChunkBuffer<u32>,
+    ids: ChunkBuffer<u32>,
+    timestamps: ChunkBuffer<Timestamp>,
+}
+
+#[derive(Clone)]
+enum Numbering {
+    /// The group is a mixed-radix number whose digits are the text ids and, last, the period. `order` permutes the
+    /// first field's.
+    Direct { radixes: Vec<u32>, group_count: usize, order: CodeOrder },
+    /// Groups are numbered as they occur.
+    Hashed(HashedGroups),
+}
+
+impl Grouper {
+    /// Groups by the plan's breakdown and periods, for an analysis that keeps `bytes_per_group`.
+    pub fn for_breakdown(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
+        Self::new(plan, 0..plan.breakdown.len(), plan.calendar.is_some(), bytes_per_group)
+    }
+
+    /// Groups by the plan's key, if it has one.
+    pub fn for_key(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
+        let index = plan.breakdown.len();
+        Self::new(plan, index..index + usize::from(plan.key.is_some()), false, bytes_per_group)
+    }
+
+    fn new(plan: &Arc<Plan>, fields: Range<usize>, has_period: bool, bytes_per_group: usize) -> Self {
+        let id_counts = || plan.iter_fields().skip(fields.start).take(fields.len()).map(|field| field.id_count());
+        let period_count = plan.calendar.as_ref().filter(|_| has_period).map(|calendar| calendar.period_count());
+        let radixes: Option<Vec<usize>> = id_counts().chain(period_count.map(Some)).collect();
+        // Every value of a single field occurs in some run, so hashing could save little memory.
+        let max_bytes =
+            if fields.len() + usize::from(has_period) == 1 { 4 * MAX_DIRECT_BYTES } else { MAX_DIRECT_BYTES };
+        let max_group_count = (max_bytes / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
+        let numbering = match radixes {
+            Some(radixes) if radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count => {
+                Numbering::Direct {
+                    group_count: radixes.iter().product(),
+                    radixes: radixes.into_iter().map(|radix| radix as u32).collect(),
+                    order: CodeOrder::default(),
+                }
+            }
+            _ => Numbering::Hashed(HashedGroups::new(id_counts(), period_count.unwrap_or(1))),
+        };
+        let (groups, ids, timestamps) = Default::default();
+        Self { plan: plan.clone(), fields, has_period, fixed_period: None, numbering, groups, ids, timestamps }
+    }
+
+    /// Puts events in `period` from now on, whatever their time.
+    #[inline]
+    pub fn fix_period(&mut self, period: usize) {
+        self.fixed_period = Some(period as u32);
+    }
+
+    /// Returns whether all events fall in group 0.
+    #[inline]
+    pub fn is_trivial(&self) -> bool {
+        self.fields.is_empty() && !self.has_period
+    }
+
+    /// Returns a bound on the groups returned so far.
+    #[inline]
+    pub fn group_count(&self) -> usize {
+        match &self.numbering {
+            Numbering::Direct { group_count, .. } => *group_count,
+            Numbering::Hashed(groups) => groups.group_count(),
+        }
+    }
+
+    #[inline]
+    fn find_period(&self, time: Timestamp) -> u32 {
+        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period);
+        calendar.map_or(0, |calendar| self.fixed_period.unwrap_or_else(|| calendar.find_period(time) as u32))
+    }
+
+    #[inline]
+    pub fn get_group(&mut self, event: &EventRef) -> usize {
+        let period = self.find_period(event.time);
+        self.numbering.get_group(event.source, self.fields.clone(), event.row, period) as usize
+    }
+
+    /// Sets `groups` to the group of each of `events`.
+    pub fn list_groups(&mut self, events: &[EventRef], groups: &mut Vec<u32>) {
+        groups.clear();
+        let Numbering::Direct { radixes, order, .. } = &self.numbering else {
+            return groups.extend(events.iter().map(|event| self.get_group(event) as u32));
+        };
+        groups.resize(events.len(), 0);
+        for (field_index, &radix) in self.fields.clone().zip(radixes) {
+            for (group, event) in groups.iter_mut().zip(events) {
+                *group = *group * radix + event.source.fields[field_index].get_id(event.row);
+            }
+            if field_index == self.fields.start {
+                groups.iter_mut().for_each(|id| *id = order.get_digit(*id));
+            }
+        }
+        if let Some(&radix) = radixes.get(self.fields.len()) {
+            groups
+                .iter_mut()
+                .zip(events)
+                .for_each(|(group, event)| *group = *group * radix + self.find_period(event.time));
+        }
+    }
+
+    /// Returns the group of each event of `chunk`.
+    #[inline]
+    pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {
+        match (&self.numbering, &chunk.source.fields[self.fields.clone()]) {
+            (Numbering::Direct { order, .. }, [field]) if !self.has_period => {
+                _ = chunk.read_digits(field, order, &mut self.groups)
+            }
+            _ => self.combine_fields(chunk),
+        }
+        let group_count = self.group_count();
+        Groups::new(self.groups.get_slice(chunk), group_count)
+    }
+
+    /// May renumber the groups, so that reading those of most events of `series` and of the following users needs no
+    /// translation. It passes each pair of groups that exchange their numbers to `swap_groups`.
+    #[inline]
+    pub fn align_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
+        let Numbering::Direct { radixes, group_count, order } = &mut self.numbering else { return };
+        let Some(piece) = series.pieces.iter().max_by_key(|piece| piece.rows().len()) else { return };
+        let Some(FieldColumn::Text { ids, .. }) = piece.source.fields[self.fields.clone()].first() else { return };
+        order.unaligned_row_count =
+            if order.is_aligned(ids) { 0 } else { order.unaligned_row_count + piece.rows().len() };
+        if order.unaligned_row_count > ROWS_PER_SWAP * *group_count {
+            let stride = *group_count / radixes[0] as usize;
+            order.align(ids, radixes[0] as usize, |left, right| {
+                (0..stride).for_each(|offset| swap_groups(left * stride + offset, right * stride + offset));
+            });
+        }
+    }
+
+    fn combine_fields(&mut self, chunk: &Chunk) {
+        let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period && self.fixed_period.is_none());
+        let timestamps = if calendar.is_some() { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
+        let fixed_period = self.fixed_period.unwrap_or(0);
+        let fields = &chunk.source.fields[self.fields.clone()];
+        if let Numbering::Direct { radixes, order, .. } = &self.numbering {
+            match fields.first() {
+                Some(field) => _ = chunk.read_digits(field, order, &mut self.groups),
+                None => self.groups.get_slice(chunk).fill(0),
+            }
+            let groups = self.groups.get_slice(chunk);
+            for (field, &radix) in fields.iter().zip(radixes).skip(1) {
+                let pairs = groups.iter_mut().zip(&*chunk.read_digits(field, &CodeOrder::default(), &mut self.ids));
+                simd::vectorize(
+                    #[inline(always)]
+                    || pairs.for_each(|(group, id)| *group = *group * radix + *id),
+                );
+            }
+            if let Some(calendar) = calendar {
+                calendar.append_periods(timestamps, groups);
+            } else if let Some(radix) = radixes.get(fields.len()) {
+                groups.iter_mut().for_each(|group| *group = *group * radix + fixed_period);
+            }
+        } else if let Numbering::Hashed(hashed_groups) = &mut self.numbering {
+            let groups = self.groups.get_slice(chunk);
+            groups.fill(if self.has_period { fixed_period } else { 0 });
+            calendar.inspect(|calendar| calendar.append_periods(timestamps, groups));
+            hashed_groups.read_groups(fields, chunk, groups);
+        }
+    }
+
+    /// Adds `counters` to the node's sums for `group`.
+    pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
+        match &self.numbering {
+            Numbering::Direct { radixes, .. } => sums.add_direct_row(self.restore_id_order(group), radixes, counters),
+            Numbering::Hashed(groups) => sums.add_hashed_row(groups.get_key(group), groups.group_count(), counters),
+        }
+    }
+
+    /// Adds each group's `width` `counters` to the node's sums, without their trailing zeros.
+    pub fn add_rows_to_sums<T: Copy + Into<i128>>(&self, counters: &[T], width: usize, sums: &mut GroupSums) {
+        let mut row = Vec::new();
+        for (group, counters) in counters.chunks(width).enumerate() {
+            if let Some(last_index) = counters.iter().rposition(|counter| (*counter).into() != 0) {
+                row.splice(.., counters[..=last_index].iter().map(|counter| (*counter).into()));
+                self.add_to_sums(group, &row, sums);
+            }
+        }
+    }
+
+    /// Adds `count` to the node's sum for an ordered pair of groups.
+    pub fn add_pair_to_sums(&self, groups: [usize; 2], count: u64, sums: &mut GroupSums) {
+        sums.add_pair(groups.map(|group| self.get_key(group)), count);
+    }
+
+    fn get_key(&self, group: usize) -> LocalKey {
+        match &self.numbering {
+            Numbering::Hashed(groups) => groups.get_key(group),
+            Numbering::Direct { radixes, .. } => {
+                LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
+            }
+        }
+    }
+
+    /// Returns the number that `group` had before any [`Self::align_codes`].
+    #[inline]
+    fn restore_id_order(&self, group: usize) -> usize {
+        let Numbering::Direct { radixes, order, .. } = &self.numbering else { return group };
+        let (group, stride) = (group as u32, radixes.iter().skip(1).product::<u32>());
+        (order.get_id(group / stride) * stride + group % stride) as usize
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match &self.numbering {
+            Numbering::Direct { order, .. } => order.memory_bytes(),
+            Numbering::Hashed(groups) => groups.memory_bytes(),
+        }
+    }
+}
+
+impl Numbering {
+    #[inline]
+    fn get_group(&mut self, source: &Source, fields: Range<usize>, row: usize, period: u32) -> u32 {
+        let fields = &source.fields[fields];
+        match self {
+            Self::Direct { radixes, order, .. } => {
+                let mut digits =
+                    fields.iter().map(|field| field.get(row).unwrap_or(0) as u32).chain([period]).zip(radixes);
+                let first_digit = digits.next().map_or(0, |(id, _)| order.get_digit(id));
+                digits.fold(first_digit, |group, (digit, radix)| group * *radix + digit)
+            }
+            Self::Hashed(groups) => groups.get_group(fields, row, period),
+        }
+    }
+}
+
+impl LocalKey {
+    /// Decodes a mixed-radix `group` whose digits are `field_count` text ids, and possibly a period.
+    pub fn from_digits(group: usize, radixes: &[u32], field_count: usize) -> Self {
+        let (mut key, mut remainder) = (Self::default(), group as u32);
+        for (index, radix) in radixes.iter().enumerate().rev() {
+            match remainder % radix {
+                period if index == field_count => key.period = period,
+                0 => {}
+                id => key.set_value(index, id.into()),
+            }
+            remainder /= radix;
+        }
+        key
+    }
+
+    #[inline]
+    pub fn set_value(&mut self, index: usize, value: i64) {
+        self.values[index] = value;
+        self.validity |= 1 << index;
+    }
+}

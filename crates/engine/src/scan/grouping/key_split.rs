@@ -1,0 +1,126 @@
+//! Divides a user's events by the value of the plan's key, and presents each part as a user of its own.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use userseq_model::Timestamp;
+
+use crate::control::get_heap_bytes;
+use crate::memory::reserve_charged;
+use crate::scan::conditions::filter::RowTest;
+use crate::scan::events::source::Source;
+use crate::scan::{EventRef, Grouper, Piece, Plan, User};
+
+#[derive(Clone)]
+pub(crate) struct KeySplit {
+    /// Numbers the values of the key.
+    grouper: Grouper,
+    /// By that number: whether [`Self::request_key`] has returned it and [`Self::visit_key`] has not yet got it.
+    is_requested: Vec<bool>,
+    /// The key and row of the requested events of one piece.
+    keyed_rows: Vec<(u32, u32)>,
+    /// Sorted by key, then by selection.
+    spans: Vec<Span>,
+    rows: Vec<u32>,
+    piece_offsets: Vec<u32>,
+}
+
+/// The events of one piece that carry one key.
+#[derive(Clone)]
+struct Span {
+    key: u32,
+    selection_index: u32,
+    piece_index: u32,
+    /// Into [`KeySplit::rows`].
+    indexes: Range<u32>,
+}
+
+impl KeySplit {
+    pub fn new(plan: &Arc<Plan>) -> Self {
+        let (is_requested, keyed_rows, spans, rows, piece_offsets) = Default::default();
+        Self {
+            grouper: Grouper::for_key(plan, size_of::<bool>()),
+            is_requested,
+            keyed_rows,
+            spans,
+            rows,
+            piece_offsets,
+        }
+    }
+
+    /// Returns the key of `event` unless it is null, and has the next [`Self::index_user`] include that key.
+    #[inline]
+    pub fn request_key(&mut self, event: &EventRef) -> Option<u32> {
+        let key = event.get_key().map(|_| self.grouper.get_group(event))?;
+        self.is_requested.resize(self.grouper.group_count(), false);
+        self.is_requested[key] = true;
+        Some(key as u32)
+    }
+
+    /// Indexes the events of `selections`, each given by its index and a range of times.
+    pub fn index_user(&mut self, user: User, selections: impl Iterator<Item = (usize, Range<Timestamp>)>) {
+        self.spans.clear();
+        self.rows.clear();
+        for (selection_index, times) in selections {
+            for (piece, piece_index) in user.get_series(selection_index).pieces.iter().zip(0..) {
+                self.read_keyed_rows(piece, &times);
+                let Self { keyed_rows, spans, rows, .. } = self;
+                reserve_charged(rows, rows.len() + keyed_rows.len());
+                for same_key in keyed_rows.chunk_by(|left, right| left.0 == right.0) {
+                    let indexes = rows.len() as u32..(rows.len() + same_key.len()) as u32;
+                    reserve_charged(spans, spans.len() + 1);
+                    spans.push(Span {
+                        key: same_key[0].0,
+                        selection_index: selection_index as u32,
+                        piece_index,
+                        indexes,
+                    });
+                    rows.extend(same_key.iter().map(|(_, row)| row));
+                }
+            }
+        }
+        self.spans.sort_unstable_by_key(|span| (span.key, span.indexes.start));
+    }
+
+    fn read_keyed_rows(&mut self, piece: &Piece, times: &Range<Timestamp>) {
+        self.keyed_rows.clear();
+        piece.for_each_chunk(piece.find_rows(times), |chunk| {
+            let (keys, mut len) = (self.grouper.read_groups(chunk), self.keyed_rows.len());
+            self.is_requested.resize(keys.group_count, false);
+            self.keyed_rows.resize(len + chunk.len(), (0, 0));
+            keys.for_each_with(chunk.iter_rows(), |key, row| {
+                self.keyed_rows[len] = (key as u32, row as u32);
+                len += usize::from(self.is_requested[key]);
+            });
+            self.keyed_rows.truncate(len);
+        });
+        self.keyed_rows.sort_by_key(|(key, _)| *key);
+    }
+
+    /// Calls `visit` with a user who has only the indexed events of `user` that carry `key`.
+    pub fn visit_key(&mut self, user: User, key: u32, visit: impl FnOnce(User)) {
+        self.is_requested[key as usize] = false;
+        self.piece_offsets.splice(.., std::iter::repeat_n(0, user.selection_count() + 1));
+        let mut sources: Vec<(Source, &[u32])> = Vec::new();
+        let spans = &self.spans[self.spans.partition_point(|span| span.key < key)..];
+        for Span { selection_index, piece_index, indexes, .. } in spans.iter().take_while(|span| span.key == key) {
+            let rows = &self.rows[indexes.start as usize..indexes.end as usize];
+            let source = user.get_series(*selection_index as usize).pieces[*piece_index as usize].source;
+            sources.push((source.with_test(RowTest::Listed(rows)), rows));
+            self.piece_offsets[*selection_index as usize + 1..].iter_mut().for_each(|offset| *offset += 1);
+        }
+        let pieces = sources.iter().map(|(source, rows)| {
+            let (first, last) = (rows[0] as usize, rows[rows.len() - 1] as usize);
+            Piece::new(source, first..last + 1, source.timestamps.get(first), source.timestamps.get(last))
+        });
+        visit(User::new(&pieces.collect::<Vec<_>>(), &self.piece_offsets));
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.grouper.memory_bytes()
+            + get_heap_bytes(&self.is_requested)
+            + get_heap_bytes(&self.keyed_rows)
+            + get_heap_bytes(&self.spans)
+            + get_heap_bytes(&self.rows)
+    }
+}
