@@ -85,7 +85,7 @@ impl QueryReport {
 
     fn summarize(shape: &'static str, measurements: Vec<&Measurement>) -> Self {
         let answer_count = measurements.iter().filter(|measurement| measurement.latency_seconds.is_some()).count();
-        let stats = || measurements.iter().map(|measurement| measurement.stats);
+        let stats = || measurements.iter().map(|measurement| &measurement.stats);
         Self {
             shape,
             query_count: measurements.len() as u64,

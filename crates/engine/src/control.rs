@@ -1,9 +1,10 @@
-//! Cancellation, memory budget and CPU accounting of one scan.
+//! Cancellation, priority, memory budget and time accounting of one scan.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use userseq_model::{Error, ErrorCode};
 use userseq_storage::StorageError;
@@ -26,6 +27,17 @@ pub enum ScanError {
 #[derive(Clone)]
 pub struct ScanControl(Arc<State>);
 
+/// How a scan has used the scan threads. Times on several threads are divided by the number of threads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PoolUsage {
+    /// The wall time of its tasks.
+    pub service_time: Duration,
+    /// The part of `service_time` that went into reading data that was not cached.
+    pub disk_time: Duration,
+    /// The wall time of the tasks of other scans that ran while it had tasks waiting.
+    pub queue_time: Duration,
+}
+
 /// A larger memory budget in bytes, and a guard that is dropped with the last clone of the [`ScanControl`].
 type Extension = Option<(usize, Box<dyn Send + Sync>)>;
 
@@ -35,6 +47,8 @@ struct State {
     memory_bytes: AtomicUsize,
     cpu_nanos: AtomicU64,
     is_cancelled: AtomicBool,
+    arrival_time: OnceLock<Duration>,
+    pool_usage: Mutex<PoolUsage>,
 }
 
 impl ScanControl {
@@ -50,14 +64,35 @@ impl ScanControl {
         extend_budget: impl FnOnce() -> Option<(usize, G)> + Send + 'static,
     ) -> Self {
         let extension = Box::new(|| extend_budget().map(|(byte_count, guard)| (byte_count, Box::new(guard) as _)));
-        let (memory_bytes, cpu_nanos, is_cancelled) = Default::default();
+        let (memory_bytes, cpu_nanos, is_cancelled, arrival_time, pool_usage) = Default::default();
         Self(Arc::new(State {
             memory_budget_bytes,
             extension: LazyLock::new(extension),
             memory_bytes,
             cpu_nanos,
             is_cancelled,
+            arrival_time,
+            pool_usage,
         }))
+    }
+
+    /// Sets the query's position in the order of service: its arrival, on a clock that all queries share.
+    pub fn with_arrival_time(self, arrival_time: Duration) -> Self {
+        self.0.arrival_time.get_or_init(|| arrival_time);
+        self
+    }
+
+    pub(crate) fn get_arrival_time(&self) -> Duration {
+        self.0.arrival_time.get().copied().unwrap_or_default()
+    }
+
+    /// Returns zeros if the engine has no threads.
+    pub fn get_pool_usage(&self) -> PoolUsage {
+        *self.0.pool_usage.lock()
+    }
+
+    pub(crate) fn update_pool_usage(&self, update: impl FnOnce(&mut PoolUsage)) {
+        update(&mut self.0.pool_usage.lock());
     }
 
     /// Stops the scan after the work units that are running.

@@ -21,6 +21,6 @@ mod round_cache;
 mod scan;
 mod scan_output;
 
-pub use control::{ScanControl, ScanError};
+pub use control::{PoolUsage, ScanControl, ScanError};
 pub use engine::Engine;
 pub use request::{Outcome, Partial, ScanRequest};

@@ -1,14 +1,17 @@
 //! The scan threads, shared fairly between queries.
 //!
 //! A job is a list of small tasks. A free thread takes the next task of the job with the lowest priority value: the
-//! pool's total service time when the job arrived, plus a multiple of the service that the job has received. So a new
-//! query overtakes a long one, queries of similar cost finish in arrival order, and none starves.
+//! arrival time of its query, plus a multiple of the service that its scan has received. So a new query overtakes a long
+//! one, queries of similar cost finish in arrival order, and none starves. All nodes get the same arrival times, and
+//! shares of similar duration, so they serve queries in the same order.
 
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use userseq_model::{Error, Result, catch_panic};
+
+use crate::ScanControl;
 
 /// How much faster a job's priority value grows with its own service than that of a later arrival.
 const SERVICE_WEIGHT: u32 = 2;
@@ -34,20 +37,17 @@ struct Shared {
 #[derive(Default)]
 struct Queue {
     jobs: Vec<QueuedJob>,
-    total_service: Duration,
     is_closed: bool,
 }
 
 struct QueuedJob {
     job: Arc<Job>,
     remaining_tasks: std::ops::Range<usize>,
-    priority: Duration,
-    /// The service after which the job counts as long.
-    remaining_allowance: Duration,
 }
 
 struct Job {
     task: Box<Task>,
+    control: ScanControl,
     /// Carries panics to the caller. It disconnects when the last task has ended.
     panics: mpsc::Sender<Error>,
 }
@@ -59,7 +59,9 @@ impl Pool {
         for thread_index in 0..thread_count {
             let shared = shared.clone();
             let builder = std::thread::Builder::new().name(format!("scan-{thread_index}"));
-            builder.spawn(move || shared.run_tasks(thread_index)).expect("cannot start a scan thread");
+            builder
+                .spawn(move || shared.run_tasks(thread_index, thread_count as u32))
+                .expect("cannot start a scan thread");
         }
         Self { shared, thread_count }
     }
@@ -74,13 +76,18 @@ impl Pool {
     }
 
     /// Calls `task(task_index, thread_index)` for every index below `task_count`, and waits for all of them or for a panic.
-    pub fn run(&self, task_count: usize, task: impl Fn(usize, usize) + Send + Sync + 'static) -> Result<()> {
+    pub fn run(
+        &self,
+        control: &ScanControl,
+        task_count: usize,
+        task: impl Fn(usize, usize) + Send + Sync + 'static,
+    ) -> Result<()> {
         if !self.has_threads() || task_count == 0 {
             return catch_panic(|| (0..task_count).for_each(|task_index| task(task_index, 0)));
         }
         let (panics, panic_receiver) = mpsc::channel();
-        let job = Arc::new(Job { task: Box::new(task), panics });
-        self.shared.queue.lock().add_job(job, task_count, LONG_JOB_SERVICE * self.thread_count as u32);
+        let job = Arc::new(Job { task: Box::new(task), control: control.clone(), panics });
+        self.shared.queue.lock().jobs.push(QueuedJob { job, remaining_tasks: 0..task_count });
         for _ in 0..task_count.min(self.thread_count) {
             self.shared.has_work.notify_one();
         }
@@ -96,7 +103,7 @@ impl Drop for Pool {
 }
 
 impl Shared {
-    fn run_tasks(&self, thread_index: usize) {
+    fn run_tasks(&self, thread_index: usize, thread_count: u32) {
         let mut queue = self.queue.lock();
         while !queue.is_closed {
             let Some((job, task_index)) = queue.take_task() else {
@@ -104,36 +111,36 @@ impl Shared {
                 continue;
             };
             let job_address = Arc::as_ptr(&job);
-            let service = MutexGuard::unlocked(&mut queue, move || {
+            let service_time = MutexGuard::unlocked(&mut queue, move || {
                 let start = Instant::now();
                 if let Err(error) = catch_panic(|| (job.task)(task_index, thread_index)) {
                     // The caller stops listening after the first panic.
                     job.panics.send(error).ok();
                 }
-                start.elapsed()
+                let service_time = start.elapsed() / thread_count;
+                job.control.update_pool_usage(|usage| usage.service_time += service_time);
+                service_time
             });
-            queue.record_service(job_address, service);
+            for other in queue.jobs.iter().filter(|other| Arc::as_ptr(&other.job) != job_address) {
+                other.job.control.update_pool_usage(|usage| usage.queue_time += service_time);
+            }
         }
     }
 }
 
+impl Job {
+    fn get_priority(&self) -> Duration {
+        let service_time = self.control.get_pool_usage().service_time;
+        let ordinary_time = service_time.min(LONG_JOB_SERVICE);
+        self.control.get_arrival_time()
+            + ordinary_time * SERVICE_WEIGHT
+            + (service_time - ordinary_time) * LONG_JOB_WEIGHT
+    }
+}
+
 impl Queue {
-    fn add_job(&mut self, job: Arc<Job>, task_count: usize, remaining_allowance: Duration) {
-        let priority = self.total_service;
-        self.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count, priority, remaining_allowance });
-    }
-
-    fn record_service(&mut self, job_address: *const Job, service: Duration) {
-        self.total_service += service;
-        if let Some(queued) = self.jobs.iter_mut().find(|queued| Arc::as_ptr(&queued.job) == job_address) {
-            let ordinary_service = service.min(queued.remaining_allowance);
-            queued.remaining_allowance -= ordinary_service;
-            queued.priority += ordinary_service * SERVICE_WEIGHT + (service - ordinary_service) * LONG_JOB_WEIGHT;
-        }
-    }
-
     fn take_task(&mut self) -> Option<(Arc<Job>, usize)> {
-        let (index, queued) = self.jobs.iter_mut().enumerate().min_by_key(|(_, queued)| queued.priority)?;
+        let (index, queued) = self.jobs.iter_mut().enumerate().min_by_key(|(_, queued)| queued.job.get_priority())?;
         let task_index = queued.remaining_tasks.next()?;
         let job = if queued.remaining_tasks.is_empty() { self.jobs.remove(index).job } else { queued.job.clone() };
         Some((job, task_index))
@@ -146,12 +153,32 @@ mod tests {
 
     use super::*;
 
+    fn create_control() -> ScanControl {
+        ScanControl::new(0)
+    }
+
+    fn add_job(queue: &mut Queue, arrival_time: Duration, task_count: usize) {
+        let control = create_control().with_arrival_time(arrival_time);
+        let job = Arc::new(Job { task: Box::new(|_, _| ()), control, panics: mpsc::channel().0 });
+        queue.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count });
+    }
+
+    #[test]
+    fn jobs_start_in_the_order_of_their_queries_and_not_of_their_own_arrival() {
+        let mut queue = Queue::default();
+        [3, 1, 2].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 1));
+        let jobs = std::iter::from_fn(|| queue.take_task());
+        assert_eq!(Vec::from_iter(jobs.map(|(job, _)| job.control.get_arrival_time().as_secs())), [1, 2, 3]);
+    }
+
     #[test]
     fn runs_every_task_once() {
         for thread_count in [0, 3] {
             let sum = Arc::new(AtomicUsize::new(0));
             let task_sum = sum.clone();
-            Pool::new(thread_count).run(100, move |index, _| _ = task_sum.fetch_add(index, Ordering::Relaxed)).unwrap();
+            Pool::new(thread_count)
+                .run(&create_control(), 100, move |index, _| _ = task_sum.fetch_add(index, Ordering::Relaxed))
+                .unwrap();
             assert_eq!(sum.load(Ordering::Relaxed), 4950);
         }
     }
@@ -159,22 +186,22 @@ mod tests {
     #[test]
     fn a_panic_fails_only_its_job() {
         let pool = Pool::new(1);
-        assert!(pool.run(3, |index, _| assert_ne!(index, 1)).is_err());
-        assert_eq!(pool.run(3, |_, _| ()), Ok(()));
+        assert!(pool.run(&create_control(), 3, |index, _| assert_ne!(index, 1)).is_err());
+        assert_eq!(pool.run(&create_control(), 3, |_, _| ()), Ok(()));
     }
 
     #[test]
     fn a_long_job_does_not_overload_a_busy_pool() {
         let mut queue = Queue::default();
-        let create_job = || Arc::new(Job { task: Box::new(|_, _| ()), panics: mpsc::channel().0 });
-        queue.add_job(create_job(), usize::MAX, LONG_JOB_SERVICE);
+        let task_time = LONG_JOB_SERVICE / 10;
+        add_job(&mut queue, Duration::ZERO, usize::MAX);
         for step in 0..2000 {
             // Short jobs take nine tenths of the time.
             if step % 10 != 0 {
-                queue.add_job(create_job(), 1, LONG_JOB_SERVICE);
+                add_job(&mut queue, task_time * step, 1);
             }
             let (job, _) = queue.take_task().unwrap();
-            queue.record_service(Arc::as_ptr(&job), LONG_JOB_SERVICE / 10);
+            job.control.update_pool_usage(|usage| usage.service_time += task_time);
             assert!(queue.jobs.len() < 12, "{} jobs wait at step {step}", queue.jobs.len());
         }
     }
@@ -188,7 +215,7 @@ mod tests {
         std::thread::scope(|scope| {
             let is_done = is_short_job_done.clone();
             scope.spawn(|| {
-                pool.run(LONG_TASK_COUNT, move |_, _| {
+                pool.run(&create_control(), LONG_TASK_COUNT, move |_, _| {
                     if !is_done.load(Ordering::Relaxed) {
                         started.send(()).unwrap();
                         std::thread::sleep(Duration::from_millis(1));
@@ -197,7 +224,7 @@ mod tests {
             });
             start_receiver.recv().unwrap();
             let is_done = is_short_job_done.clone();
-            pool.run(1, move |_, _| is_done.store(true, Ordering::Relaxed)).unwrap();
+            pool.run(&create_control(), 1, move |_, _| is_done.store(true, Ordering::Relaxed)).unwrap();
         });
         assert!(start_receiver.iter().count() < LONG_TASK_COUNT / 2);
     }

@@ -3,6 +3,7 @@
 mod batch;
 mod column;
 mod comparison;
+mod critical_path;
 mod decimal;
 mod deletion;
 mod error;
@@ -21,6 +22,7 @@ mod value;
 pub use batch::EventBatch;
 pub use column::{DictionaryBuilder, DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
+pub use critical_path::CriticalPath;
 pub use decimal::{Amount, DECIMAL_SCALE, format_decimal, parse_decimal, parse_fixed_point, round_to_decimal};
 pub use deletion::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES};
 pub use error::{Error, ErrorCode, Result};

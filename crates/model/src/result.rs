@@ -6,6 +6,7 @@ use jiff::civil::Date;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use crate::CriticalPath;
 use crate::query::{AttributionModel, QueryType};
 use crate::{Amount, Error, ErrorCode, Result, Timestamp, Value, format_timestamp, parse_timestamp};
 
@@ -181,7 +182,7 @@ pub enum QueryResult {
 }
 
 /// What a query cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct QueryStats {
@@ -199,6 +200,8 @@ pub struct QueryStats {
     pub bytes_sent: u64,
     /// The size of the largest partial aggregate that one node sent, summed over the rounds.
     pub largest_reply_bytes: u64,
+    /// Where the wall time went.
+    pub critical_path: CriticalPath,
 }
 
 /// The response to a query.

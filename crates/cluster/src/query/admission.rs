@@ -39,10 +39,18 @@ impl Request for Enqueue {
     type Response = Result<Status>;
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// What the admission queue tells a query that may run.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Grant {
+    /// The time since the Unix epoch at which the query entered the queue.
+    pub arrival_time: Duration,
+    pub wait_time: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
 enum Status {
     Queued,
-    Running,
+    Running(Grant),
     /// This coordinator has a ticket for the same query, so the new ticket was not added.
     Duplicate(NodeId),
 }
@@ -104,7 +112,10 @@ impl Admission {
         if let Some(max_wait) = max_wait {
             let _ = tokio::time::timeout(max_wait, start_signal.wait()).await;
         }
-        Ok(if start_signal.initialized() { Status::Running } else { Status::Queued })
+        let Some(arrival_instant) = start_signal.get() else { return Ok(Status::Queued) };
+        let now = Duration::from_micros(self.context.environment().get_wall_time().max(0) as u64);
+        let wait_time = arrival_instant.elapsed();
+        Ok(Status::Running(Grant { arrival_time: now.saturating_sub(wait_time), wait_time }))
     }
 
     fn update_ticket(&self, update: TicketUpdate) {
@@ -122,14 +133,20 @@ impl Permit {
         Ok(if let Status::Duplicate(coordinator) = self.status { Some(coordinator) } else { None })
     }
 
-    /// Runs `execution` once it is the ticket's turn, or returns a refusal.
-    pub async fn run_when_admitted<T>(mut self, execution: impl Future<Output = Result<T>>) -> Result<T> {
-        while self.status != Status::Running {
-            self.refresh_status(Some(RENEWAL_INTERVAL)).await?;
-        }
+    /// Calls `execute` once it is the ticket's turn, or returns a refusal.
+    pub async fn run_when_admitted<T, F: Future<Output = Result<T>>>(
+        mut self,
+        execute: impl FnOnce(Grant) -> F,
+    ) -> Result<T> {
+        let grant = loop {
+            match std::mem::replace(&mut self.status, Status::Queued) {
+                Status::Running(grant) => break grant,
+                _ => self.refresh_status(Some(RENEWAL_INTERVAL)).await?,
+            }
+        };
         tokio::select! {
             biased;
-            outcome = execution => outcome,
+            outcome = execute(grant) => outcome,
             never = self.renew_periodically() => match never {},
         }
     }

@@ -38,8 +38,8 @@ pub(super) struct Ticket {
     pub query_hash: Option<u64>,
 }
 
-/// Is set once a ticket may run.
-pub(super) type StartSignal = Arc<SetOnce<()>>;
+/// Is set to the arrival time of a ticket once it may run.
+pub(super) type StartSignal = Arc<SetOnce<Instant>>;
 
 struct Entry {
     ticket: Ticket,
@@ -126,7 +126,7 @@ impl AdmissionQueue {
     fn advance_queue(&mut self) {
         let now = Instant::now();
         self.entries.retain(|entry| !entry.is_expired(now));
-        self.entries.iter().take(MAX_RUNNING_QUERIES).for_each(|entry| _ = entry.start_signal.set(()));
+        self.entries.iter().take(MAX_RUNNING_QUERIES).for_each(|entry| _ = entry.start_signal.set(entry.arrival_time));
     }
 
     /// Returns the number of tickets at which new ones are refused. A few always wait, so that no slot stays idle.

@@ -16,7 +16,7 @@ use userseq_model::{Error, ErrorCode, QueryResponse, QueryStats, Result};
 use userseq_runtime::{NodeId, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::admission::{Admission, Permit};
+use super::admission::{Admission, Grant, Permit};
 use super::health::FAILOVER_SILENCE;
 use super::protocol::{CALL_TIMEOUT, Cost, Round};
 use super::reducers::gather_slices;
@@ -80,7 +80,7 @@ impl Executor {
                 return Ok(response);
             }
         }
-        self.admission.create_permit(None).run_when_admitted(self.run_rounds(pinned)).await
+        self.admission.create_permit(None).run_when_admitted(|grant| self.run_rounds(pinned, grant)).await
     }
 
     fn create_shared_permit(&self, pinned: &PinnedQuery) -> Permit {
@@ -134,8 +134,8 @@ impl Executor {
 
     async fn run_shared_rounds(self: &Arc<Self>, pinned: &PinnedQuery, permit: Permit) -> Result<Arc<QueryResponse>> {
         let (executor, query) = (Arc::clone(self), pinned.clone());
-        let execution = permit.run_when_admitted(async move {
-            let response = Arc::new(executor.run_rounds(&query).await?);
+        let execution = permit.run_when_admitted(|grant| async move {
+            let response = Arc::new(executor.run_rounds(&query, grant).await?);
             executor.recent_answers.add_answer(executor.context.environment(), query, Arc::clone(&response));
             Ok(response)
         });
@@ -150,7 +150,7 @@ impl Executor {
         counter
     }
 
-    async fn run_rounds(&self, pinned: &PinnedQuery) -> Result<QueryResponse> {
+    async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<QueryResponse> {
         let PublishedSnapshot { sequence, watermark } = pinned.snapshot;
         let rotation_counter = self.get_rotation_counter();
         let mut round = Round {
@@ -159,22 +159,25 @@ impl Executor {
             placement_version: self.context.catalog.get_state().placement.version,
             request: Arc::clone(&pinned.first_request),
             priority: Priority::FirstRound,
+            arrival_time: grant.arrival_time,
             dataset_size: self.tree.planner.get_dataset_size(pinned.dataset_id),
             rotation: rotation_counter.fetch_add(1, Ordering::Relaxed),
             depth: 0,
         };
-        let mut stats = QueryStats::default();
+        let (mut stats, start) = (QueryStats::default(), Instant::now());
         loop {
             let (partial, cost) = match round.request.list_slices() {
                 slices if slices.is_empty() => self.tree.gather_all(&round).await?,
                 slices => gather_slices(&self.tree, &round, slices).await?,
             };
-            add_round_cost(&mut stats, &cost);
+            add_round_cost(&mut stats, cost);
             let request = Arc::clone(&round.request);
             match self.context.environment().run_blocking(move || request.finish(partial, watermark)).await? {
                 Outcome::Done { result, mut warnings, event_count } => {
                     warnings.extend(crate::describe_losses(&self.context.catalog.get_state(), pinned.dataset_id));
                     stats.event_count = event_count;
+                    stats.critical_path.merge_seconds += stats.critical_path.get_remaining_seconds(start.elapsed());
+                    stats.critical_path.admission_seconds = grant.wait_time.as_secs_f64();
                     return Ok(QueryResponse {
                         snapshot: sequence,
                         watermark,
@@ -196,10 +199,11 @@ pub(super) fn get_snapshot(response: &QueryResponse) -> PublishedSnapshot {
     PublishedSnapshot { sequence: response.snapshot, watermark: response.watermark }
 }
 
-fn add_round_cost(stats: &mut QueryStats, cost: &Cost) {
+fn add_round_cost(stats: &mut QueryStats, cost: Cost) {
     stats.round_count += 1;
     stats.cpu_seconds += cost.cpu_seconds;
     stats.node_count = stats.node_count.max(cost.scanning_nodes.len() as u64);
     stats.bytes_sent += cost.bytes_sent;
     stats.largest_reply_bytes += cost.largest_reply_bytes;
+    stats.critical_path.append_path(cost.critical_path);
 }

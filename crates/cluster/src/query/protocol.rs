@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Partial, ScanRequest};
-use userseq_model::{Error, ErrorCode, HashRange, Result};
+use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Request, frame};
 
 use super::plan::coalesce_ranges;
@@ -26,6 +27,8 @@ pub(super) struct Round {
     pub placement_version: u64,
     pub request: Arc<ScanRequest>,
     pub priority: Priority,
+    /// When the query entered the admission queue, by the clock of that queue's node. It orders the scans on every node.
+    pub arrival_time: Duration,
     /// The newest size that the coordinator knows.
     pub dataset_size: Option<DatasetSize>,
     /// Selects among equally good delegates and replicas. It is the same in every round of a query.
@@ -87,10 +90,13 @@ pub(super) struct Cost {
     pub scanning_nodes: BTreeSet<NodeId>,
     pub bytes_sent: u64,
     pub largest_reply_bytes: u64,
+    pub critical_path: CriticalPath,
 }
 
 impl Cost {
+    /// Adds the cost of a concurrent aggregate that arrived later.
     pub fn add(&mut self, other: Self) {
+        self.critical_path = other.critical_path;
         self.cpu_seconds += other.cpu_seconds;
         self.scanning_nodes.extend(other.scanning_nodes);
         self.bytes_sent += other.bytes_sent;
@@ -106,6 +112,15 @@ pub(super) struct Aggregate<P = Partial> {
     /// Coalesced. A range that was counted twice appears twice.
     pub ranges: Vec<HashRange>,
     pub cost: Cost,
+}
+
+impl<P> Aggregate<P> {
+    /// Adds the time since `start` that the critical path does not account for to the phase that `select_phase` returns.
+    pub fn charge_phase(mut self, start: Instant, select_phase: fn(&mut CriticalPath) -> &mut f64) -> Self {
+        let path = &mut self.cost.critical_path;
+        *select_phase(path) += path.get_remaining_seconds(start.elapsed());
+        self
+    }
 }
 
 impl Aggregate {
@@ -128,7 +143,8 @@ impl Aggregate {
     pub fn encode(mut self) -> Aggregate<Bytes> {
         let partial = Bytes::from(frame::encode(&self.partial));
         let byte_count = partial.len() as u64;
-        self.cost.add(Cost { bytes_sent: byte_count, largest_reply_bytes: byte_count, ..Cost::default() });
+        self.cost.bytes_sent += byte_count;
+        self.cost.largest_reply_bytes = self.cost.largest_reply_bytes.max(byte_count);
         Aggregate { partial, ranges: self.ranges, cost: self.cost }
     }
 }

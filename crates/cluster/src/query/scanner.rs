@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use userseq_engine::{Engine, Partial, ScanControl, ScanError};
-use userseq_model::{Error, ErrorCode, HashRange};
+use userseq_engine::{Engine, Partial, PoolUsage, ScanControl, ScanError};
+use userseq_model::{CriticalPath, Error, ErrorCode, HashRange};
 use userseq_runtime::{Environment, NodeId};
 use userseq_storage::Snapshot;
 
@@ -30,6 +30,7 @@ type Sources = Arc<[(Snapshot, HashRange)]>;
 pub(super) struct Scanner {
     environment: Environment,
     node_id: NodeId,
+    address: String,
     replicas: Arc<Replicas>,
     engine: Arc<Engine>,
     slots: ScanSlots,
@@ -54,6 +55,7 @@ impl Scanner {
         Self {
             environment: context.environment().clone(),
             node_id: context.node_id(),
+            address: context.rpc.address().to_owned(),
             replicas,
             engine,
             slots: ScanSlots::new(),
@@ -70,8 +72,9 @@ impl Scanner {
     pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
         let start = Instant::now();
         let sources = self.pin_sources(round, ranges).await?;
+        let snapshot_time = start.elapsed();
         let slot = self.slots.acquire_slot(round.priority).await.map_err(Failure::Node)?;
-        let wait_time = start.elapsed();
+        let slot_time = start.elapsed() - snapshot_time;
         let large_budget = self.memory_bytes / 2;
         let (large_scan_slot, was_slot_taken) = (Arc::clone(&self.large_scan_slot), Arc::new(AtomicBool::new(false)));
         let is_slot_taken = Arc::clone(&was_slot_taken);
@@ -85,10 +88,18 @@ impl Scanner {
             let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;
             outcome = self.run_engine(round, &sources, ScanControl::new(large_budget), slot).await;
         }
-        let (partial, cpu_seconds) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
-        tracing::debug!(query = round.request.get_log_id(), ?wait_time, elapsed = ?start.elapsed(), cpu_seconds, "scanned");
+        let (partial, cpu_seconds, usage) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
+        let mut critical_path = CriticalPath {
+            node: self.address.clone(),
+            snapshot_seconds: snapshot_time.as_secs_f64(),
+            queue_seconds: (slot_time + usage.queue_time).as_secs_f64(),
+            disk_seconds: usage.disk_time.as_secs_f64(),
+            ..CriticalPath::default()
+        };
+        critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
+        tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
-        let cost = Cost { cpu_seconds, scanning_nodes: [self.node_id].into(), ..Cost::default() };
+        let cost = Cost { cpu_seconds, scanning_nodes: [self.node_id].into(), critical_path, ..Cost::default() };
         Ok(Aggregate { partial, ranges, cost })
     }
 
@@ -101,19 +112,22 @@ impl Scanner {
         Ok(sources.into())
     }
 
-    /// Returns the partial result and its CPU seconds.
+    /// Returns the partial result, its CPU seconds and its use of the scan threads.
     async fn run_engine(
         &self,
         round: &Round,
         sources: &Sources,
         control: ScanControl,
         slot: impl Send + 'static,
-    ) -> Result<(Partial, f64), ScanError> {
+    ) -> Result<(Partial, f64, PoolUsage), ScanError> {
+        let control = control.with_arrival_time(round.arrival_time);
         let _cancellation = CancelOnDrop(control.clone());
         let (engine, request, sources) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
         let job = move || {
             let _slot = slot;
-            engine.scan(&request, &sources, &control).map(|partial| (partial, control.cpu_seconds()))
+            engine
+                .scan(&request, &sources, &control)
+                .map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
         };
         self.environment.run_blocking(job).await
     }

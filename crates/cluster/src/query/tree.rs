@@ -75,8 +75,10 @@ impl Tree {
 
     async fn serve_request(self: Arc<Self>, request: Gather) -> <Gather as Request>::Response {
         request.round.dataset_size.inspect(|size| self.planner.record_dataset_size(request.round.dataset_id, *size));
+        let start = Instant::now();
         let aggregate = self.execute_request(request).await?;
-        Ok(self.run_sized_job(aggregate.partial.byte_count(), || aggregate.encode()).await)
+        let encoded = self.run_sized_job(aggregate.partial.byte_count(), || aggregate.encode()).await;
+        Ok(encoded.charge_phase(start, |path| &mut path.merge_seconds))
     }
 
     /// Runs `job`, whose time is linear in `byte_count`, on the blocking pool unless it is short.
@@ -142,12 +144,12 @@ impl Tree {
             let (start, hedge_time, call_count) = (Instant::now(), SetOnce::new(), calls.len());
             let mut replies: FuturesUnordered<_> =
                 calls.into_iter().map(|call| self.complete_call(round, call, &exclusions, &hedge_time)).collect();
-            let (mut merged, mut merge_time) = (None::<Aggregate>, Duration::ZERO);
+            let mut merged = None::<Aggregate>;
             while let Some(reply) = replies.next().await.transpose()? {
                 if replies.len() <= call_count / 2 && !hedge_time.initialized() {
                     let _ = hedge_time.set(start + MIN_HEDGE_DELAY.max(start.elapsed() * HEDGE_DELAY_FACTOR));
                 }
-                let merge_start = Instant::now();
+                let reply = reply.charge_phase(start, |path| &mut path.failover_seconds);
                 merged = Some(match merged {
                     Some(merged) => {
                         let byte_count = merged.partial.byte_count() + reply.partial.byte_count();
@@ -155,11 +157,8 @@ impl Tree {
                     }
                     None => reply,
                 });
-                merge_time += merge_start.elapsed();
             }
-            let (query, elapsed) = (round.request.get_log_id(), start.elapsed());
-            tracing::debug!(query, round.depth, ?round.priority, call_count, ?elapsed, ?merge_time, "gathered");
-            merged.ok_or_else(describe_missing_placement)
+            Ok(merged.ok_or_else(describe_missing_placement)?.charge_phase(start, |path| &mut path.merge_seconds))
         })
     }
 
@@ -265,9 +264,12 @@ impl Tree {
         if peer.id == self.context.catalog.node_id() {
             return self.execute_request(request).await;
         }
+        let start = Instant::now();
         let reply = self.context.rpc.call(peer, &request, CALL_TIMEOUT).await;
         let encoded = reply.map_err(Failure::from_unavailable_node)??;
-        self.run_sized_job(encoded.partial.len() * DECODING_GROWTH, || encoded.decode()).await
+        let encoded = encoded.charge_phase(start, |path| &mut path.network_seconds);
+        let aggregate = self.run_sized_job(encoded.partial.len() * DECODING_GROWTH, || encoded.decode()).await?;
+        Ok(aggregate.charge_phase(start, |path| &mut path.merge_seconds))
     }
 }
 

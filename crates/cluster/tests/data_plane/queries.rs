@@ -183,7 +183,11 @@ async fn a_call_that_hangs_on_a_responsive_replica_is_hedged() {
         cluster.network.unblock_links();
     };
     let (response, ()) = tokio::join!(run_query(&cluster, 0, COUNT), heal);
-    assert_eq!(response.unwrap().stats.node_count, 2);
+    let stats = &response.unwrap().stats;
+    assert_eq!(stats.node_count, 2);
+    assert!(stats.critical_path.failover_seconds > 0.049, "{stats:?}");
+    assert!((0.9..=1.0001).contains(&(stats.critical_path.sum_seconds() / stats.elapsed_seconds)), "{stats:?}");
+    assert!([0, 1].map(Cluster::get_address).contains(&stats.critical_path.node), "{stats:?}");
     cluster.shut_down().await;
 }
 

@@ -32,6 +32,7 @@ pub(super) struct Metrics {
     request_seconds: Family<Labels<1>, Histogram>,
     query_seconds: Family<Labels<1>, Histogram>,
     query_cpu_seconds: Family<Labels<1>, Counter<f64, AtomicU64>>,
+    query_phase_seconds: Family<Labels<1>, Histogram>,
     live_events: Counter,
 }
 
@@ -44,13 +45,23 @@ impl Metrics {
             request_seconds: Family::new_with_constructor(create_histogram),
             query_seconds: Family::new_with_constructor(create_histogram),
             query_cpu_seconds: Family::default(),
+            query_phase_seconds: Family::new_with_constructor(create_histogram),
             live_events: Counter::default(),
         };
-        let Self { registry, requests, request_seconds, query_seconds, query_cpu_seconds, live_events } = &mut metrics;
+        let Self {
+            registry,
+            requests,
+            request_seconds,
+            query_seconds,
+            query_cpu_seconds,
+            query_phase_seconds,
+            live_events,
+        } = &mut metrics;
         registry.register("http_requests", "Requests by route and status", requests.clone());
         registry.register("http_request_seconds", "Request latency by route", request_seconds.clone());
         registry.register("query_seconds", "Latency of answered queries by type", query_seconds.clone());
         registry.register("query_cpu_seconds", "CPU time that answered queries report", query_cpu_seconds.clone());
+        registry.register("query_phase_seconds", "Critical path of answered queries", query_phase_seconds.clone());
         registry.register("live_events", "Rows in the live batches that this node acknowledged", live_events.clone());
         metrics
     }
@@ -74,6 +85,9 @@ impl Metrics {
         let labels = [("type", query_type.to_owned())];
         self.query_seconds.get_or_create(&labels).observe(seconds);
         self.query_cpu_seconds.get_or_create(&labels).inc_by(response.stats.cpu_seconds);
+        for (phase, seconds) in response.stats.critical_path.list_phases() {
+            self.query_phase_seconds.get_or_create(&[("phase", phase.to_owned())]).observe(seconds);
+        }
     }
 
     pub fn record_live_events(&self, event_count: u64) {

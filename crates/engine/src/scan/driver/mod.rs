@@ -62,7 +62,7 @@ pub(crate) fn visit_units(
         is_parallel: pool.has_threads(),
     });
     let shared_scan = scan.clone();
-    pool.run(scan.units.len(), move |unit_index, thread_index| {
+    pool.run(control, scan.units.len(), move |unit_index, thread_index| {
         let unit = &shared_scan.units[unit_index];
         if is_needed(unit.hash_range) {
             shared_scan.run_task(unit, thread_index, &visit);
