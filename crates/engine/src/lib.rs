@@ -5,16 +5,19 @@
 //! the result does not depend on how users are divided among nodes, threads or runs.
 
 mod analyses;
+mod analysis;
 mod calendar;
 mod codec;
 mod control;
 mod dictionary;
 mod engine;
 mod group_key;
+mod group_partial;
 mod group_slices;
 mod group_table;
 mod lookups;
 mod memory;
+mod partial;
 mod pool;
 mod request;
 mod round_cache;
@@ -23,4 +26,5 @@ mod scan_output;
 
 pub use control::{PoolUsage, ScanControl, ScanError};
 pub use engine::Engine;
-pub use request::{Outcome, Partial, ScanRequest};
+pub use partial::Partial;
+pub use request::{Outcome, ScanRequest};

@@ -1,57 +1,42 @@
 //! The output of one scan, from which a node answers every round of the query.
 
-use std::sync::OnceLock;
-
+use crate::ScanRequest;
 use crate::analyses::paths::HashedPaths;
-use crate::group_slices::hash_groups;
-use crate::group_table::GroupTable;
+use crate::group_partial::GroupOutput;
+use crate::partial::Aggregate;
 use crate::request::Round;
-use crate::{Partial, ScanRequest};
 
-#[derive(Default)]
-pub(crate) struct ScanOutput {
-    /// Everything but the paths and the groups.
-    remainder: Partial,
-    paths: Option<HashedPaths>,
-    groups: GroupTable,
-    group_hashes: OnceLock<Vec<u32>>,
+pub(crate) enum ScanOutput {
+    /// An aggregate whose size the query bounds.
+    Bounded(Aggregate),
+    Groups(GroupOutput),
+    Paths(HashedPaths),
 }
 
 impl ScanOutput {
-    pub fn new(mut partial: Partial, paths: Option<HashedPaths>) -> Self {
-        Self { groups: std::mem::take(&mut partial.groups), remainder: partial, paths, ..Self::default() }
-    }
-
-    /// Returns whether the reply to the first round is the whole output, and a later round is unlikely.
-    pub fn fits_one_reply(&self) -> bool {
-        self.paths.is_none() && !self.remainder.sampling.is_some_and(|sampling| sampling.is_exceeded_by(&self.groups))
-    }
-
-    pub fn into_partial(self) -> Partial {
-        Partial { groups: self.groups, ..self.remainder }
+    /// Returns the reply to the first round if that is the whole output, so that a later round is unlikely.
+    pub fn try_into_reply(self) -> Result<Aggregate, Box<Self>> {
+        match self {
+            Self::Bounded(aggregate) => Ok(aggregate),
+            Self::Groups(groups) if groups.fits_one_reply() => Ok(Aggregate::Groups(groups.into_partial())),
+            output => Err(Box::new(output)),
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.groups.byte_count() + self.paths.as_ref().map_or(0, HashedPaths::memory_bytes)
+        match self {
+            Self::Bounded(_) => 0,
+            Self::Groups(groups) => groups.memory_bytes(),
+            Self::Paths(paths) => paths.memory_bytes(),
+        }
     }
 
-    pub fn answer_round(&self, request: &ScanRequest) -> Partial {
-        let get_hashes =
-            || self.group_hashes.get_or_init(|| hash_groups(&self.groups, request.query().breakdown.len()));
-        let mut partial = Partial { sampling: None, ..self.remainder.clone() };
-        match (&request.round, &self.paths, self.remainder.sampling) {
-            (Round::First, Some(paths), _) => partial.paths = paths.answer_first_round(),
-            (Round::Paths(round), Some(paths), _) => partial.paths = paths.answer_later_round(round),
-            (Round::First, _, Some(sampling)) => {
-                partial.groups = partial.sampling.insert(sampling).draw_sample(&self.groups, get_hashes());
-            }
-            (Round::Slice(slice), ..) => {
-                // The slices are merged in the end, so only one of them carries the totals.
-                let remainder = if slice.index == 0 { partial } else { Partial::default() };
-                partial = Partial { groups: slice.select_rows(&self.groups, get_hashes()), ..remainder };
-            }
-            _ => partial.groups = self.groups.clone(),
+    pub fn answer_round(&self, request: &ScanRequest) -> Aggregate {
+        match (self, &request.round) {
+            (Self::Bounded(aggregate), _) => aggregate.clone(),
+            (Self::Groups(groups), _) => Aggregate::Groups(groups.answer_round(request)),
+            (Self::Paths(paths), Round::Paths(round)) => Aggregate::Paths(paths.answer_later_round(round)),
+            (Self::Paths(paths), _) => Aggregate::Paths(paths.answer_first_round()),
         }
-        partial
     }
 }

@@ -3,25 +3,23 @@
 use std::sync::Arc;
 
 use userseq_model::query::Count;
-use userseq_model::{CountRow, Query, QueryResult};
+use userseq_model::{CountRow, Query, QueryResult, Result, Timestamp};
 
 use super::group_counts::GroupCounts;
 use super::{grow_to, name_period, swap_states, to_amount};
+use crate::ScanError;
+use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
-use crate::group_table::GroupTable;
+use crate::group_partial::GroupPartial;
 use crate::scan::{Batch, Chunk, ChunkBuffer, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
+use crate::scan_output::ScanOutput;
 
 const EVENTS: usize = 0;
 const USERS: usize = 1;
 const SUM: usize = 2;
 
-pub(crate) fn describe_reads(query: &Query, count: &Count) -> Reads {
-    let selections = vec![Selection::new(&count.events, query.range.clone())];
-    Reads { selections, key: None, operand: count.sum.clone(), interval: count.interval }
-}
-
 #[derive(Clone)]
-pub(crate) struct CountScanner {
+struct CountScanner {
     plan: Arc<Plan>,
     grouper: Grouper,
     counts: GroupCounts,
@@ -30,7 +28,7 @@ pub(crate) struct CountScanner {
 }
 
 impl CountScanner {
-    pub fn new(plan: &Arc<Plan>) -> Self {
+    fn new(plan: &Arc<Plan>) -> Self {
         let grouper = Grouper::for_breakdown(plan, size_of::<(u32, u64, i128)>());
         Self {
             plan: plan.clone(),
@@ -97,17 +95,29 @@ impl Scanner for CountScanner {
     }
 }
 
-pub(crate) fn build_result(query: &Query, count: &Count, mut table: GroupTable) -> QueryResult {
-    if query.breakdown.is_empty() && count.interval.is_none() {
-        table.ensure_total_row(SUM + 1);
+impl GroupedAnalysis for Count {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        let selections = vec![Selection::new(&self.events, query.range.clone())];
+        Reads { selections, key: None, operand: self.sum.clone(), interval: self.interval }
     }
-    let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[EVENTS]));
-    let rows = rows.into_iter().map(|row| CountRow {
-        group: row.group,
-        period: name_period(count.interval, row.period),
-        events: row.counters[EVENTS] as u64,
-        users: row.counters[USERS] as u64,
-        sum: count.sum.as_ref().map(|field| to_amount(row.counters[SUM], field)),
-    });
-    QueryResult::Count { rows: rows.collect(), truncated }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        scan.scan_groups(CountScanner::new(scan.plan))
+    }
+
+    fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {
+        let mut table = partial.groups;
+        if query.breakdown.is_empty() && self.interval.is_none() {
+            table.ensure_total_row(SUM + 1);
+        }
+        let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[EVENTS]));
+        let rows = rows.into_iter().map(|row| CountRow {
+            group: row.group,
+            period: name_period(self.interval, row.period),
+            events: row.counters[EVENTS] as u64,
+            users: row.counters[USERS] as u64,
+            sum: self.sum.as_ref().map(|field| to_amount(row.counters[SUM], field)),
+        });
+        Ok(QueryResult::Count { rows: rows.collect(), truncated })
+    }
 }

@@ -4,23 +4,18 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use userseq_model::query::Frequency;
-use userseq_model::{FrequencyRow, Query, QueryResult};
+use userseq_model::{FrequencyRow, Query, QueryResult, Result, Timestamp};
 
 use super::grow_to;
+use crate::ScanError;
+use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
-use crate::group_table::GroupTable;
+use crate::group_partial::GroupPartial;
 use crate::scan::{Batch, Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
+use crate::scan_output::ScanOutput;
 
 const EVENTS: usize = 0;
 const CONVERSION: usize = 1;
-
-pub(crate) fn describe_reads(query: &Query, frequency: &Frequency) -> Reads {
-    let matchers = std::iter::once(&frequency.events).chain(&frequency.conversion);
-    Reads {
-        selections: matchers.map(|matcher| Selection::new(matcher, query.range.clone())).collect(),
-        ..Reads::default()
-    }
-}
 
 /// A group's counters are its events, its other users by frequency, and its converters by frequency.
 fn count_counters(max_frequency: usize) -> usize {
@@ -28,7 +23,7 @@ fn count_counters(max_frequency: usize) -> usize {
 }
 
 #[derive(Clone)]
-pub(crate) struct FrequencyScanner {
+struct FrequencyScanner {
     plan: Arc<Plan>,
     max_frequency: usize,
     has_conversion: bool,
@@ -42,7 +37,7 @@ pub(crate) struct FrequencyScanner {
 }
 
 impl FrequencyScanner {
-    pub fn new(plan: &Arc<Plan>, frequency: &Frequency) -> Self {
+    fn new(plan: &Arc<Plan>, frequency: &Frequency) -> Self {
         Self {
             plan: plan.clone(),
             max_frequency: frequency.max_frequency,
@@ -111,19 +106,35 @@ impl Scanner for FrequencyScanner {
     }
 }
 
-pub(crate) fn build_result(query: &Query, frequency: &Frequency, mut table: GroupTable) -> QueryResult {
-    let max_frequency = frequency.max_frequency;
-    if query.breakdown.is_empty() {
-        table.ensure_total_row(count_counters(max_frequency));
+impl GroupedAnalysis for Frequency {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        let matchers = std::iter::once(&self.events).chain(&self.conversion);
+        Reads {
+            selections: matchers.map(|matcher| Selection::new(matcher, query.range.clone())).collect(),
+            ..Reads::default()
+        }
     }
-    let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[1..].iter().sum()));
-    let rows = rows.into_iter().map(|row| {
-        let get_count = |index: usize| row.counters.get(index).map_or(0, |count| *count as u64);
-        let converters: Vec<u64> = (1..=max_frequency).map(|index| get_count(max_frequency + index)).collect();
-        let users: Vec<u64> =
-            (1..).zip(&converters).map(|(index, converter_count)| get_count(index) + converter_count).collect();
-        let converters = frequency.conversion.as_ref().map(|_| converters);
-        FrequencyRow { group: row.group, reach: users.iter().sum(), events: get_count(0), users, converters }
-    });
-    QueryResult::Frequency { rows: rows.collect(), truncated }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        scan.scan_groups(FrequencyScanner::new(scan.plan, self))
+    }
+
+    fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {
+        let mut table = partial.groups;
+        let max_frequency = self.max_frequency;
+        if query.breakdown.is_empty() {
+            table.ensure_total_row(count_counters(max_frequency));
+        }
+        let (rows, truncated) =
+            table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[1..].iter().sum()));
+        let rows = rows.into_iter().map(|row| {
+            let get_count = |index: usize| row.counters.get(index).map_or(0, |count| *count as u64);
+            let converters: Vec<u64> = (1..=max_frequency).map(|index| get_count(max_frequency + index)).collect();
+            let users: Vec<u64> =
+                (1..).zip(&converters).map(|(index, converter_count)| get_count(index) + converter_count).collect();
+            let converters = self.conversion.as_ref().map(|_| converters);
+            FrequencyRow { group: row.group, reach: users.iter().sum(), events: get_count(0), users, converters }
+        });
+        Ok(QueryResult::Frequency { rows: rows.collect(), truncated })
+    }
 }

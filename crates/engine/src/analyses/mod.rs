@@ -1,13 +1,13 @@
-//! The analyses. Each has the same three parts: `describe_reads` names the events that it needs, a
-//! [`Scanner`](crate::scan::Scanner) folds users into counters, and a last function turns merged counters into rows.
+//! The analyses. Each implements [`Analysis`](crate::analysis::Analysis), and has a [`Scanner`](crate::scan::Scanner)
+//! that folds users into counters.
 
-pub(crate) mod attribution;
-pub(crate) mod count;
-pub(crate) mod frequency;
-pub(crate) mod funnel;
+mod attribution;
+mod count;
+mod frequency;
+mod funnel;
 mod group_counts;
 pub(crate) mod paths;
-pub(crate) mod retention;
+mod retention;
 
 use jiff::civil::Date;
 use userseq_model::query::{Field, Interval};

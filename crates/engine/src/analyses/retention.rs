@@ -6,17 +6,19 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x16};
 use userseq_model::query::{Retention, RetentionMode, UNBOUNDED_RANGE};
-use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Query, QueryResult, RetentionRow, Timestamp};
+use userseq_model::{MAX_TIMESTAMP, MIN_TIMESTAMP, Query, QueryResult, Result, RetentionRow, Timestamp};
 
 use super::{accumulate_from_end, grow_to};
 use crate::ScanError;
+use crate::analysis::{GroupedAnalysis, Scan};
 use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
-use crate::group_table::GroupTable;
+use crate::group_partial::GroupPartial;
 use crate::scan::{
     Batch, BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe,
     Reads, Selection, Series, simd,
 };
+use crate::scan_output::ScanOutput;
 
 const START: usize = 0;
 const RETURN: usize = 1;
@@ -27,14 +29,8 @@ const MAX_UNSEARCHED_ROWS: usize = 4096;
 /// Counters are updated a word of bits at a time, so this many must follow the first of any update.
 const COUNTER_SLACK: usize = u64::BITS as usize;
 
-pub(crate) fn describe_reads(query: &Query, retention: &Retention) -> Reads {
-    let start = Selection::new(&retention.start, query.range.clone());
-    let returning = Selection::new(&retention.returning, query.range.start..UNBOUNDED_RANGE.end);
-    Reads { selections: vec![start, returning], interval: Some(retention.interval), ..Reads::default() }
-}
-
 #[derive(Clone)]
-pub(crate) struct RetentionScanner {
+struct RetentionScanner {
     plan: Arc<Plan>,
     mode: RetentionMode,
     rolling_period: Option<i64>,
@@ -59,7 +55,7 @@ fn get_calendar(plan: &Plan) -> &Calendar {
 }
 
 impl RetentionScanner {
-    pub fn new(plan: &Arc<Plan>, retention: &Retention) -> Self {
+    fn new(plan: &Arc<Plan>, retention: &Retention) -> Self {
         let period_count = (get_calendar(plan).period_count() + 1).min(retention.periods + 1);
         Self {
             plan: plan.clone(),
@@ -221,37 +217,45 @@ impl BatchScanner for RetentionScanner {
     }
 }
 
-pub(crate) fn build_result(
-    query: &Query,
-    retention: &Retention,
-    table: &GroupTable,
-    watermark: Timestamp,
-) -> QueryResult {
-    let period_count = retention.periods + 1;
-    let watermark = watermark.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP);
-    let open_period = find_ordinal(retention.interval, &query.timezone, watermark);
-    let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[0]));
-    let rows = rows.into_iter().map(|row| {
-        let cohort = row.period.expect("retention rows have a period");
-        let mut users = match retention.mode {
-            RetentionMode::On => row.counters[1..].iter().map(|count| *count as u64).collect(),
-            RetentionMode::OnOrAfter => accumulate_from_end(&row.counters[1..], period_count),
-        };
-        users.resize(period_count, 0);
-        let complete_count = match retention.rolling_period {
-            // The cohort's last user may start just before its period ends.
-            Some(length) => {
-                (watermark - get_period_start(retention.interval, &query.timezone, cohort + 1)).div_euclid(length)
+impl GroupedAnalysis for Retention {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        let start = Selection::new(&self.start, query.range.clone());
+        let returning = Selection::new(&self.returning, query.range.start..UNBOUNDED_RANGE.end);
+        Reads { selections: vec![start, returning], interval: Some(self.interval), ..Reads::default() }
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        scan.scan_groups(RetentionScanner::new(scan.plan, self))
+    }
+
+    fn build_result(&self, query: &Query, partial: GroupPartial, watermark: Timestamp) -> Result<QueryResult> {
+        let table = partial.groups;
+        let period_count = self.periods + 1;
+        let watermark = watermark.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP);
+        let open_period = find_ordinal(self.interval, &query.timezone, watermark);
+        let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[0]));
+        let rows = rows.into_iter().map(|row| {
+            let cohort = row.period.expect("retention rows have a period");
+            let mut users = match self.mode {
+                RetentionMode::On => row.counters[1..].iter().map(|count| *count as u64).collect(),
+                RetentionMode::OnOrAfter => accumulate_from_end(&row.counters[1..], period_count),
+            };
+            users.resize(period_count, 0);
+            let complete_count = match self.rolling_period {
+                // The cohort's last user may start just before its period ends.
+                Some(length) => {
+                    (watermark - get_period_start(self.interval, &query.timezone, cohort + 1)).div_euclid(length)
+                }
+                None => i64::from(open_period - cohort),
+            };
+            RetentionRow {
+                group: row.group,
+                cohort: get_first_date(self.interval, cohort),
+                cohort_size: row.counters[0] as u64,
+                users,
+                complete_periods: (complete_count.max(0) as usize).min(period_count),
             }
-            None => i64::from(open_period - cohort),
-        };
-        RetentionRow {
-            group: row.group,
-            cohort: get_first_date(retention.interval, cohort),
-            cohort_size: row.counters[0] as u64,
-            users,
-            complete_periods: (complete_count.max(0) as usize).min(period_count),
-        }
-    });
-    QueryResult::Retention { rows: rows.collect(), truncated }
+        });
+        Ok(QueryResult::Retention { rows: rows.collect(), truncated })
+    }
 }

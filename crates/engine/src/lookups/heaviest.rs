@@ -3,15 +3,32 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_model::QueryResult;
+use userseq_model::query::Users;
+use userseq_model::{Query, Result, Timestamp};
 
 use super::ranking::UserRanking;
-use super::{EVENTS, LookupPartial};
-use crate::engine::Scan;
-use crate::scan::{OpenUnit, visit_units};
-use crate::{Partial, ScanError};
+use super::{EVENTS, describe_reads};
+use crate::analysis::{Analysis, Conclusion, Scan};
+use crate::partial::Aggregate;
+use crate::scan::{OpenUnit, Reads, visit_units};
+use crate::scan_output::ScanOutput;
+use crate::{ScanError, ScanRequest};
 
-pub(crate) fn find_heaviest_users(scan: &Scan, limit: usize) -> Result<Partial, ScanError> {
+impl Analysis for Users {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        describe_reads(query, &self.events)
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        Ok(ScanOutput::Bounded(Aggregate::Users(find_heaviest_users(scan, scan.request.query().limit)?)))
+    }
+
+    fn conclude_round(&self, _: &ScanRequest, aggregate: Aggregate, _: Timestamp) -> Result<Conclusion> {
+        Ok(Conclusion::Done(aggregate.into_users().build_result(|rank| Some(!rank))))
+    }
+}
+
+fn find_heaviest_users(scan: &Scan, limit: usize) -> Result<UserRanking, ScanError> {
     let ranking = Arc::new(Mutex::new(UserRanking::new(limit)));
     let (shared_ranking, range) = (ranking.clone(), scan.plan.range.clone());
     let rank_users = move |unit: &OpenUnit| {
@@ -31,10 +48,5 @@ pub(crate) fn find_heaviest_users(scan: &Scan, limit: usize) -> Result<Partial, 
         Ok(0)
     };
     visit_units(scan.pool, scan.plan, scan.control, |_| true, rank_users)?;
-    let users = std::mem::take(&mut *ranking.lock());
-    Ok(Partial { lookup: LookupPartial { users, ..LookupPartial::default() }, ..Partial::default() })
-}
-
-pub(crate) fn build_result(partial: LookupPartial) -> QueryResult {
-    partial.users.build_result(|rank| Some(!rank))
+    Ok(std::mem::take(&mut *ranking.lock()))
 }

@@ -7,7 +7,7 @@ use userseq_model::{Id, QueryResult, UserRow};
 
 /// Holds at most `limit + 1` users; the extra one shows that the result is truncated. Ties are ordered by id, bytewise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct UserRanking {
+pub(crate) struct UserRanking {
     limit: usize,
     users: BTreeSet<(u64, String)>,
 }

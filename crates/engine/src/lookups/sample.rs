@@ -11,22 +11,23 @@ use parking_lot::Mutex;
 use userseq_model::QueryResult;
 use userseq_model::query::Sample;
 
-use super::LookupPartial;
 use super::ranking::UserRanking;
-use crate::engine::Scan;
+use crate::analysis::{Conclusion, Scan, get_analysis};
 use crate::memory::MemoryAccount;
+use crate::partial::Aggregate;
 use crate::scan::{Batch, BatchScanner, GroupSums, IdentifiedUser, OpenUnit, Plan, visit_units};
-use crate::{Outcome, Partial, ScanControl, ScanError, ScanRequest};
+use crate::scan_output::ScanOutput;
+use crate::{ScanControl, ScanError, ScanRequest};
 
 /// Turns the output of a scanner into a partial aggregate that needs no further round.
-pub(crate) type IntoPartial<S> = fn(<S as BatchScanner>::Output, &Plan, &Sample) -> Partial;
+pub(crate) type IntoPartial<S> = fn(<S as BatchScanner>::Output, &Plan, &Sample) -> Aggregate;
 
 /// The [`IntoPartial`] of grouped analyses. Building the rows of the other groups would cost far more than the scan.
-pub(crate) fn keep_selected_groups(mut sums: GroupSums, plan: &Plan, sample: &Sample) -> Partial {
+pub(crate) fn keep_selected_groups(mut sums: GroupSums, plan: &Plan, sample: &Sample) -> Aggregate {
     if let Some(groups) = sample.list_groups() {
         sums.retain_groups(plan, &groups);
     }
-    sums.into_partial(plan)
+    Aggregate::Groups(sums.into_partial(plan))
 }
 
 struct Sampler<S: BatchScanner> {
@@ -44,7 +45,7 @@ pub(crate) fn sample_users<S: BatchScanner>(
     sample: &Sample,
     empty_scanner: S,
     into_partial: IntoPartial<S>,
-) -> Result<Partial, ScanError> {
+) -> Result<ScanOutput, ScanError> {
     let sampler = Arc::new(Sampler {
         request: scan.request.clone(),
         sample: sample.clone(),
@@ -62,7 +63,7 @@ pub(crate) fn sample_users<S: BatchScanner>(
     };
     visit_units(scan.pool, scan.plan, scan.control, move |range| range_sampler.accepts_hash(range.first), search_unit)?;
     let users = std::mem::take(&mut *sampler.ranking.lock());
-    Ok(Partial { lookup: LookupPartial { users, ..LookupPartial::default() }, ..Partial::default() })
+    Ok(ScanOutput::Bounded(Aggregate::Users(users)))
 }
 
 impl<S: BatchScanner> Sampler<S> {
@@ -102,13 +103,9 @@ impl<S: BatchScanner> Sampler<S> {
         })?;
         account.set_usage(0)?;
         // No count of users, events or conversions depends on the watermark.
-        match self.request.finish_analysis(partial, 0)? {
-            Outcome::Done { result, .. } => Ok(result),
-            Outcome::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
+        match get_analysis(self.request.query()).conclude_round(&self.request, partial, 0)? {
+            Conclusion::Done(result) => Ok(result),
+            Conclusion::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),
         }
     }
-}
-
-pub(crate) fn build_result(partial: LookupPartial) -> QueryResult {
-    partial.users.build_result(|_| None)
 }

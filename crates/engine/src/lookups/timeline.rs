@@ -9,18 +9,20 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Timeline;
-use userseq_model::{Id, PropertyType, QueryResult, Schema, TimelineRow, Timestamp, format_timestamp};
+use userseq_model::{Id, PropertyType, Query, QueryResult, Result, Schema, TimelineRow, Timestamp, format_timestamp};
 use userseq_storage::StorageError;
 
-use super::{EVENTS, LookupPartial};
-use crate::engine::Scan;
+use super::{EVENTS, describe_reads};
+use crate::analysis::{Analysis, Conclusion, Scan};
 use crate::group_key::{GroupValue, decode_value, encode_value};
-use crate::scan::{EventRef, OpenUnit, Piece, Series, visit_units};
-use crate::{Partial, ScanError};
+use crate::partial::Aggregate;
+use crate::scan::{EventRef, OpenUnit, Piece, Reads, Series, visit_units};
+use crate::scan_output::ScanOutput;
+use crate::{ScanError, ScanRequest};
 
 /// Empty in every hash range but the user's.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Page {
+pub(crate) struct Page {
     total_events: u64,
     events: Vec<DecodedEvent>,
 }
@@ -47,7 +49,21 @@ impl DecodedEvent {
     }
 }
 
-pub(crate) fn read_page(scan: &Scan, timeline: &Timeline, limit: usize) -> Result<Partial, ScanError> {
+impl Analysis for Timeline {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        describe_reads(query, &self.events)
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        Ok(ScanOutput::Bounded(Aggregate::Page(read_page(scan, self, scan.request.query().limit)?)))
+    }
+
+    fn conclude_round(&self, request: &ScanRequest, aggregate: Aggregate, _: Timestamp) -> Result<Conclusion> {
+        Ok(Conclusion::Done(build_result(self, &request.schema, aggregate.into_page())))
+    }
+}
+
+fn read_page(scan: &Scan, timeline: &Timeline, limit: usize) -> Result<Page, ScanError> {
     let page = Arc::new(Mutex::new(Page::default()));
     let (shared_page, schema, range) = (page.clone(), scan.request.schema.clone(), scan.plan.range.clone());
     let (Timeline { user_id, offset, .. }, control) = (timeline.clone(), scan.control.clone());
@@ -68,8 +84,7 @@ pub(crate) fn read_page(scan: &Scan, timeline: &Timeline, limit: usize) -> Resul
         Ok(0)
     };
     visit_units(scan.pool, scan.plan, scan.control, move |range| range.contains(hash), read_unit)?;
-    let page = std::mem::take(&mut *page.lock());
-    Ok(Partial { lookup: LookupPartial { page, ..LookupPartial::default() }, ..Partial::default() })
+    Ok(std::mem::take(&mut *page.lock()))
 }
 
 /// Returns the time of the event with index `offset` in `range`, which must exist, and the number of events that
@@ -127,8 +142,8 @@ fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, Stora
     })
 }
 
-pub(crate) fn build_result(timeline: &Timeline, schema: &Schema, partial: LookupPartial) -> QueryResult {
-    let Page { total_events, events } = partial.page;
+fn build_result(timeline: &Timeline, schema: &Schema, page: Page) -> QueryResult {
+    let Page { total_events, events } = page;
     let name_value = |(index, value): &(usize, Vec<u8>)| {
         let property = &schema.properties[*index];
         (property.name.clone(), decode_value(value, property.property_type))

@@ -22,33 +22,54 @@ mod windows;
 
 use std::ops::Range;
 
-use userseq_model::Query;
-use userseq_model::query::Attribution;
+use userseq_model::query::{Attribution, AttributionModel};
+use userseq_model::{Query, QueryResult, Result, Timestamp};
 
-pub(crate) use self::result::build_result;
-pub(crate) use self::scanner::AttributionScanner;
-pub(crate) use self::single_touch::SingleTouchScanner;
+use self::scanner::AttributionScanner;
+use self::single_touch::SingleTouchScanner;
 use self::tier::sort_touches;
+use crate::ScanError;
+use crate::analysis::{GroupedAnalysis, Scan};
+use crate::group_partial::GroupPartial;
 use crate::scan::{Reads, Selection};
+use crate::scan_output::ScanOutput;
 
 const CONVERSION: usize = 0;
 
-/// Selects the conversions, then the classes of each [`Tier`].
-pub(crate) fn describe_reads(query: &Query, attribution: &Attribution) -> Reads {
-    let (Range { start, end }, touches) = (query.range.clone(), sort_touches(attribution));
-    let reset_lookback = touches.iter().map(|touch| touch.lookback).max().filter(|_| attribution.reset_on_conversion);
-    let conversions = Selection::new(&attribution.conversion, start - reset_lookback.unwrap_or(0)..end);
-    let classes = touches.iter().enumerate().map(|(index, touch)| {
-        let longer_touches = touches[..index].iter().filter(|other| other.priority == touch.priority);
-        Selection {
-            excluded: longer_touches.map(|other| other.matcher.clone()).collect(),
-            ..Selection::new(&touch.matcher, start - touch.lookback..end)
+impl GroupedAnalysis for Attribution {
+    /// Selects the conversions, then the classes of each [`Tier`].
+    fn describe_reads(&self, query: &Query) -> Reads {
+        let (Range { start, end }, touches) = (query.range.clone(), sort_touches(self));
+        let reset_lookback = touches.iter().map(|touch| touch.lookback).max().filter(|_| self.reset_on_conversion);
+        let conversions = Selection::new(&self.conversion, start - reset_lookback.unwrap_or(0)..end);
+        let classes = touches.iter().enumerate().map(|(index, touch)| {
+            let longer_touches = touches[..index].iter().filter(|other| other.priority == touch.priority);
+            Selection {
+                excluded: longer_touches.map(|other| other.matcher.clone()).collect(),
+                ..Selection::new(&touch.matcher, start - touch.lookback..end)
+            }
+        });
+        Reads {
+            selections: std::iter::once(conversions).chain(classes).collect(),
+            key: self.match_field.clone(),
+            operand: self.value.clone(),
+            interval: self.interval,
         }
-    });
-    Reads {
-        selections: std::iter::once(conversions).chain(classes).collect(),
-        key: attribution.match_field.clone(),
-        operand: attribution.value.clone(),
-        interval: attribution.interval,
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        match SingleTouchScanner::new(scan.plan, self) {
+            Some(scanner) => scan.scan_groups(scanner),
+            None => scan.scan_groups(AttributionScanner::new(scan.plan, self)),
+        }
+    }
+
+    fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {
+        result::build_result(query, self, partial)
+    }
+
+    /// The Markov model relates every group to every other.
+    fn can_slice_groups(&self) -> bool {
+        !self.models.contains(&AttributionModel::Markov)
     }
 }

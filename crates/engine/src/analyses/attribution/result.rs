@@ -6,10 +6,10 @@ use userseq_model::{AttributionRow, Credit, Query, QueryResult, Result};
 use super::super::name_period;
 use super::credit::{FixedCredit, Totals};
 use super::markov;
-use crate::Partial;
+use crate::group_partial::GroupPartial;
 
-pub(crate) fn build_result(query: &Query, attribution: &Attribution, partial: Partial) -> Result<QueryResult> {
-    let Partial { groups: mut table, group_pairs, totals, .. } = partial;
+pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: GroupPartial) -> Result<QueryResult> {
+    let GroupPartial { groups: mut table, group_pairs, totals, .. } = partial;
     let (models, value_field) = (&attribution.models, attribution.value.as_ref());
     let Totals { all, attributed, .. } = Totals::from_counters(totals, value_field)?;
     let has_total_row = query.breakdown.is_empty() && attribution.interval.is_none();

@@ -26,49 +26,69 @@ mod steps;
 mod sweep;
 mod ties;
 
-use userseq_model::query::{Funnel, StepOrder};
-use userseq_model::{FunnelRow, Query, QueryResult};
+use userseq_model::query::{Funnel, MAX_FUNNEL_STEPS, StepOrder};
+use userseq_model::{FunnelRow, Query, QueryResult, Result, Timestamp};
 
-pub(crate) use self::batch_search::BatchFunnelScanner;
-pub(crate) use self::forward_join::ForwardJoinScanner;
-pub(crate) use self::scanner::FunnelScanner;
+use self::batch_search::BatchFunnelScanner;
+use self::forward_join::ForwardJoinScanner;
+use self::scanner::FunnelScanner;
 use self::steps::{Roles, Steps, get_shared_hold, list_selections};
 use super::{accumulate_from_end, name_period};
-use crate::group_table::GroupTable;
+use crate::ScanError;
+use crate::analysis::{GroupedAnalysis, Scan};
+use crate::group_partial::GroupPartial;
 use crate::scan::{Reads, Selection};
+use crate::scan_output::ScanOutput;
 
-pub(crate) fn describe_reads(query: &Query, funnel: &Funnel) -> Reads {
-    let selections = list_selections(funnel).into_iter().map(|(matcher, roles)| {
-        let is_only_start = roles == Roles::for_step(0) && funnel.order != StepOrder::Any;
-        Selection::new(&matcher, query.range.start..query.range.end + if is_only_start { 0 } else { funnel.window })
-    });
-    Reads {
-        selections: selections.collect(),
-        operand: None,
-        key: get_shared_hold(funnel).map(|hold| hold.field.clone()),
-        interval: funnel.interval,
-    }
-}
-
-/// Builds the rows from the number of users at each depth, from 1.
-pub(crate) fn build_result(query: &Query, funnel: &Funnel, mut table: GroupTable) -> QueryResult {
-    if query.breakdown.is_empty() && funnel.interval.is_none() {
-        table.ensure_total_row(funnel.steps.len());
-    }
-    let step_count = funnel.steps.len();
-    let (rows, truncated) =
-        table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters.iter().take(step_count).sum()));
-    let rows = rows.into_iter().map(|row| {
-        let (depth_counts, duration_counters) = row.counters.split_at(step_count.min(row.counters.len()));
-        FunnelRow {
-            group: row.group,
-            period: name_period(funnel.interval, row.period),
-            users: accumulate_from_end(depth_counts, step_count),
-            time_to_convert: funnel
-                .time_to_convert
-                .as_ref()
-                .map(|bounds| counts::build_time_to_convert(bounds, duration_counters)),
+impl GroupedAnalysis for Funnel {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        let selections = list_selections(self).into_iter().map(|(matcher, roles)| {
+            let is_only_start = roles == Roles::for_step(0) && self.order != StepOrder::Any;
+            Selection::new(&matcher, query.range.start..query.range.end + if is_only_start { 0 } else { self.window })
+        });
+        Reads {
+            selections: selections.collect(),
+            operand: None,
+            key: get_shared_hold(self).map(|hold| hold.field.clone()),
+            interval: self.interval,
         }
-    });
-    QueryResult::Funnel { rows: rows.collect(), truncated }
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        if let Some(scanner) = BatchFunnelScanner::new(scan.plan, self) {
+            return scan.scan_groups(scanner);
+        }
+        if let Some(scanner) = ForwardJoinScanner::new(scan.plan, self) {
+            return scan.scan_groups(scanner);
+        }
+        match self.steps.len() {
+            ..=4 => scan.scan_groups(FunnelScanner::<4>::new(scan.plan, self)),
+            5..=8 => scan.scan_groups(FunnelScanner::<8>::new(scan.plan, self)),
+            _ => scan.scan_groups(FunnelScanner::<MAX_FUNNEL_STEPS>::new(scan.plan, self)),
+        }
+    }
+
+    /// Builds the rows from the number of users at each depth, from 1.
+    fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {
+        let mut table = partial.groups;
+        if query.breakdown.is_empty() && self.interval.is_none() {
+            table.ensure_total_row(self.steps.len());
+        }
+        let step_count = self.steps.len();
+        let (rows, truncated) =
+            table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters.iter().take(step_count).sum()));
+        let rows = rows.into_iter().map(|row| {
+            let (depth_counts, duration_counters) = row.counters.split_at(step_count.min(row.counters.len()));
+            FunnelRow {
+                group: row.group,
+                period: name_period(self.interval, row.period),
+                users: accumulate_from_end(depth_counts, step_count),
+                time_to_convert: self
+                    .time_to_convert
+                    .as_ref()
+                    .map(|bounds| counts::build_time_to_convert(bounds, duration_counters)),
+            }
+        });
+        Ok(QueryResult::Funnel { rows: rows.collect(), truncated })
+    }
 }

@@ -12,27 +12,62 @@ mod rounds;
 mod tests;
 mod walk;
 
-use userseq_model::Query;
+use std::sync::Arc;
+
 use userseq_model::query::{Direction, Paths};
+use userseq_model::{Query, Result, Timestamp};
 
 pub(crate) use self::partial::PathPartial;
 pub(crate) use self::replies::HashedPaths;
-pub(crate) use self::rounds::{Conclusion, PathRound, PathSearch};
-pub(crate) use self::walk::PathScanner;
-use crate::scan::{Reads, Selection};
+pub(crate) use self::rounds::{PathRound, PathSearch};
+use self::walk::PathScanner;
+use crate::analysis::{Analysis, Conclusion, Scan};
+use crate::lookups::sample::sample_users;
+use crate::partial::Aggregate;
+use crate::request::Round;
+use crate::scan::{Plan, Reads, Selection, scan_users};
+use crate::scan_output::ScanOutput;
+use crate::{ScanError, ScanRequest};
 
 const ANCHOR: usize = 0;
 const EVENTS: usize = 1;
 const END: usize = 2;
 
-pub(crate) fn describe_reads(query: &Query, paths: &Paths) -> Reads {
-    let event_times = match paths.direction {
-        Direction::Forward => query.range.start..query.range.end + paths.window,
-        Direction::Backward => query.range.start - paths.window..query.range.end,
-    };
-    let mut selections = vec![Selection::new(&paths.anchor, query.range.clone())];
-    selections.extend(
-        std::iter::once(&paths.events).chain(&paths.end).map(|matcher| Selection::new(matcher, event_times.clone())),
-    );
-    Reads { selections, operand: Some(paths.label.clone()), ..Reads::default() }
+impl Analysis for Paths {
+    fn describe_reads(&self, query: &Query) -> Reads {
+        let event_times = match self.direction {
+            Direction::Forward => query.range.start..query.range.end + self.window,
+            Direction::Backward => query.range.start - self.window..query.range.end,
+        };
+        let mut selections = vec![Selection::new(&self.anchor, query.range.clone())];
+        selections.extend(
+            std::iter::once(&self.events).chain(&self.end).map(|matcher| Selection::new(matcher, event_times.clone())),
+        );
+        Reads { selections, operand: Some(self.label.clone()), ..Reads::default() }
+    }
+
+    fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        let scanner = PathScanner::new(scan.plan, self);
+        if let Some(sample) = &scan.request.query().sample {
+            let list_paths = |counts, _: &Plan, _: &_| Aggregate::Paths(HashedPaths::new(counts).list_all_paths());
+            return sample_users(scan, sample, scanner, list_paths);
+        }
+        // The new tables then reuse their memory, instead of faulting in new pages.
+        (scan.evict_finished_outputs)();
+        Ok(ScanOutput::Paths(HashedPaths::new(scan_users(scan.pool, scan.plan, scan.control, scanner)?)))
+    }
+
+    fn conclude_round(&self, request: &ScanRequest, aggregate: Aggregate, _: Timestamp) -> Result<Conclusion> {
+        let search = request.path_search.as_deref().cloned();
+        let search = search.unwrap_or_else(|| PathSearch::new(request.query().limit, request.max_partial_bytes));
+        let round = if let Round::Paths(round) = &request.round { Some(round) } else { None };
+        Ok(match search.conclude_round(round, aggregate.into_paths()) {
+            rounds::Conclusion::Done(result) => Conclusion::Done(result),
+            rounds::Conclusion::NextRound(round, search) => {
+                let mut request = request.with_round(Round::Paths(round));
+                request.path_search = Some(Arc::new(search));
+                Conclusion::NextRound(request)
+            }
+        })
+    }
 }

@@ -8,7 +8,8 @@ use rand::{Rng, SeedableRng};
 use userseq_model::{PathRow, QueryResult};
 
 use super::counts::{PathCounts, ScannedPaths};
-use super::{Conclusion, HashedPaths, PathPartial, PathSearch};
+use super::rounds::Conclusion;
+use super::{HashedPaths, PathPartial, PathSearch};
 use crate::dictionary::SharedDictionary;
 
 /// Returns one path per user, with up to three labels that are skewed towards low numbers.

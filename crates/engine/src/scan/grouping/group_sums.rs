@@ -8,8 +8,8 @@ use indexmap::IndexMap;
 use userseq_model::Value;
 
 use super::grouper::LocalKey;
-use crate::Partial;
 use crate::group_key::{GroupValue, encode_period, encode_value, to_value};
+use crate::group_partial::GroupPartial;
 use crate::group_table::{GroupTable, GroupTableBuilder, add_in_place};
 use crate::memory::{charge_growth, reserve_charged};
 use crate::scan::Plan;
@@ -99,7 +99,7 @@ impl GroupSums {
     }
 
     /// Replaces ids and period indexes, which are local to the node, by strings and ordinals.
-    pub fn into_partial(self, plan: &Plan) -> Partial {
+    pub fn into_partial(self, plan: &Plan) -> GroupPartial {
         let get_counters = |range: &CounterRange| &self.counters[range.start as usize..range.end as usize];
         let direct_groups = self.direct_groups.iter().enumerate().filter(|(_, range)| !range.is_empty());
         let row_count = direct_groups.clone().count() + self.hashed_groups.len();
@@ -109,7 +109,7 @@ impl GroupSums {
         let groups = encode_rows(plan, rows.map(|(key, range)| ([key], get_counters(range))), row_count);
         let rows = self.group_pairs.iter().map(|(keys, count)| (*keys, std::slice::from_ref(count)));
         let group_pairs = encode_rows(plan, rows, self.group_pairs.len());
-        Partial { groups, group_pairs, totals: self.totals, ..Partial::default() }
+        GroupPartial { groups, sampling: None, group_pairs, totals: self.totals }
     }
 }
 

@@ -1,0 +1,87 @@
+//! The aggregate that a node returns for one round.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::analyses::paths::PathPartial;
+use crate::group_partial::GroupPartial;
+use crate::lookups::{Page, UserRanking};
+
+/// The aggregate of the users in some hash ranges.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Partial {
+    pub(crate) aggregate: Aggregate,
+    pub(crate) summary: ScanSummary,
+}
+
+/// What every scan reports, whatever its analysis.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ScanSummary {
+    /// The number of events in the hash ranges, whether or not the query read them.
+    pub event_count: u64,
+    /// The event types that the query names and the scanned runs hold.
+    pub known_event_types: BTreeSet<String>,
+}
+
+/// The shapes of aggregates. All nodes return the same one for a request.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Aggregate {
+    /// The aggregate of no users, of any shape.
+    #[default]
+    Empty,
+    Groups(GroupPartial),
+    Paths(PathPartial),
+    Users(UserRanking),
+    Page(Page),
+}
+
+impl Partial {
+    /// Returns the number of events of the users, whether or not the query read them.
+    pub fn event_count(&self) -> u64 {
+        self.summary.event_count
+    }
+
+    /// Returns the size in memory of the parts that grow with the number of groups or paths.
+    pub fn byte_count(&self) -> usize {
+        match &self.aggregate {
+            Aggregate::Groups(groups) => groups.byte_count(),
+            Aggregate::Paths(paths) => paths.byte_count(),
+            Aggregate::Empty | Aggregate::Users(_) | Aggregate::Page(_) => 0,
+        }
+    }
+
+    /// Adds the aggregate of other users for the same request. A malformed reply cannot panic: counters wrap, and an
+    /// aggregate of another shape is dropped.
+    pub fn merge(&mut self, other: Self) {
+        self.summary.event_count = self.summary.event_count.wrapping_add(other.summary.event_count);
+        self.summary.known_event_types.extend(other.summary.known_event_types);
+        match (&mut self.aggregate, other.aggregate) {
+            (Aggregate::Groups(groups), Aggregate::Groups(other)) => groups.merge(other),
+            (Aggregate::Paths(paths), Aggregate::Paths(other)) => paths.merge(other),
+            (Aggregate::Users(users), Aggregate::Users(other)) => users.merge(other),
+            (Aggregate::Page(page), Aggregate::Page(other)) => page.merge(other),
+            (empty @ Aggregate::Empty, other) => *empty = other,
+            _ => {}
+        }
+    }
+}
+
+/// Each of these returns the aggregate of no users if the shape is another one.
+impl Aggregate {
+    pub fn into_groups(self) -> GroupPartial {
+        if let Self::Groups(groups) = self { groups } else { GroupPartial::default() }
+    }
+
+    pub fn into_paths(self) -> PathPartial {
+        if let Self::Paths(paths) = self { paths } else { PathPartial::default() }
+    }
+
+    pub fn into_users(self) -> UserRanking {
+        if let Self::Users(users) = self { users } else { UserRanking::default() }
+    }
+
+    pub fn into_page(self) -> Page {
+        if let Self::Page(page) = self { page } else { Page::default() }
+    }
+}
