@@ -45,6 +45,10 @@ def test_a_repeated_key_returns_the_first_commit(client: Client, dataset: str) -
     frame = pa.Table.from_pylist([CLICK])
     assert client.load(dataset, frame, idempotency_key="a") == client.load(dataset, frame, idempotency_key="a")
     assert client.ingest(dataset, frame, idempotency_key="b") == client.ingest(dataset, frame, idempotency_key="b")
+    other_frame = pa.Table.from_pylist([CLICK | {"user_id": "another"}])
+    for write, key in [(client.load, "a"), (client.ingest, "b")]:
+        with pytest.raises(RequestError, match="use a new key"):
+            write(dataset, other_frame, idempotency_key=key)
 
 
 def test_a_load_of_several_slices_is_atomic(client: Client, dataset: str, monkeypatch: pytest.MonkeyPatch) -> None:

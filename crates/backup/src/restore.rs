@@ -102,7 +102,8 @@ async fn restore_part(loader: &Loader<'_>, location: &Location, schema: &Schema,
     };
     let batches = tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)??;
     let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));
-    let totals = loader.stage_part(file.part, groups, SLICE_CONCURRENCY, |_| {}).await?;
+    let totals =
+        loader.stage_part(file.part, userseq_loader::draw_attempt(None), groups, SLICE_CONCURRENCY, |_| {}).await?;
     if totals.event_count != file.event_count {
         return Err(BackupError::corrupt(&file.format_name(), format!("it has {} events", totals.event_count)));
     }

@@ -58,7 +58,8 @@ async fn load_parts(
         })
         .buffered(concurrency)
         .map(|group| group.map_err(BenchError::from));
-    let totals = loader.stage_part(0, groups, concurrency, |_| progress.inc(1)).await?;
+    let totals =
+        loader.stage_part(0, userseq_loader::draw_attempt(None), groups, concurrency, |_| progress.inc(1)).await?;
     loader.finish_part(0, totals).await?;
     let staging_seconds = start_time.elapsed().as_secs_f64();
     progress.set_prefix("Committing");

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use userseq_catalog::{
-    Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, Lifecycle, OFFSET_CONFLICT, Progress, PutDataset,
-    PutProvisionalDataset, Sequence,
+    Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, OFFSET_CONFLICT, Progress,
+    PutDataset, PutProvisionalDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, Schema};
+use userseq_model::{
+    Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, Schema, fingerprint_events,
+};
 use userseq_runtime::Rpc;
 use userseq_storage::{Disk, StoreStatistics};
 
@@ -155,7 +157,8 @@ impl Node {
     /// Commits `batches`, whose derived ids are already numbered, as one live batch.
     ///
     /// After `no_quorum` or `partition_unavailable` the batch may or may not commit. Repeating it with the same
-    /// `idempotency_key` within an hour, on any node, commits it at most once and returns its sequence.
+    /// `idempotency_key` within an hour, on any node, commits it at most once and returns its sequence. Other
+    /// events with that key are a `conflict`.
     pub async fn ingest(
         &self,
         dataset_name: &str,
@@ -183,12 +186,14 @@ impl Node {
         }
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
-        let sequence = self.log.append(AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets }).await?;
-        if sequence == OFFSET_CONFLICT {
-            let message = "the stored offsets differ from the batch's `from` offsets; read them again";
-            return Err(Error::new(ErrorCode::Conflict, message));
-        }
-        Ok(CommitReceipt { sequence, event_count })
+        let bind_key = move || (key.map(|key| key.with_fingerprint(fingerprint_events(&batches))), batches);
+        let (key, inputs) = self.context.environment().run_blocking(bind_key).await;
+        let conflict = match self.log.append(AppendBatch { dataset_id: dataset.id, inputs, key, offsets }).await? {
+            OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
+            KEY_CONFLICT => "the Idempotency-Key was used for other events within the last hour; use a new key",
+            sequence => return Ok(CommitReceipt { sequence, event_count }),
+        };
+        Err(Error::new(ErrorCode::Conflict, conflict))
     }
 }
 

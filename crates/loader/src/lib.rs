@@ -30,6 +30,16 @@ pub enum LoadError {
     Task(#[from] JoinError),
 }
 
+/// Returns a random attempt for a part, which records the `fingerprint` of its input if that is known.
+pub fn draw_attempt(fingerprint: Option<u32>) -> u64 {
+    u64::from(fingerprint.unwrap_or_else(rand::random)) << u32::BITS | u64::from(rand::random::<u32>())
+}
+
+/// Returns the fingerprint that [`draw_attempt`] recorded in `attempt`.
+pub fn get_fingerprint(attempt: u64) -> u32 {
+    (attempt >> u32::BITS) as u32
+}
+
 /// A bulk load that has been begun.
 pub struct Loader<'a> {
     /// The cluster.
@@ -42,15 +52,16 @@ pub struct Loader<'a> {
 
 impl Loader<'_> {
     /// Stages each of `groups` as one slice, with up to `concurrency` being sorted or sent at a time.
+    /// `attempt` comes from [`draw_attempt`].
     /// `report_progress` receives the number of events staged so far. Pass the totals to [`Self::finish_part`].
     pub async fn stage_part<E: From<LoadError>>(
         &self,
         part: u32,
+        attempt: u64,
         groups: impl Stream<Item = Result<Vec<EventBatch>, E>>,
         concurrency: usize,
         report_progress: impl Fn(u64),
     ) -> Result<FinishedPart, E> {
-        let attempt = rand::random();
         // The node that receives a slice cuts and distributes it, so the URLs take turns.
         let clients: Vec<Client> = (0..concurrency).map(|index| self.client.prefer_url(index)).collect();
         let uploads = groups.zip(stream::iter(0..)).map(|(group, slice_index)| {

@@ -36,7 +36,7 @@ pub enum ErrorCode {
     Timeout,
     /// A defect or an I/O failure in the node.
     Internal,
-    /// Another consumer has committed the batch's offsets; read them again.
+    /// The idempotency key was used for other events, or another consumer has committed the batch's offsets.
     Conflict,
 }
 

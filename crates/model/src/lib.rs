@@ -29,7 +29,7 @@ pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
-pub use occurrence::OccurrenceCounter;
+pub use occurrence::{OccurrenceCounter, fingerprint_events};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use query::Query;

@@ -1,4 +1,5 @@
-//! Numbers identical rows that have no `event_id`, so that they stay distinct events.
+//! Recognises identical rows: numbers those that have no `event_id`, so that they stay distinct events, and
+//! fingerprints a batch, so that a retry differs from other events under the same idempotency key.
 
 use std::hash::{Hash, Hasher};
 
@@ -18,24 +19,12 @@ pub struct OccurrenceCounter {
 impl OccurrenceCounter {
     /// Gives each derived id of `batch` the number of identical rows that this counter saw before it.
     pub fn assign(&mut self, batch: &mut EventBatch) {
-        let mut columns: Vec<&(String, PropertyColumn)> = batch.properties.iter().collect();
-        columns.sort_by_key(|(name, _)| name);
-        let mut encoding = RowEncoding::default();
+        let mut encoding = RowEncoding::new(batch);
         for row in 0..batch.timestamps.len() {
             if !matches!(batch.event_ids.get(row), Id::Derived(_)) {
                 continue;
             }
-            encoding.0.clear();
-            (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row)).hash(&mut encoding);
-            for (name, column) in &columns {
-                match column {
-                    PropertyColumn::String(texts) => encoding.add_property(name, texts.get(row)),
-                    PropertyColumn::Integer(numbers)
-                    | PropertyColumn::Decimal(numbers)
-                    | PropertyColumn::Boolean(numbers) => encoding.add_property(name, numbers.get(row)),
-                }
-            }
-            let fingerprint = xxh3_128(&encoding.0);
+            let fingerprint = encoding.hash_row(batch, row, None);
             let row_count = self.row_counts.entry([fingerprint as u64, (fingerprint >> 64) as u64]).or_default();
             batch.event_ids.words[row] = IdColumn::DERIVED_TAG | u64::from(*row_count);
             *row_count += 1;
@@ -43,11 +32,44 @@ impl OccurrenceCounter {
     }
 }
 
+/// Returns a fingerprint of the events of `batches` that depends neither on their format nor on their order.
+pub fn fingerprint_events(batches: &[EventBatch]) -> u32 {
+    let hashes = batches.iter().flat_map(|batch| {
+        let mut encoding = RowEncoding::new(batch);
+        (0..batch.len()).map(move |row| encoding.hash_row(batch, row, Some(batch.event_ids.get(row))) as u32)
+    });
+    hashes.fold(0, u32::wrapping_add)
+}
+
 /// Collects the prefix-free byte sequence that [`Hash`] writes for a row.
-#[derive(Default)]
-struct RowEncoding(Vec<u8>);
+struct RowEncoding {
+    bytes: Vec<u8>,
+    /// The indexes of the batch's properties, in the order of their names.
+    property_indexes: Vec<usize>,
+}
 
 impl RowEncoding {
+    fn new(batch: &EventBatch) -> Self {
+        let mut property_indexes = Vec::from_iter(0..batch.properties.len());
+        property_indexes.sort_by_key(|index| &batch.properties[*index].0);
+        Self { bytes: Vec::new(), property_indexes }
+    }
+
+    fn hash_row(&mut self, batch: &EventBatch, row: usize, event_id: Option<Id>) -> u128 {
+        self.bytes.clear();
+        (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(self);
+        for position in 0..self.property_indexes.len() {
+            let (name, column) = &batch.properties[self.property_indexes[position]];
+            match column {
+                PropertyColumn::String(texts) => self.add_property(name, texts.get(row)),
+                PropertyColumn::Integer(numbers)
+                | PropertyColumn::Decimal(numbers)
+                | PropertyColumn::Boolean(numbers) => self.add_property(name, numbers.get(row)),
+            }
+        }
+        xxh3_128(&self.bytes)
+    }
+
     fn add_property(&mut self, name: &str, value: Option<impl Hash>) {
         if let Some(value) = value {
             (name, value).hash(self);
@@ -57,11 +79,11 @@ impl RowEncoding {
 
 impl Hasher for RowEncoding {
     fn write(&mut self, bytes: &[u8]) {
-        self.0.extend_from_slice(bytes);
+        self.bytes.extend_from_slice(bytes);
     }
 
     fn finish(&self) -> u64 {
-        xxh3_128(&self.0) as u64
+        xxh3_128(&self.bytes) as u64
     }
 }
 

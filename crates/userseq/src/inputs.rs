@@ -71,16 +71,15 @@ impl InputArguments {
     }
 
     /// Returns the options in the form that a node accepts.
-    pub fn describe_settings(&self) -> Result<ReadSettings> {
-        ensure!(!self.has_rejected_rows(), "--rejected-rows requires local files");
-        Ok(ReadSettings {
+    pub fn describe_settings(&self) -> ReadSettings {
+        ReadSettings {
             renames: self.renames.clone(),
             header: self.header.clone(),
             event_type: self.event_type.clone(),
             date_order: self.date_order.map(|order| order.name().to_owned()),
             decimal_separator: self.decimal_separator.map(|separator| separator.name().to_owned()),
             timezone: self.timezone.as_ref().and_then(TimeZone::iana_name).map(str::to_owned),
-        })
+        }
     }
 
     /// Completes the file of rejected rows and reports their number.
@@ -110,7 +109,7 @@ pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input
 
 /// Returns `path`, or the entries of that directory in name order. Names that start with `.` or `_` are left out,
 /// since Spark and Hadoop use those for markers and checksums.
-fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
+pub fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }

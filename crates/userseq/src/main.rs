@@ -5,6 +5,7 @@ mod commands;
 mod config_file;
 mod connection;
 mod directory_lock;
+mod fingerprint;
 mod host_list;
 mod inputs;
 #[cfg(feature = "kafka")]

@@ -10,7 +10,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use indicatif::ProgressBar;
 use userseq_client::wire::{Commit, FinishedPart};
 use userseq_formats::Input;
-use userseq_loader::{Loader, group_into_slices};
+use userseq_loader::{Loader, draw_attempt, group_into_slices};
 use userseq_model::{EventBatch, Schema};
 
 use crate::inputs::{count_cores, parse_inputs, start_input_bar};
@@ -60,10 +60,12 @@ impl Part {
         self,
         loader: &Loader<'_>,
         number: u32,
+        fingerprint: Option<u32>,
         before_finishing: impl FnOnce() -> Result<()>,
     ) -> Result<FinishedPart> {
         let report_progress = |event_count| self.progress.set_message(format!("{} events", format_count(event_count)));
-        let totals = loader.stage_part(number, self.groups, self.concurrency, report_progress).await;
+        let totals =
+            loader.stage_part(number, draw_attempt(fingerprint), self.groups, self.concurrency, report_progress).await;
         self.progress.finish_and_clear();
         let totals = totals?;
         before_finishing()?;

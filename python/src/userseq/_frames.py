@@ -1,6 +1,7 @@
 """Encodes data frames as Arrow streams. The server validates and converts their values."""
 
 import re
+import zlib
 from collections.abc import Iterator
 from typing import Literal, Protocol, TypeAlias
 
@@ -57,6 +58,14 @@ def encode_table(table: pa.Table) -> bytes:
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return bytes(sink.getvalue())
+
+
+def fingerprint_table(table: pa.Table) -> int:
+    """Return a 32-bit checksum of the columns and values of `table`."""
+    checksum = 0
+    for _, rows in split_table(table.replace_schema_metadata()):
+        checksum = zlib.crc32(encode_table(rows.combine_chunks()), checksum)
+    return checksum
 
 
 def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.Table]]:

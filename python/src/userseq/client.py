@@ -122,7 +122,9 @@ class Client:
         A missing dataset is created with the frame's column types, and a failed load removes it again.
         """
         table = _frames.convert_to_table(frame)
-        body = self._encode_load_request(dataset, table.schema)
+        fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
+        request = {"dataset": self._define_missing_dataset(dataset, table.schema), "fingerprint": fingerprint}
+        body = encode_json(request).encode()
         load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
         if load["committed"]:
             return self._record_commit(dataset, load["committed"])
@@ -166,14 +168,14 @@ class Client:
         """Return whether the bytes of the events that were deleted up to `sequence` have left every node's disk."""
         return bool(self._request("GET", f"/v1/cluster/purges/{sequence}")["is_complete"])
 
-    def _encode_load_request(self, dataset: str, schema: pa.Schema) -> bytes:
+    def _define_missing_dataset(self, dataset: str, schema: pa.Schema) -> dict[str, Any] | None:
         try:
             self.get_dataset(dataset)
         except RequestError as error:
             if error.code != "not_found":
                 raise
-            return encode_json({"dataset": {"properties": _frames.infer_properties(schema)}}).encode()
-        return b"{}"
+            return {"properties": _frames.infer_properties(schema)}
+        return None
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:
         attempt, slices = secrets.randbits(63), list(_frames.split_table(table))

@@ -1,10 +1,16 @@
 //! Closes epochs and publishes snapshots.
 
+use std::time::Duration;
+
 use tokio::time::{Instant, sleep_until};
 use userseq_model::Timestamp;
 
 use super::{Leader, progress};
 use crate::{CatalogState, CloseEpoch, PublishSnapshot};
+
+/// A node that is cut off from the leader goes on returning the last snapshot that it knows. While one is down, and for
+/// one retention after its return or an election, snapshots are therefore kept this many times longer.
+const OUTAGE_RETENTION_FACTOR: u32 = 5;
 
 impl Leader<'_> {
     /// Closes an epoch every interval. The first commit after an idle interval is closed at once.
@@ -12,12 +18,19 @@ impl Leader<'_> {
         let (config, feed) = (&self.context.config, &self.context.feed);
         let has_open_commits = |state: &CatalogState| state.last_sequence > state.closed_sequence;
         let mut previous_time = Instant::now();
+        let mut last_outage_time = previous_time;
         loop {
             let (time, state) = (Instant::now(), self.get_state());
             // The cap keeps a leader that was paused, while another one led, from counting that time twice.
             let elapsed = (time - previous_time).min(2 * config.epoch_interval);
             let watermark = self.read_majority_clock(&state).unwrap_or(Timestamp::MIN);
-            self.propose(CloseEpoch { watermark, elapsed, snapshot_retention: config.snapshot_retention }).await;
+            if has_recent_outage(&state, config.snapshot_retention * OUTAGE_RETENTION_FACTOR) {
+                last_outage_time = time;
+            }
+            let has_stale_nodes = time - last_outage_time < config.snapshot_retention;
+            let snapshot_retention =
+                config.snapshot_retention * if has_stale_nodes { OUTAGE_RETENTION_FACTOR } else { 1 };
+            self.propose(CloseEpoch { watermark, elapsed, snapshot_retention }).await;
             previous_time = time;
             let was_idle = self.get_state().closed_sequence == state.closed_sequence;
             tokio::select! {
@@ -60,4 +73,9 @@ impl Leader<'_> {
             }
         }
     }
+}
+
+fn has_recent_outage(state: &CatalogState, max_age: Duration) -> bool {
+    let members = state.members.values().filter(|member| member.is_present());
+    members.filter_map(|member| member.down_since).any(|down_since| state.clock < down_since + max_age)
 }

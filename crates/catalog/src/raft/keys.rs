@@ -9,7 +9,7 @@ use std::time::Duration;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitSegments, IdempotencyKey, Sequence};
+use crate::{CommitSegments, IdempotencyKey, KEY_CONFLICT, Sequence};
 
 const RETENTION: Duration = Duration::from_secs(3600);
 const GENERATION_DURATION: Duration = Duration::from_secs(180);
@@ -32,7 +32,7 @@ impl KeyTable {
     /// Marks the batches of `command` whose keys were used before.
     pub fn resolve(&self, command: &mut CommitSegments) {
         for batch in command.segments.iter_mut().flat_map(|segment| &mut segment.batches) {
-            batch.first_sequence = batch.key.and_then(|key| self.find(key));
+            batch.first_sequence = batch.key.and_then(|key| Some(key.get_repeated_reply(self.find_first_use(key)?)));
         }
     }
 
@@ -40,7 +40,9 @@ impl KeyTable {
     pub fn record(&mut self, command: &CommitSegments, reply: &[Vec<Sequence>]) {
         let batches = command.segments.iter().flat_map(|segment| &segment.batches);
         for (batch, sequence) in batches.zip(reply.iter().flatten()) {
-            if let (Some(key), None) = (batch.key, batch.first_sequence) {
+            if let (Some(key), None) = (batch.key, batch.first_sequence)
+                && *sequence != KEY_CONFLICT
+            {
                 self.open.insert(key, *sequence);
             }
         }
@@ -55,11 +57,13 @@ impl KeyTable {
         }
     }
 
-    fn find(&self, key: IdempotencyKey) -> Option<Sequence> {
+    fn find_first_use(&self, key: IdempotencyKey) -> Option<(IdempotencyKey, Sequence)> {
+        let range = key.get_name_range();
         let find_sealed = |generation: &Arc<Generation>| {
-            let index = generation.sorted_keys.binary_search_by_key(&key, |(key, _)| *key).ok()?;
-            Some(generation.sorted_keys[index].1)
+            let index = generation.sorted_keys.partition_point(|(key, _)| key < range.start());
+            generation.sorted_keys.get(index).copied().filter(|(key, _)| range.contains(key))
         };
-        self.open.get(&key).copied().or_else(|| self.sealed.iter().find_map(find_sealed))
+        let open_entry = self.open.range(range.clone()).next().map(|(key, sequence)| (*key, *sequence));
+        open_entry.or_else(|| self.sealed.iter().find_map(find_sealed))
     }
 }

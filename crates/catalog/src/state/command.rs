@@ -95,4 +95,5 @@ define_commands![
     RevokeToken,
     AbandonNodes,
     RecordLosses,
+    RetainSnapshot,
 ];

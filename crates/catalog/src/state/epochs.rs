@@ -142,6 +142,26 @@ impl Proposal for PublishSnapshot {
     }
 }
 
+/// Restarts the retention of the snapshot `sequence` and of all newer ones, if they are still readable.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RetainSnapshot {
+    /// A snapshot that a query has just returned.
+    pub sequence: Sequence,
+}
+
+impl Proposal for RetainSnapshot {
+    type Reply = ();
+    const WAITS_FOR_LOCAL_STATE: bool = false;
+    const IS_RELAYED: bool = true;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        for (sequence, snapshot) in state.retired_snapshots.clone().range(self.sequence..) {
+            state.retired_snapshots.insert(*sequence, RetiredSnapshot { retired_at: state.clock, ..*snapshot });
+        }
+        Ok(())
+    }
+}
+
 /// Raises the log floor to the newest published epoch at or below `sequence`, and forgets the commits up to it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AdvanceLogFloor {

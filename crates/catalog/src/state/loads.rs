@@ -104,7 +104,7 @@ impl CatalogState {
     }
 }
 
-/// Opens a load, or returns the open or committed one that has `key`.
+/// Opens a load, or returns the one that has `key`. An open one whose key is bound to other input is discarded.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BeginLoad {
     /// The dataset to load into.
@@ -120,8 +120,16 @@ impl Proposal for BeginLoad {
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
         let &Self { dataset_id, key } = self;
         state.get_dataset_by_id(dataset_id)?;
-        if let Some(id) = state.loads.values().find(|load| load.key == key).map(|load| load.id) {
-            return Ok(Arc::new(state.touch_load(id)?.clone()));
+        if let Some(load) = state.loads.values().find(|load| key.get_name_range().contains(&load.key)).cloned() {
+            if !key.conflicts_with(load.key) {
+                return Ok(Arc::new(state.touch_load(load.id)?.clone()));
+            }
+            if load.status != LoadStatus::Open {
+                let message =
+                    format!("the idempotency key was used for load {}, whose input differs; use a new key", load.id);
+                return Err(Error::new(ErrorCode::Conflict, message).into());
+            }
+            state.loads.remove(&load.id);
         }
         let (id, last_activity) = (LoadId(state.allocate_id()), state.clock);
         let load =

@@ -10,33 +10,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::OffsetUpdate;
-use userseq_runtime::{NodeId, frame};
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use userseq_runtime::NodeId;
 
 use super::{
-    BootId, CatalogState, DatasetId, Deletion, Load, LoadId, Member, OFFSET_CONFLICT, Proposal, Sequence, define_id,
+    BootId, CatalogState, DatasetId, Deletion, IdempotencyKey, Load, LoadId, Member, OFFSET_CONFLICT, Proposal,
+    Sequence, define_id,
 };
 use crate::Rejection;
 
 define_id! {
     /// Identifies a writer lease. Never reused.
     LeaseId
-}
-
-/// The hash of a client's idempotency key and its dataset.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct IdempotencyKey([u8; 16]);
-
-impl IdempotencyKey {
-    /// Hashes `key`. The same text in two datasets gives two keys.
-    pub fn new(dataset_id: DatasetId, key: &str) -> Self {
-        Self(xxh3_128_with_seed(key.as_bytes(), dataset_id.0).to_le_bytes())
-    }
-
-    /// Hashes a whole request, which includes the client's key.
-    pub fn hash_request(request: &impl Serialize) -> Self {
-        Self(xxh3_128_with_seed(&frame::encode(request), 0).to_le_bytes())
-    }
 }
 
 /// The right of one boot of a node to commit segments. It closes when the node reboots or is declared down.
@@ -235,7 +219,7 @@ impl NewBatch {
 
 impl Proposal for CommitSegments {
     /// The sequence to acknowledge, per segment and batch. For a repeated key it is the reply to the first use.
-    /// It may be [`OFFSET_CONFLICT`].
+    /// It may be [`OFFSET_CONFLICT`] or [`super::KEY_CONFLICT`].
     type Reply = Vec<Vec<Sequence>>;
     const WAITS_FOR_LOCAL_STATE: bool = false;
 
@@ -271,11 +255,14 @@ impl NewSegment {
         for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets } in &self.batches {
             // The command may hold batches of other datasets, whose clients must retry.
             state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
-            let first_sequence = first_sequence.or_else(|| new_keys.get(&key?).copied());
+            let first_sequence = first_sequence.or_else(|| {
+                let (first_key, first_sequence) = new_keys.range(key?.get_name_range()).next()?;
+                Some(key?.get_repeated_reply((*first_key, *first_sequence)))
+            });
             let is_new = first_sequence.is_none()
                 && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));
             let sequence = if is_new { state.allocate_sequence() } else { first_sequence.unwrap_or(OFFSET_CONFLICT) };
-            new_keys.extend(key.map(|key| (key, sequence)));
+            new_keys.extend(key.filter(|_| first_sequence.is_none()).map(|key| (key, sequence)));
             batches.push(Batch { dataset_id, event_count, sequence: is_new.then_some(sequence) });
             sequences.push(sequence);
         }

@@ -176,6 +176,22 @@ fn floors_release_only_published_epochs_and_old_snapshots() {
 }
 
 #[test]
+fn a_returned_snapshot_restarts_its_retention_and_that_of_newer_ones() {
+    let mut fixture = Fixture::new();
+    for number in 0..3 {
+        fixture.commit(number, &[None]).unwrap();
+        fixture.close_epoch(1);
+        fixture.state.apply(&PublishSnapshot { sequence: number + 1 }).unwrap();
+    }
+    (0..4).for_each(|_| fixture.close_epoch(1));
+    fixture.state.apply(&RetainSnapshot { sequence: 1 }).unwrap();
+    (0..6).for_each(|_| fixture.close_epoch(1));
+    assert_eq!([0, 1, 2].map(|sequence| fixture.state.find_snapshot(sequence).is_some()), [false, true, true]);
+    fixture.close_epoch(1);
+    assert_eq!(fixture.state.get_snapshot_floor(), 3);
+}
+
+#[test]
 fn load_commits_once_with_the_first_attempt_of_each_part() {
     let Fixture { mut state, dataset_id, .. } = Fixture::new();
     let begin = BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "nightly") };

@@ -12,6 +12,9 @@ pub struct LoadRequest {
     /// Creates the dataset if it is missing. Aborting the load then drops it, unless something else has used it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dataset: Option<DatasetDefinition>,
+    /// A checksum of the input. Repeating the idempotency key with another one does not return the first load.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<u32>,
 }
 
 /// A bulk load. Beginning it again with the same idempotency key reports its progress.
@@ -21,6 +24,8 @@ pub struct Load {
     pub load_id: u64,
     /// The parts that need not be sent again.
     pub finished_parts: Vec<u32>,
+    /// The attempt that supplied each of `finished_parts`.
+    pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is already committed.
     pub committed: Option<Commit>,
 }

@@ -10,7 +10,7 @@ mod staging;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{AbortLoad, BeginLoad, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus};
-use userseq_model::Result;
+use userseq_model::{Error, ErrorCode, Result};
 
 use crate::{CommitReceipt, Node};
 
@@ -32,6 +32,8 @@ pub struct LoadHandle {
     pub load_id: u64,
     /// The parts that need not be sent again, in ascending order.
     pub finished_parts: Vec<u32>,
+    /// The attempt that supplied each of `finished_parts`.
+    pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is committed.
     pub committed: Option<CommitReceipt>,
 }
@@ -42,15 +44,29 @@ impl From<&Load> for LoadHandle {
             LoadStatus::Committed(sequence) => Some(CommitReceipt { sequence, event_count: load.count_events() }),
             LoadStatus::Open | LoadStatus::Sealed => None,
         };
-        Self { load_id: load.id.0, finished_parts: load.parts.keys().copied().collect(), committed }
+        let (finished_parts, finished_attempts) =
+            load.parts.iter().map(|(number, part)| (*number, part.attempt)).unzip();
+        Self { load_id: load.id.0, finished_parts, finished_attempts, committed }
     }
 }
 
 impl Node {
     /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
     pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
+        self.begin_load_of_input(dataset_name, idempotency_key, None).await
+    }
+
+    /// Like [`Self::begin_load`], but a committed load whose input had another `fingerprint` is a `conflict`, and an
+    /// open one is discarded.
+    pub async fn begin_load_of_input(
+        &self,
+        dataset_name: &str,
+        idempotency_key: Option<&str>,
+        fingerprint: Option<u32>,
+    ) -> Result<LoadHandle> {
         let dataset_id = self.get_dataset(dataset_name).await?.id;
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
+        let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint)));
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
         Ok(LoadHandle::from(&*self.catalog().propose(BeginLoad { dataset_id, key }).await?))
     }
@@ -61,10 +77,16 @@ impl Node {
         staging::stage_slice(&self.context, &self.files, LoadId(load_id), address, slice).await
     }
 
-    /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts.
+    /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts,
+    /// and a later one with another number of events is a `conflict`.
     pub async fn finish_load_part(&self, load_id: u64, part_number: u32, part: LoadPart) -> Result<()> {
         self.catalog().check_ready()?;
-        self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;
+        let first_part = self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;
+        if first_part.event_count != part.event_count {
+            let (first_count, event_count) = (first_part.event_count, part.event_count);
+            let message = format!("part {part_number} is finished with {first_count} events, not {event_count}");
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         Ok(())
     }
 

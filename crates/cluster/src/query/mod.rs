@@ -14,6 +14,7 @@ mod plan;
 mod planner;
 mod protocol;
 mod reducers;
+mod retention;
 mod scan_slots;
 mod scanner;
 mod sharing;
@@ -29,6 +30,7 @@ use userseq_engine::ScanRequest;
 use userseq_model::{Error, ErrorCode, Query, QueryResponse, Result, get_lag_seconds};
 
 use self::executor::{Executor, PinnedQuery, get_snapshot};
+use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;
 use self::sharing::SharedExecutions;
 use self::tree::Tree;
@@ -46,6 +48,7 @@ pub(crate) struct Coordinator {
     context: Arc<Context>,
     executor: Arc<Executor>,
     executions: SharedExecutions,
+    retainer: SnapshotRetainer,
     /// A query does not join an execution whose snapshot is older than this. It starts at the published snapshot, which
     /// bounds those that earlier boots returned.
     newest_returned: Mutex<Option<PublishedSnapshot>>,
@@ -56,7 +59,14 @@ impl Coordinator {
     pub fn start(context: Arc<Context>, replicas: Arc<Replicas>) -> Arc<Self> {
         let tree = Tree::start(context.clone(), Scanner::new(&context, replicas));
         let executor = Executor::start(context.clone(), tree);
-        Arc::new(Self { context, executor, executions: SharedExecutions::default(), newest_returned: Mutex::default() })
+        let retainer = SnapshotRetainer::start(&context);
+        Arc::new(Self {
+            context,
+            executor,
+            retainer,
+            executions: SharedExecutions::default(),
+            newest_returned: Mutex::default(),
+        })
     }
 
     /// Answers `query_json` over `dataset`. Dropping the future cancels the query on every node.
@@ -78,6 +88,9 @@ impl Coordinator {
         let pinned = PinnedQuery { dataset_id, query_json, first_request, snapshot, oldest_snapshot };
         let response = timeout_at(deadline, self.join_or_execute(pinned, start)).await;
         let response = response.map_err(|_| describe_timeout(query, "the scan did not finish"))??;
+        if query.snapshot.is_none() {
+            self.retainer.retain_snapshot(&response);
+        }
         let mut newest_returned = self.newest_returned.lock();
         *newest_returned = Some(get_snapshot(&response)).max(*newest_returned);
         Ok(response)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use userseq_model::{ErrorCode, PropertyColumn, PropertyType, Value};
 use userseq_reference::{Commit, CommitKind};
@@ -49,15 +49,20 @@ async fn concurrent_batches_share_a_segment_and_a_repeated_key_adds_nothing() {
         (vec![create_batch(40..60, 3)], "b"),
         (vec![create_batch(90..99, 4), create_batch(99..120, 4)], "a"),
         (vec![create_batch(120..130, 5), create_batch(125..140, 6)], "c"),
+        (vec![create_batch(10..30, 1), create_batch(30..50, 1)], "a"),
+        (cluster.commits[0].batches.clone(), "commit 0"),
     ];
     let calls = requests.iter().map(|(batches, key)| cluster.node(0).ingest(DATASET, batches.clone(), Some(key)));
-    let sequences: Vec<u64> = try_join_all(calls).await.unwrap().iter().map(|receipt| receipt.sequence).collect();
-    assert_eq!((sequences[1], sequences[3]), (first_sequence, sequences[0]));
+    let replies = join_all(calls).await.into_iter();
+    let sequences =
+        Vec::from_iter(replies.map(|reply| reply.map(|receipt| receipt.sequence).map_err(|error| error.code)));
+    assert_eq!([sequences[1], sequences[3]], [Err(ErrorCode::Conflict); 2]);
+    assert_eq!([sequences[5], sequences[6]], [sequences[0], Ok(first_sequence)]);
     sleep(Duration::from_millis(500)).await;
     assert!(cluster.get_state().segments.values().any(|segment| segment.batches.len() == 3));
     for index in [0, 2, 4] {
         let batches = requests[index].0.clone();
-        cluster.commits.push(Commit { sequence: sequences[index], kind: CommitKind::Live, batches });
+        cluster.commits.push(Commit { sequence: sequences[index].unwrap(), kind: CommitKind::Live, batches });
     }
     cluster.check_events().await;
 }

@@ -20,7 +20,9 @@ async fn parts_are_ordered_by_number_and_the_first_finished_attempt_counts() {
     cluster.node(1).add_load_slice(load_id, FIRST_SLICE, encode_slice(&create_batch(500..600, 30))).await.unwrap();
     cluster.stage_part(2, load_id, 5, 2, &parts[1]).await;
     cluster.stage_part(1, load_id, 0, 3, &parts[0]).await;
-    cluster.stage_part(0, load_id, 0, 4, &[create_batch(600..700, 40)]).await;
+    cluster.stage_part(0, load_id, 0, 4, &[create_batch(600..720, 40)]).await;
+    let other_part = LoadPart { attempt: 6, slice_count: 0, event_count: 0 };
+    assert_eq!(cluster.node(0).finish_load_part(load_id, 0, other_part).await.unwrap_err().code, ErrorCode::Conflict);
     cluster.stage_part(0, load_id, 9, 5, &[]).await;
     cluster.check_events().await;
 

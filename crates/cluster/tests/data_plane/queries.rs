@@ -210,6 +210,30 @@ async fn a_returned_snapshot_is_readable_on_any_node_until_it_expires() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_snapshot_that_a_cut_off_node_returns_is_retained_by_the_others() {
+    let mut cluster = start_cluster(3).await;
+    let retention = create_config().catalog.snapshot_retention;
+    let (cut_off_index, other_index) =
+        if cluster.get_state().leader == Some(cluster.node(0).catalog().node_id()) { (1, 0) } else { (0, 1) };
+    for peer_index in [other_index, 2] {
+        let (cut_off_address, peer_address) = (Cluster::get_address(cut_off_index), Cluster::get_address(peer_index));
+        cluster.network.block_link(&cut_off_address, &peer_address);
+        cluster.network.block_link(&peer_address, &cut_off_address);
+    }
+    cluster.ingest(other_index, 600..700).await;
+    sleep(2 * retention).await;
+    let stale_response = run_query(&cluster, cut_off_index, COUNT).await.unwrap();
+    assert_eq!(stale_response.stats.event_count, 600);
+
+    sleep(retention).await;
+    let query = format!(r#"{COUNT}, "snapshot": {}"#, stale_response.snapshot);
+    assert_eq!(run_query(&cluster, other_index, &query).await.unwrap().stats.event_count, 600);
+    sleep(5 * retention).await;
+    assert_eq!(run_query(&cluster, other_index, &query).await.unwrap_err().code, ErrorCode::SnapshotExpired);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn identical_concurrent_queries_share_one_execution_unless_cache_is_false() {
     let cluster = start_cluster(3).await;
     let run_pair = async |first: &str, second: &str| {

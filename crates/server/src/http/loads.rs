@@ -77,9 +77,14 @@ pub(super) async fn begin_load(
     if let Some(definition) = request.dataset {
         api.node.put_provisional_dataset(convert_definition(name, definition)).await?;
     }
-    let load = api.node.begin_load(name, key.as_deref()).await?;
+    let load = api.node.begin_load_of_input(name, key.as_deref(), request.fingerprint).await?;
     let committed = load.committed.map(convert_receipt);
-    Ok(Json(Load { load_id: load.load_id, finished_parts: load.finished_parts, committed }))
+    Ok(Json(Load {
+        load_id: load.load_id,
+        finished_parts: load.finished_parts,
+        finished_attempts: load.finished_attempts,
+        committed,
+    }))
 }
 
 /// Stages one slice of a part.

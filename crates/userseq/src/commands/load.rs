@@ -9,6 +9,7 @@ use userseq_loader::Loader;
 
 use super::load_objects::{ObjectLoad, find_object_urls};
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::fingerprint::fingerprint_files;
 use crate::inputs::{InputArguments, infer_schema, open_inputs};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
@@ -44,10 +45,11 @@ impl LoadArguments {
         let client = arguments.create_writer()?;
         let commit = match object_urls {
             Some(urls) => {
+                ensure!(!self.input.has_rejected_rows(), "--rejected-rows requires local files");
                 let load = ObjectLoad {
                     dataset: &self.dataset,
                     urls: &urls,
-                    settings: self.input.describe_settings()?,
+                    settings: self.input.describe_settings(),
                     idempotency_key: self.idempotency_key.as_deref(),
                     objects_per_node: self.source.threads.map(usize::from),
                 };
@@ -65,14 +67,16 @@ impl LoadArguments {
         let existing_schema = find_schema(client, &self.dataset).await?;
         let schema = existing_schema.clone().map_or_else(|| infer_schema(&inputs), Ok)?;
         let part = self.source.read_part(inputs, &schema).await?;
-        let request =
-            LoadRequest { dataset: existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema)) };
+        let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_files(&self.source.files, &self.input));
+        let fingerprint = fingerprint.transpose()?.flatten();
+        let dataset = existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema));
+        let request = LoadRequest { dataset, fingerprint };
         let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
         if let Some(commit) = load.committed {
             return Ok(commit);
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
-        complete_load(&loader, part.upload(&loader, 0, || self.input.report_rejected_rows(&options))).await
+        complete_load(&loader, part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options))).await
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {

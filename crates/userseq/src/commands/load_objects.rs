@@ -12,6 +12,7 @@ use userseq_loader::Loader;
 use userseq_s3::S3Url;
 
 use crate::connection::{ClientArguments, find_schema};
+use crate::fingerprint::fingerprint_value;
 use crate::progress::start_bar;
 use crate::upload::complete_load;
 
@@ -49,7 +50,7 @@ impl ObjectLoad<'_> {
             }
         };
         // The abort below may drop a dataset that an earlier run created, so every request can create it.
-        let request = LoadRequest { dataset: Some(definition) };
+        let request = LoadRequest { dataset: Some(definition), fingerprint: Some(fingerprint_value(&inputs)?) };
         let mut load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         if load.committed.is_none() && !load.finished_parts.is_empty() {
             // The parts of an earlier run are numbered by its own listing, which may differ from this one.

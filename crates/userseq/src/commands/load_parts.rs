@@ -9,9 +9,10 @@ use clap::Args;
 use serde_json::json;
 use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest};
 use userseq_client::{Client, generate_idempotency_key};
-use userseq_loader::Loader;
+use userseq_loader::{Loader, get_fingerprint};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
+use crate::fingerprint::fingerprint_files;
 use crate::inputs::{InputArguments, infer_schema, open_inputs};
 use crate::output::{print_json, print_outcome};
 use crate::upload::{FileArguments, commit_load};
@@ -93,13 +94,20 @@ impl AddArguments {
         let options = self.input.create_read_options()?;
         let inputs = open_inputs(&self.source.files, &options)?;
         let (loader, load) = self.name.open_load(&client).await?;
-        if load.finished_parts.contains(&self.part) {
+        let fingerprint = fingerprint_files(&self.source.files, &self.input)?;
+        if let Some(index) = load.finished_parts.iter().position(|part| *part == self.part) {
+            ensure!(
+                fingerprint.is_none_or(|fingerprint| fingerprint == get_fingerprint(load.finished_attempts[index])),
+                "part {} of load {:?} is finished with other files or options; use another --part",
+                self.part,
+                self.name.key
+            );
             return print_json(&json!({"part": self.part, "already_finished": true}));
         }
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
         let schema = client.get_dataset(loader.dataset).await?.to_schema();
         let part = self.source.read_part(inputs, &schema).await?;
-        let totals = part.upload(&loader, self.part, || self.input.report_rejected_rows(&options)).await?;
+        let totals = part.upload(&loader, self.part, fingerprint, || self.input.report_rejected_rows(&options)).await?;
         print_json(&json!({"part": self.part, "already_finished": false, "event_count": totals.event_count}))
     }
 }

@@ -21,6 +21,10 @@ fn first_copy_wins_within_a_load_and_a_later_load_corrects_it() {
 
     assert!(shell.run_json("load ads b.csv")["sequence"].as_u64() > first_commit["sequence"].as_u64());
     assert_eq!(shell.run_json("load ads a.csv b.csv --idempotency-key monday"), first_commit);
+    for other_input in ["a.csv", "b.csv a.csv", "a.csv b.csv --timezone Asia/Tokyo"] {
+        let error = shell.run_failing(&format!("load ads {other_input} --idempotency-key monday"));
+        assert_contains(&error, &["input differs", "use a new key"]);
+    }
     assert_eq!(sum_revenue(&shell), 102);
 }
 
@@ -102,6 +106,10 @@ fn parts_from_several_processes_commit_together_in_part_order() {
     assert_contains(&shell.run_failing(&commit_command), &["expected 3 parts", "[1, 2]"]);
     wait_for_success(add_part(0));
     assert_contains(&wait_for_success(add_part(2)), &[r#""already_finished":true"#]);
+    assert_contains(
+        &shell.run_failing(&format!("load-add ads --load {key} --part 2 1.csv")),
+        &["part 2", "other files"],
+    );
     assert_eq!(shell.count_events("ads"), 0);
 
     let commit = shell.run_json(&commit_command);

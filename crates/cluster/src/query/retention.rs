@@ -1,0 +1,47 @@
+//! Keeps a snapshot readable after a query has returned it.
+//!
+//! The catalog counts the retention from the moment that a snapshot was superseded. That leaves too little of it after
+//! a slow query, or on a node whose catalog state is behind. Both show in the age of the answer's watermark.
+
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use userseq_catalog::{RetainSnapshot, Sequence};
+use userseq_model::QueryResponse;
+
+use crate::context::Context;
+
+/// The part of the retention, as a divisor, that a snapshot may have used up when a query returns it.
+const MARGIN_DIVISOR: u32 = 10;
+
+/// Renews the retention of returned snapshots, one proposal at a time.
+pub(super) struct SnapshotRetainer {
+    max_lag_seconds: f64,
+    oldest_sequence: watch::Sender<Option<Sequence>>,
+}
+
+impl SnapshotRetainer {
+    pub fn start(context: &Arc<Context>) -> Self {
+        let margin = context.config.catalog.snapshot_retention / MARGIN_DIVISOR;
+        let (oldest_sequence, mut receiver) = watch::channel(None);
+        let (task_context, sender) = (context.clone(), oldest_sequence.clone());
+        context.environment().spawn(async move {
+            while receiver.wait_for(Option::is_some).await.is_ok() {
+                let sequence = sender.send_replace(None).expect("only this task takes the sequence");
+                // A node that cannot reach the leader is declared down, which extends every retention.
+                let _ = task_context.catalog.propose(RetainSnapshot { sequence }).await;
+                tokio::time::sleep(margin / 2).await;
+            }
+        });
+        Self { max_lag_seconds: margin.as_secs_f64(), oldest_sequence }
+    }
+
+    /// Notes that a query which did not name a snapshot is about to return `response`.
+    pub fn retain_snapshot(&self, response: &QueryResponse) {
+        if response.lag_seconds > self.max_lag_seconds {
+            let sequence = response.snapshot;
+            self.oldest_sequence
+                .send_modify(|oldest| *oldest = Some(oldest.map_or(sequence, |oldest| oldest.min(sequence))));
+        }
+    }
+}
