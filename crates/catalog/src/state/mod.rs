@@ -40,6 +40,7 @@ pub use log::*;
 pub use losses::*;
 pub use members::*;
 pub use offsets::*;
+pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use revocations::*;
 

@@ -16,6 +16,8 @@ use crate::Rejection;
 
 /// The number of copies of each partition, if the cluster has enough nodes.
 pub const REPLICA_COUNT: usize = 3;
+/// With this many base groups, groups overlap. With fewer, overlapping groups would be nearly all that can be formed.
+pub(crate) const MIN_CHAINED_GROUP_COUNT: usize = 3;
 
 /// The partitions of the hash space and their nodes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,19 @@ impl Partition {
 }
 
 impl Placement {
+    /// Returns the groups that divide the nodes among them. In a chained placement each is followed by two *bridges*,
+    /// which mix its nodes with those of the next one.
+    pub fn list_base_groups(&self) -> Vec<&Vec<NodeId>> {
+        let (chunks, remainder) = self.groups.as_chunks::<REPLICA_COUNT>();
+        let has_bridges = |([group, bridges @ ..], [next_group, ..]): (&[Vec<NodeId>; 3], &[Vec<NodeId>; 3])| {
+            bridges.iter().flatten().all(|node_id| group.contains(node_id) || next_group.contains(node_id))
+        };
+        let is_chained = chunks.len() >= MIN_CHAINED_GROUP_COUNT
+            && remainder.is_empty()
+            && chunks.iter().zip(chunks.iter().cycle().skip(1)).all(has_bridges);
+        self.groups.iter().step_by(if is_chained { REPLICA_COUNT } else { 1 }).collect()
+    }
+
     /// Returns the partitions that intersect `range`.
     pub fn find_partitions(&self, range: HashRange) -> &[Partition] {
         let start = self.partitions.partition_point(|partition| partition.range.last < range.first);

@@ -162,8 +162,8 @@ async fn dead_voters_are_replaced_within_seconds() {
 async fn voters_survive_the_loss_of_any_one_replica_of_every_group() {
     for node_count in [9, 30] {
         let state = Cluster::start(node_count, 16).await.get_state();
-        let has_voter = |group: &&Vec<_>| group.iter().any(|node_id| state.voters.contains(*node_id));
-        assert!(2 * state.placement.groups.iter().filter(has_voter).count() < state.voters.nodes.len());
+        let has_voter = |group: &&&Vec<_>| group.iter().any(|node_id| state.voters.contains(*node_id));
+        assert!(2 * state.placement.list_base_groups().iter().filter(has_voter).count() < state.voters.nodes.len());
     }
 }
 

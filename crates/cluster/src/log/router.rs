@@ -96,7 +96,7 @@ impl Log {
         let event_count = count_live_events(state, epoch_start).sum::<u64>();
         let group_count = (event_count / self.context.settings().writer_group_event_count.max(1)) as usize + 1;
         // The first groups hold the catalog's voters.
-        let groups = state.placement.groups.iter().rev().take(group_count);
+        let groups = state.placement.list_base_groups().into_iter().rev().take(group_count);
         let writers = groups.flatten().copied().filter(|node_id| state.is_up(*node_id));
         let own_id = self.context.node_id();
         writers.min_by_key(|node_id| node_id.0 ^ own_id.0).filter(|node_id| *node_id != own_id)

@@ -53,7 +53,7 @@ impl RelayCache {
 
 /// Returns the prefix length of the relays that replicas ask, or 0 if the cluster is small enough to need none.
 pub(crate) fn get_relay_prefix_bits(placement: &Placement, fan_out: usize) -> u32 {
-    let group_count = placement.groups.len();
+    let group_count = placement.list_base_groups().len();
     if group_count <= fan_out { 0 } else { (2 * group_count / fan_out).ilog2() }
 }
 

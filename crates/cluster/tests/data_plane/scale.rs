@@ -60,7 +60,8 @@ async fn segments_that_were_cut_by_partition_reach_their_replicas_through_relays
     for _ in 0..6 {
         cluster.add_node().await;
     }
-    wait_until("the cluster has four groups", async || cluster.get_state().placement.groups.len() == 4).await;
+    wait_until("the cluster has four groups", async || cluster.get_state().placement.list_base_groups().len() == 4)
+        .await;
     cluster.start_node(3).await;
     cluster.wait_until_log_is_truncated().await;
     cluster.check_events().await;

@@ -1,11 +1,13 @@
 //! The placement controller: a pure function from the state and the nodes' reports to the next placement.
 //!
-//! It works in three layers, each of which reads only the one before it:
+//! It works in four layers, each of which reads only the one before it:
 //! 1. `groups` arranges the usable nodes in replica groups.
 //! 2. `balance` splits partitions and assigns them to groups by event count. This changes only their goal.
-//! 3. `moves` brings each partition's replicas to its group, throttled and most urgent first.
+//! 3. `chain` adds groups that overlap those, and deals the partitions among them.
+//! 4. `moves` brings each partition's replicas to its group, throttled and most urgent first.
 
 mod balance;
+mod chain;
 mod groups;
 mod moves;
 #[cfg(test)]
@@ -59,6 +61,7 @@ impl Planner {
             return None;
         }
         let mut placement = Placement::clone(&state.placement);
+        chain::remove_bridges(&mut placement);
 
         let nodes = members.iter().map(|member| (member.peer.id, &member.zone, &member.machine));
         if !nodes.clone().eq(self.grouped_nodes.iter().map(|(id, zone, machine)| (*id, zone, machine))) {
@@ -66,8 +69,12 @@ impl Planner {
             let new_indexes = groups::arrange(&mut placement.groups, &members);
             balance::reassign(inputs, &mut placement, &new_indexes);
         }
-        if !balance::split(inputs, &mut placement) {
+        let has_split = balance::split(inputs, &mut placement);
+        if !has_split {
             balance::rebalance(inputs, &mut placement);
+        }
+        chain::insert_bridges(state, &mut placement);
+        if !has_split {
             moves::advance(inputs, &mut placement);
         }
         describe_change(state, placement)
@@ -106,12 +113,19 @@ fn plan_first_placement(state: &CatalogState, config: &CatalogConfig) -> Option<
     let mut groups = Vec::new();
     groups::arrange(&mut groups, &members);
     let count_per_group = config.initial_partition_count.div_ceil(groups.len()).max(config.partitions_per_group).max(1);
-    let create_partition = |(index, range)| {
-        let group_index: usize = index / count_per_group;
-        Partition { range, replicas: groups[group_index].clone(), incoming: Vec::new(), group_index }
+    let create_partition = |(index, range): (usize, HashRange)| Partition {
+        range,
+        replicas: Vec::new(),
+        incoming: Vec::new(),
+        group_index: index / count_per_group,
     };
     let partitions = HashRange::FULL.split(count_per_group * groups.len()).enumerate().map(create_partition).collect();
-    Some(Placement { version: 0, partitions, groups })
+    let mut placement = Placement { version: 0, partitions, groups };
+    chain::insert_bridges(state, &mut placement);
+    for partition in &mut placement.partitions {
+        partition.replicas = placement.groups[partition.group_index].clone();
+    }
+    Some(placement)
 }
 
 fn describe_change(state: &CatalogState, placement: Placement) -> Option<ChangePlacement> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::*;
 use crate::state::tests::create_registration;
 use crate::{
-    BeginLoad, BootId, CommitLoad, DrainMember, IdempotencyKey, MarkDown, Progress, PutDataset, RangeProgress,
-    SealLoad, Voter, VoterId,
+    BeginLoad, BootId, CommitLoad, DrainMember, IdempotencyKey, MarkDown, Progress, PutDataset, REPLICA_COUNT,
+    RangeProgress, SealLoad, Voter, VoterId,
 };
 
 /// Drives the planner by hand. Move targets never finish unless a test reports for them.
@@ -278,4 +278,45 @@ fn the_last_partition_on_the_voters_keeps_them_until_they_have_moved() {
     fixture.settle(true);
     assert!(fixture.state.are_voters_anchored());
     assert!(list_replica_counts(&fixture.state).is_empty());
+}
+
+/// Returns how many other nodes share a partition with `node_id`.
+fn count_peers(placement: &Placement, node_id: NodeId) -> usize {
+    let partitions = placement.partitions.iter().filter(|partition| partition.is_stored_on(node_id));
+    partitions.flat_map(Partition::iter_nodes).collect::<BTreeSet<_>>().len() - 1
+}
+
+#[test]
+fn every_node_of_a_chain_stores_four_adjacent_partitions_with_four_peers() {
+    let mut fixture = Fixture::with_zones(30);
+    let first_placement = fixture.state.placement.clone();
+    fixture.settle(true);
+    assert_eq!(fixture.state.placement, first_placement);
+    for &node_id in fixture.state.members.keys() {
+        let is_stored =
+            Vec::from_iter(first_placement.partitions.iter().map(|partition| partition.is_stored_on(node_id)));
+        let start_count = (0..40).filter(|index| !is_stored[*index] && is_stored[(index + 1) % 40]).count();
+        let stored_count = is_stored.iter().filter(|is_stored| **is_stored).count();
+        assert_eq!((start_count, stored_count, count_peers(&first_placement, node_id)), (1, 4, 4));
+    }
+}
+
+#[test]
+fn disjoint_groups_become_a_chain_by_copying_a_quarter_of_the_replicas() {
+    let mut fixture = Fixture::with_zones(27);
+    let (chained, mut disjoint) = (fixture.state.placement.clone(), Placement::clone(&fixture.state.placement));
+    chain::remove_bridges(&mut disjoint);
+    disjoint
+        .partitions
+        .iter_mut()
+        .for_each(|partition| partition.replicas = disjoint.groups[partition.group_index].clone());
+    assert_eq!((disjoint.list_base_groups().len(), count_peers(&disjoint, NodeId(0))), (9, 2));
+    fixture.state.placement = Arc::new(disjoint);
+    fixture.settle(false);
+    assert_eq!(fixture.list_moves().len(), chained.partitions.len() * REPLICA_COUNT / 4);
+    fixture.settle(true);
+    assert!(fixture.state.are_voters_anchored());
+    for (actual, expected) in fixture.state.placement.partitions.iter().zip(&chained.partitions) {
+        assert_eq!(BTreeSet::from_iter(&actual.replicas), BTreeSet::from_iter(&expected.replicas));
+    }
 }

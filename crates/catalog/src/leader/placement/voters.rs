@@ -52,11 +52,13 @@ pub(in crate::leader) fn choose_voters(
     chosen.iter().map(|member| member.peer.id).collect()
 }
 
-/// Returns the group with the most current voters and, in a large cluster, a second one that brings two more nodes.
+/// Returns the base group with the most current voters and, in a large cluster, a second one that brings two more nodes.
 /// A group without partitions is unsuitable, because it may lose all of its nodes.
 fn choose_groups<'a>(placement: &'a Placement, current: &BTreeSet<NodeId>, is_large: bool) -> Vec<&'a Vec<NodeId>> {
-    let used_indexes: BTreeSet<usize> = placement.partitions.iter().map(|partition| partition.group_index).collect();
-    let mut groups: Vec<&Vec<NodeId>> = used_indexes.iter().map(|index| &placement.groups[*index]).collect();
+    let used_groups: BTreeSet<&Vec<NodeId>> =
+        placement.partitions.iter().map(|partition| &placement.groups[partition.group_index]).collect();
+    let mut groups = placement.list_base_groups();
+    groups.retain(|group| used_groups.contains(group));
     groups.sort_by_cached_key(|group| Reverse(group.iter().filter(|node_id| current.contains(node_id)).count()));
     let Some(&first) = groups.first() else { return Vec::new() };
     let has_enough_nodes = |group: &&Vec<NodeId>| {
