@@ -29,7 +29,7 @@ pub async fn restore_backup(
     let schema = manifest.plan.dataset.to_schema();
     let has_events = match count_events(client, dataset, None).await {
         Err(BackupError::Request(error)) if error.code() == Some(ErrorCode::NotFound) => false,
-        outcome => outcome?.1 > 0,
+        outcome => outcome?.stats.event_count > 0,
     };
     if !has_events {
         let event_order = Some(schema.event_order.clone());
@@ -65,7 +65,7 @@ pub async fn restore_backup(
         finished_count += 1;
         report_progress(finished_count, manifest.files.len() as u64);
     }
-    Ok(loader.commit().await?)
+    Ok(client.commit_load_until(dataset, load.load_id, manifest.plan.complete_until).await?)
 }
 
 /// Stores those of `sources` that `dataset` lacks. Fails if it has any other offset, from which a consumer would skip or

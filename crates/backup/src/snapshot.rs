@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use userseq_client::Client;
 use userseq_client::sources::OffsetsBySource;
 use userseq_client::wire::Dataset;
-use userseq_model::{QueryResponse, query::QueryType};
+use userseq_model::{QueryResponse, Timestamp, query::QueryType};
 
 use crate::{BackupError, ReportProgress, Result};
 
@@ -42,15 +42,16 @@ pub struct SnapshotPlan {
     pub pin_id: u64,
     /// The offsets that the commits of the snapshot stored. `None` in a backup of release 0.1.0, which omits them.
     pub offsets: Option<OffsetsBySource>,
+    /// The `complete_until` of the snapshot, in microseconds. Backups of releases before 0.3.0 omit it.
+    pub complete_until: Option<Timestamp>,
 }
 
-/// Returns the snapshot that a query with `snapshot` reads, and its event count.
-pub(crate) async fn count_events(client: &Client, dataset: &str, snapshot: Option<u64>) -> Result<(u64, u64)> {
+/// Returns the response to a count of all events of `snapshot`, or else of the newest one.
+pub(crate) async fn count_events(client: &Client, dataset: &str, snapshot: Option<u64>) -> Result<QueryResponse> {
     let mut query = serde_json::json!({"type": "count", "timeout": "1h"});
     snapshot.inspect(|&snapshot| query["snapshot"] = snapshot.into());
     let response = QueryResponse::from_json(QueryType::Count, &client.query(dataset, &query.to_string()).await?);
-    let response = response.map_err(|error| BackupError::corrupt("the response to a count", error))?;
-    Ok((response.snapshot, response.stats.event_count))
+    response.map_err(|error| BackupError::corrupt("the response to a count", error))
 }
 
 impl SnapshotPlan {
@@ -64,10 +65,19 @@ impl SnapshotPlan {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
         let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
         let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
-        let (_, event_count) = count_events(client, dataset, Some(snapshot)).await?;
+        let count = count_events(client, dataset, Some(snapshot)).await?;
+        let (event_count, complete_until) = (count.stats.event_count, count.complete_until);
         let part_count = event_count.div_ceil(options.part_event_count.max(1)).clamp(1, u32::MAX.into()) as u32;
         // Read after the snapshot, so that the schema has every property of its events.
-        Ok(Self { dataset: client.get_dataset(dataset).await?, snapshot, event_count, part_count, pin_id, offsets })
+        Ok(Self {
+            dataset: client.get_dataset(dataset).await?,
+            snapshot,
+            event_count,
+            part_count,
+            pin_id,
+            offsets,
+            complete_until,
+        })
     }
 }
 

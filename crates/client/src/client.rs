@@ -8,6 +8,7 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
+use userseq_model::{Timestamp, format_timestamp};
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
@@ -198,7 +199,19 @@ impl Client {
 
     /// Commits the finished parts of a load atomically.
     pub async fn commit_load(&self, dataset: &str, load_id: u64) -> Result<Commit> {
-        self.fetch((Method::POST, &["datasets", dataset, "loads", &load_id.to_string(), "commit"]), identity).await
+        self.commit_load_until(dataset, load_id, None).await
+    }
+
+    /// Like [`Self::commit_load`], but does not advance the dataset's `complete_until` beyond the given one.
+    pub async fn commit_load_until(
+        &self,
+        dataset: &str,
+        load_id: u64,
+        complete_until: Option<Timestamp>,
+    ) -> Result<Commit> {
+        let parameters = [("complete_until", complete_until.map(format_timestamp))];
+        let segments = ["datasets", dataset, "loads", &load_id.to_string(), "commit"];
+        self.fetch((Method::POST, &segments), |request| request.query(&parameters)).await
     }
 
     /// Discards an uncommitted load.

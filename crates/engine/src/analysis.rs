@@ -23,7 +23,12 @@ pub(crate) trait Analysis {
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError>;
 
     /// Concludes the round of `request` from the aggregate of all users.
-    fn conclude_round(&self, request: &ScanRequest, aggregate: Aggregate, watermark: Timestamp) -> Result<Conclusion>;
+    fn conclude_round(
+        &self,
+        request: &ScanRequest,
+        aggregate: Aggregate,
+        complete_until: Timestamp,
+    ) -> Result<Conclusion>;
 
     fn as_grouped(&self) -> Option<&dyn GroupedAnalysis> {
         None
@@ -37,7 +42,7 @@ pub(crate) trait GroupedAnalysis {
     /// Chooses a scanner and passes it to [`Scan::scan_groups`].
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError>;
 
-    fn build_result(&self, query: &Query, partial: GroupPartial, watermark: Timestamp) -> Result<QueryResult>;
+    fn build_result(&self, query: &Query, partial: GroupPartial, complete_until: Timestamp) -> Result<QueryResult>;
 
     /// Returns whether the rows of a group depend on no other group.
     fn can_slice_groups(&self) -> bool {
@@ -72,11 +77,16 @@ impl<A: GroupedAnalysis> Analysis for A {
         GroupedAnalysis::scan(self, scan)
     }
 
-    fn conclude_round(&self, request: &ScanRequest, aggregate: Aggregate, watermark: Timestamp) -> Result<Conclusion> {
+    fn conclude_round(
+        &self,
+        request: &ScanRequest,
+        aggregate: Aggregate,
+        complete_until: Timestamp,
+    ) -> Result<Conclusion> {
         let partial = aggregate.into_groups();
         Ok(match partial.sampling.and_then(|sampling| sampling.count_slices(&partial.groups)) {
             Some(count) => Conclusion::NextRound(request.with_round(Round::AllSlices(count))),
-            None => Conclusion::Done(self.build_result(request.query(), partial, watermark)?),
+            None => Conclusion::Done(self.build_result(request.query(), partial, complete_until)?),
         })
     }
 

@@ -31,16 +31,25 @@ pub(crate) fn get_period_start(interval: Interval, timezone: &TimeZone, ordinal:
     timezone.to_timestamp(midnight).expect("periods of events lie within the calendar").as_microsecond()
 }
 
+/// Returns the times of the period that is named `first_date`.
+pub(crate) fn get_period_times(interval: Interval, timezone: &TimeZone, first_date: Date) -> Range<Timestamp> {
+    let ordinal = find_date_ordinal(interval, first_date);
+    get_period_start(interval, timezone, ordinal)..get_period_start(interval, timezone, ordinal + 1)
+}
+
+fn find_date_ordinal(interval: Interval, date: Date) -> i32 {
+    let day_count = (date - ORIGIN).get_days();
+    match interval {
+        Interval::Day => day_count,
+        Interval::Week => day_count.div_euclid(7),
+        Interval::Month => i32::from(date.year() - ORIGIN.year()) * 12 + i32::from(date.month() - 1),
+    }
+}
+
 /// Returns the ordinal of the period that contains `timestamp`.
 pub(crate) fn find_ordinal(interval: Interval, timezone: &TimeZone, timestamp: Timestamp) -> i32 {
     let instant = jiff::Timestamp::from_microsecond(timestamp).expect("timestamps lie within the calendar");
-    let local_date = timezone.to_datetime(instant).date();
-    let day_count = (local_date - ORIGIN).get_days();
-    let ordinal = match interval {
-        Interval::Day => day_count,
-        Interval::Week => day_count.div_euclid(7),
-        Interval::Month => i32::from(local_date.year() - ORIGIN.year()) * 12 + i32::from(local_date.month() - 1),
-    };
+    let ordinal = find_date_ordinal(interval, timezone.to_datetime(instant).date());
     // Where clocks go back across midnight, the earlier date recurs inside the next period.
     ordinal + i32::from(get_period_start(interval, timezone, ordinal + 1) <= timestamp)
 }

@@ -97,6 +97,12 @@ impl Engine {
             analysis.scan(&Scan { request, plan: &plan, pool: &self.pool, control, evict_finished_outputs })?;
         let known_event_types =
             list_event_types(query).into_iter().filter(|name| plan.event_types.contains(name)).cloned().collect();
-        Ok((output, ScanSummary { event_count: plan.count_events()?, known_event_types }))
+        let mut latest_timestamp = None;
+        if let Some(bound) = request.timestamp_bound {
+            for (snapshot, range) in inputs {
+                latest_timestamp = latest_timestamp.max(snapshot.find_latest_timestamp(*range, bound)?);
+            }
+        }
+        Ok((output, ScanSummary { event_count: plan.count_events()?, known_event_types, latest_timestamp }))
     }
 }

@@ -8,6 +8,7 @@ mod analyses;
 mod analysis;
 mod calendar;
 mod codec;
+mod completeness;
 mod control;
 mod dictionary;
 mod engine;

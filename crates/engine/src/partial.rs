@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use userseq_model::Timestamp;
 
 use crate::analyses::paths::PathPartial;
 use crate::group_partial::GroupPartial;
@@ -22,6 +23,8 @@ pub(crate) struct ScanSummary {
     pub event_count: u64,
     /// The event types that the query names and the scanned runs hold.
     pub known_event_types: BTreeSet<String>,
+    /// The greatest timestamp up to the request's bound, if it has one.
+    pub latest_timestamp: Option<Timestamp>,
 }
 
 /// The shapes of aggregates. All nodes return the same one for a request.
@@ -42,6 +45,11 @@ impl Partial {
         self.summary.event_count
     }
 
+    /// Returns what [`crate::ScanRequest::with_timestamp_bound`] asked for.
+    pub fn latest_timestamp(&self) -> Option<Timestamp> {
+        self.summary.latest_timestamp
+    }
+
     /// Returns the size in memory of the parts that grow with the number of groups or paths.
     pub fn byte_count(&self) -> usize {
         match &self.aggregate {
@@ -56,6 +64,7 @@ impl Partial {
     pub fn merge(&mut self, other: Self) {
         self.summary.event_count = self.summary.event_count.wrapping_add(other.summary.event_count);
         self.summary.known_event_types.extend(other.summary.known_event_types);
+        self.summary.latest_timestamp = self.summary.latest_timestamp.max(other.summary.latest_timestamp);
         match (&mut self.aggregate, other.aggregate) {
             (Aggregate::Groups(groups), Aggregate::Groups(other)) => groups.merge(other),
             (Aggregate::Paths(paths), Aggregate::Paths(other)) => paths.merge(other),

@@ -9,6 +9,7 @@ use userseq_model::{Query, QueryResult, Result, Schema, Timestamp, catch_panic};
 use crate::Partial;
 use crate::analyses::paths::{PathRound, PathSearch};
 use crate::analysis::{Conclusion, get_analysis};
+use crate::completeness::mark_rows;
 use crate::group_slices::{GroupSlice, select_result_groups};
 use crate::partial::Aggregate;
 
@@ -20,6 +21,7 @@ pub struct ScanRequest {
     pub(crate) schema: Arc<Schema>,
     pub(crate) round: Round,
     pub(crate) max_partial_bytes: usize,
+    pub(crate) timestamp_bound: Option<Timestamp>,
     /// Known to the coordinator alone.
     #[serde(skip)]
     pub(crate) path_search: Option<Arc<PathSearch>>,
@@ -72,6 +74,7 @@ impl ScanRequest {
             schema: Arc::new(schema.clone()),
             round: Round::First,
             max_partial_bytes: Self::DEFAULT_MAX_PARTIAL_BYTES,
+            timestamp_bound: None,
             path_search: None,
             parsed_query: Arc::default(),
         };
@@ -82,6 +85,11 @@ impl ScanRequest {
     /// Sets the approximate limit on the memory of a [`Partial`]. A query with more groups or paths takes more rounds.
     pub fn with_max_partial_bytes(self, max_partial_bytes: usize) -> Self {
         Self { max_partial_bytes, ..self }
+    }
+
+    /// With a bound, the scans also find the greatest timestamp of any event that does not exceed it.
+    pub fn with_timestamp_bound(&self, timestamp_bound: Option<Timestamp>) -> Self {
+        Self { timestamp_bound, ..self.clone() }
     }
 
     pub(crate) fn with_round(&self, round: Round) -> Self {
@@ -106,7 +114,7 @@ impl ScanRequest {
         let Some(analysis) = get_analysis(query).as_grouped() else { return Ok(partial) };
         catch_panic(|| {
             let mut groups = partial.aggregate.into_groups();
-            // One more group shows that the result is truncated. No rank depends on the watermark.
+            // One more group shows that the result is truncated. No rank depends on `complete_until`.
             let result =
                 analysis.build_result(&Query { limit: query.limit + 1, ..query.clone() }, groups.clone(), 0)?;
             groups.groups = select_result_groups(&groups.groups, query.breakdown.len(), &result);
@@ -129,17 +137,20 @@ impl ScanRequest {
     }
 
     /// Concludes a round from the aggregate of all users.
-    pub fn finish(&self, partial: Partial, watermark: Timestamp) -> Result<Outcome> {
+    pub fn finish(&self, partial: Partial, complete_until: Timestamp) -> Result<Outcome> {
         let (query, Partial { aggregate, summary }) = (self.parse_query()?, partial);
         let conclusion = catch_panic(|| match query.sample {
             Some(_) => Ok(Conclusion::Done(aggregate.into_users().build_result(|_| None))),
-            None => get_analysis(query).conclude_round(self, aggregate, watermark),
+            None => get_analysis(query).conclude_round(self, aggregate, complete_until),
         })??;
         let unknown_types =
             list_event_types(query).into_iter().filter(|name| !summary.known_event_types.contains(*name));
         let warnings = unknown_types.map(|name| format!("the dataset has no events of type {name:?}")).collect();
         Ok(match conclusion {
-            Conclusion::Done(result) => Outcome::Done { result, warnings, event_count: summary.event_count },
+            Conclusion::Done(mut result) => {
+                mark_rows(query, &mut result, complete_until);
+                Outcome::Done { result, warnings, event_count: summary.event_count }
+            }
             Conclusion::NextRound(request) => Outcome::NextRound(request),
         })
     }

@@ -48,6 +48,14 @@ impl EventBatch {
         self.timestamps.is_empty()
     }
 
+    /// Returns the greatest timestamp in `batches` that is at most `bound`.
+    pub fn find_latest_timestamp<'a>(
+        batches: impl IntoIterator<Item = &'a Self>,
+        bound: Timestamp,
+    ) -> Option<Timestamp> {
+        batches.into_iter().flat_map(|batch| &batch.timestamps).copied().filter(|timestamp| *timestamp <= bound).max()
+    }
+
     /// Returns the column of the property `name`.
     pub fn find_property(&self, name: &str) -> Option<&PropertyColumn> {
         self.properties.iter().find(|(column_name, _)| column_name == name).map(|(_, column)| column)

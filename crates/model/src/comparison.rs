@@ -13,6 +13,7 @@ use crate::{Amount, AttributionRow, QueryResult};
 /// absolute, and groups whose credit is that close may swap positions, also across the `limit`.
 pub fn compare_results(expected: &QueryResult, actual: &QueryResult) -> Result<(), String> {
     let (mut expected, mut actual) = (expected.clone(), actual.clone());
+    [&mut expected, &mut actual].into_iter().for_each(clear_marks);
     if let (
         QueryResult::Attribution { rows: expected_rows, truncated: expected_truncated, .. },
         QueryResult::Attribution { rows: actual_rows, truncated: actual_truncated, .. },
@@ -28,6 +29,19 @@ pub fn compare_results(expected: &QueryResult, actual: &QueryResult) -> Result<(
         }
     }
     compare_json(&to_json(&expected), &to_json(&actual))
+}
+
+/// The reference does not compute `open` and `partial`.
+fn clear_marks(result: &mut QueryResult) {
+    match result {
+        QueryResult::Count { rows, .. } => rows.iter_mut().for_each(|row| (row.open, row.partial) = (false, false)),
+        QueryResult::Funnel { rows, .. } => rows.iter_mut().for_each(|row| (row.open, row.partial) = (false, false)),
+        QueryResult::Retention { rows, .. } => rows.iter_mut().for_each(|row| (row.open, row.partial) = (false, false)),
+        QueryResult::Attribution { rows, .. } => {
+            rows.iter_mut().for_each(|row| (row.open, row.partial) = (false, false))
+        }
+        _ => {}
+    }
 }
 
 fn is_close(left: Amount, right: Amount) -> bool {

@@ -1,6 +1,7 @@
 //! The answers to queries and their JSON form.
 
 use std::collections::BTreeMap;
+use std::ops::Not;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize, Serializer};
@@ -8,7 +9,7 @@ use serde_json::value::RawValue;
 
 use crate::CriticalPath;
 use crate::query::{AttributionModel, QueryType};
-use crate::{Amount, Error, ErrorCode, Result, Timestamp, Value, format_timestamp, parse_timestamp};
+use crate::{Amount, Error, ErrorCode, MIN_TIMESTAMP, Result, Timestamp, Value, format_timestamp, parse_timestamp};
 
 /// One group and period of a count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +28,12 @@ pub struct CountRow {
     /// The sum of the property, if the query asks for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sum: Option<Amount>,
+    /// Whether events after `complete_until` can still change the row.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub open: bool,
+    /// Whether `from` or `to` cuts the period.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub partial: bool,
 }
 
 /// One group and period of a funnel.
@@ -44,6 +51,12 @@ pub struct FunnelRow {
     /// How long the users who reach the last step took, if the query asks for it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_to_convert: Option<TimeToConvert>,
+    /// Whether events after `complete_until` can still change the row.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub open: bool,
+    /// Whether `from` or `to` cuts the period.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub partial: bool,
 }
 
 /// The durations from the first to the last step of a funnel.
@@ -96,8 +109,14 @@ pub struct RetentionRow {
     pub cohort_size: u64,
     /// The number of users who return in each period.
     pub users: Vec<u64>,
-    /// How many of those periods ended at or before the watermark.
+    /// How many of those periods ended at or before `complete_until`.
     pub complete_periods: usize,
+    /// Whether the counts of complete periods can still grow too, as under `on_or_after`.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub open: bool,
+    /// Whether `from` or `to` cuts the cohort's period.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub partial: bool,
 }
 
 /// One path.
@@ -126,6 +145,12 @@ pub struct AttributionRow {
     pub conversions: Amount,
     /// The share of their value.
     pub value: Amount,
+    /// Whether events after `complete_until` can still change the row.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub open: bool,
+    /// Whether `from` or `to` cuts the period.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub partial: bool,
 }
 
 /// A number of conversions and their value.
@@ -163,7 +188,7 @@ pub struct TimelineRow {
     pub properties: BTreeMap<String, Value>,
 }
 
-/// The part of a response that depends only on the query, the snapshot and the watermark.
+/// The part of a response that depends only on the query, the snapshot and `complete_until`.
 ///
 /// Rows are ordered by model, then by the size of their group (largest first, ties by value), then by period.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -214,6 +239,11 @@ pub struct QueryResponse {
     #[serde(serialize_with = "serialize_timestamp")]
     #[cfg_attr(feature = "openapi", schema(value_type = String, format = DateTime))]
     pub watermark: Timestamp,
+    /// The greatest timestamp in the commits of the snapshot that is not later than its own commit, and at most the
+    /// watermark. `None` if there is no such event.
+    #[serde(serialize_with = "serialize_optional_timestamp")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = DateTime, required))]
+    pub complete_until: Option<Timestamp>,
     /// The time of the response minus the watermark.
     pub lag_seconds: f64,
     /// The rows and totals.
@@ -227,6 +257,13 @@ pub struct QueryResponse {
 
 fn serialize_timestamp<S: Serializer>(timestamp: &Timestamp, serializer: S) -> std::result::Result<S::Ok, S::Error> {
     serializer.serialize_str(&format_timestamp(*timestamp))
+}
+
+fn serialize_optional_timestamp<S: Serializer>(
+    timestamp: &Option<Timestamp>,
+    serializer: S,
+) -> std::result::Result<S::Ok, S::Error> {
+    timestamp.map(format_timestamp).serialize(serializer)
 }
 
 #[derive(Deserialize)]
@@ -248,6 +285,7 @@ struct ResultFields<'a> {
 struct ResponseFields {
     snapshot: u64,
     watermark: String,
+    complete_until: Option<String>,
     lag_seconds: f64,
     warnings: Vec<String>,
     stats: QueryStats,
@@ -276,10 +314,24 @@ impl QueryResult {
 }
 
 impl QueryResponse {
+    /// Returns `complete_until`, or a time before every event if there is none.
+    pub fn get_complete_until(&self) -> Timestamp {
+        self.complete_until.unwrap_or(MIN_TIMESTAMP)
+    }
+
     /// Parses the JSON of a response to a query of `query_type`.
     pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
-        let ResponseFields { snapshot, watermark, lag_seconds, warnings, stats } = decode_json(json)?;
+        let ResponseFields { snapshot, watermark, complete_until, lag_seconds, warnings, stats } = decode_json(json)?;
         let result = QueryResult::from_json(query_type, json)?;
-        Ok(Self { snapshot, watermark: parse_timestamp(&watermark)?, lag_seconds, result, warnings, stats })
+        let complete_until = complete_until.as_deref().map(parse_timestamp).transpose()?;
+        Ok(Self {
+            snapshot,
+            watermark: parse_timestamp(&watermark)?,
+            complete_until,
+            lag_seconds,
+            result,
+            warnings,
+            stats,
+        })
     }
 }

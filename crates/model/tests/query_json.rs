@@ -64,8 +64,15 @@ fn a_date_means_its_first_instant_in_the_timezone() {
 }
 
 fn build_attribution(model: AttributionModel, conversions: Amount) -> QueryResult {
-    let row =
-        AttributionRow { model, group: vec![Value::Decimal(1_500_000)], period: None, conversions, value: Amount(1) };
+    let row = AttributionRow {
+        model,
+        group: vec![Value::Decimal(1_500_000)],
+        period: None,
+        conversions,
+        value: Amount(1),
+        open: false,
+        partial: false,
+    };
     let total = Credit { conversions: Amount::from_integer(1), value: Amount(1) };
     QueryResult::Attribution { rows: vec![row], truncated: false, total, unattributed: Credit::default() }
 }
@@ -75,6 +82,7 @@ fn a_response_round_trips_through_json() {
     let response = QueryResponse {
         snapshot: 7,
         watermark: 1_500_000,
+        complete_until: Some(1_000_000),
         lag_seconds: 0.5,
         result: build_attribution(AttributionModel::Linear, Amount(333_333_333)),
         warnings: Vec::new(),

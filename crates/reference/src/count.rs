@@ -25,6 +25,8 @@ pub fn finish(query: &Query, count: &Count, mut table: Table) -> QueryResult {
         events: counters[0] as u64,
         users: counters[1] as u64,
         sum: count.sum.is_some().then_some(Amount(counters[2])),
+        open: false,
+        partial: false,
     });
     QueryResult::Count { rows, truncated }
 }

@@ -49,6 +49,8 @@ pub fn finish(query: &Query, retention: &Retention, table: Table, watermark: Tim
             cohort_size: counters[0] as u64,
             users: to_user_counts(&counters[1..]),
             complete_periods: period_ends.filter(|end| *end <= watermark).count(),
+            open: false,
+            partial: false,
         }
     });
     QueryResult::Retention { rows, truncated }

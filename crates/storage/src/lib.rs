@@ -8,6 +8,7 @@ mod disk;
 mod error;
 mod format;
 mod identity;
+mod latest_timestamp;
 mod mask;
 mod options;
 mod packed;

@@ -23,7 +23,7 @@ pub(crate) use failure_detector::register_services;
 use self::retirement::Retirements;
 use crate::context::Context;
 use crate::raft::RunningVoter;
-use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RetireMember};
+use crate::{CatalogState, Command, ExpireEvents, ExpireLoads, RecordUpgrade, RetireMember};
 
 /// Planning reads every partition, so a larger cluster plans less often and spends the same share of a core on it.
 const PLANNED_PARTITIONS_PER_INTERVAL: usize = 512;
@@ -117,6 +117,7 @@ impl Leader<'_> {
             }
             self.collect_garbage(&mut retirements).await;
             self.expire_events().await;
+            self.record_upgrade().await;
             let interval_count = 1 + self.get_state().placement.partitions.len() / PLANNED_PARTITIONS_PER_INTERVAL;
             tokio::select! {
                 biased;
@@ -140,6 +141,15 @@ impl Leader<'_> {
             if dataset.expiry.find_due_cutoff(state.clock, wall_time).is_some() {
                 self.propose(ExpireEvents { dataset_id: dataset.id, wall_time }).await;
             }
+        }
+    }
+
+    async fn record_upgrade(&self) {
+        let state = self.get_state();
+        if state.is_upgrade_unrecorded()
+            && let Some(wall_time) = self.read_majority_clock(&state)
+        {
+            self.propose(RecordUpgrade { wall_time }).await;
         }
     }
 

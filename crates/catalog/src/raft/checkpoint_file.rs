@@ -1,6 +1,6 @@
 //! The file `catalog/raft/checkpoint`: one frame that holds a [`Content`].
 //!
-//! Version 1 has only the leading fields of [`CatalogState`]. The later ones take their defaults.
+//! Versions 1 and 2 have only the leading fields of [`CatalogState`]. The later ones take their defaults.
 
 use std::{fmt, io};
 
@@ -15,8 +15,9 @@ use super::machine::{CheckpointMeta, to_io_error};
 use crate::CatalogState;
 
 pub(super) const PATH: &str = "catalog/raft/checkpoint";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const VERSION_1_STATE_FIELD_COUNT: usize = 24;
+const VERSION_2_STATE_FIELD_COUNT: usize = 27;
 
 /// The result of the applied entries. A clone takes constant time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,26 +33,31 @@ impl Content {
     }
 
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let convert_version_1 = |Content { meta, state: Version1State(state), keys }| Self { meta, state, keys };
         let content = verify(bytes).and_then(|(version, payload)| match version {
-            1 => frame::decode_payload(payload).map(convert_version_1),
+            1 => Self::decode_leading_fields::<VERSION_1_STATE_FIELD_COUNT>(payload),
+            2 => Self::decode_leading_fields::<VERSION_2_STATE_FIELD_COUNT>(payload),
             _ => frame::decode_payload(payload),
         });
         content.map_err(|error| to_io_error(PATH, error))
+    }
+
+    fn decode_leading_fields<const FIELD_COUNT: usize>(payload: &[u8]) -> Result<Self, FrameError> {
+        let Content { meta, state: LeadingFields::<FIELD_COUNT>(state), keys } = frame::decode_payload(payload)?;
+        Ok(Self { meta, state, keys })
     }
 }
 
 /// Returns the version and the payload of a file that is intact and that this release reads.
 pub(super) fn verify(bytes: &[u8]) -> Result<(u8, &[u8]), FrameError> {
-    let version = if bytes.starts_with(&[1]) { 1 } else { VERSION };
+    let version = bytes.first().copied().filter(|version| (1..VERSION).contains(version)).unwrap_or(VERSION);
     Ok((version, frame::verify_with_version(version, bytes)?))
 }
 
-struct Version1State(CatalogState);
+struct LeadingFields<const FIELD_COUNT: usize>(CatalogState);
 
-impl<'de> Deserialize<'de> for Version1State {
+impl<'de, const FIELD_COUNT: usize> Deserialize<'de> for LeadingFields<FIELD_COUNT> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(VERSION_1_STATE_FIELD_COUNT, LeadingFieldsVisitor).map(Self)
+        deserializer.deserialize_tuple(FIELD_COUNT, LeadingFieldsVisitor).map(Self)
     }
 }
 

@@ -59,6 +59,9 @@ impl StateMachine {
         let effect = match entry.payload {
             EntryPayload::Blank => Effect::None,
             EntryPayload::Normal(mut command) => {
+                if let Command::CommitSegmentsV2(commit) = &command {
+                    command = commit.convert().into();
+                }
                 if let Command::CommitSegments(commit) = &mut command {
                     keys.resolve(commit);
                 }

@@ -106,6 +106,7 @@ impl CatalogState {
         });
         self.offsets.remove(&dataset.id);
         self.losses.remove(&dataset.id);
+        self.remove_latest_timestamps(dataset.id);
         let name = dataset.name.clone();
         let sequence = self.commit_deletion(dataset, None, key);
         self.datasets.remove(&name);

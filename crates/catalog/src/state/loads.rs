@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode};
+use userseq_model::{Error, ErrorCode, Timestamp};
 
 use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id, remove_where};
 use crate::Rejection;
@@ -209,6 +209,15 @@ pub struct CommitLoad {
     pub load_id: LoadId,
     /// The placement whose replicas were seen to have staged the load.
     pub placement_version: u64,
+    /// The greatest timestamp of the load's events that is not in the future.
+    pub latest_timestamp: Option<Timestamp>,
+}
+
+impl CommitLoad {
+    /// Returns the command for a load without a latest timestamp.
+    pub fn new(load_id: LoadId, placement_version: u64) -> Self {
+        Self { load_id, placement_version, latest_timestamp: None }
+    }
 }
 
 impl Proposal for CommitLoad {
@@ -221,7 +230,9 @@ impl Proposal for CommitLoad {
             LoadStatus::Committed(sequence) => return Ok(sequence),
             LoadStatus::Sealed => state.check_placement_version(self.placement_version)?,
         }
-        state.confirm_dataset(state.get_load(load_id)?.dataset_id)?;
+        let dataset_id = state.get_load(load_id)?.dataset_id;
+        state.confirm_dataset(dataset_id)?;
+        state.record_latest_timestamp(dataset_id, self.latest_timestamp);
         let sequence = state.allocate_sequence();
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
         state.log.insert(sequence, LogRecord::Load(load_id));

@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::OffsetUpdate;
+use userseq_model::{OffsetUpdate, Timestamp};
 use userseq_runtime::NodeId;
 
 use super::{
@@ -203,17 +203,23 @@ pub struct NewBatch {
     /// Set by the voters, which alone store the keys, if an earlier command used `key`.
     pub(crate) first_sequence: Option<Sequence>,
     offsets: Option<OffsetUpdate>,
+    latest_timestamp: Option<Timestamp>,
 }
 
 impl NewBatch {
     /// Describes a batch. It is voided if `key` was used within the last hour.
     pub fn new(dataset_id: DatasetId, event_count: u64, key: Option<IdempotencyKey>) -> Self {
-        Self { dataset_id, event_count, key, first_sequence: None, offsets: None }
+        Self { dataset_id, event_count, key, first_sequence: None, offsets: None, latest_timestamp: None }
     }
 
     /// Commits `offsets` with the batch, which is voided if they conflict with the stored ones.
     pub fn with_offsets(self, offsets: Option<OffsetUpdate>) -> Self {
         Self { offsets, ..self }
+    }
+
+    /// Sets the greatest timestamp of the batch's events that is not in the future.
+    pub fn with_latest_timestamp(self, latest_timestamp: Option<Timestamp>) -> Self {
+        Self { latest_timestamp, ..self }
     }
 }
 
@@ -252,7 +258,7 @@ impl NewSegment {
     ) -> Result<Vec<Sequence>, Rejection> {
         state.check_holders(&self.holders)?;
         let (mut batches, mut sequences) = (Vec::new(), Vec::new());
-        for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets } in &self.batches {
+        for &NewBatch { dataset_id, event_count, key, first_sequence, ref offsets, latest_timestamp } in &self.batches {
             // The command may hold batches of other datasets, whose clients must retry.
             state.confirm_dataset(dataset_id).map_err(|error| Rejection::Stale(error.message))?;
             let first_sequence = first_sequence.or_else(|| {
@@ -261,6 +267,7 @@ impl NewSegment {
             });
             let is_new = first_sequence.is_none()
                 && offsets.as_ref().is_none_or(|update| state.advance_offsets(dataset_id, update));
+            state.record_latest_timestamp(dataset_id, latest_timestamp.filter(|_| is_new));
             let sequence = if is_new { state.allocate_sequence() } else { first_sequence.unwrap_or(OFFSET_CONFLICT) };
             new_keys.extend(key.filter(|_| first_sequence.is_none()).map(|key| (key, sequence)));
             batches.push(Batch { dataset_id, event_count, sequence: is_new.then_some(sequence) });

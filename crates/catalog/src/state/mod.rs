@@ -9,10 +9,12 @@
 
 mod anchors;
 mod command;
+mod completeness;
 mod datasets;
 mod deletions;
 mod epochs;
 mod idempotency;
+mod legacy;
 mod loads;
 mod log;
 mod losses;
@@ -31,10 +33,13 @@ use serde::{Deserialize, Serialize};
 use userseq_runtime::NodeId;
 
 pub use command::{Command, Proposal};
+use completeness::LatestTimestamps;
+pub use completeness::{Completeness, RecordUpgrade};
 pub use datasets::*;
 pub use deletions::*;
 pub use epochs::*;
 pub use idempotency::*;
+pub use legacy::*;
 pub use loads::*;
 pub use log::*;
 pub use losses::*;
@@ -117,6 +122,10 @@ pub struct CatalogState {
     /// The events that each dataset has lost. Read them with [`Self::get_losses`].
     #[serde(default)]
     losses: OrdMap<DatasetId, Arc<Vec<Loss>>>,
+    // Version 2 of the checkpoint ends here.
+    /// How far the events of each dataset reach. Read it with [`Self::get_completeness`].
+    #[serde(default)]
+    latest_timestamps: LatestTimestamps,
 }
 
 impl CatalogState {

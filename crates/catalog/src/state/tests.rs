@@ -202,11 +202,14 @@ fn load_commits_once_with_the_first_attempt_of_each_part() {
         part: LoadPart { attempt, slice_count: 1, event_count: 5 },
     };
     assert_eq!([7, 8].map(|attempt| state.apply(&create_part(0, attempt)).unwrap().attempt), [7, 7]);
-    assert!(state.apply(&CommitLoad { load_id, placement_version: 0 }).is_err(), "not sealed");
+    assert!(state.apply(&CommitLoad::new(load_id, 0)).is_err(), "not sealed");
     assert_eq!(state.apply(&SealLoad { load_id }).unwrap().count_events(), 5);
     assert!(state.apply(&create_part(1, 7)).is_err());
-    assert!(state.apply(&CommitLoad { load_id, placement_version: 1 }).is_err());
-    assert_eq!([0, 1].map(|placement_version| state.apply(&CommitLoad { load_id, placement_version })), [Ok(1), Ok(1)]);
+    assert!(state.apply(&CommitLoad::new(load_id, 1)).is_err());
+    assert_eq!(
+        [0, 1].map(|placement_version| state.apply(&CommitLoad::new(load_id, placement_version))),
+        [Ok(1), Ok(1)]
+    );
     assert!(state.apply(&AbortLoad { load_id }).is_err());
     assert_eq!(state.apply(&begin).unwrap().status, LoadStatus::Committed(1));
     assert!(!state.is_load_garbage(load_id));
@@ -219,7 +222,7 @@ fn aborted_load_cannot_commit_and_frees_its_key() {
     let load_id = state.apply(&begin).unwrap().id;
     state.apply(&SealLoad { load_id }).unwrap();
     state.apply(&AbortLoad { load_id }).unwrap();
-    assert!(state.is_load_garbage(load_id) && state.apply(&CommitLoad { load_id, placement_version: 0 }).is_err());
+    assert!(state.is_load_garbage(load_id) && state.apply(&CommitLoad::new(load_id, 0)).is_err());
     assert_ne!(state.apply(&begin).unwrap().id, load_id);
 }
 
@@ -271,7 +274,7 @@ fn aborting_the_last_load_drops_only_a_dataset_that_nothing_else_used() {
     assert!(survives_abort(&|fixture| {
         let load_id = begin_load(fixture, "second");
         fixture.state.apply(&SealLoad { load_id }).unwrap();
-        fixture.state.apply(&CommitLoad { load_id, placement_version: 0 }).unwrap();
+        fixture.state.apply(&CommitLoad::new(load_id, 0)).unwrap();
         // The catalog forgets a committed load after a day.
         fixture.state.loads.remove(&load_id);
     }));
@@ -316,4 +319,25 @@ fn each_readable_snapshot_has_the_offsets_of_exactly_its_commits() {
     assert_eq!((list_offsets(&fixture), fixture.state.earlier_offsets.len()), (vec![(4, Some(30))], 1));
     publish_epoch(&mut fixture);
     assert_eq!(list_offsets(&fixture), [(4, Some(30)), (5, Some(40))]);
+}
+
+#[test]
+fn each_readable_snapshot_has_the_latest_timestamp_of_exactly_its_commits() {
+    let mut fixture = Fixture::new();
+    for (number, timestamp) in (0..).zip([Some(10), Some(5), None, Some(30)].into_iter().chain((31..40).map(Some))) {
+        let mut command = fixture.create_commit(number, &[]);
+        command.segments[0].batches.push(NewBatch::new(fixture.dataset_id, 1, None).with_latest_timestamp(timestamp));
+        fixture.state.apply(&command).unwrap();
+        fixture.close_epoch(100);
+        fixture.state.apply(&PublishSnapshot { sequence: Sequence::MAX }).unwrap();
+        for snapshot in (0..20).filter_map(|sequence| fixture.state.find_snapshot(sequence)) {
+            let latest_timestamp = match snapshot.sequence {
+                0 => None,
+                1..4 => Some(10),
+                sequence => Some(26 + sequence as i64),
+            };
+            let expected = Completeness { latest_timestamp, unrecorded_until: None };
+            assert_eq!(fixture.state.get_completeness(fixture.dataset_id, snapshot), expected);
+        }
+    }
 }

@@ -25,7 +25,7 @@ async fn run_commands(cluster: &Cluster, round: &str) {
     let part = LoadPart { attempt: 1, slice_count: 2, event_count: 3 };
     catalog.propose(FinishPart { load_id, part_number: 0, part }).await.unwrap();
     catalog.propose(SealLoad { load_id }).await.unwrap();
-    catalog.propose(CommitLoad { load_id, placement_version: catalog.get_state().placement.version }).await.unwrap();
+    catalog.propose(CommitLoad::new(load_id, catalog.get_state().placement.version)).await.unwrap();
     cluster.commit(0, round).await.unwrap();
 }
 

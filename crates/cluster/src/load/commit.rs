@@ -5,7 +5,7 @@
 
 use tokio::time::Instant;
 use userseq_catalog::{CatalogError, CatalogState, CommitLoad, LoadId, LoadStatus, Partition, Rejection, SealLoad};
-use userseq_model::{Error, Result};
+use userseq_model::{Error, Result, Timestamp};
 
 use crate::CommitReceipt;
 use crate::context::{Context, create_unavailable_error};
@@ -25,7 +25,9 @@ enum Readiness {
 }
 
 /// Seals and commits a load. Repeating the call, on any node, continues the wait or returns the same receipt.
-pub(crate) async fn commit_load(context: &Context, load_id: LoadId) -> Result<CommitReceipt> {
+///
+/// The load does not advance the dataset's `complete_until` beyond `max_timestamp`.
+pub(crate) async fn commit_load(context: &Context, load_id: LoadId, max_timestamp: Timestamp) -> Result<CommitReceipt> {
     let settings = context.settings();
     let event_count = context.catalog.propose(SealLoad { load_id }).await?.count_events();
     let (mut last_seal_time, mut last_success_time) = (Instant::now(), Instant::now());
@@ -36,13 +38,15 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId) -> Result<Co
         if let LoadStatus::Committed(sequence) = state.get_load(load_id)?.status {
             return Ok(CommitReceipt { sequence, event_count });
         }
-        match assess_placement(&state, &call_storing_nodes(context, PollLoad { load_id }).await) {
+        let polls = call_storing_nodes(context, PollLoad { load_id }).await;
+        match assess_placement(&state, &polls) {
             Ok(readiness) => {
                 last_success_time = Instant::now();
                 sufficient_since = (readiness >= Readiness::Sufficient).then(|| sufficient_since.unwrap_or(poll_time));
                 let has_waited = sufficient_since.is_some_and(|time| time.elapsed() >= settings.straggler_timeout);
                 if readiness == Readiness::Complete || has_waited {
-                    let command = CommitLoad { load_id, placement_version: state.placement.version };
+                    let latest_timestamp = find_latest_timestamp(&polls).min(Some(max_timestamp));
+                    let command = CommitLoad { load_id, placement_version: state.placement.version, latest_timestamp };
                     match context.catalog.propose(command).await {
                         Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
                         result => return Ok(CommitReceipt { sequence: result?, event_count }),
@@ -59,6 +63,11 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId) -> Result<Co
         }
         tokio::time::sleep_until(poll_time + settings.retry_interval / 10).await;
     }
+}
+
+fn find_latest_timestamp(polls: &Polls) -> Option<Timestamp> {
+    let summaries = polls.values().flatten().flatten().filter_map(|(_, outcome)| outcome.as_ref().ok());
+    summaries.filter_map(|summary| summary.latest_timestamp).max()
 }
 
 /// Returns the readiness of the least ready partition, or an error if one cannot get enough copies at present.
@@ -79,7 +88,7 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls) 
             }
         };
         match outcome {
-            Some(Ok(())) => prepared_nodes.push(node_id),
+            Some(Ok(_)) => prepared_nodes.push(node_id),
             Some(Err(error)) => failure = Some(error),
             None => preparing_nodes.push(node_id),
         }

@@ -10,7 +10,7 @@ mod staging;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{AbortLoad, BeginLoad, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus};
-use userseq_model::{Error, ErrorCode, Result};
+use userseq_model::{Error, ErrorCode, MAX_TIMESTAMP, Result, Timestamp};
 
 use crate::{CommitReceipt, Node};
 
@@ -92,8 +92,13 @@ impl Node {
 
     /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
     pub async fn commit_load(&self, load_id: u64) -> Result<CommitReceipt> {
+        self.commit_load_until(load_id, MAX_TIMESTAMP).await
+    }
+
+    /// Like [`Self::commit_load`], for events that are complete only until `complete_until`, as those of a backup are.
+    pub async fn commit_load_until(&self, load_id: u64, complete_until: Timestamp) -> Result<CommitReceipt> {
         self.catalog().check_ready()?;
-        commit::commit_load(&self.context, LoadId(load_id)).await
+        commit::commit_load(&self.context, LoadId(load_id), complete_until).await
     }
 
     /// Discards a load that is not committed.

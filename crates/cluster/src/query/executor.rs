@@ -10,9 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, PublishedSnapshot};
+use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
-use userseq_model::{Error, ErrorCode, QueryResponse, QueryStats, Result};
+use userseq_model::{Error, ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result};
 use userseq_runtime::{NodeId, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -32,6 +32,7 @@ pub(super) struct PinnedQuery {
     pub query_json: Arc<str>,
     pub first_request: Arc<ScanRequest>,
     pub snapshot: PublishedSnapshot,
+    pub completeness: Completeness,
     /// The query may instead share an execution that reads this snapshot or any newer one.
     pub oldest_snapshot: PublishedSnapshot,
 }
@@ -157,7 +158,7 @@ impl Executor {
             dataset_id: pinned.dataset_id,
             sequence,
             placement_version: self.context.catalog.get_state().placement.version,
-            request: Arc::clone(&pinned.first_request),
+            request: Arc::new(pinned.first_request.with_timestamp_bound(pinned.completeness.unrecorded_until)),
             priority: Priority::FirstRound,
             arrival_time: grant.arrival_time,
             dataset_size: self.tree.planner.get_dataset_size(pinned.dataset_id),
@@ -165,6 +166,7 @@ impl Executor {
             depth: 0,
         };
         let (mut stats, start) = (QueryStats::default(), Instant::now());
+        let mut latest_timestamp = pinned.completeness.latest_timestamp;
         loop {
             let (partial, cost) = match round.request.list_slices() {
                 slices if slices.is_empty() => self.tree.gather_all(&round).await?,
@@ -172,7 +174,10 @@ impl Executor {
             };
             add_round_cost(&mut stats, cost);
             let request = Arc::clone(&round.request);
-            match self.context.environment().run_blocking(move || request.finish(partial, watermark)).await? {
+            latest_timestamp = latest_timestamp.max(partial.latest_timestamp());
+            let complete_until = latest_timestamp.min(Some(watermark));
+            let finish = move || request.finish(partial, complete_until.unwrap_or(MIN_TIMESTAMP));
+            match self.context.environment().run_blocking(finish).await? {
                 Outcome::Done { result, mut warnings, event_count } => {
                     warnings.extend(crate::describe_losses(&self.context.catalog.get_state(), pinned.dataset_id));
                     stats.event_count = event_count;
@@ -181,6 +186,7 @@ impl Executor {
                     return Ok(QueryResponse {
                         snapshot: sequence,
                         watermark,
+                        complete_until,
                         lag_seconds: 0.0,
                         result,
                         warnings,

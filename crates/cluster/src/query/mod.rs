@@ -84,8 +84,9 @@ impl Coordinator {
 
         let published = self.context.catalog.get_state().published;
         let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(published));
+        let completeness = self.context.catalog.get_state().get_completeness(dataset_id, snapshot);
         let first_request = Arc::clone(&request);
-        let pinned = PinnedQuery { dataset_id, query_json, first_request, snapshot, oldest_snapshot };
+        let pinned = PinnedQuery { dataset_id, query_json, first_request, snapshot, completeness, oldest_snapshot };
         let response = timeout_at(deadline, self.join_or_execute(pinned, start)).await;
         let response = response.map_err(|_| describe_timeout(query, "the scan did not finish"))??;
         if query.snapshot.is_none() {
@@ -172,6 +173,8 @@ impl Coordinator {
                     let _ = tokio::join!(biased; tokio::time::sleep(delay), refresh);
                     pinned.snapshot = self.pin_snapshot(pinned.first_request.query()).await?;
                     pinned.oldest_snapshot = pinned.snapshot;
+                    pinned.completeness =
+                        self.context.catalog.get_state().get_completeness(pinned.dataset_id, pinned.snapshot);
                 }
                 (outcome, _) => break outcome?,
             }

@@ -14,7 +14,7 @@ use userseq_runtime::{NodeId, Request};
 use userseq_storage::{PreparedLoad, Slice, StorageError};
 
 use super::Replicas;
-use super::state::{Interruption, OpenStore, Preparation, Replica};
+use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use crate::context::{Context, wait_for};
 use crate::multicast::Multicast;
 use crate::slices::FetchError;
@@ -29,12 +29,12 @@ pub(crate) struct PollLoad {
 impl Request for PollLoad {
     const SERVICE: &'static str = "replica.poll_load";
     /// The ranges that are prepared or have failed. Those that are absent are in progress or have no store.
-    type Response = Result<Vec<(HashRange, Result<(), FetchError>)>>;
+    type Response = Result<Vec<(HashRange, Result<PreparationSummary, FetchError>)>>;
 }
 
 impl Multicast for PollLoad {
     const RELAY_SERVICE: &'static str = "replica.poll_load.relay";
-    type Output = Vec<(HashRange, Result<(), FetchError>)>;
+    type Output = Vec<(HashRange, Result<PreparationSummary, FetchError>)>;
 
     fn get_timeout(context: &Context, _: NodeId) -> Duration {
         context.settings().rpc_timeout
@@ -48,7 +48,7 @@ impl Replicas {
         store: &Arc<OpenStore>,
     ) -> Result<Infallible, Interruption> {
         // After an interruption, a load that was taken is gone.
-        store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken));
+        store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken(_)));
         loop {
             let change = self.context.watch_next_change();
             let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
@@ -91,8 +91,16 @@ impl Replicas {
             Err(error) => return Ok(Preparation::Failed(error.into())),
         };
         drop(state);
-        match store.run_job(&self.context, move |store| store.prepare_load(&dataset.schema, &slices)).await {
-            Ok(load) => Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes }),
+        let environment = self.context.environment().clone();
+        let preparation = store.run_job(&self.context, move |store| {
+            let load = store.prepare_load(&dataset.schema, &slices)?;
+            let latest_timestamp = load.find_latest_timestamp(environment.get_wall_time())?;
+            Ok((load, PreparationSummary { latest_timestamp }))
+        });
+        match preparation.await {
+            Ok((load, summary)) => {
+                Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes, summary })
+            }
             Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
             Err(error) => Ok(Preparation::Failed(Error::from(error).into())),
         }
@@ -126,9 +134,11 @@ impl Replicas {
     /// The commit, during which live events wait, then probes only the newest epochs.
     async fn update_load(&self, store: &Arc<OpenStore>, load_id: LoadId) -> Result<(), StorageError> {
         let written_bytes = store.statistics().written_bytes;
-        if let Some(mut load) = store.take_prepared_load(load_id, |probed_bytes| probed_bytes != written_bytes) {
+        if let Some((mut load, summary)) =
+            store.take_prepared_load(load_id, |probed_bytes| probed_bytes != written_bytes)
+        {
             let load = store.run_job(&self.context, move |store| store.update_load(&mut load).map(|()| load)).await?;
-            store.preparations.lock().insert(load_id, Preparation::Prepared { load, written_bytes });
+            store.preparations.lock().insert(load_id, Preparation::Prepared { load, written_bytes, summary });
             self.notify_change();
         }
         Ok(())
@@ -136,25 +146,25 @@ impl Replicas {
 
     /// Hands a prepared load to the follower. Returns `None` after a short wait, so that it can re-read the log floor.
     pub(super) async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
-        let take_load = || store.take_prepared_load(load_id, |_| true);
+        let take_load = || store.take_prepared_load(load_id, |_| true).map(|(load, _)| load);
         tokio::time::timeout(self.context.settings().retry_interval, wait_for(&self.changes, take_load)).await.ok()
     }
 
     pub(super) async fn serve_load_poll(self: Arc<Self>, request: PollLoad) -> <PollLoad as Request>::Response {
         self.context.check_in_service()?;
         let is_finished =
-            || self.list_outcomes(request.load_id).iter().all(|(_, outcome)| matches!(outcome, Some(Ok(()))));
+            || self.list_outcomes(request.load_id).iter().all(|(_, outcome)| matches!(outcome, Some(Ok(_))));
         let completion = wait_for(&self.changes, || is_finished().then_some(()));
         let _ = tokio::time::timeout(self.context.settings().retry_interval, completion).await;
         let outcomes = self.list_outcomes(request.load_id).into_iter();
         Ok(outcomes.filter_map(|(range, outcome)| Some((range, outcome?))).collect())
     }
 
-    fn list_outcomes(&self, load_id: LoadId) -> Vec<(HashRange, Option<Result<(), FetchError>>)> {
+    fn list_outcomes(&self, load_id: LoadId) -> Vec<(HashRange, Option<Result<PreparationSummary, FetchError>>)> {
         let Some(load) = self.context.catalog.get_state().loads.get(&load_id).cloned() else { return Vec::new() };
         let get_outcome = |replica: &Replica| match replica.get_store()?.preparations.lock().get(&load_id)? {
             Preparation::Failed(error) => Some(Err(error.clone())),
-            Preparation::Prepared { .. } | Preparation::Taken => Some(Ok(())),
+            Preparation::Prepared { summary, .. } | Preparation::Taken(summary) => Some(Ok(*summary)),
         };
         let table = self.get_table();
         let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);

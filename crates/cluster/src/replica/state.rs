@@ -6,9 +6,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
 use userseq_model::HashRange;
+use userseq_model::Timestamp;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
 use super::directories::Directory;
@@ -89,9 +91,16 @@ pub(super) enum Preparation {
     /// The last attempt could not read the staged slices or had no room for the runs.
     Failed(FetchError),
     /// The load has probed the layers that existed when the store had written `written_bytes`.
-    Prepared { load: PreparedLoad, written_bytes: u64 },
+    Prepared { load: PreparedLoad, written_bytes: u64, summary: PreparationSummary },
     /// The prepared load is being updated or applied.
-    Taken,
+    Taken(PreparationSummary),
+}
+
+/// What the commit of a load needs to know of one store's part of it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PreparationSummary {
+    /// The greatest timestamp that is not in the future.
+    pub latest_timestamp: Option<Timestamp>,
 }
 
 /// A store and the state that its tasks share. Its directory is not collected while it exists.
@@ -125,11 +134,18 @@ impl OpenStore {
     }
 
     /// Removes a prepared load, if `condition` holds for its `written_bytes`.
-    pub fn take_prepared_load(&self, load_id: LoadId, condition: impl Fn(u64) -> bool) -> Option<PreparedLoad> {
+    pub fn take_prepared_load(
+        &self,
+        load_id: LoadId,
+        condition: impl Fn(u64) -> bool,
+    ) -> Option<(PreparedLoad, PreparationSummary)> {
         let mut preparations = self.preparations.lock();
         let preparation = preparations.get_mut(&load_id)?;
-        match std::mem::replace(preparation, Preparation::Taken) {
-            Preparation::Prepared { load, written_bytes } if condition(written_bytes) => return Some(load),
+        let Preparation::Prepared { summary, .. } = *preparation else { return None };
+        match std::mem::replace(preparation, Preparation::Taken(summary)) {
+            Preparation::Prepared { load, written_bytes, .. } if condition(written_bytes) => {
+                return Some((load, summary));
+            }
             other => *preparation = other,
         }
         None

@@ -35,8 +35,11 @@ async fn run_query(cluster: &Cluster, index: usize, fields: &str) -> Result<Arc<
     let response = cluster.node(index).query(DATASET, &query_json).await?;
     let query = Query::parse(&query_json, &create_schema()).unwrap();
     let reference = Dataset::replay(&create_schema(), &cluster.commits);
-    compare_results(&reference.run_query(&query, response.snapshot, response.watermark).unwrap(), &response.result)
-        .unwrap();
+    compare_results(
+        &reference.run_query(&query, response.snapshot, response.get_complete_until()).unwrap(),
+        &response.result,
+    )
+    .unwrap();
     Ok(response)
 }
 

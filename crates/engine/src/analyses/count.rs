@@ -117,6 +117,8 @@ impl GroupedAnalysis for Count {
             events: row.counters[EVENTS] as u64,
             users: row.counters[USERS] as u64,
             sum: self.sum.as_ref().map(|field| to_amount(row.counters[SUM], field)),
+            open: false,
+            partial: false,
         });
         Ok(QueryResult::Count { rows: rows.collect(), truncated })
     }

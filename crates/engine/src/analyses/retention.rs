@@ -228,11 +228,11 @@ impl GroupedAnalysis for Retention {
         scan.scan_groups(RetentionScanner::new(scan.plan, self))
     }
 
-    fn build_result(&self, query: &Query, partial: GroupPartial, watermark: Timestamp) -> Result<QueryResult> {
+    fn build_result(&self, query: &Query, partial: GroupPartial, complete_until: Timestamp) -> Result<QueryResult> {
         let table = partial.groups;
         let period_count = self.periods + 1;
-        let watermark = watermark.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP);
-        let open_period = find_ordinal(self.interval, &query.timezone, watermark);
+        let complete_until = complete_until.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP);
+        let open_period = find_ordinal(self.interval, &query.timezone, complete_until);
         let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[0]));
         let rows = rows.into_iter().map(|row| {
             let cohort = row.period.expect("retention rows have a period");
@@ -244,7 +244,7 @@ impl GroupedAnalysis for Retention {
             let complete_count = match self.rolling_period {
                 // The cohort's last user may start just before its period ends.
                 Some(length) => {
-                    (watermark - get_period_start(self.interval, &query.timezone, cohort + 1)).div_euclid(length)
+                    (complete_until - get_period_start(self.interval, &query.timezone, cohort + 1)).div_euclid(length)
                 }
                 None => i64::from(open_period - cohort),
             };
@@ -254,6 +254,8 @@ impl GroupedAnalysis for Retention {
                 cohort_size: row.counters[0] as u64,
                 users,
                 complete_periods: (complete_count.max(0) as usize).min(period_count),
+                open: false,
+                partial: false,
             }
         });
         Ok(QueryResult::Retention { rows: rows.collect(), truncated })

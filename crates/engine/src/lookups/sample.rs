@@ -102,7 +102,7 @@ impl<S: BatchScanner> Sampler<S> {
             (self.into_partial)(output, &self.plan, &self.sample)
         })?;
         account.set_usage(0)?;
-        // No count of users, events or conversions depends on the watermark.
+        // No count of users, events or conversions depends on `complete_until`.
         match get_analysis(self.request.query()).conclude_round(&self.request, partial, 0)? {
             Conclusion::Done(result) => Ok(result),
             Conclusion::NextRound(_) => unreachable!("into_partial returns a complete aggregate"),

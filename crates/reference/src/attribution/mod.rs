@@ -134,6 +134,8 @@ impl Credits {
                     period,
                     conversions: Amount(counters[0]),
                     value: Amount(counters[1]),
+                    open: false,
+                    partial: false,
                 });
             rows.extend(model_rows);
             truncated |= is_model_truncated;

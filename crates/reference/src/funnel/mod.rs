@@ -83,7 +83,7 @@ pub fn finish(query: &Query, funnel: &Funnel, mut table: Table) -> QueryResult {
     let (rows, truncated) = table.select_rows(query.limit, |RowKey { group, period }, counters| {
         let (users, times) = counters.split_at(funnel.steps.len());
         let time_to_convert = funnel.time_to_convert.as_ref().map(|bounds| build_times(bounds, times[0], &times[1..]));
-        FunnelRow { group, period, users: to_user_counts(users), time_to_convert }
+        FunnelRow { group, period, users: to_user_counts(users), time_to_convert, open: false, partial: false }
     });
     QueryResult::Funnel { rows, truncated }
 }

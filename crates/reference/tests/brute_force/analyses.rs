@@ -34,6 +34,8 @@ fn run_count(query: &Query, count: &Count, users: &[Vec<Event>]) -> QueryResult 
             events: events.len() as u64,
             users: events.chunk_by(|left, right| left.user_id == right.user_id).count() as u64,
             sum: count.sum.as_ref().map(|field| sum_field(Some(field), events.iter().copied())),
+            open: false,
+            partial: false,
         };
         (cell, events.len() as i128, row)
     });
@@ -60,6 +62,8 @@ fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], wat
             cohort_size: 0,
             users: vec![0; ends.len()],
             complete_periods: cohort_ends.iter().filter(|end| **end <= watermark).count(),
+            open: false,
+            partial: false,
         });
         row.cohort_size += 1;
         for period in 0..ends.len() {

@@ -141,7 +141,19 @@ pub fn run_attribution(query: &Query, attribution: &Attribution, users: &[Vec<Ev
         }
         let model_rows = shares.into_iter().map(|(cell, shares)| {
             let Credit { conversions, value } = sum_shares(attribution, &shares);
-            (cell.clone(), conversions.0, AttributionRow { model, group: cell.0, period: cell.1, conversions, value })
+            (
+                cell.clone(),
+                conversions.0,
+                AttributionRow {
+                    model,
+                    group: cell.0,
+                    period: cell.1,
+                    conversions,
+                    value,
+                    open: false,
+                    partial: false,
+                },
+            )
         });
         let model_rows =
             model_rows.filter(|(cell, size, row)| *size != 0 || row.value.0 != 0 || *cell == Cell::default());

@@ -119,7 +119,11 @@ pub fn run_funnel(query: &Query, funnel: &Funnel, users: &[Vec<Event>]) -> Query
         let users: Vec<u64> = (1..=funnel.steps.len()).map(|step| list_durations(step).len() as u64).collect();
         let time_to_convert =
             funnel.time_to_convert.as_ref().map(|bounds| build_times(bounds, &list_durations(users.len())));
-        (cell.clone(), users[0].into(), FunnelRow { group: cell.0, period: cell.1, users, time_to_convert })
+        (
+            cell.clone(),
+            users[0].into(),
+            FunnelRow { group: cell.0, period: cell.1, users, time_to_convert, open: false, partial: false },
+        )
     });
     let (rows, truncated) = apply_limit(query, rows);
     QueryResult::Funnel { rows, truncated }

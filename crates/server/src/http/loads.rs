@@ -12,20 +12,29 @@ use userseq_client::wire::{
     Commit, Empty, FinishedPart, Load, LoadList, LoadRequest, LoadSummary, SLICE_CONTENT_TYPE, StagedSlice,
 };
 use userseq_cluster::SliceAddress;
-use userseq_model::{Error, ErrorCode, Result};
+use userseq_model::{Error, ErrorCode, MAX_TIMESTAMP, Result, parse_timestamp};
 use userseq_storage::Slice;
+use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
 use super::datasets::convert_definition;
 use super::error::ApiResult;
 use super::events::{convert_receipt, get_content_type, parse_events, parse_format};
-use super::extract::{IdempotencyKey, JsonBody, Path};
+use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
 use super::{Api, ApiState};
 use crate::security::Role;
 
 #[derive(Deserialize)]
 pub(super) struct LoadPath {
     load_id: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct CommitParameters {
+    /// An RFC 3339 instant beyond which the load does not advance the dataset's `complete_until`.
+    complete_until: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -133,14 +142,21 @@ pub(super) async fn finish_part(
 }
 
 /// Commits the finished parts atomically.
-#[utoipa::path(post, path = "/v1/datasets/{dataset}/loads/{load_id}/commit", responses((status = OK, body = Commit)))]
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/loads/{load_id}/commit",
+    params(CommitParameters),
+    responses((status = OK, body = Commit))
+)]
 pub(super) async fn commit_load(
     State(api): ApiState,
     access: DatasetAccess,
     Path(LoadPath { load_id }): Path<LoadPath>,
+    QueryString(CommitParameters { complete_until }): QueryString<CommitParameters>,
 ) -> ApiResult<Json<Commit>> {
     authorize_load(&api, &access, load_id).await?;
-    Ok(Json(convert_receipt(api.node.commit_load(load_id).await?)))
+    let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
+    Ok(Json(convert_receipt(api.node.commit_load_until(load_id, complete_until).await?)))
 }
 
 /// Discards an uncommitted load. It succeeds if the load no longer exists, so it can be repeated.

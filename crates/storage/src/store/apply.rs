@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use userseq_model::Schema;
+use userseq_model::{HashRange, Schema, Timestamp};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
 use super::state::{MissedCommit, State};
 use crate::build::{BuildPlan, DuplicatePolicy};
+use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
 use crate::{Result, RunView, Slice, StorageError};
 
@@ -24,6 +25,11 @@ impl PreparedLoad {
     /// Returns the number of distinct events.
     pub fn event_count(&self) -> u64 {
         self.runs.iter().map(|run| run.run.event_count() as u64).sum()
+    }
+
+    /// Returns the greatest timestamp of the events that is at most `bound`.
+    pub fn find_latest_timestamp(&self, bound: Timestamp) -> Result<Option<Timestamp>> {
+        find_latest_timestamp(&self.list_views(), HashRange::FULL, bound)
     }
 
     fn list_views(&self) -> Vec<RunView> {

@@ -158,7 +158,7 @@ pub fn a_tie_matches_when_loaded_in_reverse_order(dataset: &mut dyn TestDataset)
 
 /// 14:00 and 16:00 UTC are on one day in UTC and on two in Tokyo.
 pub fn retention_days_follow_the_time_zone(dataset: &mut dyn TestDataset) -> Result<()> {
-    load_users(dataset, &["C@50400 V@57600"])?;
+    load_users(dataset, &["C@50400 V@57600", "I@999999"])?;
     for (timezone, users) in [("Asia/Tokyo", [0, 1]), ("UTC", [1, 0])] {
         let query = json!({"type": "retention", "start": {"event": "click"}, "return": {"event": "page_view"},
                            "periods": 1, "timezone": timezone});

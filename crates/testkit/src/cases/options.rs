@@ -69,7 +69,7 @@ pub fn the_earliest_chain_gives_the_time(dataset: &mut dyn TestDataset) -> Resul
 
 /// A return on the next date is in period 0 until 24 hours have passed.
 pub fn rolling_periods_start_at_the_start_event(dataset: &mut dyn TestDataset) -> Result<()> {
-    load_users(dataset, &["C@80000 V@90000", "C@80000 V@166399", "C@80000 V@166400"])?;
+    load_users(dataset, &["C@80000 V@90000", "C@80000 V@166399", "C@80000 V@166400", "I@999999"])?;
     let query = json!({"type": "retention", "start": {"event": "click"}, "return": {"event": "page_view"},
                        "periods": 1, "rolling": true});
     let row = json!({"group": [], "cohort": "2025-06-01", "cohort_size": 3, "users": [2, 1], "complete_periods": 2});

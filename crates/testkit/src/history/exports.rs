@@ -43,7 +43,7 @@ fn number_identical_events(events: impl Iterator<Item = Event>) -> HashSet<Event
 fn check_answers(history: &History, dataset: &Dataset, export: &Export) -> Result<()> {
     export.answers.iter().try_for_each(|(json, response)| {
         let query = Query::parse(json, &history.schema)?;
-        let expected = dataset.run_query(&query, export.snapshot, response.watermark)?;
+        let expected = dataset.run_query(&query, export.snapshot, response.get_complete_until())?;
         check_result(&query, &expected, &response.result).with_context(|| format!("query {json}"))
     })
 }

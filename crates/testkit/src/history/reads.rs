@@ -33,7 +33,11 @@ pub(super) fn check_read(history: &History, dataset: &Dataset, read: &Read) -> V
 
 fn check_answer(dataset: &Dataset, query: &Query, read: &Read) -> Result<()> {
     let response = &read.response;
-    check_result(query, &dataset.run_query(query, response.snapshot, response.watermark)?, &response.result)?;
+    check_result(
+        query,
+        &dataset.run_query(query, response.snapshot, response.get_complete_until())?,
+        &response.result,
+    )?;
     let (expected_count, actual_count) = (dataset.count_events(response.snapshot), response.stats.event_count);
     ensure!(actual_count == expected_count, "stats.event_count is {actual_count}, expected {expected_count}");
     Ok(())

@@ -6,10 +6,19 @@ use super::*;
 use crate::cases::{create_schema, parse_events};
 
 fn create_read(second: i64, snapshot: u64, event_count: u64) -> Read {
-    let row = CountRow { group: Vec::new(), period: None, events: event_count, users: 1, sum: None };
+    let row = CountRow {
+        group: Vec::new(),
+        period: None,
+        events: event_count,
+        users: 1,
+        sum: None,
+        open: false,
+        partial: false,
+    };
     let response = QueryResponse {
         snapshot,
         watermark: (second - 1) * MICROS_PER_SECOND,
+        complete_until: None,
         lag_seconds: 1.0,
         result: QueryResult::Count { rows: vec![row], truncated: false },
         warnings: Vec::new(),

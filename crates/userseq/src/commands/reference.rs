@@ -9,7 +9,7 @@ use serde::Deserialize;
 use userseq_client::deletions::DeletionRequest;
 use userseq_client::wire::DatasetDefinition;
 use userseq_formats::Input;
-use userseq_model::{Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
+use userseq_model::{EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
 use super::query::read_query;
@@ -39,7 +39,7 @@ pub struct ReferenceArguments {
     /// The dataset's definition, as JSON with `properties` and `event_order` [default: inferred from the events]
     #[arg(long, value_name = "FILE")]
     schema: Option<PathBuf>,
-    /// The time, in RFC 3339, up to which retention periods are complete [default: now]
+    /// The time of the commits, in RFC 3339. Later events do not advance `complete_until` [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     watermark: Option<Timestamp>,
     /// Show every row and period of a long table
@@ -136,7 +136,9 @@ fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: T
     let start_time = Instant::now();
     let dataset = Dataset::replay(schema, commits);
     let snapshot = query.snapshot.unwrap_or_else(|| commits.last().map_or(0, |commit| commit.sequence));
-    let result = dataset.run_query(query, snapshot, watermark)?;
+    let batches = commits.iter().filter(|commit| commit.sequence <= snapshot).flat_map(|commit| &commit.batches);
+    let complete_until = EventBatch::find_latest_timestamp(batches, watermark);
+    let result = dataset.run_query(query, snapshot, complete_until.unwrap_or(MIN_TIMESTAMP))?;
     let event_types = dataset.list_event_types(snapshot);
     let named_types = query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten());
     let unknown_types: std::collections::BTreeSet<_> =
@@ -144,6 +146,7 @@ fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: T
     Ok(QueryResponse {
         snapshot,
         watermark,
+        complete_until,
         lag_seconds: 0.0,
         result,
         warnings: unknown_types.iter().map(|name| format!("no event has the type {name:?}")).collect(),

@@ -134,6 +134,7 @@ impl TestDataset for ClusterDataset {
         query["min_snapshot"] = self.last_sequence.into();
         let body = self.runtime.block_on(self.client.query(&self.name, &query.to_string()))?;
         let response = QueryResponse::from_json(Query::parse(json, schema)?.query_type(), &body)?;
-        Ok((response.result, response.watermark))
+        let complete_until = response.get_complete_until();
+        Ok((response.result, complete_until))
     }
 }

@@ -258,7 +258,7 @@ fn sizes_are_not_compared_until_every_partition_has_applied_the_newest_load() {
         state.apply(&PutDataset { name: "ads".into(), properties: Vec::new(), event_order: None }).unwrap().id;
     let load_id = state.apply(&BeginLoad { dataset_id, key: IdempotencyKey::new(dataset_id, "history") }).unwrap().id;
     state.apply(&SealLoad { load_id }).unwrap();
-    state.apply(&CommitLoad { load_id, placement_version: state.placement.version }).unwrap();
+    state.apply(&CommitLoad::new(load_id, state.placement.version)).unwrap();
     assert!(plan(&fixture).is_none());
 }
 

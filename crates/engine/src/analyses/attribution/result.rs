@@ -41,6 +41,8 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
                 period: name_period(attribution.interval, row.period),
                 conversions,
                 value,
+                open: false,
+                partial: false,
             }
         }));
     }

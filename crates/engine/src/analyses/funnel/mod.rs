@@ -87,6 +87,8 @@ impl GroupedAnalysis for Funnel {
                     .time_to_convert
                     .as_ref()
                     .map(|bounds| counts::build_time_to_convert(bounds, duration_counters)),
+                open: false,
+                partial: false,
             }
         });
         Ok(QueryResult::Funnel { rows: rows.collect(), truncated })
