@@ -8,7 +8,7 @@ use userseq_storage::StoreOptions;
 
 /// The memory for unflushed events on a node without a memory limit.
 const DEFAULT_UNFLUSHED_BYTES: u64 = 2 << 30;
-/// The memory for cached layers on a node that knows neither a memory limit nor its machine's memory.
+/// The memory for cached layers on a node without a memory limit.
 const DEFAULT_CACHED_BYTES: u64 = 1 << 30;
 /// The typical memory of an event between its parsing and its commit.
 const PENDING_EVENT_BYTES: u64 = 128;
@@ -29,8 +29,6 @@ pub struct NodeConfig {
     pub thread_count: usize,
     /// The number of bytes from which the node sizes its buffers. `None` selects fixed defaults.
     pub memory_limit: Option<u64>,
-    /// The physical memory of the machine, if it is known.
-    pub machine_memory_bytes: Option<u64>,
     /// Intervals and thresholds.
     pub settings: Settings,
 }
@@ -43,7 +41,7 @@ impl NodeConfig {
 
     /// Returns the memory that all replicas together may use for flushed events that are merged in memory only.
     pub(crate) fn get_cached_byte_limit(&self) -> u64 {
-        self.memory_limit.or(self.machine_memory_bytes).map_or(DEFAULT_CACHED_BYTES, |limit| limit / 12)
+        self.memory_limit.map_or(DEFAULT_CACHED_BYTES, |limit| limit / 12)
     }
 
     /// Returns the memory that all running scans together may use.

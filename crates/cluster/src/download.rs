@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
+use userseq_storage::DiskReader;
 
 use crate::context::{Context, create_shutdown_error, create_unavailable_error};
 
@@ -48,7 +49,7 @@ impl Request for ReleaseOffer {
 }
 
 struct PinnedFiles {
-    files: Vec<Bytes>,
+    files: Vec<Arc<dyn DiskReader>>,
     last_read_time: Instant,
 }
 
@@ -70,23 +71,23 @@ impl Offers {
         offers
     }
 
-    pub fn pin_files(&self, files: Vec<Bytes>) -> Offer {
+    pub fn pin_files(&self, files: Vec<Arc<dyn DiskReader>>) -> Offer {
         let id = self.context.environment().generate_random();
-        let byte_counts = files.iter().map(Bytes::len).collect();
+        let byte_counts = files.iter().map(|file| file.byte_count()).collect();
         self.pinned.lock().insert(id, PinnedFiles { files, last_read_time: Instant::now() });
         Offer { id, byte_counts }
     }
 
     async fn read_chunk(self: Arc<Self>, request: ReadChunk) -> Result<Bytes> {
         let ReadChunk { offer_id, file_index, offset, max_byte_count } = request;
-        let chunk = self.pinned.lock().get_mut(&offer_id).and_then(|pinned| {
+        let file = self.pinned.lock().get_mut(&offer_id).and_then(|pinned| {
             pinned.last_read_time = Instant::now();
-            let file = pinned.files.get(file_index)?;
-            Some(file.slice_ref(file.get(offset..)?.chunks(max_byte_count.max(1)).next().unwrap_or_default()))
+            pinned.files.get(file_index).cloned()
         });
-        let chunk = chunk.ok_or_else(|| create_unavailable_error(format!("download {offer_id} has expired")))?;
-        // Reading a mapped file can block on the disk.
-        Ok(self.context.environment().run_blocking(move || Bytes::copy_from_slice(&chunk)).await)
+        let file = file.ok_or_else(|| create_unavailable_error(format!("download {offer_id} has expired")))?;
+        let range = offset..file.byte_count().min(offset.saturating_add(max_byte_count));
+        let chunk = self.context.environment().run_blocking(move || file.read_range(range)).await;
+        chunk.map_err(|error| create_unavailable_error(format!("download {offer_id} cannot be read: {error}")))
     }
 
     async fn expire_offers(self: Arc<Self>) {

@@ -61,7 +61,7 @@ impl ExportService {
         let page =
             self.context.environment().run_blocking(move || encode_page(&snapshot, range, page_event_count)).await;
         let (last_hash, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
-        Ok((last_hash, self.offers.pin_files(files)))
+        Ok((last_hash, self.offers.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
     }
 }
 

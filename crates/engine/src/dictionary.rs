@@ -61,7 +61,8 @@ impl PropertyDictionary {
         if let Some((_, code_map)) = self.code_maps.get(&address) {
             return Ok(code_map.clone());
         }
-        let dictionary = run.dictionary(property_index)?;
+        let reader = run.open_transient_reader();
+        let dictionary = reader.dictionary(property_index)?;
         let mut strings = self.strings.write();
         let ids = (0..dictionary.len()).map(|index| strings.intern(dictionary.get(index)));
         let code_map: CodeMap = std::iter::once(0).chain(ids).collect();

@@ -1,5 +1,6 @@
 //! The settings of one node.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -23,8 +24,12 @@ pub struct NodeConfig {
     pub zone: String,
     /// The number of scan threads. The default is the number of cores.
     pub thread_count: Option<usize>,
-    /// The memory that the node may use, in bytes.
+    /// The memory that the node may use, in bytes. The default is a share of that of its control group or machine.
     pub memory_limit: Option<u64>,
+    /// Without `memory_limit`, the number of nodes that divide the memory of the control group or the machine.
+    pub sharing_node_count: NonZeroU64,
+    /// Makes the process's allocator return its free memory to the system.
+    pub release_free_memory: fn(),
     /// The bytes per second at which the node copies data from its peers. `None` selects the default.
     pub repair_rate: Option<u64>,
     /// How long a snapshot stays readable after a newer one is published. `None` selects the default.
@@ -49,6 +54,8 @@ impl NodeConfig {
             zone: "default".to_owned(),
             thread_count: None,
             memory_limit: None,
+            sharing_node_count: NonZeroU64::MIN,
+            release_free_memory: || (),
             repair_rate: None,
             snapshot_retention: None,
             flush_interval: None,

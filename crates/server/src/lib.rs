@@ -3,6 +3,7 @@
 mod config;
 mod http;
 mod listener;
+mod memory;
 mod objects;
 pub mod security;
 mod server;

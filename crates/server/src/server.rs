@@ -15,11 +15,12 @@ use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
 use userseq_runtime::grpc::GrpcTransport;
 use userseq_runtime::{Environment, Rpc};
-use userseq_storage::{LocalDisk, read_machine_memory_bytes};
+use userseq_storage::LocalDisk;
 
 use crate::NodeConfig;
 use crate::http::{Api, create_router};
 use crate::listener::accept_connections;
+use crate::memory::{read_machine_memory_bytes, start_column_cache};
 use crate::objects::ObjectReader;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
 
@@ -117,9 +118,8 @@ impl Server {
         let rpc = Rpc::new(environment.clone(), Arc::new(GrpcTransport::new(peer_config)), &server.address);
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
-        if let Some(Err(error)) = config.memory_limit.map(|limit| disk.limit_memory(limit)) {
-            tracing::warn!(%error, "--memory-limit does not cover the page cache, because /proc/self/io is unreadable");
-        }
+        // The kernel keeps its page cache within the memory of a machine or a control group, but knows no other limit.
+        let disk = if config.memory_limit.is_some() { disk.without_page_cache() } else { disk };
         let node_config = create_node_config(&config);
         let node = Node::start(node_config.clone(), rpc.clone(), Arc::new(disk)).await?;
         let api = Api::new(environment.clone(), node, &node_config, secret, host, objects);
@@ -151,6 +151,11 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     let mut settings = userseq_cluster::Settings::default();
     settings.repair_bytes_per_second = config.repair_rate.unwrap_or(settings.repair_bytes_per_second);
     settings.flush_interval = config.flush_interval.unwrap_or(settings.flush_interval);
+    let memory_limit =
+        config.memory_limit.or_else(|| Some(read_machine_memory_bytes().ok()? / config.sharing_node_count));
+    if let Some(limit_bytes) = memory_limit {
+        settings.store.column_cache = start_column_cache(limit_bytes, config.release_free_memory);
+    }
     let mut catalog = CatalogConfig {
         join: config.join.clone(),
         cluster_id: config.cluster_id,
@@ -161,8 +166,7 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     userseq_cluster::NodeConfig {
         catalog,
         thread_count: config.thread_count.unwrap_or(core_count).max(1),
-        memory_limit: config.memory_limit,
-        machine_memory_bytes: read_machine_memory_bytes().ok(),
+        memory_limit,
         settings,
     }
 }

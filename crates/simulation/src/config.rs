@@ -15,7 +15,6 @@ pub(crate) fn generate_config(random: &Random) -> NodeConfig {
         catalog: generate_catalog_config(random),
         thread_count: 0,
         memory_limit,
-        machine_memory_bytes: None,
         settings: generate_settings(random),
     }
 }

@@ -4,12 +4,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, Yielder};
 use userseq_storage::sync::{YieldReason, set_yield_handler};
-use userseq_storage::{Disk, DiskFile, MemoryDisk};
+use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk};
 
 /// The stack size of the threads that run jobs in production.
 const STACK_BYTES: usize = 2 << 20;
@@ -92,6 +93,10 @@ impl Disk for YieldingDisk {
 
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         self.yield_for_write().create_file(path)
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
+        self.0.open_file(path)
     }
 
     fn read(&self, path: &str) -> io::Result<Bytes> {

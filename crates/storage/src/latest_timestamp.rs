@@ -19,7 +19,9 @@ pub(crate) fn find_latest_timestamp(
 ) -> Result<Option<Timestamp>> {
     let mut latest = None;
     for (view, range) in views.iter().filter_map(|view| Some((view, range.intersect(view.hash_range())?))) {
-        for block in view.run().find_blocks(range) {
+        for block_index in view.run().find_block_indexes(range) {
+            let reader = view.run().open_transient_reader();
+            let block = reader.read_block(block_index)?;
             for section in block.sections() {
                 let (first, last) = section.time_range();
                 if first > bound || Some(last.min(bound)) <= latest {

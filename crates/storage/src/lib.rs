@@ -4,6 +4,7 @@
 //! [`Snapshot`]s for scans. All file access goes through a [`Disk`]. `docs/storage-format.md` describes the files.
 
 mod build;
+mod cache;
 mod disk;
 mod error;
 mod format;
@@ -14,21 +15,20 @@ mod options;
 mod packed;
 mod parallel;
 mod probe;
-mod process;
 mod run;
 mod slice;
 mod snapshot;
 mod store;
 pub mod sync;
 
-pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
+pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
+pub use disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};
 pub use error::{Result, StorageError, WithPath};
 pub use format::{Dictionary, EventIds, IdBuffer, PropertyView, StoredIds, Uuids};
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn};
-pub use process::{choose_poll_interval, read_heap_bytes, read_machine_memory_bytes};
-pub use run::{Block, BlockInfo, Run, Section};
+pub use run::{Block, BlockInfo, Run, RunReader, Section};
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};
 pub use store::{Export, Installer, PreparedLoad, Store, StoreStatistics};

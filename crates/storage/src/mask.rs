@@ -1,6 +1,7 @@
 //! Bitmaps of the rows of a run that a snapshot must not see.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +16,8 @@ pub(crate) struct Mask {
     hidden_count: usize,
 }
 
-fn count_bitmap_bytes(section: Section) -> usize {
-    section.row_count().div_ceil(8) + PADDING_BYTES
+fn count_bitmap_bytes(row_count: usize) -> usize {
+    row_count.div_ceil(8) + PADDING_BYTES
 }
 
 impl Mask {
@@ -31,7 +32,7 @@ impl Mask {
             return;
         }
         let entry = self.sections.entry((block_index, section.type_code()));
-        let bitmap = entry.or_insert_with(|| vec![0; count_bitmap_bytes(section)]);
+        let bitmap = entry.or_insert_with(|| vec![0; count_bitmap_bytes(section.row_count())]);
         for row in rows {
             self.hidden_count += usize::from(bitmap[row / 8] >> (row % 8) & 1 == 0);
             bitmap[row / 8] |= 1 << (row % 8);
@@ -39,8 +40,9 @@ impl Mask {
     }
 
     /// Hides the rows of `run` whose origin is at least `first_hidden_origin`.
-    pub fn hide_origins(&mut self, run: &Run, first_hidden_origin: usize) -> Result<()> {
+    pub fn hide_origins(&mut self, run: &Arc<Run>, first_hidden_origin: usize) -> Result<()> {
         for block_index in 0..run.blocks().len() {
+            let run = run.open_transient_reader();
             for section in run.read_block(block_index)?.sections() {
                 let origins = run.container.read_column(&section.descriptor.rows.origins)?;
                 let rows = (0..origins.len()).filter(|&row| origins.get(row) as usize >= first_hidden_origin);
@@ -61,18 +63,18 @@ impl Mask {
         }
     }
 
-    /// Returns a column in which 1 marks a hidden row of `section`, if it has any.
+    /// Returns a column in which 1 marks a hidden row of a section of `run`, if it has any.
     #[inline]
-    pub fn find_bitmap(&self, block_index: usize, section: Section) -> Option<PackedColumn<'_>> {
-        let bitmap = self.sections.get(&(block_index, section.type_code()))?;
-        Some(PackedColumn::new(bitmap, Packing { len: section.row_count(), base: 0, scale: 1, width: 1 }))
+    pub fn find_bitmap(&self, run: &Run, block_index: usize, type_code: u32) -> Option<PackedColumn<'_>> {
+        let bitmap = self.sections.get(&(block_index, type_code))?;
+        let len = run.count_section_rows(block_index, type_code)?;
+        Some(PackedColumn::new(bitmap, Packing { len, base: 0, scale: 1, width: 1 }))
     }
 
     /// Returns whether every bitmap has the size of a section of `run`.
     pub fn matches_run(&self, run: &Run) -> bool {
         self.sections.iter().all(|(&(block_index, type_code), bitmap)| {
-            let block = (block_index < run.blocks().len()).then(|| run.read_block(block_index).ok()).flatten();
-            block.and_then(|block| block.find_section(type_code)).map(count_bitmap_bytes) == Some(bitmap.len())
+            run.count_section_rows(block_index, type_code).map(count_bitmap_bytes) == Some(bitmap.len())
         })
     }
 }

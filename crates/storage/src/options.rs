@@ -1,5 +1,9 @@
 //! Sizes and parallelism of a store.
 
+use std::sync::Arc;
+
+use crate::ColumnCache;
+
 /// Settings of a [`Store`](crate::Store). They never change what a snapshot contains.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -14,6 +18,8 @@ pub struct StoreOptions {
     /// The rows up to which flushed layers are merged in memory, without rewriting their files, however small the
     /// store. The limit grows with the store.
     pub min_cached_rows: usize,
+    /// Where the columns of the run files are kept once they are read. Clones of the options share it.
+    pub column_cache: Arc<ColumnCache>,
 }
 
 impl Default for StoreOptions {
@@ -24,6 +30,7 @@ impl Default for StoreOptions {
             run_rows: 32 << 20,
             max_memory_layer_rows: 8 << 20,
             min_cached_rows: 1 << 16,
+            column_cache: Arc::default(),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
 use userseq_model::HashRange;
 
@@ -14,10 +15,6 @@ use crate::{Block, PackedColumn, Result, Run, RunView, Section, compare_event_id
 /// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
 /// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
 const TARGET_PREFERENCE: usize = 4;
-/// A section that has this many times more entries than are searched in it is read from disk page by page.
-const SPARSE_PROBE_RATIO: usize = 16;
-/// Requesting all the timestamps of a larger user would cost more than the few page faults of a search.
-const MAX_REQUESTED_ROWS: usize = 1 << 16;
 
 /// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
 pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
@@ -50,15 +47,19 @@ fn overlaps(left: (i64, i64), right: (i64, i64)) -> bool {
 
 /// Visits the pairs of sections that have one type and overlap in hash and time.
 fn visit_section_pairs(
-    outer: &Run,
-    inner: &Run,
+    outer: &Arc<Run>,
+    inner: &Arc<Run>,
     range: HashRange,
     mut visit: impl FnMut(SectionPair) -> Result<()>,
 ) -> Result<()> {
     let inner_codes: hashbrown::HashMap<&String, u32> = inner.event_types().iter().zip(0..).collect();
-    for outer_block in outer.find_blocks(range) {
+    for outer_index in outer.find_block_indexes(range) {
+        let outer_reader = outer.open_reader();
+        let outer_block = outer_reader.read_block(outer_index)?;
         let Some(range) = outer_block.info().hash_range().intersect(range) else { continue };
-        for inner_block in inner.find_blocks(range) {
+        for inner_index in inner.find_block_indexes(range) {
+            let inner_reader = inner.open_reader();
+            let inner_block = inner_reader.read_block(inner_index)?;
             let Some(range) = inner_block.info().hash_range().intersect(range) else { continue };
             let outer_users = outer_block.find_users(range)?;
             for outer_section in outer_block.sections() {
@@ -101,14 +102,6 @@ impl<'a> Side<'a> {
         })
     }
 
-    fn request_pages(&self) {
-        for column in
-            [self.user_hashes, self.user_indexes, self.user_offsets, self.first_timestamps, self.last_timestamps]
-        {
-            column.request_pages(0..column.len());
-        }
-    }
-
     fn get_user(&self, entry: usize) -> usize {
         self.user_indexes.get(entry) as usize
     }
@@ -133,24 +126,15 @@ struct SectionPair<'a> {
 }
 
 impl SectionPair<'_> {
-    /// Returns whether the inner section is in a file, of which the search needs only a few pages.
-    fn is_sparse(&self) -> bool {
-        let is_in_memory = self.inner.section.run.container.is_verified;
-        !is_in_memory && self.outer_entries.len() * SPARSE_PROBE_RATIO < self.inner.user_indexes.len()
-    }
-
     /// Appends the (outer row, inner row) pairs of equal identity.
     fn find_matches(&self, matches: &mut Vec<(usize, usize)>) -> Result<()> {
         let Self { outer, inner, .. } = self;
         let (entry_count, inner_time_range) = (inner.user_indexes.len(), inner.section.time_range());
-        let (mut cursor, mut needs_pages) = (0, self.is_sparse());
+        let mut cursor = 0;
         for outer_entry in self.outer_entries.clone() {
             let time_range = outer.get_time_range(outer_entry);
             if !overlaps(time_range, inner_time_range) {
                 continue;
-            }
-            if std::mem::take(&mut needs_pages) {
-                inner.request_pages();
             }
             let hash = outer.get_hash(outer_entry);
             let is_before = |user: i64| (inner.user_hashes.get(user as usize) as u64) < hash;
@@ -169,9 +153,6 @@ impl SectionPair<'_> {
         let Self { outer, inner, .. } = self;
         let (outer_timestamps, inner_timestamps) = (outer.section.timestamps()?, inner.section.timestamps()?);
         let (mut outer_rows, mut inner_rows) = (outer.get_rows(outer_entry), inner.get_rows(inner_entry));
-        if self.is_sparse() && inner_rows.len() <= MAX_REQUESTED_ROWS {
-            inner_timestamps.request_pages(inner_rows.clone());
-        }
         let mut is_same_user = false;
         while !outer_rows.is_empty() && !inner_rows.is_empty() {
             let timestamp = outer_timestamps.get(outer_rows.start);

@@ -32,19 +32,20 @@ impl RunView {
     /// Returns a column in which 1 marks a hidden row of the section, or `None` if no row of it is hidden.
     #[inline]
     pub fn hidden_rows(&self, block_index: usize, type_code: u32) -> Option<PackedColumn<'_>> {
-        let mask = self.mask.as_ref()?;
-        mask.find_bitmap(block_index, self.run.read_block(block_index).ok()?.find_section(type_code)?)
+        self.mask.as_ref()?.find_bitmap(&self.run, block_index, type_code)
     }
 
     fn count_events(&self, range: HashRange) -> Result<u64> {
         let Some(range) = range.intersect(self.hash_range) else { return Ok(0) };
         let mut event_count = 0;
-        for block in self.run.find_blocks(range) {
-            let info = block.info();
+        for block_index in self.run.find_block_indexes(range) {
+            let info = &self.run.blocks()[block_index];
             if self.mask.is_none() && range.contains(info.first_hash) && range.contains(info.last_hash) {
                 event_count += info.event_count as u64;
                 continue;
             }
+            let reader = self.run.open_reader();
+            let block = reader.read_block(block_index)?;
             let users = block.find_users(range)?;
             for section in block.sections() {
                 let rows = section.user_offsets()?.get_offset_range(section.find_entries(users.clone())?);

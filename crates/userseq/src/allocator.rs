@@ -1,7 +1,6 @@
 //! The global allocator, and what keeps it from holding more memory than the process needs.
 
 use mimalloc::MiMalloc;
-use userseq_storage::{choose_poll_interval, read_heap_bytes};
 
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
@@ -24,17 +23,13 @@ pub fn start_heap_in_small_pages() {
     }
 }
 
-/// Returns freed memory to the system whenever the heap exceeds a third of `limit_bytes`. The allocator keeps it for
-/// reuse, which saves page faults but can triple the size of a busy node.
-pub fn trim_heap_in_background(limit_bytes: u64) {
+/// Makes the allocator return free memory in small units. That splits huge pages, so it suits a tight limit only.
+pub fn purge_in_small_units() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGED_KIBIBYTES.into());
-    std::thread::spawn(move || {
-        loop {
-            let margin_bytes = (limit_bytes / 3).saturating_sub(read_heap_bytes().unwrap_or(0));
-            if margin_bytes == 0 {
-                mimalloc::collect(true);
-            }
-            std::thread::sleep(choose_poll_interval(margin_bytes));
-        }
-    });
+}
+
+/// Returns freed memory to the system. The allocator keeps it for reuse, which saves page faults but can triple the
+/// size of a busy node.
+pub fn release_free_memory() {
+    mimalloc::collect(true);
 }

@@ -111,12 +111,12 @@ impl LocalCluster {
             eprintln!("warning: {} has had more than {} nodes; check --nodes", directory.display(), nodes.len());
         }
         for (index, node) in nodes.iter().enumerate() {
-            cluster.spawn_node(index, node)?;
+            cluster.spawn_node(index, node, nodes.len())?;
         }
         Ok(cluster)
     }
 
-    fn spawn_node(&mut self, index: usize, node: &NodeOptions) -> Result<()> {
+    fn spawn_node(&mut self, index: usize, node: &NodeOptions, node_count: usize) -> Result<()> {
         let data_dir = convert_path(self.directory.join(format!("node-{index}")))?;
         let options = [
             ["--data-dir", &data_dir],
@@ -125,6 +125,7 @@ impl LocalCluster {
             ["--join", &node.join.join(",")],
             ["--zone", node.zone],
             ["--threads", &node.thread_count.to_string()],
+            ["--nodes-on-machine", &node_count.to_string()],
         ];
         let mut argv = vec![convert_path(std::env::current_exe()?)?, "node".to_owned()];
         argv.extend(options.as_flattened().iter().map(ToString::to_string));

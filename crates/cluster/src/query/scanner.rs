@@ -134,6 +134,8 @@ impl Scanner {
 
     fn handle_scan_error(&self, round: &Round, ranges: &[HashRange], error: ScanError) -> Failure {
         match error {
+            // A panic may depend on how this replica's runs are laid out.
+            ScanError::Query(error) if error.code == ErrorCode::Internal => Failure::Node(error),
             ScanError::Query(error) => Failure::Final(error),
             ScanError::Storage(error) => {
                 tracing::warn!(dataset_id = %round.dataset_id, %error, "a scan could not read a replica");

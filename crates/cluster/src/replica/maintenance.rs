@@ -21,8 +21,6 @@ use crate::multicast::Multicast;
 
 /// The timeout of one node's part of a compaction, whose duration grows with its data.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
-/// The mean time for which scans trust a column that has passed its checksum. The longest is five minutes.
-const VERIFICATION_LIFETIME: Duration = Duration::from_secs(200);
 
 /// Merges everything up to `sequence` into the base of each of the recipient's stores, and returns their ranges.
 #[derive(Serialize, Deserialize)]
@@ -54,7 +52,6 @@ impl Replicas {
             result = self.merge_on_disk(store) => result,
             result = self.purge_when_due(store) => result,
             result = self.scrub_periodically(store) => result,
-            never = self.expire_verifications_periodically(store) => Ok(never),
         };
         Err(error.into())
     }
@@ -150,13 +147,6 @@ impl Replicas {
             let _ = timeout(delay, store.scrub_request.notified()).await;
             let _permit = self.limits.scrubs.acquire().await;
             store.run_job(&self.context, |store| store.scrub()).await?;
-        }
-    }
-
-    async fn expire_verifications_periodically(&self, store: &OpenStore) -> Infallible {
-        loop {
-            tokio::time::sleep(self.context.environment().add_jitter(VERIFICATION_LIFETIME)).await;
-            store.expire_verifications();
         }
     }
 

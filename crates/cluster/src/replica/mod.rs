@@ -186,7 +186,9 @@ impl Replicas {
                 }
                 StorageError::SnapshotUnavailable { .. } => Refusal::Expired,
                 error => {
-                    replica.report_damage(&store, error.to_string());
+                    if error.is_corruption() {
+                        replica.report_damage(&store, error.to_string());
+                    }
                     Refusal::Recovering
                 }
             })?;

@@ -90,7 +90,9 @@ fn visit_time_slices(
     table: &mut Table,
     visit: &mut impl FnMut(&mut Table) -> Result<()>,
 ) -> Result<()> {
-    let parts: Vec<_> = readers.iter().map(|reader| list_user_rows(reader.source, hash)).collect::<Result<_>>()?;
+    let sources: Vec<_> = readers.iter().map(|reader| (reader.source, reader.source.open_run_reader())).collect();
+    let parts = sources.iter().map(|(source, run_reader)| list_user_rows(source, run_reader.as_ref(), hash));
+    let parts: Vec<_> = parts.collect::<Result<_>>()?;
     for window in choose_time_windows(parts.iter().flatten(), slice_rows) {
         table.clear_rows();
         for (reader, parts) in readers.iter_mut().zip(&parts) {

@@ -9,6 +9,7 @@ use userseq_model::{EventBatch, HashRange, PropertyColumn, PropertyType};
 use super::BuildPlan;
 use super::table::{Table, TableProperty};
 use super::users::UserGroups;
+use crate::format::Container;
 use crate::{Result, RunView};
 
 const BATCH_ROWS: usize = 1 << 16;
@@ -18,18 +19,22 @@ const CHUNK_ROWS: usize = 1 << 18;
 pub(crate) fn read_batches(runs: Arc<[RunView]>, range: HashRange) -> impl Iterator<Item = Result<EventBatch>> + Send {
     let row_count: usize =
         runs.iter().filter_map(|view| Some(view.run.estimate_rows(view.hash_range.intersect(range)?))).sum();
+    let mut last_containers = Vec::new();
     range.split(row_count.div_ceil(CHUNK_ROWS)).flat_map(move |chunk| -> Box<dyn Iterator<Item = _> + Send> {
-        match read_table(&runs, chunk) {
+        match read_table(&runs, chunk, &mut last_containers) {
             Ok(table) => Box::new(split_into_batches(table).map(Ok)),
             Err(error) => Box::new(iter::once(Err(error))),
         }
     })
 }
 
-fn read_table(runs: &[RunView], range: HashRange) -> Result<Table> {
+/// `last_containers` keeps the columns that were read in memory for the next call.
+fn read_table(runs: &[RunView], range: HashRange, last_containers: &mut Vec<Container>) -> Result<Table> {
     let plan = BuildPlan::for_runs(runs.iter().map(|view| (view, &[][..])));
     let mut table = Table::new(plan.properties.clone());
-    plan.open_readers(&mut table, range)?.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
+    let mut readers = plan.open_readers(&mut table, range)?;
+    readers.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
+    *last_containers = readers.into_iter().map(|reader| reader.last_container).collect();
     Ok(table)
 }
 

@@ -6,7 +6,7 @@ use userseq_model::{HashRange, Id};
 
 use super::source::Source;
 use crate::format::RowColumns;
-use crate::{PackedColumn, Result};
+use crate::{PackedColumn, Result, RunReader};
 
 /// The number of timestamps that are sampled for each time slice.
 const SAMPLES_PER_TIME_SLICE: usize = 1024;
@@ -45,8 +45,12 @@ impl UserRows<'_> {
     }
 }
 
-/// Lists the rows of `source` whose user has the hash `hash`.
-pub(super) fn list_user_rows<'a>(source: &Source<'a>, hash: u64) -> Result<Vec<UserRows<'a>>> {
+/// Lists the rows of `source` whose user has the hash `hash`. `reader` is the result of [`Source::open_run_reader`].
+pub(super) fn list_user_rows<'a>(
+    source: &Source<'a>,
+    reader: Option<&'a RunReader>,
+    hash: u64,
+) -> Result<Vec<UserRows<'a>>> {
     let Some(range) = source.hash_range().intersect(HashRange::new(hash, hash)) else { return Ok(Vec::new()) };
     let clamp = |rows: Range<usize>, columns: &RowColumns| rows.start..rows.end.min(columns.row_count());
     let mut parts = Vec::new();
@@ -69,9 +73,8 @@ pub(super) fn list_user_rows<'a>(source: &Source<'a>, hash: u64) -> Result<Vec<U
             }
         }
         Source::Run { view, .. } => {
-            for (block, section) in
-                view.run.find_blocks(range).flat_map(|block| block.sections().map(move |section| (block, section)))
-            {
+            let blocks = reader.into_iter().flat_map(|reader| reader.find_blocks(range));
+            for (block, section) in blocks.flat_map(|block| block.sections().map(move |section| (block, section))) {
                 let columns = &section.descriptor.rows;
                 for entry in section.find_entries(block.find_users(range)?)? {
                     parts.push(UserRows {

@@ -64,7 +64,7 @@ impl<'a> RunWriter<'a> {
         let bytes = self.container.finish(RUN_MAGIC, &RunFooter { dictionaries, block_infos, blocks });
         Ok(Some(match self.file {
             Some(file) => file.finish(&bytes).map(|(run, file)| (run, Some(file)))?,
-            None => (Run::open(bytes, "an in-memory run", true)?, None),
+            None => (Run::open(bytes)?, None),
         }))
     }
 }

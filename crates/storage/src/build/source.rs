@@ -10,7 +10,7 @@ use super::table::Table;
 use super::users::User;
 use crate::format::{Container, Dictionaries, RowColumns, TextsDescriptor};
 use crate::packed::Rows;
-use crate::{Block, EventIds, IdBuffer, PackedColumn, Result, RunView, Section, Slice, StorageError};
+use crate::{Block, EventIds, IdBuffer, PackedColumn, Result, RunReader, RunView, Section, Slice, StorageError};
 
 /// The dictionary of a slice is interned whole if this many of its rows are read for each entry.
 const EAGER_ROWS_PER_ENTRY: usize = 3;
@@ -67,10 +67,15 @@ impl<'a> Source<'a> {
         }
     }
 
-    fn container(&self) -> &'a Container {
+    /// Returns a transient reader of the source, if it is a run.
+    pub fn open_run_reader(&self) -> Option<RunReader> {
+        if let Self::Run { view, .. } = self { Some(view.run.open_transient_reader()) } else { None }
+    }
+
+    fn open_container(&self) -> Container {
         match self {
-            Self::Slice(slice) | Self::CommittedSlice(slice) => &slice.container,
-            Self::Run { view, .. } => &view.run.container,
+            Self::Slice(slice) | Self::CommittedSlice(slice) => slice.container.reopen(),
+            Self::Run { view, .. } => view.run.open_transient_reader().container,
         }
     }
 }
@@ -136,6 +141,8 @@ pub(crate) struct SourceReader<'a> {
     type_map: CodeMap,
     /// For each property of the source, its index in the table and its code map.
     property_maps: Vec<(usize, CodeMap)>,
+    /// Keeps the columns of the last read in memory. The next one mostly needs the same dictionaries and block.
+    pub(super) last_container: Container,
 }
 
 impl<'a> SourceReader<'a> {
@@ -143,8 +150,9 @@ impl<'a> SourceReader<'a> {
     pub fn new(source: &'a Source<'a>, table: &mut Table, range: HashRange) -> Result<Self> {
         let (dictionaries, row_count) = (source.dictionaries(), source.estimate_rows(range)?);
         let table_indexes = map_properties(dictionaries, table.properties.iter().map(|column| &column.property))?;
+        let container = source.open_container();
         let create_map = |(index, table_index): (usize, usize)| {
-            let dictionary = dictionaries.read_dictionary(source.container(), index)?;
+            let dictionary = dictionaries.read_dictionary(&container, index)?;
             let mut code_map = CodeMap::new(dictionary.len(), row_count);
             // Interning in dictionary order avoids a cache miss per string but keeps unused ones. Merges drop those.
             if matches!(source, Source::CommittedSlice(_)) && dictionary.len() * EAGER_ROWS_PER_ENTRY <= row_count {
@@ -155,7 +163,8 @@ impl<'a> SourceReader<'a> {
             Ok((table_index, code_map))
         };
         let property_maps = table_indexes.into_iter().enumerate().map(create_map).collect::<Result<_>>()?;
-        Ok(Self { source, type_map: CodeMap::new(dictionaries.event_types.len(), row_count), property_maps })
+        let type_map = CodeMap::new(dictionaries.event_types.len(), row_count);
+        Ok(Self { source, type_map, property_maps, last_container: container })
     }
 
     /// Appends the rows of the users in `range`.
@@ -164,7 +173,10 @@ impl<'a> SourceReader<'a> {
         match *self.source {
             Source::Slice(slice) | Source::CommittedSlice(slice) => self.read_slice(slice, range, table),
             Source::Run { view, .. } => {
-                view.run.find_blocks(range).try_for_each(|block| self.read_block(view, block, range, table))
+                let reader = view.run.open_transient_reader();
+                reader.find_blocks(range).try_for_each(|block| self.read_block(view, block, range, table))?;
+                self.last_container = reader.container;
+                Ok(())
             }
         }
     }
@@ -184,7 +196,7 @@ impl<'a> SourceReader<'a> {
             },
         );
         self.read_types(container.read_column(&footer.type_codes)?, rows.clone(), table);
-        self.read_rows(&footer.rows, rows, table)
+        self.read_rows(container, &footer.rows, rows, table)
     }
 
     fn read_block(&mut self, view: &RunView, block: Block, range: HashRange, table: &mut Table) -> Result<()> {
@@ -226,7 +238,7 @@ impl<'a> SourceReader<'a> {
         }
         let type_code = self.translate_type(section.type_code(), &mut table.event_types);
         table.type_codes.resize(table.timestamps.len() + row_count, type_code);
-        self.read_rows(&section.descriptor.rows, rows, table)
+        self.read_rows(&section.run.container, &section.descriptor.rows, rows, table)
     }
 
     /// Appends `rows`, which are some of those of `part`.
@@ -237,7 +249,10 @@ impl<'a> SourceReader<'a> {
         let (user, first_row) = (table.users.create_user(part.hash, part.id), table.timestamps.len());
         table.users.push(user, first_row..first_row + rows.len());
         self.read_types(part.type_codes, rows, table);
-        self.read_rows(part.columns, rows, table)
+        let container = self.source.open_container();
+        self.read_rows(&container, part.columns, rows, table)?;
+        self.last_container = container;
+        Ok(())
     }
 
     fn read_types(&mut self, type_codes: PackedColumn, rows: impl Rows, table: &mut Table) {
@@ -253,8 +268,13 @@ impl<'a> SourceReader<'a> {
         self.type_map.translate(type_code.saturating_add(1), intern) - 1
     }
 
-    fn read_rows(&mut self, columns: &RowColumns, rows: impl Rows, table: &mut Table) -> Result<()> {
-        let container = self.source.container();
+    fn read_rows(
+        &mut self,
+        container: &Container,
+        columns: &RowColumns,
+        rows: impl Rows,
+        table: &mut Table,
+    ) -> Result<()> {
         let first_row = table.timestamps.len();
         rows.append_values(container.read_column(&columns.timestamps)?, &mut table.timestamps, identity);
 

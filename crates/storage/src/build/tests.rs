@@ -37,7 +37,7 @@ fn users_with_one_hash_stay_distinct() -> Result<()> {
     store.compact()?;
     let snapshot = store.snapshot(3)?;
     let mut user_ids = Vec::new();
-    for block in snapshot.runs()[0].run().find_blocks(HashRange::FULL) {
+    for block in snapshot.runs()[0].run().open_reader().find_blocks(HashRange::FULL) {
         let ids = block.user_ids()?;
         user_ids.extend((0..block.info().user_count).map(|user| ids.get(user).to_string()));
     }

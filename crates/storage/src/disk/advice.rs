@@ -16,12 +16,6 @@ fn give_advice(bytes: &[u8], advice: Advice) {
     let _ = unsafe { madvise(start.cast(), page_offset + bytes.len(), advice) };
 }
 
-/// Makes page faults in `mapping` read huge pages, which cost far less to map, to scan and to evict than small ones.
-pub(super) fn request_huge_pages(mapping: &[u8]) {
-    #[cfg(target_os = "linux")]
-    give_advice(mapping, Advice::LinuxHugepage);
-}
-
 /// Makes a page fault in `mapping` read only its own page.
 pub(super) fn disable_read_ahead(mapping: &[u8]) {
     #[cfg(target_os = "linux")]
@@ -32,7 +26,6 @@ pub(super) fn disable_read_ahead(mapping: &[u8]) {
 /// Starts to read what a sequential reader of `bytes` needs next, once it has come to `range`. Consecutive ranges request
 /// each byte once, and short ones mostly make no system call.
 pub(crate) fn read_ahead(bytes: &[u8], range: Range<usize>) {
-    super::wait_for_eviction();
     let [start, end] = [range.start, range.end].map(|offset| {
         (offset.min(bytes.len()) + READ_AHEAD_BYTES / 2).next_multiple_of(READ_AHEAD_BYTES).min(bytes.len())
     });
@@ -40,6 +33,6 @@ pub(crate) fn read_ahead(bytes: &[u8], range: Range<usize>) {
 }
 
 /// Starts to read exactly the pages of `bytes`. A page fault would read megabytes around them.
-pub(crate) fn request_pages(bytes: &[u8]) {
+fn request_pages(bytes: &[u8]) {
     bytes.chunks(MAX_REQUEST_BYTES).for_each(|chunk| give_advice(chunk, Advice::WillNeed));
 }

@@ -2,49 +2,59 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use memmap2::Mmap;
+use rustix::process::{Resource, getrlimit};
 
-use super::advice::{disable_read_ahead, request_huge_pages};
-use super::memory_limit::enforce_memory_limit;
-use super::page_cache::PageCache;
-use super::{Disk, DiskFile, split_path};
+use super::advice::disable_read_ahead;
+use super::local_reader::{Readers, evict_pages};
+use super::{Disk, DiskFile, DiskReader, split_path};
 
 /// Smaller files are copied into memory, because the number of mappings per process is limited.
 const MIN_MAPPED_BYTES: u64 = 16 << 10;
+/// Readers keep at most this fraction of the process's file descriptors open.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
+/// Without the page cache, written bytes are evicted in multiples of this size. Most smaller files are short-lived.
+const EVICTION_STEP_BYTES: usize = 2 << 20;
 
-/// A directory of the local file system that this process owns. Files are read through memory maps.
+/// A directory of the local file system that this process owns.
 #[derive(Debug)]
 pub struct LocalDisk {
     root: PathBuf,
-    page_cache: Arc<PageCache>,
-}
-
-struct SharedMapping(Arc<Mmap>);
-
-impl AsRef<[u8]> for SharedMapping {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
+    readers: Arc<Readers>,
+    uses_page_cache: bool,
 }
 
 impl LocalDisk {
     /// Opens the directory `root`, creating it if it is missing.
     pub fn open(root: impl Into<PathBuf>) -> io::Result<Self> {
-        let root = root.into();
-        fs::create_dir_all(&root)?;
-        File::open(root.join(".."))?.sync_all()?;
-        Ok(Self { page_cache: Arc::new(PageCache::new(root.clone())), root })
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self::open_with_descriptors(root.into(), (descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR) as usize)
     }
 
-    /// From now on, evicts the disk's files from the page cache whenever they and the process's heap together approach
-    /// `limit_bytes`. Fails if the kernel does not count the I/O of processes.
-    pub fn limit_memory(&self, limit_bytes: u64) -> io::Result<()> {
-        enforce_memory_limit(&self.page_cache, limit_bytes)
+    pub(super) fn open_with_descriptors(root: PathBuf, max_descriptor_count: usize) -> io::Result<Self> {
+        fs::create_dir_all(&root)?;
+        match File::open(root.join("..")) {
+            // A parent that cannot be read cannot be synced alone.
+            #[cfg(target_os = "linux")]
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => rustix::fs::syncfs(File::open(&root)?)?,
+            parent => parent?.sync_all()?,
+        }
+        Ok(Self { root, readers: Readers::new(max_descriptor_count), uses_page_cache: true })
+    }
+
+    /// Evicts what is read or written from the kernel's page cache, so that the files take no memory of the machine.
+    pub fn without_page_cache(self) -> Self {
+        Self { uses_page_cache: false, ..self }
+    }
+
+    /// Returns the local path of `path`, whose name is about to change, once its readers no longer need that name.
+    fn release_name(&self, path: &str) -> io::Result<PathBuf> {
+        let path = self.root.join(path);
+        self.readers.retain_files(&path).map(|()| path)
     }
 }
 
@@ -55,13 +65,33 @@ fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<T> {
     }
 }
 
-impl DiskFile for File {
+struct LocalFile {
+    file: File,
+    byte_count: usize,
+    uses_page_cache: bool,
+}
+
+impl LocalFile {
+    fn get_eviction_end(&self) -> usize {
+        if self.uses_page_cache { 0 } else { self.byte_count - self.byte_count % EVICTION_STEP_BYTES }
+    }
+}
+
+impl DiskFile for LocalFile {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.write_all(bytes)
+        self.file.write_all(bytes)?;
+        let previous_end = self.get_eviction_end();
+        self.byte_count += bytes.len();
+        if self.get_eviction_end() > previous_end {
+            evict_pages(&self.file, 0..self.get_eviction_end());
+        }
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()?;
+        evict_pages(&self.file, 0..self.get_eviction_end());
+        Ok(())
     }
 }
 
@@ -78,7 +108,12 @@ impl Disk for LocalDisk {
 
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         self.remove_file(path)?;
-        Ok(Box::new(File::create_new(self.root.join(path))?))
+        let file = File::create_new(self.root.join(path))?;
+        Ok(Box::new(LocalFile { file, byte_count: 0, uses_page_cache: self.uses_page_cache }))
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
+        Ok(Arc::new(self.readers.open(self.root.join(path), self.uses_page_cache)?))
     }
 
     fn read(&self, path: &str) -> io::Result<Bytes> {
@@ -89,10 +124,7 @@ impl Disk for LocalDisk {
             return Ok(fs::read(path)?.into());
         }
         // SAFETY: this process owns the directory, and `Disk` has no operation that truncates or overwrites a file.
-        let mapping = Arc::new(unsafe { Mmap::map(&file)? });
-        request_huge_pages(&mapping);
-        self.page_cache.add_mapping(metadata.ino(), &mapping);
-        Ok(Bytes::from_owner(SharedMapping(mapping)))
+        Ok(Bytes::from_owner(unsafe { Mmap::map(&file)? }))
     }
 
     fn advise_scattered_reads(&self, content: &Bytes) {
@@ -111,7 +143,7 @@ impl Disk for LocalDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        fs::rename(self.release_name(from)?, self.release_name(to)?)
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
@@ -119,11 +151,11 @@ impl Disk for LocalDisk {
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        ignore_not_found(fs::remove_file(self.root.join(path)))
+        ignore_not_found(fs::remove_file(self.release_name(path)?))
     }
 
     fn remove_directory(&self, path: &str) -> io::Result<()> {
-        ignore_not_found(fs::remove_dir_all(self.root.join(path)))
+        ignore_not_found(fs::remove_dir_all(self.release_name(path)?))
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
@@ -133,30 +165,5 @@ impl Disk for LocalDisk {
     fn available_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(&self.root)?;
         Ok(statistics.f_bavail * statistics.f_frsize)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn trimming_evicts_mapped_files_in_turn_and_keeps_them_readable() -> io::Result<()> {
-        const FILE_BYTES: u64 = 1 << 20;
-        // The temporary directory may be on tmpfs, whose pages cannot be evicted.
-        let directory = tempfile::tempdir_in(std::env::current_exe()?.parent().expect("the path is absolute"))?;
-        let disk = LocalDisk::open(directory.path())?;
-        disk.create_directory("runs")?;
-        let mut contents = Vec::new();
-        for index in 0..4 {
-            disk.write_atomic(&format!("runs/{index}"), &vec![index; FILE_BYTES as usize])?;
-            contents.push(disk.read(&format!("runs/{index}"))?);
-        }
-        let is_intact = || contents.iter().zip(0..).all(|(bytes, index)| bytes.iter().all(|&byte| byte == index));
-        assert!(is_intact());
-        assert_eq!(disk.page_cache.trim(u64::MAX), 4 * FILE_BYTES);
-        assert!((1..=3 * FILE_BYTES).contains(&disk.page_cache.trim(3 * FILE_BYTES)));
-        assert!(is_intact());
-        Ok(())
     }
 }

@@ -11,12 +11,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Disk, DiskFile, split_path};
+use super::{Disk, DiskFile, DiskReader, split_path};
 
 #[derive(Clone, Debug, Default)]
 struct FileContent {
     bytes: Arc<Vec<u8>>,
     synced_length: usize,
+}
+
+impl FileContent {
+    fn share_bytes(&self) -> Bytes {
+        Bytes::from_owner(SharedBytes(self.bytes.clone()))
+    }
 }
 
 struct SharedBytes(Arc<Vec<u8>>);
@@ -170,7 +176,7 @@ impl MemoryDisk {
         self.state.lock().names.keys().cloned().collect()
     }
 
-    /// Inverts the byte at `offset` modulo the file's length. Bytes that were read earlier are unaffected.
+    /// Inverts the byte at `offset` modulo the file's length. Open readers see it, but not bytes read earlier.
     pub fn corrupt_byte(&self, path: &str, offset: usize) -> io::Result<()> {
         let mut state = self.state.lock();
         let inode = state.find_inode(path)?;
@@ -222,6 +228,25 @@ impl DiskFile for MemoryFile {
     }
 }
 
+#[derive(Debug)]
+struct MemoryReader {
+    disk: MemoryDisk,
+    inode: u64,
+    /// The content when the file was opened, which is read once the disk has dropped the file.
+    opened_bytes: Bytes,
+}
+
+impl DiskReader for MemoryReader {
+    fn byte_count(&self) -> usize {
+        self.opened_bytes.len()
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        let current_bytes = self.disk.state.lock().files.get(&self.inode).map(FileContent::share_bytes);
+        current_bytes.as_ref().unwrap_or(&self.opened_bytes).read_exact_at(buffer, offset)
+    }
+}
+
 impl Disk for MemoryDisk {
     fn create_directory(&self, mut path: &str) -> io::Result<()> {
         let mut state = self.begin_write()?;
@@ -241,9 +266,15 @@ impl Disk for MemoryDisk {
         Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
     }
 
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
+        let state = self.begin_read()?;
+        let inode = state.find_inode(path)?;
+        Ok(Arc::new(MemoryReader { disk: self.clone(), inode, opened_bytes: state.files[&inode].share_bytes() }))
+    }
+
     fn read(&self, path: &str) -> io::Result<Bytes> {
         let state = self.begin_read()?;
-        Ok(Bytes::from_owner(SharedBytes(state.files[&state.find_inode(path)?].bytes.clone())))
+        Ok(state.files[&state.find_inode(path)?].share_bytes())
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

@@ -5,21 +5,21 @@
 
 mod advice;
 mod local;
+mod local_reader;
 mod memory;
-mod memory_limit;
-mod page_cache;
 #[cfg(test)]
 mod tests;
 
 use std::fmt::Debug;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub(crate) use advice::{read_ahead, request_pages};
+pub(crate) use advice::read_ahead;
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
-pub(crate) use memory_limit::wait_for_eviction;
 
 /// A file that is open for appending.
 pub trait DiskFile: Send + Sync {
@@ -30,6 +30,32 @@ pub trait DiskFile: Send + Sync {
     fn sync(&mut self) -> io::Result<()>;
 }
 
+/// A file that is open for reading. It stays readable after it is removed.
+pub trait DiskReader: Debug + Send + Sync {
+    /// Returns the size of the file when it was opened.
+    fn byte_count(&self) -> usize;
+
+    /// Fills `buffer` with the bytes from `offset` on. Fails with [`ErrorKind::UnexpectedEof`] if there are too few.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()>;
+
+    /// Returns the bytes of `range`.
+    fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
+        let mut buffer = vec![0; range.len()];
+        self.read_exact_at(&mut buffer, range.start).map(|()| buffer.into())
+    }
+}
+
+impl DiskReader for Bytes {
+    fn byte_count(&self) -> usize {
+        self.len()
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        buffer.copy_from_slice(self.get(offset..offset + buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+}
+
 /// A directory tree of append-only files.
 pub trait Disk: Debug + Send + Sync {
     /// Durably creates the directory `path` and its missing parents.
@@ -37,6 +63,9 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Creates an empty file. A file of the same name is unlinked first, so its readers are unaffected.
     fn create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>>;
+
+    /// Opens a file for reading.
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>>;
 
     /// Returns the file's current content without copying it. The bytes stay valid after the file is removed.
     fn read(&self, path: &str) -> io::Result<Bytes>;

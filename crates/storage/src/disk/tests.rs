@@ -10,12 +10,15 @@ fn check_file_operations(disk: &dyn Disk) -> io::Result<()> {
     disk.link("a/b/first", "a/second")?;
     assert_eq!(disk.list("a")?, ["b", "second"]);
 
-    let mapped = disk.read("a/b/first")?;
+    let readers = [disk.open_file("a/b/first")?, disk.open_file("a/second")?];
+    assert_eq!(readers[0].read_range(99_999..100_001).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     disk.create_file("a/b/first")?.append(b"new")?;
     assert_eq!(disk.read("a/b/first")?, &b"new"[..]);
     assert_eq!(disk.read("a/second")?, content);
     disk.remove_directory("a")?;
-    assert_eq!(mapped, content);
+    for reader in readers {
+        assert_eq!(reader.read_range(0..reader.byte_count())?, content);
+    }
     assert_eq!(disk.read("a/second").unwrap_err().kind(), ErrorKind::NotFound);
     assert!(disk.available_bytes()? > 0);
     Ok(())
@@ -25,6 +28,12 @@ fn check_file_operations(disk: &dyn Disk) -> io::Result<()> {
 fn local_and_memory_disks_behave_identically() -> io::Result<()> {
     check_file_operations(&LocalDisk::open(tempfile::tempdir()?.path())?)?;
     check_file_operations(&MemoryDisk::new())
+}
+
+#[test]
+fn readers_without_a_descriptor_outlive_their_files() -> io::Result<()> {
+    let directory = tempfile::tempdir()?;
+    check_file_operations(&LocalDisk::open_with_descriptors(directory.path().into(), 0)?.without_page_cache())
 }
 
 #[test]

@@ -41,12 +41,6 @@ impl PackedColumn<'_> {
         crate::disk::read_ahead(&self.bytes[..get_offset(self.len)], get_offset(range.start)..get_offset(range.end));
     }
 
-    /// Starts to read from disk only the pages that the values at the indexes in `range` need.
-    pub(crate) fn request_pages(&self, range: Range<usize>) {
-        let [start, end] = [range.start, range.end].map(|index| index.min(self.len) * self.width as usize / 8);
-        crate::disk::request_pages(&self.bytes[start..end.max(start) + size_of::<u128>()]);
-    }
-
     /// Passes the values at the indexes in `range` to `visit`, a few hundred at a time.
     #[inline]
     pub(crate) fn visit_chunks(&self, range: Range<usize>, mut visit: impl FnMut(&[i64])) {

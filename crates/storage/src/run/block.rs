@@ -4,8 +4,7 @@ use std::ops::Range;
 
 use userseq_model::HashRange;
 
-use super::{BlockDescriptor, BlockInfo, Run, SectionDescriptor};
-use crate::disk::wait_for_eviction;
+use super::{BlockDescriptor, BlockInfo, RunReader, SectionDescriptor};
 use crate::{EventIds, PackedColumn, PropertyView, Result, StoredIds};
 
 /// The events of consecutive users.
@@ -14,14 +13,14 @@ use crate::{EventIds, PackedColumn, PropertyView, Result, StoredIds};
 /// share a timestamp are in the same slice.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
-    run: &'a Run,
+    run: &'a RunReader,
     index: usize,
     descriptor: &'a BlockDescriptor,
 }
 
 impl<'a> Block<'a> {
     #[inline]
-    pub(super) fn new(run: &'a Run, index: usize) -> Self {
+    pub(super) fn new(run: &'a RunReader, index: usize) -> Self {
         Self { run, index, descriptor: &run.footer.blocks[index] }
     }
 
@@ -40,8 +39,6 @@ impl<'a> Block<'a> {
     /// Returns the hash of each user. The values ascend when cast to `u64`.
     #[inline]
     pub fn user_hashes(&self) -> Result<PackedColumn<'a>> {
-        // Every reader of a block starts here.
-        wait_for_eviction();
         self.run.container.read_column(&self.descriptor.user_hashes)
     }
 
@@ -61,8 +58,7 @@ impl<'a> Block<'a> {
     /// Returns the section of `type_code`, if the block has events of that type.
     #[inline]
     pub fn find_section(&self, type_code: u32) -> Option<Section<'a>> {
-        let index = self.descriptor.sections.binary_search_by_key(&type_code, |section| section.type_code).ok()?;
-        Some(Section { run: self.run, descriptor: &self.descriptor.sections[index] })
+        Some(Section { run: self.run, descriptor: self.descriptor.find_section(type_code)? })
     }
 
     /// Returns the indexes of the users whose hash is in `range`.
@@ -78,18 +74,18 @@ impl<'a> Block<'a> {
 /// A block's events of one type, sorted by (user, timestamp, event id).
 #[derive(Clone, Copy)]
 pub struct Section<'a> {
-    pub(crate) run: &'a Run,
+    pub(crate) run: &'a RunReader,
     pub(crate) descriptor: &'a SectionDescriptor,
 }
 
 impl<'a> Section<'a> {
     /// Returns the run that holds the section.
     #[inline]
-    pub fn run(&self) -> &'a Run {
+    pub fn run(&self) -> &'a RunReader {
         self.run
     }
 
-    /// Returns the index of the section's type in [`Run::event_types`].
+    /// Returns the index of the section's type in [`Run::event_types`](crate::Run::event_types).
     #[inline]
     pub fn type_code(&self) -> u32 {
         self.descriptor.type_code

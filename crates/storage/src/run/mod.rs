@@ -1,17 +1,22 @@
 //! The immutable run: events sorted by (user hash, user id), in blocks of whole users, in sections of one event type.
 
 mod block;
+mod reader;
 #[cfg(test)]
 mod tests;
+
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_model::HashRange;
 
 pub use block::{Block, Section};
+pub use reader::RunReader;
 
-use crate::format::{ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, RowColumns};
-use crate::{Dictionary, Result};
+use crate::format::{ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, RowColumns, StoredContainer};
+use crate::{ColumnCache, DiskReader, Result};
 
 pub(crate) const RUN_MAGIC: Magic = *b"USQR";
 
@@ -50,6 +55,14 @@ pub(crate) struct BlockDescriptor {
     pub sections: Vec<SectionDescriptor>,
 }
 
+impl BlockDescriptor {
+    #[inline]
+    fn find_section(&self, type_code: u32) -> Option<&SectionDescriptor> {
+        let index = self.sections.binary_search_by_key(&type_code, |section| section.type_code).ok()?;
+        Some(&self.sections[index])
+    }
+}
+
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct SectionDescriptor {
     pub type_code: u32,
@@ -61,22 +74,27 @@ pub(crate) struct SectionDescriptor {
     pub rows: RowColumns,
 }
 
-/// An immutable run, in memory or in a mapped file.
-///
-/// Accessors verify a column's checksum on its first use and afterwards only test a flag.
+/// An immutable run, in memory or in a file. Its columns are read through a [`RunReader`].
 #[derive(Debug)]
 pub struct Run {
-    pub(crate) container: Container,
+    pub(crate) stored: Arc<StoredContainer>,
     pub(crate) footer: RunFooter,
     time_range: (i64, i64),
     event_count: usize,
 }
 
 impl Run {
-    /// Opens a run. `is_verified` skips the column checksums, for bytes that never left memory.
-    pub(crate) fn open(bytes: Bytes, name: &str, is_verified: bool) -> Result<Self> {
-        let (mut container, footer) = Container::open::<RunFooter>(bytes, name, RUN_MAGIC)?;
-        container.is_verified = is_verified;
+    /// Opens a run whose bytes never left memory.
+    pub(crate) fn open(bytes: Bytes) -> Result<Self> {
+        Self::new(StoredContainer::open(bytes, "an in-memory run", RUN_MAGIC)?)
+    }
+
+    /// Opens the run in `file`, reading only its footer.
+    pub(crate) fn open_file(file: Arc<dyn DiskReader>, cache: &Arc<ColumnCache>, path: &str) -> Result<Self> {
+        Self::new(StoredContainer::open_file(file, cache, path, RUN_MAGIC)?)
+    }
+
+    fn new((stored, footer): (StoredContainer, RunFooter)) -> Result<Self> {
         let sections = || footer.blocks.iter().flat_map(|block| &block.sections);
         let is_consistent = footer.block_infos.len() == footer.blocks.len()
             && footer.block_infos.iter().all(|info| info.first_hash <= info.last_hash)
@@ -84,12 +102,12 @@ impl Run {
                 (section.type_code as usize) < footer.dictionaries.event_types.len()
                     && section.rows.is_valid(&footer.dictionaries)
             });
-        container.require(is_consistent, "the block directory is inconsistent")?;
+        stored.require(is_consistent, "the block directory is inconsistent")?;
         let time_range = sections().fold((i64::MAX, i64::MIN), |(min, max), section| {
             (min.min(section.time_range.0), max.max(section.time_range.1))
         });
         let event_count = sections().map(|section| section.rows.row_count()).sum();
-        Ok(Self { container, footer, time_range, event_count })
+        Ok(Self { stored: Arc::new(stored), footer, time_range, event_count })
     }
 
     /// Returns the event types, indexed by type code.
@@ -111,13 +129,7 @@ impl Run {
 
     /// Returns the encoded size.
     pub fn byte_count(&self) -> usize {
-        self.container.bytes.len()
-    }
-
-    /// Returns the strings of a property: code `c` is entry `c - 1`. It is empty if the run has none.
-    #[inline]
-    pub fn dictionary(&self, property_index: usize) -> Result<Dictionary<'_>> {
-        self.footer.dictionaries.read_dictionary(&self.container, property_index)
+        self.stored.byte_count()
     }
 
     /// Returns the blocks in the order of their users. The time slices of one user are in time order.
@@ -126,17 +138,17 @@ impl Run {
         &self.footer.block_infos
     }
 
-    /// Returns the block at `index`, without reading any column.
-    #[inline]
-    pub fn read_block(&self, index: usize) -> Result<Block<'_>> {
-        Ok(Block::new(self, index))
-    }
-
-    /// Returns the blocks that may hold users of `range`.
-    pub fn find_blocks(&self, range: HashRange) -> impl Iterator<Item = Block<'_>> {
+    /// Returns the indexes of the blocks that may hold users of `range`.
+    pub(crate) fn find_block_indexes(&self, range: HashRange) -> Range<usize> {
         let start = self.blocks().partition_point(|info| info.last_hash < range.first);
         let end = self.blocks().partition_point(|info| info.first_hash <= range.last);
-        (start..end).map(|index| Block::new(self, index))
+        start..end.max(start)
+    }
+
+    /// Returns the number of rows of a section, or `None` if the run has no such section.
+    #[inline]
+    pub(crate) fn count_section_rows(&self, block_index: usize, type_code: u32) -> Option<usize> {
+        Some(self.footer.blocks.get(block_index)?.find_section(type_code)?.rows.row_count())
     }
 
     /// Estimates the number of rows in `range`. It is exact if no block straddles an end of the range. Otherwise it
@@ -146,6 +158,6 @@ impl Run {
             let overlap = info.hash_range().intersect(range).map_or(0, HashRange::width);
             (info.event_count as u128 * overlap / info.hash_range().width()) as usize
         };
-        self.find_blocks(range).map(|block| estimate_block(block.info())).sum()
+        self.blocks()[self.find_block_indexes(range)].iter().map(estimate_block).sum()
     }
 }

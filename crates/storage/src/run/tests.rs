@@ -8,7 +8,7 @@ use userseq_testkit::mutation::mutate_bytes;
 use userseq_testkit::random::{Domain, Random, create_random};
 use userseq_testkit::scenario::{ScenarioSize, list_seeds};
 
-use super::{RUN_MAGIC, Run, RunFooter};
+use super::{RUN_MAGIC, Run, RunFooter, RunReader};
 use crate::format::ContainerWriter;
 use crate::{IdBuffer, MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds};
 
@@ -36,7 +36,7 @@ fn read_ids(ids: StoredIds) {
     list_indexes(ids.words.len()).for_each(|index| _ = black_box(ids.get(index)));
 }
 
-fn read_every_column(run: &Run, property_count: usize) -> Result<()> {
+fn read_every_column(run: &RunReader, property_count: usize) -> Result<()> {
     for index in 0..property_count {
         let dictionary = run.dictionary(index)?;
         list_indexes(dictionary.len()).for_each(|code| _ = black_box(dictionary.get(code)));
@@ -70,11 +70,11 @@ fn a_mutated_run_is_rejected_or_readable() -> Result<()> {
         let column_bytes = run.byte_count() - ContainerWriter::default().finish(RUN_MAGIC, &run.footer).len();
         for _ in 0..MUTATIONS_PER_SEED {
             let Ok(footer) = postcard::from_bytes::<RunFooter>(&mutate_bytes(random, &footer)) else { continue };
-            let mut columns = mutate_bytes(random, &run.container.bytes[..column_bytes]);
+            let mut columns = mutate_bytes(random, &run.stored.get_memory_bytes().unwrap()[..column_bytes]);
             columns.resize(column_bytes, 0);
             let bytes = ContainerWriter::from_columns(columns).finish(RUN_MAGIC, &footer);
-            let outcome =
-                Run::open(bytes, "run", true).and_then(|run| read_every_column(&run, schema.properties.len()));
+            let outcome = Run::open(bytes)
+                .and_then(|run| read_every_column(&Arc::new(run).open_reader(), schema.properties.len()));
             assert!(outcome.as_ref().err().is_none_or(|error| error.is_corruption()), "seed {seed}: {outcome:?}");
             outcome_counts[usize::from(outcome.is_ok())] += 1;
         }

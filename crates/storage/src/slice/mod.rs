@@ -15,7 +15,9 @@ use userseq_model::{EventBatch, HashRange};
 use self::encode::encode_batches;
 use crate::Result;
 use crate::build::{Source, SourceReader, Table, split_into_batches};
-use crate::format::{ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, RowColumns};
+use crate::format::{
+    ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, Retention, RowColumns, StoredContainer,
+};
 
 /// The most rows of one slice.
 pub const MAX_SLICE_ROWS: usize = 1 << 25;
@@ -62,7 +64,7 @@ impl Slice {
 
     /// Returns the encoded form.
     pub fn as_bytes(&self) -> &Bytes {
-        &self.container.bytes
+        self.container.get_memory_bytes().expect("a slice is in memory")
     }
 
     /// Returns the number of rows.
@@ -95,8 +97,8 @@ impl Slice {
     }
 
     fn open(bytes: Bytes) -> Result<Self> {
-        let (mut container, footer) = Container::open::<SliceFooter>(bytes, "a slice", SLICE_MAGIC)?;
-        container.is_verified = true;
+        let (stored, footer) = StoredContainer::open::<SliceFooter>(bytes, "a slice", SLICE_MAGIC)?;
+        let container = Container::new(Arc::new(stored), Retention::Cached);
         let is_consistent = footer.rows.is_valid(&footer.dictionaries)
             && footer.rows.row_count() <= MAX_SLICE_ROWS
             && footer.user_offsets.packing.len <= footer.rows.row_count() + 1

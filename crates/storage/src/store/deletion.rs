@@ -93,7 +93,9 @@ impl Layer {
         let runs = self.list_all_runs();
         match filter {
             DeletionFilter::Users(user_ids) => {
-                let users: Vec<_> = user_ids.iter().map(|id| Id::parse(id)).map(|id| (id.hash_user(), id)).collect();
+                let mut users: Vec<_> =
+                    user_ids.iter().map(|id| Id::parse(id)).map(|id| (id.hash_user(), id)).collect();
+                users.sort_unstable_by_key(|(hash, _)| *hash);
                 map_in_parallel(parallelism, &runs, |run| find_user_rows(&run.get_view(0), &users))
             }
             DeletionFilter::Before(cutoff) => {
@@ -103,12 +105,16 @@ impl Layer {
     }
 }
 
-/// `users` has the hash and the id of each user.
+/// `users` has the hash and the id of each user, in ascending order of hash.
 fn find_user_rows(view: &RunView, users: &[(u64, Id)]) -> Result<Mask> {
     let mut mask = Mask::default();
-    for &(hash, user_id) in users {
-        let Some(range) = view.hash_range.intersect(HashRange::new(hash, hash)) else { continue };
-        for block in view.run.find_blocks(range) {
+    for block_index in view.run.find_block_indexes(view.hash_range) {
+        let reader = view.run.open_transient_reader();
+        let block = reader.read_block(block_index)?;
+        let Some(block_range) = block.info().hash_range().intersect(view.hash_range) else { continue };
+        let later_users = &users[users.partition_point(|(hash, _)| *hash < block_range.first)..];
+        for &(hash, user_id) in later_users.iter().take_while(|(hash, _)| *hash <= block_range.last) {
+            let range = HashRange::new(hash, hash);
             let stored_ids = block.user_ids()?;
             // Another user may have the same hash.
             let Some(user) = block.find_users(range)?.find(|&user| stored_ids.get(user) == user_id) else { continue };
@@ -123,7 +129,9 @@ fn find_user_rows(view: &RunView, users: &[(u64, Id)]) -> Result<Mask> {
 
 fn find_expired_rows(view: &RunView, cutoff: Timestamp) -> Result<Mask> {
     let mut mask = Mask::default();
-    for block in view.run.find_blocks(view.hash_range) {
+    for block_index in view.run.find_block_indexes(view.hash_range) {
+        let reader = view.run.open_transient_reader();
+        let block = reader.read_block(block_index)?;
         let users = block.find_users(view.hash_range)?;
         for section in block.sections().filter(|section| section.time_range().0 < cutoff) {
             let (first_timestamps, timestamps) = (section.first_timestamps()?, section.timestamps()?);

@@ -1,16 +1,16 @@
 //! The files of one store, and when they are deleted.
 //!
 //! A run file is unlinked when its last [`RunFile`] handle is dropped, unless a manifest that may be on disk lists it.
-//! Readers hold memory maps rather than handles, so the space is released only after the last reader finishes.
+//! Readers hold open files rather than handles, so the space is released only after the last reader finishes.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 
 use crate::error::WithPath;
-use crate::{Disk, DiskFile, Result, Run, StorageError};
+use crate::{ColumnCache, Disk, DiskFile, Result, Run, StorageError};
 
 pub(super) const MANIFEST_NAME: &str = "manifest";
 
@@ -20,6 +20,13 @@ pub(super) fn format_run_name(number: u64) -> String {
 
 pub(super) fn parse_run_name(name: &str) -> Option<u64> {
     name.strip_suffix(".run")?.parse().ok()
+}
+
+fn require_file<T>(outcome: io::Result<T>, path: &str) -> Result<T> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Err(StorageError::corrupt(path, "the file is missing")),
+        outcome => outcome.with_path(path),
+    }
 }
 
 /// The ownership of one run file.
@@ -51,14 +58,15 @@ impl Drop for RunFile {
 pub(crate) struct Directory {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) path: String,
+    cache: Arc<ColumnCache>,
     pub(super) next_file_number: AtomicU64,
     pub(super) written_bytes: AtomicU64,
 }
 
 impl Directory {
-    pub(super) fn create(disk: Arc<dyn Disk>, path: &str) -> Result<Self> {
+    pub(super) fn create(disk: Arc<dyn Disk>, path: &str, cache: Arc<ColumnCache>) -> Result<Self> {
         disk.create_directory(path).with_path(path)?;
-        Ok(Self { disk, path: path.to_owned(), next_file_number: 0.into(), written_bytes: 0.into() })
+        Ok(Self { disk, path: path.to_owned(), cache, next_file_number: 0.into(), written_bytes: 0.into() })
     }
 
     pub(super) fn get_path(&self, name: &str) -> String {
@@ -78,18 +86,17 @@ impl Directory {
 
     /// Reads a file that must exist, so that its absence is corruption.
     pub(super) fn read_required(&self, path: &str) -> Result<Bytes> {
-        match self.disk.read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                Err(StorageError::corrupt(path, "the file is missing"))
-            }
-            result => result.with_path(path),
-        }
+        require_file(self.disk.read(path), path)
+    }
+
+    fn open_unchecked_run(&self, path: &str) -> Result<Run> {
+        Run::open_file(require_file(self.disk.open_file(path), path)?, &self.cache, path)
     }
 
     /// Opens the run in `file` and checks that it is the one with the footer checksum `checksum`.
     pub(super) fn open_run(&self, file: &RunFile, checksum: u32) -> Result<Run> {
-        let run = Run::open(self.read_required(&file.path)?, &file.path, false)?;
-        run.container.require(run.container.checksum == checksum, "it is not the run that the manifest lists")?;
+        let run = self.open_unchecked_run(&file.path)?;
+        run.stored.require(run.stored.trailer.checksum == checksum, "it is not the run that the manifest lists")?;
         Ok(run)
     }
 
@@ -128,11 +135,11 @@ impl RunFileWriter<'_> {
         self.file.append(bytes).with_path(&self.handle.path)
     }
 
-    /// Appends `last_bytes`, syncs the file and maps it.
+    /// Appends `last_bytes`, syncs the file and opens it.
     pub fn finish(mut self, last_bytes: &[u8]) -> Result<(Run, Arc<RunFile>)> {
         self.append(last_bytes)?;
         let path = &self.handle.path;
         self.file.sync().with_path(path)?;
-        Ok((Run::open(self.directory.read_required(path)?, path, false)?, self.handle))
+        Ok((self.directory.open_unchecked_run(path)?, self.handle))
     }
 }

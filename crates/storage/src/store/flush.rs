@@ -78,8 +78,9 @@ impl Store {
     /// Writes the in-memory runs of `layer`, a copy of one of the store's layers, unchanged, and updates both.
     fn write_layer(&self, layer: &mut Layer) -> Result<()> {
         for run in layer.runs.iter_mut().filter(|run| run.file.is_none()) {
-            let (mapped_run, file) = self.directory.create_run_file()?.finish(&run.run.container.bytes)?;
-            (run.run, run.file) = (Arc::new(mapped_run), Some(file));
+            let bytes = run.run.stored.get_memory_bytes().expect("a run without a file is in memory");
+            let (written_run, file) = self.directory.create_run_file()?.finish(bytes)?;
+            (run.run, run.file) = (Arc::new(written_run), Some(file));
         }
         if let Some(original) = self.state.lock().find_layer(layer.id) {
             for (original_run, run) in original.runs.iter_mut().zip(&layer.runs) {
@@ -87,12 +88,6 @@ impl Store {
             }
         }
         Ok(())
-    }
-
-    /// Makes the next use of each column verify its checksum again, since its pages may have been reread from the disk.
-    pub fn expire_verifications(&self) {
-        let state = self.state.lock();
-        state.layers.iter().flat_map(|layer| &layer.runs).for_each(|run| run.run.container.expire_verifications());
     }
 
     /// Reads the manifest and every file that it lists again, and verifies all their checksums.
@@ -105,7 +100,7 @@ impl Store {
         let files = checkpoint.files.clone();
         drop(checkpoint);
         files.into_values().try_for_each(|(file, run)| {
-            self.directory.open_run(&file, run.container.checksum)?.container.verify_columns()
+            self.directory.open_run(&file, run.stored.trailer.checksum)?.stored.verify_columns()
         })
     }
 }

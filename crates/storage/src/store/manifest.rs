@@ -12,7 +12,7 @@ use userseq_model::HashRange;
 use super::Directory;
 use super::layer::{Layer, LayerRun, VersionedMask};
 use super::state::{RetainedSequences, State};
-use crate::format::{Container, ContainerWriter, Magic};
+use crate::format::{ContainerWriter, Magic, StoredContainer};
 use crate::{Result, StorageError};
 
 const MANIFEST_MAGIC: Magic = *b"USQM";
@@ -50,7 +50,7 @@ impl Manifest {
     pub fn describe(hash_range: HashRange, sequences: RetainedSequences, layers: &[Layer]) -> Self {
         let describe_run = |run: &LayerRun| RunEntry {
             file_number: run.file.as_ref().expect("the layer is on disk").number,
-            checksum: run.run.container.checksum,
+            checksum: run.run.stored.trailer.checksum,
             hash_range: run.hash_range,
             masks: run.masks.clone(),
         };
@@ -69,7 +69,7 @@ impl Manifest {
     }
 
     pub fn decode(bytes: Bytes, name: &str) -> Result<Self> {
-        let (container, compressed) = Container::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
+        let (container, compressed) = StoredContainer::open::<Vec<u8>>(bytes, name, MANIFEST_MAGIC)?;
         let encoded = zstd::decode_all(&compressed[..]).map_err(|error| StorageError::corrupt(name, error))?;
         let manifest: Self =
             postcard::from_bytes_exact(&encoded).map_err(|error| StorageError::corrupt(name, error))?;
@@ -97,7 +97,7 @@ impl Manifest {
         let open_run = |entry: &RunEntry| {
             let file = directory.create_handle(entry.file_number, true);
             let run = directory.open_run(&file, entry.checksum)?;
-            run.container
+            run.stored
                 .require(entry.masks.iter().all(|(_, mask)| mask.matches_run(&run)), "a mask does not match it")?;
             let (hash_range, masks) = (entry.hash_range, entry.masks.clone());
             Ok(LayerRun { run: Arc::new(run), hash_range, file: Some(file), masks, history_cache: Arc::default() })

@@ -124,9 +124,6 @@ impl<'a> Merge<'a> {
         let Store { hash_range, options, directory, .. } = self.store;
         let runs =
             BuildPlan::for_runs(sources).build_runs(*hash_range, options, is_output_on_disk.then_some(directory))?;
-        // Columns are verified only on their first use. Damage since then must not get a valid checksum in the output.
-        let mut input_files = inputs.iter().flat_map(|layer| &layer.runs).filter(|run| run.file.is_some());
-        input_files.try_for_each(|run| run.run.container.verify_columns())?;
         Ok(Layer::new(self.output_id, sequences, runs.into_iter().map(LayerRun::new).collect()))
     }
 

@@ -82,7 +82,7 @@ impl Store {
     /// If there is none, creates an empty store for `hash_range` at sequence 0.
     pub fn open(disk: Arc<dyn Disk>, directory: &str, hash_range: HashRange, options: StoreOptions) -> Result<Self> {
         let has_manifest = Self::exists(&*disk, directory)?;
-        let directory = Directory::create(disk, directory)?;
+        let directory = Directory::create(disk, directory, options.column_cache.clone())?;
         let path = directory.get_path(MANIFEST_NAME);
         let bytes = has_manifest.then(|| directory.read_required(&path)).transpose()?;
         let manifest = bytes.clone().map_or(Ok(Manifest::empty(hash_range)), |bytes| Manifest::decode(bytes, &path))?;

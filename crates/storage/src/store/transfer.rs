@@ -11,7 +11,7 @@ use super::directory::{format_run_name, parse_run_name};
 use super::manifest::Manifest;
 use super::{Directory, Store};
 use crate::error::WithPath;
-use crate::{Disk, DiskFile, Result, StorageError, StoreOptions};
+use crate::{Disk, DiskFile, DiskReader, Result, StorageError, StoreOptions};
 
 /// A durable state of a store, with all its retained snapshots. It stays readable whatever happens to the store.
 #[derive(Clone, Debug)]
@@ -20,8 +20,8 @@ pub struct Export {
     pub manifest: Bytes,
     /// The sequence of the newest snapshot.
     pub sequence: u64,
-    /// The name and the mapped content of each file.
-    pub files: Vec<(String, Bytes)>,
+    /// The name and the content of each file. [`Installer::finish`] verifies what was read.
+    pub files: Vec<(String, Arc<dyn DiskReader>)>,
 }
 
 impl Store {
@@ -29,8 +29,7 @@ impl Store {
     pub fn export(&self) -> Result<Export> {
         let checkpoint = self.write_checkpoint()?;
         let sequence = Manifest::decode(checkpoint.manifest.clone(), &self.directory.path)?.sequences.applied();
-        let files =
-            checkpoint.files.iter().map(|(&number, (_, run))| (format_run_name(number), run.container.bytes.clone()));
+        let files = checkpoint.files.iter().map(|(&number, (_, run))| (format_run_name(number), run.stored.get_file()));
         Ok(Export { manifest: checkpoint.manifest.clone(), sequence, files: files.collect() })
     }
 
@@ -82,7 +81,8 @@ impl Store {
 
 fn create_empty_directory(disk: Arc<dyn Disk>, path: &str) -> Result<Directory> {
     Store::destroy(&*disk, path)?;
-    Directory::create(disk, path)
+    // Its runs are only verified. `publish_store` opens them again, with the cache of the store.
+    Directory::create(disk, path, Arc::default())
 }
 
 fn publish_store(directory: Directory, manifest: &Manifest, options: StoreOptions) -> Result<Store> {
@@ -130,7 +130,7 @@ impl Installer {
         }
         manifest.narrow(hash_range);
         for layer in manifest.open_state(&self.directory)?.layers {
-            layer.runs.iter().try_for_each(|run| run.run.container.verify_columns())?;
+            layer.runs.iter().try_for_each(|run| run.run.stored.verify_columns())?;
         }
         publish_store(self.directory, &manifest, options)
     }

@@ -5,6 +5,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::EventBatch;
@@ -69,9 +70,9 @@ fn check_sample(version: u32) -> Result<()> {
 fn newer_format_version_is_not_reported_as_corruption() -> Result<()> {
     let mut bytes = Slice::from_batches(&[])?.as_bytes().to_vec();
     let version_offset = bytes.len() - 12;
-    bytes[version_offset] = 3;
+    bytes[version_offset] = 4;
     let error = Slice::decode(recompute_checksums(&bytes)).unwrap_err();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 3, .. }));
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 4, .. }));
     Ok(())
 }
 
@@ -92,8 +93,8 @@ fn write_sample() -> Result<()> {
     store.apply_live(SLICE_SEQUENCE - 1, &create_full_schema(), &[uuid_slice])?;
     let export = store.export()?;
     fs::create_dir_all(sample.join("store"))?;
-    for (name, bytes) in export.files.into_iter().chain([("manifest".to_owned(), export.manifest)]) {
-        fs::write(sample.join("store").join(name), bytes)?;
+    for (name, file) in export.files.into_iter().chain([("manifest".to_owned(), Arc::new(export.manifest) as _)]) {
+        fs::write(sample.join("store").join(name), file.read_range(0..file.byte_count())?)?;
     }
     let slice = model.generate_with_schema(&mut rng, false, create_full_schema()).encode_slices().remove(0);
     fs::write(sample.join("slice"), slice.as_bytes())?;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use userseq_model::HashRange;
-use userseq_storage::{Disk, DiskFile, MemoryDisk, Store, StoreOptions};
+use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk, Store, StoreOptions};
 
 use crate::model::{DIRECTORY, Model, create_populated_store, create_rng, create_small_options, open_store};
 
@@ -37,6 +37,10 @@ impl Disk for InterruptingDisk {
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
         self.inner.create_directory(path)
+    }
+
+    fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
+        self.inner.open_file(path)
     }
 
     fn read(&self, path: &str) -> io::Result<Bytes> {

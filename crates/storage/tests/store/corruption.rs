@@ -1,6 +1,6 @@
 //! Damaged bytes cause a corruption error, never a panic or a wrong event.
 
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use userseq_storage::{Disk, LocalDisk, MemoryDisk, Slice, StorageError, Store, S
 use crate::histories::install_export;
 use crate::maintenance::create_slices;
 use crate::model::{DIRECTORY, Model, create_populated_store, create_rng, open_store};
+use crate::scan::scan_snapshot;
 
 fn invert_byte(bytes: &[u8], offset: usize) -> Bytes {
     let mut bytes = bytes.to_vec();
@@ -61,29 +62,46 @@ fn missing_or_swapped_run_file_is_corruption() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn damage_to_a_verified_column_fails_a_merge_and_reads_after_the_expiry() -> Result<()> {
-    let (schema, directory) = (Schema::default(), tempfile::tempdir()?);
-    let store =
-        Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+/// Damages the largest run of a running store with `damage`, after a scan has read all of it.
+fn check_damage_after_a_scan(damage: impl Fn(&File, u64) -> std::io::Result<()>) -> Result<()> {
+    let (schema, directory, options) = (Schema::default(), tempfile::tempdir()?, StoreOptions::default());
+    let store = Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, options.clone())?;
     store.apply_load(1, store.prepare_load(&schema, &create_slices(0..20_000, 10)?)?)?;
     store.apply_live(2, &schema, &create_slices(20_000..20_010, 10)?)?;
-    let (name, bytes) = store.export()?.files.remove(0);
-    store.snapshot(2)?.read_batches(HashRange::FULL).try_for_each(|batch| batch.map(drop))?;
+    let (name, run_file) = store.export()?.files.remove(0);
+    let expected_events = scan_snapshot(&store.snapshot(2)?)?;
 
-    let file = OpenOptions::new().write(true).open(directory.path().join(DIRECTORY).join(name))?;
-    file.write_all_at(&[!bytes[bytes.len() / 4]], bytes.len() as u64 / 4)?;
-    assert!(store.compact().unwrap_err().is_corruption());
-    store.expire_verifications();
+    let file = OpenOptions::new().read(true).write(true).open(directory.path().join(DIRECTORY).join(name))?;
+    damage(&file, run_file.byte_count() as u64 / 4)?;
+    assert_eq!(scan_snapshot(&store.snapshot(2)?)?, expected_events);
+    assert!(store.scrub().unwrap_err().is_corruption());
+    options.column_cache.set_capacity(0);
+    assert!(scan_snapshot(&store.snapshot(2)?).unwrap_err().is_corruption());
     let outcome = store.snapshot(2)?.read_batches(HashRange::FULL).try_for_each(|batch| batch.map(drop));
-    assert!(outcome.unwrap_err().to_string().contains("wrong checksum"));
+    assert!(outcome.unwrap_err().is_corruption());
+    assert!(store.compact().unwrap_err().is_corruption());
     Ok(())
+}
+
+#[test]
+fn a_flipped_bit_in_an_open_run_reaches_no_reader() -> Result<()> {
+    check_damage_after_a_scan(|file, offset| {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset)?;
+        file.write_all_at(&[byte[0] ^ 1], offset)
+    })
+}
+
+#[test]
+fn the_truncation_of_an_open_run_is_corruption() -> Result<()> {
+    check_damage_after_a_scan(File::set_len)
 }
 
 #[test]
 fn damaged_export_is_not_installed() -> Result<()> {
     let mut export = create_populated_store(&MemoryDisk::new())?.0.export()?;
-    export.files[0].1 = invert_byte(&export.files[0].1, 0);
+    let file = &mut export.files[0].1;
+    *file = Arc::new(invert_byte(&file.read_range(0..file.byte_count())?, 0));
     let disk = MemoryDisk::new();
     assert!(install_export(&disk, DIRECTORY, &export, HashRange::FULL).unwrap_err().is_corruption());
     assert!(!Store::exists(&disk, DIRECTORY)?);
@@ -131,7 +149,7 @@ fn malformed_slice_with_valid_checksums_is_rejected_or_harmless() -> Result<()> 
         }
         let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
         store.apply_live(1, &commit.schema, &[slice])?;
-        assert_eq!(crate::scan::scan_snapshot(&store.snapshot(1)?)?.len() as u64, store.statistics().event_count);
+        assert_eq!(scan_snapshot(&store.snapshot(1)?)?.len() as u64, store.statistics().event_count);
     }
     assert!(rejected_count > 100);
     Ok(())

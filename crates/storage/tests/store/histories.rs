@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use userseq_model::HashRange;
-use userseq_storage::{Disk, Export, Installer, MemoryDisk, PreparedLoad, Store};
+use userseq_storage::{Disk, Export, Installer, MemoryDisk, PreparedLoad, Store, WithPath};
 
 use crate::model::{Commit, Model, create_rng, create_small_options, open_store};
 
@@ -20,7 +20,8 @@ pub fn install_export(
     range: HashRange,
 ) -> userseq_storage::Result<Store> {
     let mut installer = Installer::begin(Arc::new(disk.clone()), directory)?;
-    for (name, bytes) in &export.files {
+    for (name, file) in &export.files {
+        let bytes = file.read_range(0..file.byte_count()).with_path(name)?;
         bytes.chunks(1000).try_for_each(|chunk| installer.append(name, chunk))?;
     }
     installer.finish(&export.manifest, range, create_small_options())

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
-use userseq_storage::{MemoryDisk, Result, Slice, Snapshot, Store, StoreOptions};
+use userseq_storage::{ColumnCache, MemoryDisk, Result, Slice, Snapshot, Store, StoreOptions};
 
 use crate::scan::scan_snapshot;
 
@@ -36,7 +36,14 @@ pub fn create_rng(seed: u64) -> ChaCha8Rng {
 
 /// Returns sizes at which a few dozen events span several blocks, time slices and runs.
 pub fn create_small_options() -> StoreOptions {
-    StoreOptions { parallelism: 1, block_rows: 12, run_rows: 50, max_memory_layer_rows: 100, min_cached_rows: 80 }
+    StoreOptions {
+        parallelism: 1,
+        block_rows: 12,
+        run_rows: 50,
+        max_memory_layer_rows: 100,
+        min_cached_rows: 80,
+        column_cache: Arc::new(ColumnCache::new(8 << 10)),
+    }
 }
 
 pub fn open_store(disk: &MemoryDisk, directory: &str) -> Result<Store> {

@@ -1,7 +1,7 @@
 //! Reads a snapshot as the query engine does, and asserts the order that the engine relies on.
 
 use userseq_model::{Event, PropertyType, Value};
-use userseq_storage::{Block, Result, Run, RunView, Section, Snapshot, compare_event_ids};
+use userseq_storage::{Block, Result, RunReader, RunView, Section, Snapshot, compare_event_ids};
 
 use crate::model::{create_full_schema, get_identity};
 
@@ -9,9 +9,10 @@ use crate::model::{create_full_schema, get_identity};
 pub fn scan_snapshot(snapshot: &Snapshot) -> Result<Vec<Event>> {
     let mut events = Vec::new();
     for view in snapshot.runs() {
-        check_block_order(view.run())?;
+        let reader = view.run().open_reader();
+        check_block_order(&reader)?;
         for block_index in 0..view.run().blocks().len() {
-            let block = view.run().read_block(block_index)?;
+            let block = reader.read_block(block_index)?;
             assert_eq!(block.sections().map(|section| section.row_count()).sum::<usize>(), block.info().event_count);
             for section in block.sections() {
                 scan_section(view, block, section, &mut events)?;
@@ -22,7 +23,7 @@ pub fn scan_snapshot(snapshot: &Snapshot) -> Result<Vec<Event>> {
 }
 
 /// Asserts that users ascend, and that a user in several blocks is alone in them and ordered by time.
-fn check_block_order(run: &Run) -> Result<()> {
+fn check_block_order(run: &RunReader) -> Result<()> {
     for index in 1..run.blocks().len() {
         let (previous, next) = (run.read_block(index - 1)?, run.read_block(index)?);
         assert!(previous.info().last_hash <= next.info().first_hash);
@@ -45,7 +46,7 @@ fn scan_section(view: &RunView, block: Block, section: Section, events: &mut Vec
         assert_eq!(section.first_timestamps()?.get(entry), timestamps.get(rows.start));
         assert_eq!(section.last_timestamps()?.get(entry), timestamps.get(rows.end - 1));
         for row in rows.clone() {
-            let event = read_event(view.run(), block, section, user, row)?;
+            let event = read_event(section.run(), block, section, user, row)?;
             let identity = get_identity(&event);
             assert_eq!(identity.0, block.user_hashes()?.get(user) as u64);
             assert!(previous_identity.replace(identity.clone()).is_none_or(|previous| previous < identity));
@@ -60,7 +61,7 @@ fn scan_section(view: &RunView, block: Block, section: Section, events: &mut Vec
     Ok(())
 }
 
-fn read_event(run: &Run, block: Block, section: Section, user: usize, row: usize) -> Result<Event> {
+fn read_event(run: &RunReader, block: Block, section: Section, user: usize, row: usize) -> Result<Event> {
     let mut event = Event {
         user_id: block.user_ids()?.get(user).into(),
         timestamp: section.timestamps()?.get(row),

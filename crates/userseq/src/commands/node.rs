@@ -1,6 +1,6 @@
 //! `userseq node`.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use clap::Args;
 use userseq_s3::S3Url;
 use userseq_server::{ClusterId, NodeConfig, run_node};
 
-use crate::allocator::trim_heap_in_background;
+use crate::allocator::{purge_in_small_units, release_free_memory};
 use crate::connection::parse_duration;
 use crate::directory_lock::lock_directory;
 use crate::logging::{LogFormat, start_logging};
@@ -44,8 +44,12 @@ pub struct NodeArguments {
     #[arg(long, value_name = "T")]
     pub(super) threads: Option<NonZeroUsize>,
     /// The memory that the node may use, the cached pages of its files included, such as 512MiB or 64GB
+    /// [default: the memory of its control group or machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_limit)]
     memory_limit: Option<u64>,
+    /// The number of nodes that divide the memory of this machine, without `--memory-limit`
+    #[arg(long, value_name = "N", default_value = "1")]
+    nodes_on_machine: NonZeroU64,
     /// The bytes per second at which the node copies data for repair and rebalancing [default: 1GB]
     #[arg(long, value_name = "SIZE")]
     repair_rate: Option<ByteSize>,
@@ -93,13 +97,15 @@ impl NodeArguments {
             zone: self.zone,
             thread_count: self.threads.map(usize::from),
             memory_limit: self.memory_limit,
+            sharing_node_count: self.nodes_on_machine,
+            release_free_memory,
             repair_rate: self.repair_rate.map(|size| size.as_u64()),
             snapshot_retention: self.snapshot_retention,
             flush_interval: self.flush_interval,
             secret_file: self.secret_file,
             allowed_locations: self.allowed_locations,
         };
-        config.memory_limit.inspect(|limit| trim_heap_in_background(*limit));
+        config.memory_limit.inspect(|_| purge_in_small_units());
         let mut signals = TerminationSignals::install()?;
         Ok(run_node(config, async move { signals.wait().await }).await?)
     }

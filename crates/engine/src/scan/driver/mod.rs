@@ -98,7 +98,9 @@ impl Scan {
     fn visit_unit(&self, unit: &Unit, thread_index: usize, visit: Visitor) -> Result<(), ScanError> {
         self.control.check_cancelled()?;
         let error = OnceCell::new();
-        let sources = UnitSources::new(&self.plan, unit, &error)?;
+        let runs = unit.blocks.iter().map(|address| self.plan.runs[address.run_index].view.run());
+        let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
+        let sources = UnitSources::new(&self.plan, unit, &readers, &error)?;
         let memory_bytes = visit(&OpenUnit { scan: self, sources: &sources, users: OnceCell::new(), thread_index })?;
         drop(sources);
         if let Some(error) = error.into_inner() {

@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use userseq_model::{Id, Timestamp};
-use userseq_storage::{Block, PackedColumn, StorageError};
+use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
 
 use self::numbering::UserNumbering;
 use crate::scan::driver::unit::Unit;
@@ -78,12 +78,18 @@ struct BoundSource<'a> {
 }
 
 impl<'a> UnitSources<'a> {
-    pub fn new(plan: &'a Plan, unit: &Unit, error: &'a OnceCell<StorageError>) -> Result<Self, StorageError> {
+    /// `readers` has one reader for each block of `unit`.
+    pub fn new(
+        plan: &'a Plan,
+        unit: &Unit,
+        readers: &'a [RunReader],
+        error: &'a OnceCell<StorageError>,
+    ) -> Result<Self, StorageError> {
         let (mut blocks, mut sources, mut section_id) = (Vec::new(), Vec::new(), 0);
         let mut numbering = UserNumbering::default();
         for (block_index, &address) in unit.blocks.iter().enumerate() {
             let run = &plan.runs[address.run_index];
-            let block = run.view.run().read_block(address.block_index)?;
+            let block = readers[block_index].read_block(address.block_index)?;
             let hash_range = unit.hash_range.intersect(run.hash_range).expect("the unit lists blocks that overlap it");
             let (users, source_count) = (block.find_users(hash_range)?, sources.len());
             for section in block.sections().filter(|_| !users.is_empty()) {

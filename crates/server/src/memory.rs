@@ -1,0 +1,125 @@
+//! Finds the node's memory limit, and gives the column cache the part of it that nothing else uses.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use userseq_storage::ColumnCache;
+
+/// About the fastest that the heap grows.
+const GROWTH_BYTES_PER_MILLISECOND: u64 = 3_000_000;
+/// This fraction of the limit is left free, for what the heap gains between two measurements and for file buffers.
+const HEADROOM_DIVISOR: u64 = 4;
+const MAX_HEADROOM_BYTES: u64 = 8 << 30;
+/// The cache keeps this fraction of the limit in any case.
+const MIN_CACHE_DIVISOR: u64 = 16;
+
+/// Returns the physical memory of the machine, or the limit of this process's control group if that is lower.
+pub(crate) fn read_machine_memory_bytes() -> io::Result<u64> {
+    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group_bytes = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships);
+    Ok(read_size_field("/proc/meminfo", "MemTotal:")?.min(group_bytes.unwrap_or(u64::MAX)))
+}
+
+/// Returns the lowest memory limit of the control groups in `memberships`, the content of `/proc/self/cgroup`, and of
+/// their ancestors. `root` is where the hierarchies are mounted.
+fn read_cgroup_limit(root: &Path, memberships: &str) -> Option<u64> {
+    let read_group_limit = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let (mount, file_names): (_, &[&str]) = match controllers {
+            "" => (root.to_owned(), &["memory.max", "memory.high"]),
+            "memory" => (root.join("memory"), &["memory.limit_in_bytes"]),
+            _ => return None,
+        };
+        let directories = Path::new(group).ancestors().map(|ancestor| mount.join(ancestor));
+        let paths = directories.flat_map(|directory| file_names.iter().map(move |name| directory.join(name)));
+        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()).min()
+    };
+    memberships.lines().filter_map(read_group_limit).min()
+}
+
+/// Returns the bytes of the line `name` in a file of `/proc` that gives sizes in kibibytes.
+fn read_size_field(path: &str, name: &str) -> io::Result<u64> {
+    let parse_line = |line: &str| line.strip_prefix(name)?.split_whitespace().next()?.parse::<u64>().ok();
+    let kibibytes = fs::read_to_string(path)?.lines().find_map(parse_line);
+    kibibytes.map(|count| count << 10).ok_or_else(|| io::Error::other(format!("{path} has no field {name}")))
+}
+
+/// Returns a cache whose capacity a thread adjusts, until the cache is dropped, so that the process stays within
+/// `limit_bytes`. `release_free_memory` must make the allocator return its free memory to the system.
+pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) -> Arc<ColumnCache> {
+    let cache = Arc::new(ColumnCache::new((limit_bytes / 2) as usize));
+    let weak_cache = Arc::downgrade(&cache);
+    let governor = CacheGovernor { limit_bytes, release_free_memory };
+    thread::spawn(move || {
+        // A measurement fails while the process has no free descriptor, and the next one makes up for that.
+        while let Some(margin_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
+            let growth_bytes = margin_bytes.saturating_add_unsigned(governor.get_headroom_bytes()).max(0) as u64;
+            thread::sleep(Duration::from_millis((growth_bytes / GROWTH_BYTES_PER_MILLISECOND).clamp(20, 1000)));
+        }
+    });
+    cache
+}
+
+struct CacheGovernor {
+    limit_bytes: u64,
+    release_free_memory: fn(),
+}
+
+impl CacheGovernor {
+    fn get_headroom_bytes(&self) -> u64 {
+        (self.limit_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
+    }
+
+    /// Returns the bytes by which the process may grow, or a negative number if it must shrink. Other processes can
+    /// make the machine run out of memory before this one reaches its limit.
+    fn read_margin_bytes(&self) -> io::Result<i64> {
+        let unused_bytes = self.limit_bytes as i64 - read_size_field("/proc/self/status", "RssAnon:")? as i64;
+        let available_bytes = read_size_field("/proc/meminfo", "MemAvailable:")? as i64;
+        let headroom_bytes = self.get_headroom_bytes() as i64;
+        Ok((unused_bytes - headroom_bytes).min(available_bytes - headroom_bytes / 2))
+    }
+
+    /// Sets the capacity of `cache`, and returns the margin before that.
+    fn resize_cache(&self, cache: &ColumnCache) -> io::Result<i64> {
+        let mut margin_bytes = self.read_margin_bytes()?;
+        if margin_bytes < 0 {
+            (self.release_free_memory)();
+            margin_bytes = self.read_margin_bytes()?;
+        }
+        let capacity_bytes = (cache.get_statistics().byte_count as u64).saturating_add_signed(margin_bytes);
+        cache.set_capacity(capacity_bytes.max(self.limit_bytes / MIN_CACHE_DIVISOR) as usize);
+        if margin_bytes < 0 {
+            (self.release_free_memory)();
+        }
+        Ok(margin_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_is_the_lowest_of_the_own_control_group_and_its_ancestors() -> io::Result<()> {
+        let root = tempfile::tempdir()?;
+        for (path, content) in [
+            ("system.slice/memory.max", "8000\n"),
+            ("system.slice/userseq.service/memory.max", "4000\n"),
+            ("system.slice/other.service/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "2000\n"),
+        ] {
+            let path = root.path().join(path);
+            fs::create_dir_all(path.parent().expect("the path is absolute"))?;
+            fs::write(path, content)?;
+        }
+        let read_limit = |memberships| read_cgroup_limit(root.path(), memberships);
+        assert_eq!(read_limit("0::/system.slice/userseq.service\n"), Some(4000));
+        assert_eq!(read_limit("0::/system.slice/other.service\n"), Some(8000));
+        assert_eq!(read_limit("0::/user.slice\n"), None);
+        // A container with the first version of control groups sees its own group at the root of the hierarchy.
+        assert_eq!(read_limit("5:cpu:/docker/a\n4:memory:/docker/a\n"), Some(2000));
+        Ok(())
+    }
+}

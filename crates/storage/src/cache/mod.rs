@@ -1,0 +1,172 @@
+//! The node's cache of verified columns, and of values that are computed from them.
+//!
+//! A [`CacheSlot`] refers weakly to its value. The value lives while the [`ColumnCache`] or the [`Pins`] of a reader
+//! hold it, so eviction never waits for a reader and never invalidates one.
+
+mod slot;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+pub use slot::CacheSlot;
+pub(crate) use slot::Pins;
+
+const DEFAULT_CAPACITY_BYTES: usize = 1 << 30;
+/// The allocations and the bookkeeping of an entry, besides its value.
+const ENTRY_OVERHEAD_BYTES: usize = 96;
+
+/// A value that can be cached.
+pub trait CacheValue: Send + Sync + 'static {
+    /// Returns the size of the value's heap allocations.
+    fn byte_count(&self) -> usize;
+}
+
+impl<T: Copy + Send + Sync + 'static> CacheValue for Vec<T> {
+    fn byte_count(&self) -> usize {
+        self.capacity() * size_of::<T>()
+    }
+}
+
+struct Entry<T: ?Sized> {
+    is_cached: AtomicBool,
+    /// Whether a reader has used the value since it was inserted or last spared from eviction.
+    is_referenced: AtomicBool,
+    value: T,
+}
+
+type SharedEntry = Arc<Entry<dyn CacheValue>>;
+
+struct CachedEntry {
+    entry: SharedEntry,
+    owner_id: u64,
+    byte_count: usize,
+}
+
+/// The counters of a [`ColumnCache`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CacheStatistics {
+    /// The size of the cached values.
+    pub byte_count: usize,
+    /// The size above which values are evicted.
+    pub capacity_bytes: usize,
+    /// The bytes that were read from run files, whether they were then cached or not.
+    pub read_bytes: u64,
+}
+
+struct State {
+    entries: Vec<CachedEntry>,
+    byte_count: usize,
+    capacity_bytes: usize,
+    /// The state of the generator that picks candidates for eviction.
+    random_state: u64,
+}
+
+impl State {
+    /// Removes random entries that were not referenced recently. In a loop over more data than fits, LRU and CLOCK
+    /// would evict each entry just before its next use. Drop the result after releasing the lock.
+    #[must_use]
+    fn evict_excess(&mut self) -> Vec<CachedEntry> {
+        let mut evicted_entries = Vec::new();
+        while self.byte_count > self.capacity_bytes {
+            self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let index = (self.random_state >> 32) as usize % self.entries.len();
+            if !self.entries[index].entry.is_referenced.swap(false, Ordering::Relaxed) {
+                let cached = self.entries.swap_remove(index);
+                cached.entry.is_cached.store(false, Ordering::Relaxed);
+                self.byte_count -= cached.byte_count;
+                evicted_entries.push(cached);
+            }
+        }
+        evicted_entries
+    }
+}
+
+/// Keeps the columns that readers of run files have verified, up to a capacity. All stores of a node share one.
+pub struct ColumnCache {
+    state: Mutex<State>,
+    next_owner_id: AtomicU64,
+    read_bytes: AtomicU64,
+}
+
+impl ColumnCache {
+    /// Creates an empty cache.
+    pub fn new(capacity_bytes: usize) -> Self {
+        let state = State { entries: Vec::new(), byte_count: 0, capacity_bytes, random_state: 0 };
+        Self { state: Mutex::new(state), next_owner_id: 0.into(), read_bytes: 0.into() }
+    }
+
+    /// Sets the capacity, and evicts what exceeds it.
+    pub fn set_capacity(&self, capacity_bytes: usize) {
+        let mut state = self.state.lock();
+        state.capacity_bytes = capacity_bytes;
+        let _evicted_entries = state.evict_excess();
+        drop(state);
+    }
+
+    /// Returns the current counters.
+    pub fn get_statistics(&self) -> CacheStatistics {
+        let State { byte_count, capacity_bytes, .. } = *self.state.lock();
+        CacheStatistics { byte_count, capacity_bytes, read_bytes: self.read_bytes.load(Ordering::Relaxed) }
+    }
+}
+
+impl Default for ColumnCache {
+    fn default() -> Self {
+        Self::new(DEFAULT_CAPACITY_BYTES)
+    }
+}
+
+impl fmt::Debug for ColumnCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.get_statistics().fmt(formatter)
+    }
+}
+
+/// The entries of one file in a [`ColumnCache`]. Dropping it evicts them.
+#[derive(Debug)]
+pub(crate) struct CacheOwner {
+    cache: Arc<ColumnCache>,
+    id: u64,
+    has_inserted: AtomicBool,
+}
+
+impl CacheOwner {
+    pub fn new(cache: &Arc<ColumnCache>) -> Self {
+        let id = cache.next_owner_id.fetch_add(1, Ordering::Relaxed);
+        Self { cache: cache.clone(), id, has_inserted: false.into() }
+    }
+
+    pub fn record_read(&self, byte_count: usize) {
+        self.cache.read_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+    }
+
+    /// Inserts `entry`, or marks it as referenced if the cache has it.
+    fn record_use(&self, entry: &SharedEntry) {
+        if entry.is_cached.swap(true, Ordering::Relaxed) {
+            return entry.is_referenced.store(true, Ordering::Relaxed);
+        }
+        self.has_inserted.store(true, Ordering::Relaxed);
+        let byte_count = entry.value.byte_count() + ENTRY_OVERHEAD_BYTES;
+        let mut state = self.cache.state.lock();
+        state.entries.push(CachedEntry { entry: entry.clone(), owner_id: self.id, byte_count });
+        state.byte_count += byte_count;
+        let _evicted_entries = state.evict_excess();
+        drop(state);
+    }
+}
+
+impl Drop for CacheOwner {
+    fn drop(&mut self) {
+        if *self.has_inserted.get_mut() {
+            let mut state = self.cache.state.lock();
+            let removed_entries: Vec<_> = state.entries.extract_if(.., |cached| cached.owner_id == self.id).collect();
+            state.byte_count -= removed_entries.iter().map(|cached| cached.byte_count).sum::<usize>();
+            drop(state);
+        }
+    }
+}

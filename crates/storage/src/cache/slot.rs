@@ -1,0 +1,74 @@
+//! Finds or loads a cached value, and keeps it alive for a reader.
+
+use std::fmt;
+use std::sync::{Arc, Weak};
+
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+
+use super::{CacheOwner, CacheValue, Entry, SharedEntry};
+use crate::Result;
+
+/// Refers to one value while it is in memory. Use a slot with one run only.
+pub struct CacheSlot<T>(Mutex<Weak<Entry<T>>>);
+
+impl<T> CacheSlot<T> {
+    /// Returns whether the value is in memory, so that using it would read nothing.
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.0.try_lock().is_some_and(|entry| entry.strong_count() > 0)
+    }
+}
+
+impl<T> Default for CacheSlot<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> fmt::Debug for CacheSlot<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("CacheSlot").field("is_loaded", &self.is_loaded()).finish()
+    }
+}
+
+/// The values that one reader has borrowed, by address. None is removed before the whole set is dropped.
+#[derive(Default)]
+pub(crate) struct Pins(Mutex<HashMap<usize, SharedEntry>>);
+
+impl Pins {
+    /// Returns the value of `slot`, calling `load` unless it is in memory. Concurrent callers wait for one load. With
+    /// an `owner`, the value also enters that owner's cache.
+    #[inline]
+    pub fn get_or_load<T: CacheValue>(
+        &self,
+        slot: &CacheSlot<T>,
+        owner: Option<&CacheOwner>,
+        load: impl FnOnce() -> Result<T>,
+    ) -> Result<&T> {
+        let mut weak_entry = slot.0.lock();
+        if !self.0.lock().contains_key(&weak_entry.as_ptr().addr()) {
+            let entry = match weak_entry.upgrade() {
+                Some(entry) => entry,
+                None => Arc::new(Entry { is_cached: false.into(), is_referenced: false.into(), value: load()? }),
+            };
+            *weak_entry = Arc::downgrade(&entry);
+            self.insert(entry, owner);
+        }
+        // SAFETY: `self` holds an entry at this address. The weak pointer keeps the address from being reused, so it is
+        // the slot's entry, and it lives unchanged until `self` is dropped.
+        Ok(unsafe { &(*weak_entry.as_ptr()).value })
+    }
+
+    fn insert(&self, entry: SharedEntry, owner: Option<&CacheOwner>) {
+        if let Some(owner) = owner {
+            owner.record_use(&entry);
+        }
+        self.0.lock().insert(Arc::as_ptr(&entry).addr(), entry);
+    }
+}
+
+impl fmt::Debug for Pins {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Pins").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,69 @@
+use std::sync::Arc;
+
+use super::{CacheOwner, CacheSlot, ColumnCache, ENTRY_OVERHEAD_BYTES, Pins};
+use crate::{Result, StorageError};
+
+const VALUE_BYTES: usize = 1000;
+
+fn create_cache(value_count: usize) -> (Arc<ColumnCache>, CacheOwner) {
+    let cache = Arc::new(ColumnCache::new(value_count * (VALUE_BYTES + ENTRY_OVERHEAD_BYTES)));
+    let owner = CacheOwner::new(&cache);
+    (cache, owner)
+}
+
+/// Reads each of `slots` with a reader of its own, and returns the number of loads.
+fn count_loads(slots: &[CacheSlot<Vec<u8>>], owner: Option<&CacheOwner>) -> usize {
+    let mut load_count = 0;
+    for slot in slots {
+        let load = || Ok(vec![0; VALUE_BYTES]).inspect(|_| load_count += 1);
+        Pins::default().get_or_load(slot, owner, load).unwrap();
+    }
+    load_count
+}
+
+fn create_slots(count: usize) -> Vec<CacheSlot<Vec<u8>>> {
+    (0..count).map(|_| CacheSlot::default()).collect()
+}
+
+#[test]
+fn a_pinned_value_outlives_its_eviction_and_is_shared() -> Result<()> {
+    let ((cache, owner), slot, pins) = (create_cache(1), CacheSlot::default(), Pins::default());
+    let value = pins.get_or_load(&slot, Some(&owner), || Ok(vec![7u8; VALUE_BYTES]))?;
+    cache.set_capacity(0);
+    assert_eq!(cache.get_statistics().byte_count, 0);
+    assert_eq!(Pins::default().get_or_load(&slot, None, || unreachable!())?, value);
+    drop(pins);
+    assert!(!slot.is_loaded());
+    Ok(())
+}
+
+#[test]
+fn a_failed_load_is_repeated() {
+    let (slot, pins) = (CacheSlot::default(), Pins::default());
+    assert!(pins.get_or_load(&slot, None, || Err(StorageError::corrupt("run", "damaged"))).is_err());
+    assert_eq!(pins.get_or_load(&slot, None, || Ok(vec![1u8])).unwrap(), &[1]);
+}
+
+#[test]
+fn reads_without_an_owner_evict_nothing() {
+    let ((_, owner), cached_slots) = (create_cache(10), create_slots(10));
+    assert_eq!(count_loads(&cached_slots, Some(&owner)), 10);
+    assert_eq!(count_loads(&create_slots(100), None), 100);
+    assert_eq!(count_loads(&cached_slots, Some(&owner)), 0);
+}
+
+#[test]
+fn a_loop_slightly_larger_than_the_cache_mostly_hits() {
+    let ((_, owner), slots) = (create_cache(1000), create_slots(1100));
+    let load_counts: Vec<usize> = (0..5).map(|_| count_loads(&slots, Some(&owner))).collect();
+    assert!(load_counts[4] < 400, "{load_counts:?}");
+}
+
+#[test]
+fn dropping_an_owner_frees_only_its_entries() {
+    let ((cache, owner), slots) = (create_cache(10), create_slots(4));
+    count_loads(&slots[..1], Some(&owner));
+    count_loads(&slots[1..], Some(&CacheOwner::new(&cache)));
+    assert_eq!(cache.get_statistics().byte_count, VALUE_BYTES + ENTRY_OVERHEAD_BYTES);
+    assert_eq!(Vec::from_iter(slots.iter().map(CacheSlot::is_loaded)), [true, false, false, false]);
+}

@@ -1,0 +1,133 @@
+//! Reads local files at any offset, with a bounded number of file descriptors.
+//!
+//! A file that is opened beyond the bound keeps no descriptor and is reopened for each read. It gets one just before
+//! its name is removed, so that it stays readable.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use super::DiskReader;
+
+type Descriptor = Arc<OnceLock<File>>;
+
+/// The readers of one disk.
+#[derive(Debug)]
+pub(super) struct Readers {
+    max_descriptor_count: usize,
+    descriptor_count: AtomicUsize,
+    next_id: AtomicU64,
+    /// The readers without a descriptor, by path and id.
+    closed_readers: Mutex<BTreeMap<(PathBuf, u64), Descriptor>>,
+}
+
+impl Readers {
+    pub fn new(max_descriptor_count: usize) -> Arc<Self> {
+        let (descriptor_count, next_id, closed_readers) = Default::default();
+        Arc::new(Self { max_descriptor_count, descriptor_count, next_id, closed_readers })
+    }
+
+    /// Opens `path`. Unless `uses_page_cache`, each read evicts its pages from the kernel's cache.
+    pub fn open(self: &Arc<Self>, path: PathBuf, uses_page_cache: bool) -> io::Result<LocalReader> {
+        let file = open_without_read_ahead(&path)?;
+        let reader = LocalReader {
+            readers: self.clone(),
+            byte_count: file.metadata()?.len() as usize,
+            key: (path, self.next_id.fetch_add(1, Ordering::Relaxed)),
+            descriptor: Descriptor::default(),
+            uses_page_cache,
+        };
+        if self.descriptor_count.load(Ordering::Relaxed) < self.max_descriptor_count {
+            self.assign_descriptor(&reader.descriptor, file);
+        } else {
+            self.closed_readers.lock().insert(reader.key.clone(), reader.descriptor.clone());
+        }
+        Ok(reader)
+    }
+
+    /// Gives a descriptor to each reader of the file `path` or of a file below it. Call it before the name changes.
+    pub fn retain_files(&self, path: &Path) -> io::Result<()> {
+        let mut closed_readers = self.closed_readers.lock();
+        while let Some((key, descriptor)) = closed_readers.range((path.to_owned(), 0)..).next()
+            && key.0.starts_with(path)
+        {
+            match open_without_read_ahead(&key.0) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                file => self.assign_descriptor(descriptor, file?),
+            }
+            let key = key.clone();
+            closed_readers.remove(&key);
+        }
+        Ok(())
+    }
+
+    fn assign_descriptor(&self, descriptor: &Descriptor, file: File) {
+        self.descriptor_count.fetch_add(usize::from(descriptor.set(file).is_ok()), Ordering::Relaxed);
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct LocalReader {
+    readers: Arc<Readers>,
+    byte_count: usize,
+    key: (PathBuf, u64),
+    descriptor: Descriptor,
+    uses_page_cache: bool,
+}
+
+impl DiskReader for LocalReader {
+    fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        let read_file = |file: &File, buffer: &mut [u8]| {
+            file.read_exact_at(buffer, offset as u64)?;
+            if !self.uses_page_cache {
+                evict_pages(file, offset..(offset + buffer.len()).next_multiple_of(rustix::param::page_size()));
+            }
+            Ok(())
+        };
+        if let Some(file) = self.descriptor.get() {
+            return read_file(file, buffer);
+        }
+        let reopened_file = open_without_read_ahead(&self.key.0);
+        // If the name has changed meanwhile, the descriptor was assigned before that.
+        match self.descriptor.get() {
+            Some(file) => read_file(file, buffer),
+            None => read_file(&reopened_file?, buffer),
+        }
+    }
+}
+
+impl Drop for LocalReader {
+    fn drop(&mut self) {
+        self.readers.closed_readers.lock().remove(&self.key);
+        self.readers.descriptor_count.fetch_sub(usize::from(self.descriptor.get().is_some()), Ordering::Relaxed);
+    }
+}
+
+/// Readers ask for exactly the columns that they need. The kernel would read up to megabytes after each.
+fn open_without_read_ahead(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    Ok(file)
+}
+
+/// Drops the clean pages of `range`, which ends at a page boundary, and starts to write the dirty ones. A failure only
+/// costs memory.
+pub(super) fn evict_pages(file: &File, range: Range<usize>) {
+    let start = range.start - range.start % rustix::param::page_size();
+    #[cfg(target_os = "linux")]
+    if let Some(byte_count) = std::num::NonZero::new((range.end - start) as u64) {
+        let _ = rustix::fs::fadvise(file, start as u64, Some(byte_count), rustix::fs::Advice::DontNeed);
+    }
+}
