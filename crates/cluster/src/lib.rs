@@ -30,6 +30,7 @@ mod replica;
 mod slices;
 mod space;
 mod status;
+mod widening;
 
 pub use abandonment::describe_losses;
 pub use config::{NodeConfig, Settings};

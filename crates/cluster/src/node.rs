@@ -6,9 +6,7 @@ use userseq_catalog::{
     Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, OFFSET_CONFLICT, Progress,
     PutDataset, PutProvisionalDataset, Sequence,
 };
-use userseq_model::{
-    Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, Schema, fingerprint_events,
-};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, fingerprint_events};
 use userseq_runtime::Rpc;
 use userseq_storage::{Disk, StoreStatistics};
 
@@ -20,6 +18,7 @@ use crate::query::Coordinator;
 use crate::replica::Replicas;
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
+use crate::widening::{reconcile_types, widen_dataset};
 use crate::{ClusterStatus, NodeConfig, log, status};
 
 /// The acknowledgement of a live batch or a bulk load.
@@ -117,13 +116,15 @@ impl Node {
         event_order: Option<Vec<String>>,
     ) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
-        Ok(self.catalog().propose(PutDataset { name: name.to_owned(), properties, event_order }).await?)
+        let command =
+            reconcile_types(&self.context, PutDataset { name: name.to_owned(), properties, event_order }).await?;
+        Ok(self.catalog().propose(command).await?)
     }
 
     /// Like [`Self::put_dataset`], but a dataset that it creates is [provisional](Dataset::is_provisional).
     pub async fn put_provisional_dataset(&self, command: PutDataset) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
-        Ok(self.catalog().propose(PutProvisionalDataset(command)).await?)
+        Ok(self.catalog().propose(PutProvisionalDataset(reconcile_types(&self.context, command).await?)).await?)
     }
 
     /// Returns a dataset. It exists if any node has acknowledged it, but may lack the newest properties.
@@ -178,12 +179,10 @@ impl Node {
         offsets: Option<OffsetUpdate>,
     ) -> Result<CommitReceipt> {
         offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
-        let mut dataset = self.get_dataset(dataset_name).await?;
+        let dataset = self.get_dataset(dataset_name).await?;
         self.context.check_in_service()?;
-        if check_properties(&dataset.schema, &batches).is_err() {
-            dataset = self.catalog().read_linearizable().await?.get_dataset(dataset_name)?.clone();
-            check_properties(&dataset.schema, &batches)?;
-        }
+        let properties = batches.iter().flat_map(EventBatch::iter_properties).collect();
+        let dataset = widen_dataset(&self.context, dataset, properties).await?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
         let bind_key = move || (key.map(|key| key.with_fingerprint(fingerprint_events(&batches))), batches);
@@ -195,16 +194,4 @@ impl Node {
         };
         Err(Error::new(ErrorCode::Conflict, conflict))
     }
-}
-
-fn check_properties(schema: &Schema, batches: &[EventBatch]) -> Result<()> {
-    for (name, column) in batches.iter().flat_map(|batch| &batch.properties) {
-        let (expected_type, actual_type) = (schema.require_property(name)?.1, column.property_type());
-        if actual_type != expected_type {
-            return Err(Error::invalid_request(format!(
-                "property {name:?} has type {expected_type}, not {actual_type}"
-            )));
-        }
-    }
-    Ok(())
 }

@@ -2,22 +2,24 @@
 //!
 //! ```text
 //! key    = value* period?
-//! value  = 0 (null) | 1 number | 2 text 0 0     a zero byte in text is written as 0 1
-//! number = 8 bytes, big endian, sign bit flipped; period = the same in 4 bytes
+//! value  = 0 (null) | 1 number | 2 text 0 0 | 3 decimal     a zero byte in text is written as 0 1
+//! number = 8 bytes, big endian, sign bit flipped; period = the same in 4 bytes; decimal = trillionths in 16
 //! ```
 
 use userseq_model::query::Field;
-use userseq_model::{PropertyType, Value};
+use userseq_model::{Amount, PropertyType, Value};
 
 const NULL_TAG: u8 = 0;
 const NUMBER_TAG: u8 = 1;
 const TEXT_TAG: u8 = 2;
+const DECIMAL_TAG: u8 = 3;
 
-/// A breakdown value as it is stored: booleans and decimals are numbers.
+/// A breakdown value in which booleans are numbers.
 #[derive(Clone, Copy)]
 pub(crate) enum GroupValue<'a> {
     Null,
     Number(i64),
+    Decimal(Amount),
     Text(&'a str),
 }
 
@@ -26,7 +28,8 @@ impl<'a> From<&'a Value> for GroupValue<'a> {
         match value {
             Value::Null => Self::Null,
             Value::Boolean(flag) => Self::Number((*flag).into()),
-            Value::Integer(number) | Value::Decimal(number) => Self::Number(*number),
+            Value::Integer(number) => Self::Number(*number),
+            Value::Decimal(amount) => Self::Decimal(*amount),
             Value::String(text) => Self::Text(text),
         }
     }
@@ -39,6 +42,10 @@ pub(crate) fn encode_value(value: GroupValue, key: &mut Vec<u8>) {
         GroupValue::Number(number) => {
             key.push(NUMBER_TAG);
             key.extend((number ^ i64::MIN).to_be_bytes());
+        }
+        GroupValue::Decimal(amount) => {
+            key.push(DECIMAL_TAG);
+            key.extend((amount.0 ^ i128::MIN).to_be_bytes());
         }
         GroupValue::Text(text) => {
             key.push(TEXT_TAG);
@@ -65,6 +72,7 @@ fn get_value_len(key: &[u8]) -> usize {
     match key.first() {
         Some(&NULL_TAG) => 1,
         Some(&NUMBER_TAG) => key.len().min(1 + size_of::<i64>()),
+        Some(&DECIMAL_TAG) => key.len().min(1 + size_of::<i128>()),
         _ => key.windows(2).position(|pair| pair == [0, 0]).map_or(key.len(), |offset| offset + 2),
     }
 }
@@ -84,6 +92,9 @@ pub(crate) fn decode_value(encoded: &[u8], property_type: PropertyType) -> Value
         [NUMBER_TAG, bytes @ ..] => {
             bytes.try_into().map_or(Value::Null, |bytes| to_value(i64::from_be_bytes(bytes) ^ i64::MIN, property_type))
         }
+        [DECIMAL_TAG, bytes @ ..] => {
+            bytes.try_into().map_or(Value::Null, |bytes| Value::Decimal(Amount(i128::from_be_bytes(bytes) ^ i128::MIN)))
+        }
         [TEXT_TAG, bytes @ .., 0, 0] => Value::String(unescape_text(bytes)),
         _ => Value::Null,
     }
@@ -102,11 +113,10 @@ fn unescape_text(bytes: &[u8]) -> String {
     if bytes.contains(&0) { text.replace("\0\u{1}", "\0") } else { text.into_owned() }
 }
 
-/// Returns the value that a stored `number` of a property stands for.
-pub(crate) fn to_value(number: i64, property_type: PropertyType) -> Value {
+/// Returns the value that a `number` of an integer or boolean property stands for.
+fn to_value(number: i64, property_type: PropertyType) -> Value {
     match property_type {
         PropertyType::Boolean => Value::Boolean(number != 0),
-        PropertyType::Decimal => Value::Decimal(number),
         _ => Value::Integer(number),
     }
 }

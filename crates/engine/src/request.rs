@@ -132,6 +132,11 @@ impl ScanRequest {
         self.parse_query().expect("the constructor validated the query")
     }
 
+    /// Returns the schema under which the query was parsed.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
     pub(crate) fn parse_query(&self) -> Result<&Query> {
         self.parsed_query.get_or_init(|| Query::parse(&self.query_json, &self.schema)).as_ref().map_err(Clone::clone)
     }

@@ -1,8 +1,10 @@
 //! Binds the columns of one input to a dataset's schema.
 
-use userseq_model::Schema;
+use userseq_model::{PropertyType, Schema};
 
 use crate::error::{RowProblem, shorten_text};
+use crate::evidence::Evidence;
+use crate::infer::LazySchema;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role, describe_missing_columns, is_same_name};
 use crate::parse::{Cell, Conventions, Problem};
@@ -23,6 +25,8 @@ pub(crate) struct Binding {
     pub schema: Schema,
     pub names: ColumnNames,
     pub conventions: Conventions,
+    /// The types that the values of the whole load imply. A stream has none.
+    pub inferred_schema: Option<LazySchema>,
 }
 
 impl Binding {
@@ -56,6 +60,21 @@ impl Binding {
         Ok(targets)
     }
 
+    /// Returns the type for the property at `index`, which has none yet, and has the value `cell` in some row.
+    pub(crate) fn infer_type(&self, index: usize, cell: Cell<'_>) -> PropertyType {
+        if matches!(cell, Cell::Null) {
+            return PropertyType::Unknown;
+        }
+        let name = &self.schema.properties[index].name;
+        // If the inference fails, so does the read of the same bytes, which reports the cause.
+        let schema = self.inferred_schema.as_ref().and_then(|schema| schema.as_ref().as_ref().ok());
+        let property = schema.and_then(|schema| schema.properties.get(find_property(schema, name, name)?));
+        property.map_or_else(
+            || Evidence::observe(cell, false).resolve(self.conventions.options.decimal_separator).get_property_type(),
+            |property| property.property_type,
+        )
+    }
+
     /// The type of every event, if the options give one.
     pub(crate) fn get_constant_event_type(&self) -> Cell<'_> {
         self.conventions.options.event_type.as_deref().map_or(Cell::Null, Cell::String)
@@ -71,20 +90,26 @@ impl Binding {
     }
 
     fn find_property(&self, name: &str, spelling: &str) -> Result<usize, Problem> {
-        if let Some((index, _)) = self.schema.find_property(spelling).or_else(|| self.schema.find_property(name)) {
+        if let Some(index) = find_property(&self.schema, name, spelling) {
             return Ok(index);
         }
         let properties = &self.schema.properties;
-        let mut similar = (0..properties.len()).filter(|&index| is_same_name(&properties[index].name, name));
-        if let (Some(index), None) = (similar.next(), similar.next()) {
-            return Ok(index);
-        }
         let known: Vec<_> = properties.iter().take(40).map(|property| &property.name).collect();
         let message = format!(
             "unknown column; the dataset's properties are {known:?}; add it to the dataset, or map or drop it with --rename"
         );
         Err(Problem::Column(message.into()))
     }
+}
+
+/// Returns the index of the property that is called `spelling` or `name`, or else of the only one with a similar name.
+fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
+    let exact = schema.find_property(spelling).or_else(|| schema.find_property(name));
+    exact.map(|(index, _)| index).or_else(|| {
+        let mut similar =
+            (0..schema.properties.len()).filter(|&index| is_same_name(&schema.properties[index].name, name));
+        similar.next().filter(|_| similar.next().is_none())
+    })
 }
 
 /// Checks that `header` has the required columns, and not too many others.

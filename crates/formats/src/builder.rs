@@ -5,28 +5,61 @@ use userseq_model::{DictionaryBuilder, DictionaryColumn, EventBatch, Id, NumberC
 use crate::binding::{Binding, Target};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
-use crate::parse::{Cell, IdValue, Problem};
+use crate::parse::{Cell, IdValue, Number, Problem};
+
+/// The numbers of one property. A column of integers becomes one of decimals at its first fraction.
+pub(crate) struct NumberBuilder {
+    pub property_type: PropertyType,
+    column: NumberColumn,
+    rounded_value_count: u64,
+}
+
+impl NumberBuilder {
+    /// Starts with `row_count` nulls.
+    pub(crate) fn new(property_type: PropertyType, row_count: usize) -> Self {
+        let column =
+            NumberColumn { values: vec![0; row_count], validity: vec![false; row_count], extensions: Vec::new() };
+        Self { property_type, column, rounded_value_count: 0 }
+    }
+
+    /// Sets `row` to `number`, which was converted for the builder's current type.
+    #[inline(always)]
+    pub(crate) fn set(&mut self, row: usize, number: Number) {
+        if number.is_decimal && self.property_type == PropertyType::Integer {
+            (self.property_type, self.column) = (PropertyType::Decimal, self.column.widen_integers());
+        }
+        self.column.set_decimal(row, number.stored);
+        self.rounded_value_count += u64::from(number.is_rounded);
+    }
+
+    /// Adds the column to `batch` as the property `name`.
+    pub(crate) fn add_to_batch(mut self, name: &str, batch: &mut EventBatch) {
+        self.column.pad_to(batch.len());
+        let column = match self.property_type {
+            PropertyType::Integer => PropertyColumn::Integer(self.column),
+            PropertyType::Decimal => PropertyColumn::Decimal(self.column),
+            PropertyType::Boolean => PropertyColumn::Boolean(self.column),
+            PropertyType::String | PropertyType::Unknown => return,
+        };
+        batch.properties.push((name.to_owned(), column));
+        batch.rounded_value_count += self.rounded_value_count;
+    }
+}
 
 /// The values of one property. Rows after its last value are null, and are appended only when needed.
-#[derive(Default)]
 struct PropertyBuilder {
     dictionary: DictionaryBuilder,
     codes: Vec<u32>,
-    numbers: NumberColumn,
+    /// Its type is that of the property, even of a `string`.
+    numbers: NumberBuilder,
     /// The last call of `push_row` that had this property.
     last_attempt: u64,
 }
 
 impl PropertyBuilder {
-    /// Appends nulls until the column has `row_count` rows.
-    #[inline]
-    fn pad(&mut self, property_type: PropertyType, row_count: usize) {
-        if property_type == PropertyType::String {
-            self.codes.resize(row_count, 0);
-        } else {
-            self.numbers.values.resize(row_count, 0);
-            self.numbers.validity.resize(row_count, false);
-        }
+    fn new(property_type: PropertyType) -> Self {
+        let numbers = NumberBuilder::new(property_type, 0);
+        Self { dictionary: DictionaryBuilder::default(), codes: Vec::new(), numbers, last_attempt: 0 }
     }
 }
 
@@ -42,7 +75,7 @@ pub(crate) struct BatchBuilder<'a> {
     /// Indexed like the schema's properties.
     properties: Vec<PropertyBuilder>,
     /// The current row's non-null properties: index, and dictionary code or number.
-    pending_values: Vec<(usize, i64)>,
+    pending_values: Vec<(usize, Number)>,
     attempt_count: u64,
 }
 
@@ -53,7 +86,12 @@ impl<'a> BatchBuilder<'a> {
             targets: Vec::new(),
             batch: EventBatch::default(),
             event_types: DictionaryBuilder::default(),
-            properties: binding.schema.properties.iter().map(|_| PropertyBuilder::default()).collect(),
+            properties: binding
+                .schema
+                .properties
+                .iter()
+                .map(|property| PropertyBuilder::new(property.property_type))
+                .collect(),
             pending_values: Vec::new(),
             attempt_count: 0,
         }
@@ -96,18 +134,13 @@ impl<'a> BatchBuilder<'a> {
     pub(crate) fn finish(mut self) -> EventBatch {
         self.batch.event_types.dictionary = self.event_types.into_entries();
         for (mut builder, property) in self.properties.into_iter().zip(&self.binding.schema.properties) {
-            if builder.codes.is_empty() && builder.numbers.values.is_empty() {
-                continue;
+            if !builder.codes.is_empty() {
+                builder.codes.resize(self.batch.len(), 0);
+                let column = DictionaryColumn { codes: builder.codes, dictionary: builder.dictionary.into_entries() };
+                self.batch.properties.push((property.name.clone(), PropertyColumn::String(column)));
+            } else if !builder.numbers.column.values.is_empty() {
+                builder.numbers.add_to_batch(&property.name, &mut self.batch);
             }
-            builder.pad(property.property_type, self.batch.len());
-            let column = match property.property_type {
-                PropertyType::String => PropertyColumn::String(DictionaryColumn {
-                    codes: builder.codes,
-                    dictionary: builder.dictionary.into_entries(),
-                }),
-                number_type => wrap_numbers(number_type, builder.numbers),
-            };
-            self.batch.properties.push((property.name.clone(), column));
         }
         self.batch
     }
@@ -118,8 +151,13 @@ impl<'a> BatchBuilder<'a> {
         if std::mem::replace(&mut builder.last_attempt, self.attempt_count) == self.attempt_count {
             return Err(Problem::RepeatedColumn);
         }
-        let value = match self.binding.schema.properties[index].property_type {
-            PropertyType::String => cell.to_text()?.map(|text| builder.dictionary.intern(&text).into()),
+        if builder.numbers.property_type == PropertyType::Unknown {
+            builder.numbers.property_type = self.binding.infer_type(index, cell);
+        }
+        let value = match builder.numbers.property_type {
+            PropertyType::String => {
+                cell.to_text()?.map(|text| Number::from_integer(builder.dictionary.intern(&text).into()))
+            }
             number_type => cell.to_number(number_type, column, &self.binding.conventions)?,
         };
         self.pending_values.extend(value.map(|value| (index, value)));
@@ -165,24 +203,14 @@ impl<'a> BatchBuilder<'a> {
     #[inline]
     fn append_properties(&mut self) {
         for &(index, value) in &self.pending_values {
-            let (builder, property_type) =
-                (&mut self.properties[index], self.binding.schema.properties[index].property_type);
-            builder.pad(property_type, self.batch.len() - 1);
-            match property_type {
-                PropertyType::String => builder.codes.push(value as u32),
-                _ => builder.numbers.push(Some(value)),
+            let (builder, row) = (&mut self.properties[index], self.batch.len() - 1);
+            if builder.numbers.property_type == PropertyType::String {
+                builder.codes.resize(row, 0);
+                builder.codes.push(value.stored.value as u32);
+            } else {
+                builder.numbers.set(row, value);
             }
         }
-    }
-}
-
-/// Returns `numbers` as a column of `property_type`, which is not `string`.
-pub(crate) fn wrap_numbers(property_type: PropertyType, numbers: NumberColumn) -> PropertyColumn {
-    match property_type {
-        PropertyType::Integer => PropertyColumn::Integer(numbers),
-        PropertyType::Decimal => PropertyColumn::Decimal(numbers),
-        PropertyType::Boolean => PropertyColumn::Boolean(numbers),
-        PropertyType::String => unreachable!("a string property holds no numbers"),
     }
 }
 

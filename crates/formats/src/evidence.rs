@@ -2,10 +2,10 @@
 
 use std::ops::{BitOr, BitOrAssign};
 
-use userseq_model::{PropertyType, parse_decimal};
+use userseq_model::PropertyType;
 
 use crate::DecimalSeparator;
-use crate::parse::{Cell, NumberReadings, is_null_marker, parse_integer};
+use crate::parse::{Cell, Number, NumberReadings, is_null_marker};
 
 /// A set of observations. It is a union over values, so no order or division of the rows changes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,8 +16,6 @@ impl Evidence {
     const TEXT: Self = Self(1);
     const BOOLEAN: Self = Self(1 << 1);
     const NUMBER: Self = Self(1 << 2);
-    /// An integer too large for a `decimal`.
-    const LARGE_INTEGER: Self = Self(1 << 3);
     /// A number that is valid under one separator only.
     const POINT_ONLY: Self = Self(1 << 4);
     const COMMA_ONLY: Self = Self(1 << 5);
@@ -33,6 +31,7 @@ impl Evidence {
             PropertyType::Integer => Self::NUMBER,
             PropertyType::Decimal => Self::NUMBER | Self::POINT_FRACTION | Self::COMMA_FRACTION,
             PropertyType::Boolean => Self::BOOLEAN,
+            PropertyType::Unknown => Self::default(),
         }
     }
 
@@ -83,11 +82,10 @@ impl Evidence {
         let is_integer = !plain.bytes().any(|byte| matches!(byte, b'.' | b'e' | b'E'));
         // Leading zeros and plus signs mark postal codes, phone numbers and ids, which must keep them.
         let is_code = matches!(plain.as_bytes(), [b'0', b'0'..=b'9', ..]) || (is_integer && plain.starts_with('+'));
-        match parse_decimal(plain) {
+        match Number::parse_decimal(plain) {
             _ if is_code => Self::TEXT,
             Some(_) if is_integer => Self::NUMBER,
             Some(_) => Self::NUMBER | fraction,
-            None if is_integer && parse_integer(plain).is_some() => Self::NUMBER | Self::LARGE_INTEGER,
             None => Self::TEXT,
         }
     }
@@ -128,7 +126,7 @@ impl Evidence {
                 (Self::POINT_FRACTION | Self::COMMA_FRACTION, self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY))
             }
         };
-        let kept = Self(self.0 & (Self::TEXT | Self::BOOLEAN | Self::NUMBER | Self::LARGE_INTEGER).0);
+        let kept = Self(self.0 & (Self::TEXT | Self::BOOLEAN | Self::NUMBER).0);
         match (conflict, self.has(fraction)) {
             (true, _) => kept | Self::TEXT,
             (false, true) => kept | Self::from_type(PropertyType::Decimal),
@@ -136,12 +134,13 @@ impl Evidence {
         }
     }
 
-    /// Returns the narrowest type that holds every value of resolved evidence; `string` if there is no value.
+    /// Returns the narrowest type that holds every value of resolved evidence.
     pub(crate) fn get_property_type(self) -> PropertyType {
         match (self.has(Self::TEXT), self.has(Self::BOOLEAN), self.has(Self::NUMBER)) {
             (false, true, false) => PropertyType::Boolean,
             (false, false, true) if !self.has(Self::POINT_FRACTION) => PropertyType::Integer,
-            (false, false, true) if !self.has(Self::LARGE_INTEGER) => PropertyType::Decimal,
+            (false, false, true) => PropertyType::Decimal,
+            (false, false, false) => PropertyType::Unknown,
             _ => PropertyType::String,
         }
     }

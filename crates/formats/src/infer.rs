@@ -1,5 +1,7 @@
 //! Infers the schema of a new dataset from every value of its first load.
 
+use std::sync::{Arc, LazyLock};
+
 use arrow_schema::DataType;
 use userseq_model::{PropertyType, Schema};
 
@@ -10,6 +12,13 @@ use crate::names::{ColumnNames, Role, is_same_name};
 use crate::reader::Layout;
 use crate::survey::Survey;
 use crate::{Error, Input, Result};
+
+/// A schema that is inferred on first use.
+pub(crate) type LazySchema = Arc<LazyLock<Result<Schema>, Box<dyn FnOnce() -> Result<Schema> + Send>>>;
+
+pub(crate) fn infer_lazily(inputs: Vec<Input>) -> LazySchema {
+    Arc::new(LazyLock::new(Box::new(move || infer_schema(&inputs))))
+}
 
 /// Returns the schema under which every value of `inputs` is read unchanged: each property gets the narrowest type
 /// that holds all its values. Text files are read whole for this; Parquet and Arrow declare their types.
@@ -78,13 +87,20 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     }
     let Layout::Arrow(schema) = layout else { return list_surveyed_candidates(input) };
     let names = ColumnNames::new(&header, options);
+    // An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
+    let is_export = schema.metadata().contains_key(EVENT_ORDER_KEY);
+    let empty_columns = if is_export { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
     let mut candidates = Vec::new();
     for field in schema.fields().iter().filter(|field| !field.name().is_empty()) {
         let Role::Property { name, .. } = names.get_role(field.name()) else { continue };
-        let property_type = infer_property_type(field.data_type());
-        let mut evidence = property_type.map(Evidence::from_type).unwrap_or_default();
+        let property_type = if empty_columns.contains(field.name()) {
+            PropertyType::Unknown
+        } else {
+            infer_property_type(field.data_type())
+        };
+        let mut evidence = Evidence::from_type(property_type);
         // These types can hold integers past 64 bits; only the values tell whether they do.
-        if property_type == Some(PropertyType::Integer)
+        if property_type == PropertyType::Integer
             && matches!(field.data_type(), DataType::UInt64 | DataType::Decimal128(19.., _) | DataType::Decimal256(..))
         {
             let surveyed = get_survey(input)?.columns.iter().find(|column| column.name == *field.name());

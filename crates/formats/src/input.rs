@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use userseq_model::Schema;
 
+use crate::infer::{LazySchema, infer_lazily};
 use crate::reader::{BlockReader, Descriptor};
 use crate::source::Source;
 use crate::survey::{LazySurvey, Survey};
@@ -24,6 +25,8 @@ pub struct Input {
     source: Source,
     byte_count: u64,
     pub(crate) survey: LazySurvey,
+    /// Set by [`Self::join_load`].
+    load_schema: Option<LazySchema>,
 }
 
 impl Input {
@@ -59,7 +62,7 @@ impl Input {
         let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
         let survey: LazySurvey =
             Arc::new(LazyLock::new(Box::new(move || Survey::run(&survey_descriptor, &survey_source))));
-        Ok(Self { descriptor, source, byte_count, survey })
+        Ok(Self { descriptor, source, byte_count, survey, load_schema: None })
     }
 
     /// The name by which errors refer to the input.
@@ -74,12 +77,22 @@ impl Input {
 
     /// Checks the input's columns against `schema`, and returns its units for reading in parallel.
     pub fn read_units(&self, schema: &Schema) -> Result<Units> {
-        Units::new(&self.descriptor, self.open_reader()?, Some(self.survey.clone()), schema)
+        Units::new(&self.descriptor, self.open_reader()?, Some(self), schema)
     }
 
     /// Reads the input on the caller's thread.
     pub fn read_batches(&self, schema: &Schema) -> Result<Batches> {
         Ok(self.read_units(schema)?.into_batches())
+    }
+
+    /// Declares `inputs` one load, so that the values of them all decide the type of a property that has none yet.
+    pub fn join_load(inputs: &mut [Self]) {
+        let schema = infer_lazily(inputs.to_vec());
+        inputs.iter_mut().for_each(|input| input.load_schema = Some(schema.clone()));
+    }
+
+    pub(crate) fn get_inferred_schema(&self) -> LazySchema {
+        self.load_schema.clone().unwrap_or_else(|| infer_lazily(vec![self.clone()]))
     }
 
     pub(crate) fn open_reader(&self) -> Result<BlockReader> {

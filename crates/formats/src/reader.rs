@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use arrow_array::RecordBatch;
+use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::SchemaRef;
 
 use crate::arrow::{IpcReader, ParquetFile, get_header};
@@ -70,6 +70,7 @@ pub(crate) struct Descriptor {
 pub(crate) struct BlockReader {
     pub layout: Layout,
     pub blocks: Blocks,
+    parquet_file: Option<ParquetFile>,
 }
 
 impl BlockReader {
@@ -92,7 +93,11 @@ impl BlockReader {
             Some(Format::Arrow) => {
                 let reader = IpcReader::open(name, content.reader)?;
                 let layout = Layout::Arrow(reader.schema());
-                Ok(Self { layout, blocks: Box::new(split_record_batches(reader).map(add_byte_count)) })
+                Ok(Self {
+                    layout,
+                    blocks: Box::new(split_record_batches(reader).map(add_byte_count)),
+                    parquet_file: None,
+                })
             }
             text_format => {
                 let reader = TextReader::open(name, content.reader, text_format, &descriptor.options)?;
@@ -100,7 +105,7 @@ impl BlockReader {
                 let layout = Layout::Text(syntax.clone());
                 let chunks = reader.into_chunks(name, descriptor.min_chunk_bytes);
                 let blocks = chunks.map(move |chunk| Ok(Block::Text { syntax: syntax.clone(), chunk: chunk? }));
-                Ok(Self { layout, blocks: Box::new(blocks.map(add_byte_count)) })
+                Ok(Self { layout, blocks: Box::new(blocks.map(add_byte_count)), parquet_file: None })
             }
         }
     }
@@ -117,6 +122,7 @@ impl BlockReader {
         };
         let file = ParquetFile::open(name, source)?;
         let (layout, batch_row_count) = (Layout::Arrow(file.schema()), get_batch_row_count(&file.schema()));
+        let parquet_file = Some(file.clone());
         let (group_count, mut next_row) = (file.row_groups().len() as u64, 1_u64);
         let blocks = (0..group_count).map(move |index| {
             let first_row = next_row;
@@ -124,7 +130,26 @@ impl BlockReader {
             let block = Block::Arrow { batches: file.read_row_group(index as usize, batch_row_count), first_row };
             Ok((block, byte_count / group_count + u64::from(index < byte_count % group_count)))
         });
-        Ok(Self { layout, blocks: Box::new(blocks) })
+        Ok(Self { layout, blocks: Box::new(blocks), parquet_file })
+    }
+
+    /// Returns the columns of a Parquet or Arrow input that are null in every row.
+    pub(crate) fn list_empty_columns(mut self) -> Result<Vec<String>> {
+        let mut columns = self.layout.get_header();
+        if let Some(file) = &self.parquet_file {
+            columns.retain(|column| file.is_column_empty(column));
+            return Ok(columns);
+        }
+        while !columns.is_empty()
+            && let Some((Block::Arrow { batches, .. }, _)) = self.blocks.next().transpose()?
+        {
+            for batch in batches {
+                let batch = batch?;
+                let is_empty = |array: &ArrayRef| array.logical_null_count() == array.len();
+                columns.retain(|column| batch.column_by_name(column).is_some_and(is_empty));
+            }
+        }
+        Ok(columns)
     }
 }
 

@@ -5,15 +5,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use userseq_model::{EventBatch, Schema};
 
-use crate::Result;
 use crate::arrow::convert_record_batch;
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::names::{ColumnNames, Reserved};
 use crate::parse::Conventions;
 use crate::reader::{Block, BlockReader, Blocks, Descriptor};
-use crate::survey::LazySurvey;
 use crate::text::{Chunk, Syntax};
+use crate::{Input, Result};
 
 /// The events of a unit or an input, in order. It ends after its first error.
 pub type Batches = Box<dyn Iterator<Item = Result<EventBatch>> + Send>;
@@ -37,15 +36,17 @@ impl Units {
     pub(crate) fn new(
         descriptor: &Descriptor,
         reader: BlockReader,
-        survey: Option<LazySurvey>,
+        input: Option<&Input>,
         schema: &Schema,
     ) -> Result<Self> {
+        let (survey, inferred_schema) = input.map(|input| (input.survey.clone(), input.get_inferred_schema())).unzip();
         let (header, options) = (reader.layout.get_header(), descriptor.options.clone());
         let names = ColumnNames::new(&header, &options);
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
         let conventions =
             Conventions { options, survey, is_semicolon_delimited: reader.layout.is_semicolon_delimited() };
-        let binding = Binding { input: descriptor.name.clone(), schema: schema.clone(), names, conventions };
+        let binding =
+            Binding { input: descriptor.name.clone(), schema: schema.clone(), names, conventions, inferred_schema };
         let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
         let shared = Arc::new(Shared { binding, targets, has_occurrence_column });
         Ok(Self { shared, blocks: Box::new(stop_after_error(reader.blocks)) })

@@ -51,8 +51,11 @@ impl<'a> BatchBuilder<'a> {
         batch.user_ids.words.reserve(event_count);
         batch.event_ids.words.reserve(event_count);
         let [event_types, campaigns, pages, devices] = std::array::from_fn(|_| Vec::with_capacity(event_count));
-        let revenues =
-            NumberColumn { values: Vec::with_capacity(event_count), validity: Vec::with_capacity(event_count) };
+        let revenues = NumberColumn {
+            values: Vec::with_capacity(event_count),
+            validity: Vec::with_capacity(event_count),
+            extensions: Vec::new(),
+        };
         Self { generator, batch, event_types, campaigns, pages, devices, revenues }
     }
 

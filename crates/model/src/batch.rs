@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DictionaryColumn, Event, IdColumn, PropertyColumn, Schema, Timestamp, Value};
+use crate::{DictionaryColumn, Event, IdColumn, Property, PropertyColumn, Schema, Timestamp, Value};
 
 /// Events in input order. Every column has one entry per event.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,7 +16,10 @@ pub struct EventBatch {
     /// Event ids; derived where the input has none.
     pub event_ids: IdColumn,
     /// Properties by name, in any order. A property of the schema that is absent here is null in every event.
+    /// A column's type may be narrower than the schema's, or wider, which widens the dataset.
     pub properties: Vec<(String, PropertyColumn)>,
+    /// The number of decimals that had more than 12 places in the input.
+    pub rounded_value_count: u64,
 }
 
 impl EventBatch {
@@ -33,7 +36,8 @@ impl EventBatch {
         }
         for property in &schema.properties {
             let values = events.iter().map(|event| event.properties.get(&property.name).unwrap_or(&Value::Null));
-            batch.properties.push((property.name.clone(), PropertyColumn::from_values(property.property_type, values)));
+            let column = PropertyColumn::from_values(property.property_type, values);
+            batch.properties.extend(column.map(|column| (property.name.clone(), column)));
         }
         batch
     }
@@ -54,6 +58,13 @@ impl EventBatch {
         bound: Timestamp,
     ) -> Option<Timestamp> {
         batches.into_iter().flat_map(|batch| &batch.timestamps).copied().filter(|timestamp| *timestamp <= bound).max()
+    }
+
+    /// Iterates over the names and types of the property columns.
+    pub fn iter_properties(&self) -> impl Iterator<Item = Property> {
+        self.properties
+            .iter()
+            .map(|(name, column)| Property { name: name.clone(), property_type: column.property_type() })
     }
 
     /// Returns the column of the property `name`.

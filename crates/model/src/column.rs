@@ -1,11 +1,12 @@
 //! The uncompressed columns of an [`EventBatch`](crate::EventBatch).
 
+use std::borrow::Cow;
 use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{PropertyType, Value};
+use crate::{PropertyType, StoredDecimal, Value};
 
 /// A list of strings in one buffer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,13 +118,15 @@ impl<'a> FromIterator<Option<&'a str>> for DictionaryColumn {
     }
 }
 
-/// A nullable column of integers, decimals in millionths, or booleans as 0 and 1.
+/// A nullable column of integers, [`StoredDecimal`]s, or booleans as 0 and 1.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NumberColumn {
     /// One value per row; meaningless in a null row.
     pub values: Vec<i64>,
     /// One flag per row; false is null.
     pub validity: Vec<bool>,
+    /// The [`StoredDecimal::extension`] of each row. Rows past its end have 0, so it is usually empty.
+    pub extensions: Vec<u32>,
 }
 
 impl NumberColumn {
@@ -138,6 +141,48 @@ impl NumberColumn {
     #[inline]
     pub fn get(&self, row: usize) -> Option<i64> {
         self.validity[row].then(|| self.values[row])
+    }
+
+    /// Returns the decimal of `row`.
+    #[inline]
+    pub fn get_decimal(&self, row: usize) -> Option<StoredDecimal> {
+        Some(StoredDecimal { value: self.get(row)?, extension: self.extensions.get(row).copied().unwrap_or(0) })
+    }
+
+    /// Sets the value of `row`, which must be null so far. The column grows by nulls to include it.
+    #[inline]
+    pub fn set_decimal(&mut self, row: usize, decimal: StoredDecimal) {
+        self.pad_to(row + 1);
+        (self.values[row], self.validity[row]) = (decimal.value, true);
+        if decimal.extension != 0 {
+            self.extensions.resize(self.extensions.len().max(row + 1), 0);
+            self.extensions[row] = decimal.extension;
+        }
+    }
+
+    /// Appends nulls until the column has at least `row_count` rows.
+    #[inline]
+    pub fn pad_to(&mut self, row_count: usize) {
+        if self.values.len() < row_count {
+            self.values.resize(row_count, 0);
+            self.validity.resize(row_count, false);
+        }
+    }
+
+    /// Converts a column of integers to one of decimals.
+    pub fn widen_integers(&self) -> Self {
+        (0..self.values.len()).map(|row| self.get(row).map(StoredDecimal::from_integer)).collect()
+    }
+}
+
+impl FromIterator<Option<StoredDecimal>> for NumberColumn {
+    fn from_iter<I: IntoIterator<Item = Option<StoredDecimal>>>(rows: I) -> Self {
+        let mut column = Self::default();
+        for (row, decimal) in rows.into_iter().enumerate() {
+            column.push(None);
+            decimal.inspect(|&decimal| column.set_decimal(row, decimal));
+        }
+        column
     }
 }
 
@@ -156,15 +201,15 @@ pub enum PropertyColumn {
     String(DictionaryColumn),
     /// An `integer` property.
     Integer(NumberColumn),
-    /// A `decimal` property, in millionths.
+    /// A `decimal` property.
     Decimal(NumberColumn),
     /// A `boolean` property, as 0 and 1.
     Boolean(NumberColumn),
 }
 
 impl PropertyColumn {
-    /// Builds a column from values that are null or of `property_type`.
-    pub fn from_values<'a>(property_type: PropertyType, values: impl Iterator<Item = &'a Value>) -> Self {
+    /// Builds a column from values that `property_type` holds. The type `unknown` has no columns.
+    pub fn from_values<'a>(property_type: PropertyType, values: impl Iterator<Item = &'a Value>) -> Option<Self> {
         let get_text = |value: &'a Value| match value {
             Value::Null => None,
             Value::String(text) => Some(text.as_str()),
@@ -172,17 +217,28 @@ impl PropertyColumn {
         };
         let get_number = |value: &Value| match (value, property_type) {
             (Value::Null, _) => None,
-            (Value::Integer(number), PropertyType::Integer) | (Value::Decimal(number), PropertyType::Decimal) => {
-                Some(*number)
-            }
+            (Value::Integer(number), PropertyType::Integer) => Some(*number),
             (Value::Boolean(flag), PropertyType::Boolean) => Some(i64::from(*flag)),
             _ => panic!("value {value:?} is not of type {property_type}"),
         };
-        match property_type {
+        let get_decimal = |value: &Value| match value.to_amount().and_then(StoredDecimal::from_amount) {
+            None if *value != Value::Null => panic!("value {value:?} is not of type {property_type}"),
+            decimal => decimal,
+        };
+        Some(match property_type {
+            PropertyType::Unknown => return None,
             PropertyType::String => Self::String(values.map(get_text).collect()),
             PropertyType::Integer => Self::Integer(values.map(get_number).collect()),
-            PropertyType::Decimal => Self::Decimal(values.map(get_number).collect()),
+            PropertyType::Decimal => Self::Decimal(values.map(get_decimal).collect()),
             PropertyType::Boolean => Self::Boolean(values.map(get_number).collect()),
+        })
+    }
+
+    /// Returns the column as one of `property_type`, which must hold its values.
+    pub fn widen(&self, property_type: PropertyType) -> Cow<'_, Self> {
+        match (self, property_type) {
+            (Self::Integer(numbers), PropertyType::Decimal) => Cow::Owned(Self::Decimal(numbers.widen_integers())),
+            _ => Cow::Borrowed(self),
         }
     }
 
@@ -201,7 +257,7 @@ impl PropertyColumn {
         let value = match self {
             Self::String(column) => column.get(row).map(Value::from),
             Self::Integer(column) => column.get(row).map(Value::Integer),
-            Self::Decimal(column) => column.get(row).map(Value::Decimal),
+            Self::Decimal(column) => column.get_decimal(row).map(|decimal| Value::Decimal(decimal.to_amount())),
             Self::Boolean(column) => column.get(row).map(|value| Value::Boolean(value != 0)),
         };
         value.unwrap_or(Value::Null)

@@ -1,39 +1,79 @@
-//! Exact decimal numbers: property values in millionths, and the wider amounts of results.
+//! Exact decimal numbers of up to 12 places, and the form in which columns store them.
 
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
-/// A `decimal` property is stored as its value times this scale.
+/// Millionths in one unit.
 pub const DECIMAL_SCALE: i64 = 1_000_000;
-const DECIMAL_PLACES: u32 = 6;
-const AMOUNT_PLACES: u32 = 9;
+const TRILLIONTHS_PER_MILLIONTH: i64 = 1_000_000;
 
-/// Parses a number in plain or exponent notation into millionths, rounding half away from zero.
-pub fn parse_decimal(text: &str) -> Option<i64> {
-    parse_fixed_point(text, DECIMAL_PLACES)?.try_into().ok()
+/// A `decimal` as a column stores it. Nearly every column needs only `value`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoredDecimal {
+    /// The number in millionths, rounded half away from zero; or the number itself if `extension` is [`Self::WHOLE`].
+    pub value: i64,
+    /// 0 if `value` is exact, [`Self::WHOLE`], or else 1 plus the zigzag encoding of the remainder in trillionths.
+    pub extension: u32,
 }
 
-/// Rounds a float to millionths, with the same result as [`parse_decimal`] on its shortest spelling.
-pub fn round_to_decimal(value: f64) -> Option<i64> {
-    let scaled = value * DECIMAL_SCALE as f64;
-    let rounded = scaled.round();
-    // The product's rounding error cannot change the result unless it is large or close to a tie.
-    if scaled.abs() < 1e14 && (scaled - rounded).abs() < 0.4 {
-        Some(rounded as i64)
-    } else {
-        parse_decimal(&format!("{value:e}"))
+impl StoredDecimal {
+    /// The `extension` of an integer that has too many millionths for 64 bits. It lets every `integer` widen.
+    pub const WHOLE: u32 = 1;
+    /// The largest valid `extension`.
+    pub const MAX_EXTENSION: u32 = 1 + TRILLIONTHS_PER_MILLIONTH as u32;
+
+    /// Converts a number of up to six places.
+    #[inline]
+    pub fn from_millionths(value: i64) -> Self {
+        Self { value, extension: 0 }
     }
-}
 
-/// Formats millionths without trailing zeros.
-pub fn format_decimal(millionths: i64) -> String {
-    Amount::from_millionths(millionths.into()).to_string()
+    /// Converts a value of an `integer` property.
+    #[inline]
+    pub fn from_integer(value: i64) -> Self {
+        value.checked_mul(DECIMAL_SCALE).map_or(Self { value, extension: Self::WHOLE }, Self::from_millionths)
+    }
+
+    /// Returns `None` unless `amount` is within about ±9.2e12 or is a 64-bit integer.
+    #[inline]
+    pub fn from_amount(amount: Amount) -> Option<Self> {
+        // A division of 128 bits is a library call.
+        let (quotient, remainder) = match i64::try_from(amount.0) {
+            Ok(trillionths) => (trillionths / TRILLIONTHS_PER_MILLIONTH, trillionths % TRILLIONTHS_PER_MILLIONTH),
+            Err(_) => match i64::try_from(amount.0 / i128::from(TRILLIONTHS_PER_MILLIONTH)) {
+                Ok(quotient) => (quotient, (amount.0 % i128::from(TRILLIONTHS_PER_MILLIONTH)) as i64),
+                Err(_) => return amount.to_integer().map(Self::from_integer),
+            },
+        };
+        let carry = remainder / (TRILLIONTHS_PER_MILLIONTH / 2);
+        let remainder = remainder - carry * TRILLIONTHS_PER_MILLIONTH;
+        let zigzag = ((remainder << 1) ^ (remainder >> 63)) as u32;
+        Some(Self { value: quotient.checked_add(carry)?, extension: zigzag + u32::from(zigzag != 0) })
+    }
+
+    /// Returns the number rounded to millionths, which is what identifies an event without an `event_id`.
+    #[inline]
+    pub fn to_millionths(self) -> i128 {
+        i128::from(self.value) * i128::from(if self.extension == Self::WHOLE { DECIMAL_SCALE } else { 1 })
+    }
+
+    /// Returns the exact number.
+    #[inline]
+    pub fn to_amount(self) -> Amount {
+        let zigzag = i64::from(self.extension.saturating_sub(1));
+        Amount(Amount::from_millionths(self.to_millionths()).0 + i128::from((zigzag >> 1) ^ -(zigzag & 1)))
+    }
 }
 
 /// Parses a number in plain or exponent notation into units of `10^-place_count`, rounding half away from zero.
 pub fn parse_fixed_point(text: &str, place_count: u32) -> Option<i128> {
+    parse_and_round(text, place_count).map(|(number, _)| number)
+}
+
+/// Like [`parse_fixed_point`], and returns whether rounding changed the number.
+pub fn parse_and_round(text: &str, place_count: u32) -> Option<(i128, bool)> {
     let (mantissa, exponent) = match text.split_once(['e', 'E']) {
         Some((mantissa, exponent)) => (mantissa, i64::from(exponent.parse::<i16>().ok()?)),
         None => (text, 0),
@@ -44,42 +84,61 @@ pub fn parse_fixed_point(text: &str, place_count: u32) -> Option<i128> {
         return None;
     }
     let mut remaining_digits = whole.len() as i64 + exponent + i64::from(place_count);
-    let mut magnitude = 0i128;
+    let (mut magnitude, mut is_rounded) = (0i128, false);
     for byte in whole.bytes().chain(fraction.bytes()) {
         let digit = i128::from(char::from(byte).to_digit(10)?);
         if remaining_digits > 0 {
             magnitude = magnitude.checked_mul(10)?.checked_add(digit)?;
-        } else if remaining_digits == 0 && digit >= 5 {
-            magnitude = magnitude.checked_add(1)?;
+        } else {
+            magnitude = magnitude.checked_add((remaining_digits == 0 && digit >= 5).into())?;
+            is_rounded |= digit != 0;
         }
         remaining_digits -= 1;
     }
     if remaining_digits > 0 && magnitude != 0 {
         magnitude = magnitude.checked_mul(10i128.checked_pow(remaining_digits.try_into().ok()?)?)?;
     }
-    Some(if mantissa.starts_with('-') { -magnitude } else { magnitude })
+    Some((if mantissa.starts_with('-') { -magnitude } else { magnitude }, is_rounded))
 }
 
-/// A sum or a credit in a result, in billionths. It is written as an exact JSON number.
+/// A decimal value, a sum or a credit, in trillionths. It is written as an exact JSON number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(value_type = f64, description = "An exact decimal number."))]
 pub struct Amount(pub i128);
 
 impl Amount {
-    /// Billionths in one unit.
-    pub const SCALE: i128 = 10i128.pow(AMOUNT_PLACES);
+    /// The number of decimal places.
+    pub const PLACE_COUNT: u32 = 12;
+    /// Trillionths in one unit.
+    pub const SCALE: i128 = 10i128.pow(Self::PLACE_COUNT);
+
+    /// Parses a number in plain or exponent notation, rounding half away from zero.
+    pub fn parse(text: &str) -> Option<Self> {
+        parse_fixed_point(text, Self::PLACE_COUNT).map(Self)
+    }
 
     /// Converts a whole number.
     pub fn from_integer(value: i128) -> Self {
         Self(value * Self::SCALE)
     }
 
-    /// Converts a sum of `decimal` property values.
+    /// Converts a number of six places.
+    #[inline]
     pub fn from_millionths(millionths: i128) -> Self {
         Self(millionths * (Self::SCALE / i128::from(DECIMAL_SCALE)))
     }
 
-    /// Rounds a float to nine places.
+    /// Converts a number of nine places, the precision of means and of fractional credit.
+    pub fn from_billionths(billionths: i128) -> Self {
+        Self(billionths * 1000)
+    }
+
+    /// Returns the number if it is whole and fits 64 bits.
+    pub fn to_integer(self) -> Option<i64> {
+        (self.0 % Self::SCALE == 0).then(|| (self.0 / Self::SCALE).try_into().ok())?
+    }
+
+    /// Rounds a float to 12 places.
     pub fn from_f64(value: f64) -> Self {
         Self((value * Self::SCALE as f64).round() as i128)
     }
@@ -94,7 +153,7 @@ impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sign = if self.0 < 0 { "-" } else { "" };
         let (whole, fraction) = (self.0.abs() / Self::SCALE, self.0.abs() % Self::SCALE);
-        let text = format!("{sign}{whole}.{fraction:09}");
+        let text = format!("{sign}{whole}.{fraction:012}");
         formatter.pad(text.trim_end_matches('0').trim_end_matches('.'))
     }
 }
@@ -108,9 +167,7 @@ impl Serialize for Amount {
 impl<'de> Deserialize<'de> for Amount {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let raw = Box::<RawValue>::deserialize(deserializer)?;
-        parse_fixed_point(raw.get(), AMOUNT_PLACES)
-            .map(Self)
-            .ok_or_else(|| serde::de::Error::custom(format!("expected a number, found {raw}")))
+        Self::parse(raw.get()).ok_or_else(|| serde::de::Error::custom(format!("expected a number, found {raw}")))
     }
 }
 
@@ -120,25 +177,39 @@ mod tests {
 
     #[test]
     fn parses_and_rounds_decimals() {
-        let cases = [("1", 1_000_000), ("-.5", -500_000), ("2.5e2", 250_000_000), ("0.0000005", 1), ("4e-7", 0)];
-        for (text, expected) in cases {
-            assert_eq!(parse_decimal(text), Some(expected), "{text}");
+        let cases = [
+            ("1", 1_000_000, false),
+            ("-.5", -500_000, false),
+            ("2.5e2", 250_000_000, false),
+            ("0.10000000", 100_000, false),
+            ("0.0000005", 1, true),
+            ("4e-9", 0, true),
+        ];
+        for (text, expected, is_rounded) in cases {
+            assert_eq!(parse_and_round(text, 6), Some((expected, is_rounded)), "{text}");
         }
-        for text in ["", ".", "-", "1,5", "1e", "NaN", "1e13", "1.2.3", "1.0000000x"] {
-            assert_eq!(parse_decimal(text), None, "{text}");
+        for text in ["", ".", "-", "1,5", "1e", "NaN", "1e40", "1.2.3", "1.0000000x"] {
+            assert_eq!(parse_and_round(text, 6), None, "{text}");
         }
     }
 
     #[test]
-    fn floats_round_like_their_spelling() {
-        for value in [0.1, 19.99, 1.0000005, -2.0000015, 123456789012.345, 5e-7, 1e13, f64::NAN] {
-            assert_eq!(round_to_decimal(value), parse_decimal(&value.to_string()), "{value}");
+    fn stored_decimals_are_exact_and_round_to_millionths() {
+        let store = |text: &str| StoredDecimal::from_amount(Amount::parse(text).unwrap());
+        let magnitudes =
+            ["0", "19.99", "1e-12", "0.0000005", "0.000000499999", "9223372036854.775807000001", "9223372036854775807"];
+        for text in magnitudes.into_iter().flat_map(|text| [text.to_owned(), format!("-{text}")]) {
+            let stored = store(&text).unwrap();
+            assert_eq!(Some(stored.to_amount()), Amount::parse(&text));
+            assert_eq!(Some(stored.to_millionths()), parse_fixed_point(&text, 6), "{text}");
+            assert!(stored.extension <= StoredDecimal::MAX_EXTENSION);
         }
+        assert_eq!(["9223372036854.7758075", "10000000000000.5", "1e19"].map(store), [None; 3]);
     }
 
     #[test]
     fn amounts_round_trip_as_exact_json_numbers() {
-        for text in ["0", "100", "-0.25", "123456789012345678901.000000001"] {
+        for text in ["0", "100", "-0.25", "123456789012345678901.000000000001"] {
             let amount: Amount = serde_json::from_str(text).unwrap();
             assert_eq!(serde_json::to_string(&amount).unwrap(), text);
         }

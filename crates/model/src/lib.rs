@@ -23,7 +23,7 @@ pub use batch::EventBatch;
 pub use column::{DictionaryBuilder, DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
 pub use critical_path::CriticalPath;
-pub use decimal::{Amount, DECIMAL_SCALE, format_decimal, parse_decimal, parse_fixed_point, round_to_decimal};
+pub use decimal::{Amount, DECIMAL_SCALE, StoredDecimal, parse_and_round, parse_fixed_point};
 pub use deletion::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES};
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;

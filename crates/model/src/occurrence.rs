@@ -5,9 +5,9 @@ use std::hash::{Hash, Hasher};
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{EventBatch, Id, IdColumn, PropertyColumn};
+use crate::{EventBatch, Id, IdColumn, PropertyColumn, StoredDecimal};
 
-/// Counts identical rows across the batches of one commit or file.
+/// Counts identical rows across the batches of one commit or file. Decimals are compared to six places.
 ///
 /// Rows are recognised by a 128-bit fingerprint. A collision could only skip an occurrence number: the identity of
 /// an event also includes its values, so different rows are never merged.
@@ -56,15 +56,19 @@ impl RowEncoding {
     }
 
     fn hash_row(&mut self, batch: &EventBatch, row: usize, event_id: Option<Id>) -> u128 {
+        // Without an `event_id` the hash is that of a derived identity, which has six decimal places.
+        let to_number =
+            |decimal: StoredDecimal| if event_id.is_some() { decimal.to_amount().0 } else { decimal.to_millionths() };
         self.bytes.clear();
         (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(self);
         for position in 0..self.property_indexes.len() {
             let (name, column) = &batch.properties[self.property_indexes[position]];
             match column {
                 PropertyColumn::String(texts) => self.add_property(name, texts.get(row)),
-                PropertyColumn::Integer(numbers)
-                | PropertyColumn::Decimal(numbers)
-                | PropertyColumn::Boolean(numbers) => self.add_property(name, numbers.get(row)),
+                PropertyColumn::Decimal(numbers) => self.add_property(name, numbers.get_decimal(row).map(to_number)),
+                PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
+                    self.add_property(name, numbers.get(row).map(StoredDecimal::from_integer).map(to_number))
+                }
             }
         }
         xxh3_128(&self.bytes)

@@ -24,10 +24,28 @@ pub enum PropertyType {
     String,
     /// A signed 64-bit integer.
     Integer,
-    /// An exact number with six decimal places.
+    /// An exact number with up to 12 decimal places.
     Decimal,
     /// True or false.
     Boolean,
+    /// No event has had a value yet. The first one decides the type.
+    Unknown,
+}
+
+impl PropertyType {
+    /// Returns the narrowest type that holds the values of both types, if there is one.
+    pub fn join(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::Unknown, wider) | (wider, Self::Unknown) => Some(wider),
+            (Self::Integer, Self::Decimal) | (Self::Decimal, Self::Integer) => Some(Self::Decimal),
+            _ => (self == other).then_some(self),
+        }
+    }
+
+    /// Returns whether every value of `other` is one of this type.
+    pub fn holds(self, other: Self) -> bool {
+        self.join(other) == Some(self)
+    }
 }
 
 impl fmt::Display for PropertyType {
@@ -37,6 +55,7 @@ impl fmt::Display for PropertyType {
             Self::Integer => "integer",
             Self::Decimal => "decimal",
             Self::Boolean => "boolean",
+            Self::Unknown => "unknown",
         })
     }
 }
@@ -50,7 +69,7 @@ pub struct Property {
     pub property_type: PropertyType,
 }
 
-/// The schema of a dataset. Properties are only appended, so the index of a property never changes.
+/// The schema of a dataset. Properties are only appended or widened, so the index of a property never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Schema {
     /// The properties, in the order of their declaration.
@@ -89,7 +108,7 @@ impl Schema {
         })
     }
 
-    /// Appends a property, unless it already exists with the same type. Returns its index.
+    /// Appends a property, or widens an existing one so that it holds `property_type`. Returns its index.
     pub fn add_property(&mut self, name: &str, property_type: PropertyType) -> Result<usize> {
         if RESERVED_COLUMNS.contains(&name) {
             return Err(Error::invalid_request(format!("property name {name:?} is reserved")));
@@ -99,10 +118,14 @@ impl Schema {
             return Err(Error::invalid_request(message));
         }
         match self.find_property(name) {
-            Some((index, existing_type)) if existing_type == property_type => Ok(index),
-            Some((_, existing_type)) => Err(Error::invalid_request(format!(
-                "property {name:?} has type {existing_type} and cannot become {property_type}"
-            ))),
+            Some((index, existing_type)) => {
+                self.properties[index].property_type = existing_type.join(property_type).ok_or_else(|| {
+                    let message =
+                        format!("property {name:?} has type {existing_type} and cannot become {property_type}");
+                    Error::invalid_request(message)
+                })?;
+                Ok(index)
+            }
             None if self.properties.len() == MAX_PROPERTY_COUNT => Err(Error::new(
                 ErrorCode::TooLarge,
                 format!("property {name:?} exceeds the limit of {MAX_PROPERTY_COUNT} properties per dataset"),
@@ -112,6 +135,18 @@ impl Schema {
                 Ok(self.properties.len() - 1)
             }
         }
+    }
+
+    /// Widens the types of existing properties to hold those of `properties`. Returns the ones that changed.
+    pub fn widen(&mut self, properties: impl IntoIterator<Item = Property>) -> Result<Vec<Property>> {
+        let mut widened_properties = Vec::new();
+        for property in properties {
+            if !self.require_property(&property.name)?.1.holds(property.property_type) {
+                self.add_property(&property.name, property.property_type)?;
+                widened_properties.push(property);
+            }
+        }
+        Ok(widened_properties)
     }
 
     /// Orders two event types for events that share a timestamp.

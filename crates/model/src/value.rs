@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
-use crate::{Amount, format_decimal, parse_decimal};
+use crate::{Amount, StoredDecimal};
 
 /// The value of a property. Values of one type are ordered naturally, text bytewise, and null first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,18 +16,28 @@ pub enum Value {
     Boolean(bool),
     /// An `integer`.
     Integer(i64),
-    /// A `decimal`, in millionths.
-    Decimal(i64),
+    /// A `decimal`.
+    Decimal(Amount),
     /// A `string`.
     String(String),
 }
 
 impl Value {
+    /// Returns the `decimal` that has this many `millionths`.
+    pub fn from_millionths(millionths: i64) -> Self {
+        Self::Decimal(Amount::from_millionths(millionths.into()))
+    }
+
+    /// Parses a `decimal` in plain or exponent notation.
+    pub fn parse_decimal(text: &str) -> Option<Self> {
+        Amount::parse(text).filter(|amount| StoredDecimal::from_amount(*amount).is_some()).map(Self::Decimal)
+    }
+
     /// Returns the value of an integer or a decimal.
     pub fn to_amount(&self) -> Option<Amount> {
         match *self {
             Self::Integer(value) => Some(Amount::from_integer(value.into())),
-            Self::Decimal(millionths) => Some(Amount::from_millionths(millionths.into())),
+            Self::Decimal(amount) => Some(amount),
             _ => None,
         }
     }
@@ -40,7 +50,7 @@ impl fmt::Display for Value {
             Self::Null => formatter.pad("null"),
             Self::Boolean(value) => value.fmt(formatter),
             Self::Integer(value) => value.fmt(formatter),
-            Self::Decimal(millionths) => formatter.pad(&format_decimal(*millionths)),
+            Self::Decimal(amount) => amount.fmt(formatter),
             Self::String(text) => formatter.pad(text),
         }
     }
@@ -58,7 +68,7 @@ impl Serialize for Value {
             Self::Null => serializer.serialize_unit(),
             Self::Boolean(value) => serializer.serialize_bool(*value),
             Self::Integer(value) => serializer.serialize_i64(*value),
-            Self::Decimal(millionths) => Amount::from_millionths((*millionths).into()).serialize(serializer),
+            Self::Decimal(amount) => amount.serialize(serializer),
             Self::String(text) => serializer.serialize_str(text),
         }
     }
@@ -73,7 +83,7 @@ impl<'de> Deserialize<'de> for Value {
             "true" => Some(Self::Boolean(true)),
             "false" => Some(Self::Boolean(false)),
             text if text.starts_with('"') => serde_json::from_str(text).ok().map(Self::String),
-            text => text.parse().ok().map(Self::Integer).or_else(|| parse_decimal(text).map(Self::Decimal)),
+            text => text.parse().ok().map(Self::Integer).or_else(|| Self::parse_decimal(text)),
         };
         value.ok_or_else(|| {
             serde::de::Error::custom(format!("expected a string, a boolean or a 64-bit number, found {raw}"))

@@ -66,14 +66,14 @@ fn a_date_means_its_first_instant_in_the_timezone() {
 fn build_attribution(model: AttributionModel, conversions: Amount) -> QueryResult {
     let row = AttributionRow {
         model,
-        group: vec![Value::Decimal(1_500_000)],
+        group: vec![Value::from_millionths(1_500_000)],
         period: None,
         conversions,
-        value: Amount(1),
+        value: Amount::from_billionths(1),
         open: false,
         partial: false,
     };
-    let total = Credit { conversions: Amount::from_integer(1), value: Amount(1) };
+    let total = Credit { conversions: Amount::from_integer(1), value: Amount::from_billionths(1) };
     QueryResult::Attribution { rows: vec![row], truncated: false, total, unattributed: Credit::default() }
 }
 
@@ -84,7 +84,7 @@ fn a_response_round_trips_through_json() {
         watermark: 1_500_000,
         complete_until: Some(1_000_000),
         lag_seconds: 0.5,
-        result: build_attribution(AttributionModel::Linear, Amount(333_333_333)),
+        result: build_attribution(AttributionModel::Linear, Amount::from_billionths(333_333_333)),
         warnings: Vec::new(),
         stats: QueryStats::default(),
     };
@@ -96,7 +96,8 @@ fn a_response_round_trips_through_json() {
 #[test]
 fn only_fractional_credit_has_a_tolerance() {
     let compare = |model, difference| {
-        let [expected, actual] = [0, difference].map(|offset| build_attribution(model, Amount(Amount::SCALE + offset)));
+        let [expected, actual] =
+            [0, difference].map(|offset| build_attribution(model, Amount::from_billionths(1_000_000_000 + offset)));
         compare_results(&expected, &actual)
     };
     assert_eq!(compare(AttributionModel::Linear, 500), Ok(()));

@@ -1,7 +1,7 @@
 //! Serializes a group with the type of each value. [`Value`]'s own form is JSON, in which a whole decimal is an integer.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use userseq_model::Value;
+use userseq_model::{Amount, Value};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Value")]
@@ -9,9 +9,13 @@ enum ValueVariant {
     Null,
     Boolean(bool),
     Integer(i64),
-    Decimal(i64),
+    Decimal(#[serde(with = "Trillionths")] Amount),
     String(String),
 }
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Amount")]
+struct Trillionths(i128);
 
 #[derive(Serialize, Deserialize)]
 struct TaggedValue(#[serde(with = "ValueVariant")] Value);

@@ -2,15 +2,25 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{Id, PropertyType};
+use userseq_model::{Id, PropertyType, StoredDecimal};
 
 use crate::{IdBuffer, Result, Section};
 
 /// A non-null property value, borrowed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Scalar<'a> {
-    Number(i64),
+    /// In millionths, so that an identity changes neither when integers widen nor with further decimal places.
+    Number(i128),
     Text(&'a str),
+}
+
+impl Scalar<'_> {
+    /// Converts the `value` and `extension` of a row of a numeric or boolean column.
+    #[inline]
+    pub fn from_number(number: StoredDecimal, property_type: PropertyType) -> Self {
+        let is_decimal = property_type == PropertyType::Decimal;
+        Self::Number(if is_decimal { number } else { StoredDecimal::from_integer(number.value) }.to_millionths())
+    }
 }
 
 /// Orders two rows of any runs that have the same user, timestamp and type. `Equal` means the same identity.
@@ -49,7 +59,7 @@ fn iter_pairs(section: Section<'_>, row: usize) -> impl Iterator<Item = Result<(
                 (PropertyType::String, code) => {
                     Some(Scalar::Text(run.dictionary(descriptor.index)?.get(code as usize - 1)))
                 }
-                (_, number) => (view.validity.get(row) != 0).then_some(Scalar::Number(number)),
+                (property_type, _) => view.get_decimal(row).map(|number| Scalar::from_number(number, property_type)),
             })
         };
         Some(read_value().transpose()?.map(|value| (property.name.as_str(), value)))

@@ -104,7 +104,9 @@ pub fn read_text_file(path: &Path) -> Result<String> {
 /// Opens every file, so that a missing one is reported before any work is done.
 pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
     let files = paths.iter().map(|path| list_files(path)).collect::<Result<Vec<_>>>()?;
-    files.iter().flatten().map(|path| Ok(Input::open(path, options)?)).collect()
+    let mut inputs = files.iter().flatten().map(|path| Input::open(path, options)).collect::<Result<Vec<_>, _>>()?;
+    Input::join_load(&mut inputs);
+    Ok(inputs)
 }
 
 /// Returns `path`, or the entries of that directory in name order. Names that start with `.` or `_` are left out,

@@ -125,12 +125,12 @@ fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBat
         rows.iter().for_each(|&(batch, row)| ids.push(get_column(batch).get(row)));
         ids
     };
-    let properties = generator.schema().properties.into_iter().map(|property| {
+    let properties = generator.schema().properties.into_iter().filter_map(|property| {
         let get_value = |&(batch, row): &(&EventBatch, usize)| {
             batch.find_property(&property.name).map_or(userseq_model::Value::Null, |column| column.get(row))
         };
         let values: Vec<_> = rows.iter().map(get_value).collect();
-        (property.name, PropertyColumn::from_values(property.property_type, values.iter()))
+        Some((property.name, PropertyColumn::from_values(property.property_type, values.iter())?))
     });
     EventBatch {
         user_ids: gather_ids(|batch| &batch.user_ids),
@@ -138,6 +138,7 @@ fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBat
         event_types: rows.iter().map(|&(batch, row)| batch.event_types.get(row)).collect(),
         event_ids: gather_ids(|batch| &batch.event_ids),
         properties: properties.collect(),
+        rounded_value_count: 0,
     }
 }
 

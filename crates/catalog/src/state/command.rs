@@ -99,4 +99,5 @@ define_commands![
     CommitSegments,
     CommitLoad,
     RecordUpgrade,
+    WidenDataset,
 ];

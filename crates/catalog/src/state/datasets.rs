@@ -1,7 +1,7 @@
 //! Datasets and their schemas.
 //!
 //! Invariants:
-//! - A schema only gains properties, so a batch that was valid once stays valid.
+//! - A schema only gains properties and widens their types, so a batch that was valid once stays valid.
 //! - A provisional dataset has no commit, and nothing but bulk loads has declared or configured it.
 
 use std::sync::Arc;
@@ -64,7 +64,8 @@ impl CatalogState {
     }
 }
 
-/// Creates a dataset or adds properties to it. A conflicting property type or event order rejects the whole command.
+/// Creates a dataset or adds properties to it. Another property type or event order rejects the whole command, since
+/// a Raft log of version 2 must replay with the same rejections.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PutDataset {
     /// The name of the dataset.
@@ -95,6 +96,27 @@ impl Proposal for PutProvisionalDataset {
     }
 }
 
+/// Widens properties of a dataset for events that are about to be written.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WidenDataset {
+    /// The dataset.
+    pub dataset_id: DatasetId,
+    /// Existing properties, with types that they must hold.
+    pub properties: Vec<Property>,
+}
+
+impl Proposal for WidenDataset {
+    type Reply = Arc<Dataset>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Dataset>, Rejection> {
+        let mut dataset = Dataset::clone(state.get_dataset_by_id(self.dataset_id)?);
+        dataset.schema.widen(self.properties.clone())?;
+        let dataset = Arc::new(dataset);
+        state.datasets.insert(dataset.name.clone(), dataset.clone());
+        Ok(dataset)
+    }
+}
+
 impl PutDataset {
     fn update_dataset(&self, state: &mut CatalogState, is_provisional: bool) -> Result<Arc<Dataset>, Rejection> {
         let mut dataset = match state.datasets.get(&self.name) {
@@ -107,8 +129,14 @@ impl PutDataset {
             let message = format!("dataset {name:?} has event_order {current_order:?}, which cannot become {order:?}");
             return Err(Error::invalid_request(message).into());
         }
-        for property in &self.properties {
-            dataset.schema.add_property(&property.name, property.property_type)?;
+        for Property { name, property_type } in &self.properties {
+            if let Some((_, existing_type)) =
+                dataset.schema.find_property(name).filter(|found| found.1 != *property_type)
+            {
+                let message = format!("property {name:?} has type {existing_type} and cannot become {property_type}");
+                return Err(Error::invalid_request(message).into());
+            }
+            dataset.schema.add_property(name, *property_type)?;
         }
         let dataset = Arc::new(dataset);
         state.datasets.insert(self.name.clone(), dataset.clone());

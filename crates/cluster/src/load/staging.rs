@@ -4,6 +4,7 @@
 //! replica that missed it copies it from one of these when it prepares the load.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use super::SliceAddress;
 use crate::context::{Context, create_unavailable_error};
 use crate::multicast::{Multicast, call_targets};
 use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
+use crate::widening::widen_dataset;
 
 /// A command reaches every node, so not every slice restarts the inactivity timeout of its load.
 const TOUCHES_PER_LOAD_TIMEOUT: u32 = 60;
@@ -44,16 +46,19 @@ pub(crate) async fn stage_slice(
     }
     let (dataset, job_state) = (state.get_dataset_by_id(load.dataset_id)?.clone(), state.clone());
     let key = FileKey::Staged(load_id, address);
+    let describe = |error: &dyn Display| {
+        Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
+    };
+    let slice =
+        context.environment().run_blocking(move || Slice::decode(bytes)).await.map_err(|error| describe(&error))?;
+    let dataset = widen_dataset(context, dataset, slice.list_properties()).await?;
     let cut_slice = move || {
-        let slice = Slice::decode(bytes)?;
         slice.validate(&dataset.schema)?;
         let row_count = slice.row_count() as u64;
         Ok((row_count, if is_part_finished { Vec::new() } else { encode_node_files(&job_state, key, slice)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
-    let (row_count, writes) = result.map_err(|error| {
-        Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
-    })?;
+    let (row_count, writes) = result.map_err(|error| describe(&error))?;
     if !is_part_finished {
         write_node_files(context, files, &state, writes).await?;
     }

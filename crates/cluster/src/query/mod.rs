@@ -81,6 +81,13 @@ impl Coordinator {
             let published = self.context.catalog.get_state().published.sequence;
             describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
         })??;
+        // The snapshot may hold values of a type that has widened since the query was parsed.
+        let state = self.context.catalog.get_state();
+        let is_schema_current = state.get_dataset(dataset).is_ok_and(|current| current.schema == *request.schema());
+        let (dataset_id, request) = match is_schema_current {
+            true => (dataset_id, Arc::clone(&request)),
+            false => self.prepare_query(dataset, &query_json).await?,
+        };
 
         let published = self.context.catalog.get_state().published;
         let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(published));

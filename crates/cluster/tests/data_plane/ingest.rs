@@ -87,7 +87,7 @@ async fn an_unknown_dataset_or_property_is_rejected_by_name() {
     for (name, expected) in [("color", "unknown property \"color\""), ("version", "has type integer")] {
         let mut batch = create_batch(0..1, 0);
         let column = PropertyColumn::from_values(PropertyType::Boolean, [Value::Boolean(true)].iter());
-        batch.properties = vec![(name.to_owned(), column)];
+        batch.properties = vec![(name.to_owned(), column.unwrap())];
         let error = cluster.node(0).ingest(DATASET, vec![batch], None).await.unwrap_err();
         assert!(error.code == ErrorCode::InvalidRequest && error.message.contains(expected), "{error}");
     }

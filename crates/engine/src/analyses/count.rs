@@ -45,8 +45,13 @@ impl CountScanner {
         if self.plan.operand.is_some() {
             let sums = grow_to(&mut self.sums, groups.group_count);
             let [buffer, scratch] = &mut self.operands;
-            let operands = chunk.read_operands(buffer, scratch);
-            groups.for_each_with(operands, |group, operand| sums[group] += i128::from(*operand));
+            match chunk.read_operands(buffer, scratch) {
+                Some(operands) => groups.for_each_with(operands, |group, operand| sums[group] += i128::from(*operand)),
+                None => {
+                    let mut addends = chunk.iter_rows().map(|row| chunk.source.get_operand().get_addend(row));
+                    groups.for_each(|group| sums[group] += addends.next().unwrap_or(0));
+                }
+            }
         }
     }
 
@@ -86,10 +91,12 @@ impl Scanner for CountScanner {
     }
 
     fn finish(self, output: &mut GroupSums) {
+        let sum_factor = self.plan.operand.as_ref().map_or(1, |field| field.numbers.get_sum_factor());
         for (group, (event_count, user_count)) in
             self.counts.into_counts().enumerate().filter(|(_, counts)| counts.0 > 0)
         {
-            let counters = [event_count.into(), user_count.into(), self.sums.get(group).copied().unwrap_or(0)];
+            let sum = self.sums.get(group).map_or(0, |sum| sum * i128::from(sum_factor));
+            let counters = [event_count.into(), user_count.into(), sum];
             self.grouper.add_to_sums(group, &counters[..SUM + usize::from(self.plan.operand.is_some())], output);
         }
     }
@@ -111,15 +118,17 @@ impl GroupedAnalysis for Count {
             table.ensure_total_row(SUM + 1);
         }
         let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[EVENTS]));
-        let rows = rows.into_iter().map(|row| CountRow {
-            group: row.group,
-            period: name_period(self.interval, row.period),
-            events: row.counters[EVENTS] as u64,
-            users: row.counters[USERS] as u64,
-            sum: self.sum.as_ref().map(|field| to_amount(row.counters[SUM], field)),
-            open: false,
-            partial: false,
+        let rows = rows.into_iter().map(|row| {
+            Ok(CountRow {
+                group: row.group,
+                period: name_period(self.interval, row.period),
+                events: row.counters[EVENTS] as u64,
+                users: row.counters[USERS] as u64,
+                sum: self.sum.as_ref().map(|field| to_amount(row.counters[SUM], field)).transpose()?,
+                open: false,
+                partial: false,
+            })
         });
-        Ok(QueryResult::Count { rows: rows.collect(), truncated })
+        Ok(QueryResult::Count { rows: rows.collect::<Result<_>>()?, truncated })
     }
 }

@@ -11,7 +11,7 @@ mod retention;
 
 use jiff::civil::Date;
 use userseq_model::query::{Field, Interval};
-use userseq_model::{Amount, PropertyType};
+use userseq_model::{Amount, Error, ErrorCode, PropertyType, Result};
 
 use crate::calendar::get_first_date;
 use crate::memory::reserve_charged;
@@ -35,9 +35,12 @@ fn swap_states<T: Clone + Default>(states: &mut Vec<T>, left: usize, right: usiz
     }
 }
 
-/// Converts a sum of the stored values of a numeric `field`.
-fn to_amount(sum: i128, field: &Field) -> Amount {
-    if field.property_type == PropertyType::Decimal { Amount::from_millionths(sum) } else { Amount::from_integer(sum) }
+/// Converts a sum of a numeric `field`, which is in trillionths for a decimal.
+fn to_amount(sum: i128, field: &Field) -> Result<Amount> {
+    let unit = if field.property_type == PropertyType::Decimal { 1 } else { Amount::SCALE };
+    let describe =
+        || Error::new(ErrorCode::TooLarge, format!("the sum of {:?} exceeds the limit of 1.7e26", field.name));
+    sum.checked_mul(unit).map(Amount).ok_or_else(describe)
 }
 
 fn name_period(interval: Option<Interval>, ordinal: Option<i32>) -> Option<Date> {

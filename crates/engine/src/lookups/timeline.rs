@@ -121,11 +121,12 @@ fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, Stora
     let (section, row) = (&event.source.section, event.row);
     let mut values = Vec::new();
     for (index, property) in schema.properties.iter().enumerate() {
-        let column = section.property(index)?;
+        let column = section.property_as(index, property.property_type)?;
         let value = match (property.property_type, column.values.get(row)) {
             (PropertyType::String, 0) => continue,
             (PropertyType::String, code) => GroupValue::Text(section.run().dictionary(index)?.get(code as usize - 1)),
             _ if column.validity.get(row) == 0 => continue,
+            (PropertyType::Decimal, _) => GroupValue::Decimal(column.get_decimal(row).unwrap_or_default().to_amount()),
             (_, number) => GroupValue::Number(number),
         };
         let mut encoded = Vec::new();

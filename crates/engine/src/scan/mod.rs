@@ -12,6 +12,7 @@ mod conditions;
 mod driver;
 mod events;
 mod grouping;
+mod numbers;
 mod plan;
 mod search;
 pub(crate) mod simd;

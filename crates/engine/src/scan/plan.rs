@@ -9,6 +9,7 @@ use userseq_storage::{RunView, Snapshot, StorageError};
 
 use super::IdSet;
 use super::conditions::filter::ConditionPlan;
+use super::numbers::NumberCoding;
 use crate::calendar::Calendar;
 use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
 
@@ -69,6 +70,8 @@ pub(super) struct RunPlan {
 #[derive(Clone)]
 pub(crate) struct FieldPlan {
     pub property_type: PropertyType,
+    /// Unused for text.
+    pub numbers: NumberCoding,
     /// `None` for `event_type`.
     pub(super) property_index: Option<usize>,
     /// The strings of a text field, and how many ids the scanned runs can yield.
@@ -219,7 +222,9 @@ impl Planner<'_> {
             Some(_) => (None, Vec::new()),
         };
         let strings = dictionary.map(|dictionary| (dictionary.clone(), dictionary.read().entries().len() + 1));
-        let plan = FieldPlan { property_type, property_index, strings, code_maps };
+        let runs = self.runs.iter().map(|run| &**run.view.run());
+        let numbers = NumberCoding::choose(property_index.unwrap_or_default(), property_type, runs);
+        let plan = FieldPlan { property_type, numbers, property_index, strings, code_maps };
         self.fields.push(plan.clone());
         Ok(plan)
     }

@@ -4,25 +4,25 @@ use std::ops::Range;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
-use arrow_array::{Array, ArrayRef, BooleanArray, DictionaryArray, Float64Array, Int64Array, StringArray};
+use arrow_array::{
+    Array, ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Float64Array, Int64Array, StringArray,
+};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
-use userseq_model::{MICROS_PER_DAY, PropertyType};
+use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, StoredDecimal};
 
 use super::panic_guard::run_decoder;
 use crate::parse::Cell;
-
-/// The decimal places of a `decimal` property.
-pub(crate) const DECIMAL_PLACES: i8 = userseq_model::DECIMAL_SCALE.ilog10() as i8;
 
 /// An array, cast to one of a few representations. Each yields the [`Cell`] variant of the same name.
 pub(crate) enum ArrowColumn {
     Null,
     Integer(Int64Array),
     Float(Float64Array),
-    Decimal(Int64Array),
+    /// Trillionths that a `decimal` can hold.
+    Decimal(Decimal128Array),
     Boolean(BooleanArray),
     Timestamp(Int64Array),
     LocalTimestamp(Int64Array),
@@ -78,19 +78,17 @@ impl ArrowColumn {
         })
     }
 
-    /// Converts decimals that fit 64 bits exactly: as integers if they have no places, else as millionths.
+    /// Converts decimals that a property holds exactly: as integers if they have no places.
     fn convert_decimals(array: &ArrayRef) -> Option<Self> {
         let decimals = array.as_primitive_opt::<Decimal128Type>()?;
-        let multiply = |factor: i64| {
-            decimals
-                .try_unary(|value| i64::try_from(value).ok().and_then(|value| value.checked_mul(factor)).ok_or(()))
-                .ok()
-        };
-        match decimals.scale() {
-            0 => multiply(1).map(Self::Integer),
-            scale @ 1..=DECIMAL_PLACES => multiply(10_i64.pow((DECIMAL_PLACES - scale) as u32)).map(Self::Decimal),
-            _ => None,
+        if decimals.scale() == 0 {
+            return decimals.try_unary(i64::try_from).ok().map(Self::Integer);
         }
+        let factor = 10_i128.pow(Amount::PLACE_COUNT.checked_sub(decimals.scale().try_into().ok()?)?);
+        let convert = |value: i128| {
+            value.checked_mul(factor).filter(|value| StoredDecimal::from_amount(Amount(*value)).is_some())
+        };
+        decimals.try_unary(|value| convert(value).ok_or(())).ok().map(Self::Decimal)
     }
 
     /// Calls `visit` for each row of `rows`, until it fails. The loop is compiled once per representation.
@@ -117,7 +115,8 @@ impl ArrowColumn {
             Self::Float(array) => {
                 visit_values!(array, |value: f64| if value.is_nan() { Cell::Null } else { Cell::Float(value) })
             }
-            Self::Decimal(array) => visit_values!(array, Cell::Decimal),
+            Self::Decimal(array) => visit_values!(array, |value| StoredDecimal::from_amount(Amount(value))
+                .map_or(Cell::Null, Cell::Decimal)),
             Self::Boolean(array) => visit_values!(array, Cell::Boolean),
             Self::Timestamp(array) => visit_values!(array, Cell::Timestamp),
             Self::LocalTimestamp(array) => visit_values!(array, Cell::LocalTimestamp),
@@ -135,7 +134,8 @@ impl ArrowColumn {
     /// Returns ranges that cover every row that is not null. Properties such as revenue are mostly null.
     pub(crate) fn find_valid_rows(&self, row_count: usize) -> Vec<Range<usize>> {
         let validity = match self {
-            Self::Integer(array) | Self::Decimal(array) => array.nulls(),
+            Self::Integer(array) => array.nulls(),
+            Self::Decimal(array) => array.nulls(),
             Self::Float(array) => array.nulls(),
             _ => None,
         };
@@ -155,12 +155,12 @@ pub(crate) fn get_dictionary_type() -> DataType {
     DataType::Dictionary(Box::new(DataType::Int32), Box::new(DataType::Utf8))
 }
 
-/// Returns the property type of a column of `data_type`, or `None` if it can hold only nulls.
-pub(crate) fn infer_property_type(data_type: &DataType) -> Option<PropertyType> {
-    Some(match data_type {
-        DataType::Null => return None,
-        DataType::Dictionary(_, value_type) => return infer_property_type(value_type),
-        DataType::RunEndEncoded(_, values) => return infer_property_type(values.data_type()),
+/// Returns the property type of a column of `data_type`.
+pub(crate) fn infer_property_type(data_type: &DataType) -> PropertyType {
+    match data_type {
+        DataType::Null => PropertyType::Unknown,
+        DataType::Dictionary(_, value_type) => infer_property_type(value_type),
+        DataType::RunEndEncoded(_, values) => infer_property_type(values.data_type()),
         DataType::Boolean => PropertyType::Boolean,
         DataType::Decimal32(_, 0)
         | DataType::Decimal64(_, 0)
@@ -169,7 +169,7 @@ pub(crate) fn infer_property_type(data_type: &DataType) -> Option<PropertyType> 
         _ if data_type.is_integer() => PropertyType::Integer,
         _ if data_type.is_numeric() => PropertyType::Decimal,
         _ => PropertyType::String,
-    })
+    }
 }
 
 /// Values that overflow saturate, and are then rejected as out of range.

@@ -4,13 +4,12 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::Int32Type;
 use arrow_array::{Array, DictionaryArray, RecordBatch};
 use userseq_model::{
-    DictionaryBuilder, DictionaryColumn, EventBatch, Id, IdColumn, NumberColumn, PropertyColumn, PropertyType,
-    Timestamp,
+    DictionaryBuilder, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Timestamp,
 };
 
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
-use crate::builder::{BatchBuilder, wrap_numbers};
+use crate::builder::{BatchBuilder, NumberBuilder};
 use crate::names::Reserved;
 use crate::parse::{Cell, IdValue, Problem, check_timestamp};
 use crate::{Error, Result};
@@ -47,14 +46,11 @@ impl Converter<'_> {
             timestamps: self.convert_timestamps()?,
             event_types: self.convert_event_types()?,
             event_ids: self.convert_event_ids()?,
-            properties: Vec::new(),
+            ..EventBatch::default()
         };
         for (column_index, target) in self.targets.iter().enumerate() {
             if let Target::Property(index) = *target {
-                let property = &self.binding.schema.properties[index];
-                batch
-                    .properties
-                    .push((property.name.clone(), self.convert_property(column_index, property.property_type)?));
+                self.add_property(column_index, index, &mut batch)?;
             }
         }
         Ok(batch)
@@ -149,26 +145,37 @@ impl Converter<'_> {
         if column.codes.contains(&0) { Err(Problem::Missing) } else { Ok(column) }
     }
 
-    fn convert_property(&self, column_index: usize, property_type: PropertyType) -> Result<PropertyColumn, Problem> {
-        let (column, name) = (&self.columns[column_index], &self.header[column_index]);
+    /// Adds a column to `batch` as the property at `index`, unless it is null in every row.
+    fn add_property(&self, column_index: usize, index: usize, batch: &mut EventBatch) -> Result<(), Problem> {
+        let (column, property) = (&self.columns[column_index], &self.binding.schema.properties[index]);
+        let first_value =
+            column.visit_cells(0..self.row_count, |cell| if matches!(cell, Cell::Null) { Ok(()) } else { Err(cell) });
+        let property_type = match (first_value, property.property_type) {
+            (Ok(()), _) => return Ok(()),
+            (Err(cell), PropertyType::Unknown) => self.binding.infer_type(index, cell),
+            (Err(_), property_type) => property_type,
+        };
         if property_type == PropertyType::String {
-            return self.convert_strings(column).map(PropertyColumn::String);
+            batch.properties.push((property.name.clone(), PropertyColumn::String(self.convert_strings(column)?)));
+            return Ok(());
         }
-        let mut numbers = NumberColumn { values: vec![0; self.row_count], validity: vec![false; self.row_count] };
+        let mut numbers = NumberBuilder::new(property_type, self.row_count);
         for rows in column.find_valid_rows(self.row_count) {
             let mut row = rows.start;
             column.visit_cells(
                 rows,
                 #[inline(always)]
                 |cell| {
-                    let number = cell.to_number(property_type, name, &self.binding.conventions)?;
-                    (numbers.values[row], numbers.validity[row]) = (number.unwrap_or(0), number.is_some());
+                    let number =
+                        cell.to_number(numbers.property_type, &self.header[column_index], &self.binding.conventions)?;
+                    number.inspect(|&number| numbers.set(row, number));
                     row += 1;
                     Ok(())
                 },
             )?;
         }
-        Ok(wrap_numbers(property_type, numbers))
+        numbers.add_to_batch(&property.name, batch);
+        Ok(())
     }
 
     fn convert_strings(&self, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {

@@ -7,7 +7,7 @@ mod page_limit;
 mod panic_guard;
 mod parquet;
 
-pub(crate) use column::{ArrowColumn, DECIMAL_PLACES, get_dictionary_type, infer_property_type};
+pub(crate) use column::{ArrowColumn, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;
 pub(crate) use ipc::{IpcReader, count_decompressed_stream_bytes};
 pub(crate) use parquet::ParquetFile;

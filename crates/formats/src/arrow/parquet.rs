@@ -50,6 +50,15 @@ impl ParquetFile {
         count_decompressed_bytes(self.row_groups())
     }
 
+    /// Returns whether the statistics show that `column` is null in every row.
+    pub(crate) fn is_column_empty(&self, column: &str) -> bool {
+        self.row_groups().iter().all(|group| {
+            let chunk = group.columns().iter().find(|chunk| chunk.column_path().string() == column);
+            let null_count = chunk.and_then(|chunk| chunk.statistics()?.null_count_opt());
+            null_count.unwrap_or(0) == group.num_rows() as u64
+        })
+    }
+
     /// Returns the rows of one row group, in batches of `batch_row_count`.
     pub(crate) fn read_row_group(
         &self,

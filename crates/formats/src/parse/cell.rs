@@ -2,10 +2,9 @@
 
 use std::borrow::Cow;
 
-use userseq_model::{DECIMAL_SCALE, Id, PropertyType, Timestamp};
-use userseq_model::{format_decimal, format_timestamp, parse_decimal, round_to_decimal};
+use userseq_model::{Id, PropertyType, StoredDecimal, Timestamp, format_timestamp};
 
-use super::number::{NumberReadings, parse_integer};
+use super::number::{Number, NumberReadings, parse_integer};
 use super::timestamp::{check_timestamp, convert_epoch, convert_local_time, parse_timestamp};
 use super::{Conventions, Problem};
 use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES};
@@ -29,8 +28,7 @@ pub(crate) enum Cell<'a> {
     Number(&'a str),
     Integer(i64),
     Float(f64),
-    /// A decimal in millionths.
-    Decimal(i64),
+    Decimal(StoredDecimal),
     Boolean(bool),
     /// An Arrow timestamp that has a time zone.
     Timestamp(Timestamp),
@@ -50,7 +48,7 @@ impl<'a> Cell<'a> {
             Self::Quoted(text) | Self::String(text) | Self::Number(text) | Self::Nested(text) => text.into(),
             Self::Integer(value) => value.to_string().into(),
             Self::Float(value) => format!("{value:?}").into(),
-            Self::Decimal(millionths) => format_decimal(millionths).into(),
+            Self::Decimal(decimal) => decimal.to_amount().to_string().into(),
             Self::Boolean(value) => if value { "true" } else { "false" }.into(),
             Self::Timestamp(timestamp) | Self::LocalTimestamp(timestamp) => format_timestamp(timestamp).into(),
         })
@@ -116,22 +114,24 @@ impl<'a> Cell<'a> {
         }
     }
 
-    /// Converts to the stored value of an `integer`, `decimal` or `boolean` property of the file's `column`.
+    /// Converts to a value of an `integer`, `decimal` or `boolean` property of the file's `column`. A fraction in an
+    /// `integer` gives a `decimal`.
     #[inline(always)]
     pub(crate) fn to_number(
         self,
         property_type: PropertyType,
         column: &str,
         conventions: &Conventions,
-    ) -> Result<Option<i64>, Problem> {
+    ) -> Result<Option<Number>, Problem> {
         let number = match (self, property_type) {
             (Self::Null, _) => return Ok(None),
-            (Self::Integer(value), PropertyType::Integer) | (Self::Decimal(value), PropertyType::Decimal) => value,
-            (Self::Integer(value), PropertyType::Decimal) => {
-                value.checked_mul(DECIMAL_SCALE).ok_or(Problem::DecimalOutOfRange)?
+            (Self::Integer(value), PropertyType::Integer) => Number::from_integer(value),
+            (Self::Integer(value), PropertyType::Decimal) => Number::from_decimal(StoredDecimal::from_integer(value)),
+            (Self::Decimal(decimal), PropertyType::Decimal) => Number::from_decimal(decimal),
+            (Self::Float(value), PropertyType::Decimal) => {
+                Number::from_float(value).ok_or(Problem::DecimalOutOfRange)?
             }
-            (Self::Float(value), PropertyType::Decimal) => round_to_decimal(value).ok_or(Problem::DecimalOutOfRange)?,
-            (Self::Boolean(value), PropertyType::Boolean) => value.into(),
+            (Self::Boolean(value), PropertyType::Boolean) => Number::from_integer(value.into()),
             _ => return self.parse_number(property_type, column, conventions),
         };
         Ok(Some(number))
@@ -142,21 +142,25 @@ impl<'a> Cell<'a> {
         property_type: PropertyType,
         column: &str,
         conventions: &Conventions,
-    ) -> Result<Option<i64>, Problem> {
+    ) -> Result<Option<Number>, Problem> {
         let spelling = self.format_value().unwrap_or_default();
         let text = spelling.trim_ascii();
         let wrong_type = Problem::WrongType(property_type);
         let plain = match self {
             _ if is_null_marker(text) => return Ok(None),
-            _ if property_type == PropertyType::Boolean => return parse_boolean(text).map(Some).ok_or(wrong_type),
+            _ if property_type == PropertyType::Boolean => {
+                return parse_boolean(text).map(|flag| Some(Number::from_integer(flag))).ok_or(wrong_type);
+            }
             Self::Number(_) | Self::Float(_) | Self::Decimal(_) => Some(text.into()),
             _ => choose_reading(text, column, conventions)?,
         };
-        match plain {
-            Some(plain) if property_type == PropertyType::Integer => parse_integer(&plain).map(Some).ok_or(wrong_type),
-            Some(plain) => parse_decimal(&plain).map(Some).ok_or(Problem::DecimalOutOfRange),
-            None => Err(wrong_type),
-        }
+        let plain = plain.ok_or(wrong_type)?;
+        let integer = (property_type == PropertyType::Integer).then(|| parse_integer(&plain)).flatten();
+        integer
+            .map(Number::from_integer)
+            .or_else(|| Number::parse_decimal(&plain))
+            .map(Some)
+            .ok_or(Problem::DecimalOutOfRange)
     }
 }
 

@@ -10,6 +10,6 @@ mod timestamp;
 pub(crate) use cell::{Cell, IdValue, is_null_marker};
 pub(crate) use conventions::Conventions;
 pub(crate) use date::DateReadings;
-pub(crate) use number::{NumberReadings, parse_integer};
+pub(crate) use number::{Number, NumberReadings};
 pub(crate) use problem::Problem;
 pub(crate) use timestamp::check_timestamp;

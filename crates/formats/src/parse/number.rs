@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use userseq_model::parse_fixed_point;
+use userseq_model::{Amount, DECIMAL_SCALE, StoredDecimal, parse_and_round, parse_fixed_point};
 
 use crate::DecimalSeparator;
 
@@ -10,6 +10,57 @@ use crate::DecimalSeparator;
 const NEUTRAL_GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 /// The places at which a number must be whole to count as an integer. An `i128` holds them beside any `i64`.
 const INTEGER_CHECK_PLACES: u32 = 18;
+
+/// A value of an `integer`, `boolean` or `decimal` property.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Number {
+    /// Unless `is_decimal`, its `value` is the integer.
+    pub stored: StoredDecimal,
+    pub is_decimal: bool,
+    /// Whether the input had more places than a decimal has.
+    pub is_rounded: bool,
+}
+
+impl Number {
+    #[inline]
+    pub(crate) fn from_integer(value: i64) -> Self {
+        Self { stored: StoredDecimal { value, extension: 0 }, is_decimal: false, is_rounded: false }
+    }
+
+    #[inline]
+    pub(crate) fn from_decimal(stored: StoredDecimal) -> Self {
+        Self { stored, is_decimal: true, is_rounded: false }
+    }
+
+    /// Parses a plain number. Past the range of fractions it must be spelled as an integer, since `1.2e17` is the
+    /// spelling of a float that has lost digits.
+    #[inline]
+    pub(crate) fn parse_decimal(text: &str) -> Option<Self> {
+        let (trillionths, is_rounded) = parse_and_round(text, Amount::PLACE_COUNT)?;
+        let stored = StoredDecimal::from_amount(Amount(trillionths))?;
+        let is_exact = stored.extension != StoredDecimal::WHOLE || !text.contains(['.', 'e', 'E']);
+        is_exact.then_some(Self { stored, is_decimal: true, is_rounded })
+    }
+
+    /// Has the result of [`Self::parse_decimal`] on the shortest spelling of `value`.
+    #[inline]
+    pub(crate) fn from_float(value: f64) -> Option<Self> {
+        /// No two numbers of so few digits round to one float.
+        const MAX_SCALED: f64 = 1e15;
+        let millionths = (value * DECIMAL_SCALE as f64).round_ties_even();
+        if millionths.abs() < MAX_SCALED && millionths / DECIMAL_SCALE as f64 == value {
+            return Some(Self::from_decimal(StoredDecimal::from_millionths(millionths as i64)));
+        }
+        let scaled = value * Amount::SCALE as f64;
+        let trillionths = scaled.round_ties_even();
+        // The rounding error of the product cannot change the result unless it is close to a tie.
+        if scaled.abs() < MAX_SCALED && (scaled - trillionths).abs() < 0.25 {
+            let stored = StoredDecimal::from_amount(Amount((trillionths as i64).into()))?;
+            return Some(Self { stored, is_decimal: true, is_rounded: trillionths / Amount::SCALE as f64 != value });
+        }
+        Self::parse_decimal(&format!("{value:e}"))
+    }
+}
 
 /// The plain spelling of a text under each decimal separator, where it is a number.
 #[derive(Debug, Default)]
@@ -106,6 +157,16 @@ mod tests {
         for (text, point, comma) in cases {
             let readings = NumberReadings::parse(text);
             assert_eq!((readings.point.as_deref(), readings.comma.as_deref()), (point, comma), "{text}");
+        }
+    }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config { rng_seed: proptest::test_runner::RngSeed::Fixed(1), cases: 20_000, ..Default::default() })]
+
+        #[test]
+        fn floats_are_read_like_their_spelling(digits in -99_999_999_999_999_999_i64.., dropped_digit_count in 0..17_u32, exponent in -20..2) {
+            let value: f64 = format!("{}e{exponent}", digits / 10_i64.pow(dropped_digit_count)).parse().unwrap();
+            assert_eq!(Number::from_float(value), Number::parse_decimal(&format!("{value:e}")), "{value}");
         }
     }
 

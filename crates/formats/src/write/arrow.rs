@@ -11,15 +11,15 @@ use arrow_buffer::{BooleanBuffer, NullBuffer};
 use arrow_schema::{DataType, Field, SchemaRef, TimeUnit};
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
-use userseq_model::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Schema};
+use userseq_model::{Amount, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Schema};
 
 use super::WriteOptions;
-use crate::arrow::{DECIMAL_PLACES, EVENT_ORDER_KEY, get_dictionary_type};
+use crate::arrow::{EVENT_ORDER_KEY, get_dictionary_type, infer_property_type};
 use crate::names::Reserved;
 use crate::{Error, Result};
 
-/// The digits of the largest `decimal`.
-const DECIMAL_TYPE: DataType = DataType::Decimal128(i64::MAX.ilog10() as u8 + 1, DECIMAL_PLACES);
+/// A `decimal` that was widened from an `integer` can have 19 digits before the point.
+const DECIMAL_TYPE: DataType = DataType::Decimal128(19 + Amount::PLACE_COUNT as u8, Amount::PLACE_COUNT as i8);
 const TIMEZONE: &str = "UTC";
 
 pub(super) fn get_parquet_properties() -> WriterProperties {
@@ -53,6 +53,7 @@ impl RecordBatchEncoder {
                 PropertyType::Integer => DataType::Int64,
                 PropertyType::Decimal => DECIMAL_TYPE,
                 PropertyType::Boolean => DataType::Boolean,
+                PropertyType::Unknown => DataType::Null,
             };
             Field::new(&property.name, data_type, true)
         }));
@@ -78,7 +79,9 @@ impl RecordBatchEncoder {
         }
         for field in &self.arrow_schema.fields()[arrays.len()..] {
             let column = batch.find_property(field.name());
-            arrays.push(column.map_or_else(|| new_null_array(field.data_type(), batch.len()), encode_property));
+            let property_type = infer_property_type(field.data_type());
+            let array = column.map(|column| encode_property(&column.widen(property_type)));
+            arrays.push(array.unwrap_or_else(|| new_null_array(field.data_type(), batch.len())));
         }
         RecordBatch::try_new(self.arrow_schema(), arrays).map_err(Error::from_write)
     }
@@ -111,7 +114,9 @@ fn encode_property(column: &PropertyColumn) -> ArrayRef {
             Arc::new(Int64Array::new(numbers.values.clone().into(), get_validity(&numbers.validity)))
         }
         PropertyColumn::Decimal(numbers) => {
-            let values = numbers.values.iter().map(|&value| i128::from(value)).collect();
+            let values = (0..numbers.values.len())
+                .map(|row| numbers.get_decimal(row).unwrap_or_default().to_amount().0)
+                .collect();
             Arc::new(Decimal128Array::new(values, get_validity(&numbers.validity)).with_data_type(DECIMAL_TYPE))
         }
         PropertyColumn::Boolean(numbers) => Arc::new(BooleanArray::new(

@@ -73,14 +73,16 @@ impl<W: Write + Send> EventWriter<W> {
     }
 }
 
-/// Returns `batches` as one complete file or request body.
+/// Returns `batches` as one complete file or request body, under `schema` widened to hold them.
 pub fn encode_batches(
     batches: &[EventBatch],
     format: Format,
     schema: &Schema,
     options: WriteOptions,
 ) -> Result<Vec<u8>> {
-    let mut writer = EventWriter::new(Vec::new(), format, schema, options)?;
+    let mut schema = schema.clone();
+    schema.widen(batches.iter().flat_map(EventBatch::iter_properties)).map_err(Error::from_write)?;
+    let mut writer = EventWriter::new(Vec::new(), format, &schema, options)?;
     batches.iter().try_for_each(|batch| writer.write(batch))?;
     writer.finish()
 }

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use jiff::fmt::temporal::DateTimePrinter;
-use userseq_model::{EventBatch, Id, PropertyColumn, Schema, Timestamp, format_decimal};
+use userseq_model::{EventBatch, Id, PropertyColumn, Schema, StoredDecimal, Timestamp};
 
 use super::{WriteOptions, get_occurrence};
 use crate::Format;
@@ -19,7 +19,7 @@ enum Field<'a> {
     IntegerId(u64),
     Timestamp(Timestamp),
     Integer(i64),
-    Decimal(i64),
+    Decimal(StoredDecimal),
     Boolean(bool),
 }
 
@@ -92,7 +92,7 @@ fn get_property_field(column: &PropertyColumn, row: usize) -> Option<Field<'_>> 
     match column {
         PropertyColumn::String(strings) => strings.get(row).map(Field::Text),
         PropertyColumn::Integer(numbers) => numbers.get(row).map(Field::Integer),
-        PropertyColumn::Decimal(numbers) => numbers.get(row).map(Field::Decimal),
+        PropertyColumn::Decimal(numbers) => numbers.get_decimal(row).map(Field::Decimal),
         PropertyColumn::Boolean(numbers) => numbers.get(row).map(|value| Field::Boolean(value != 0)),
     }
 }
@@ -142,7 +142,7 @@ fn write_bare(buffer: &mut Vec<u8>, field: Field<'_>) -> io::Result<()> {
         Field::Text(text) => buffer.write_all(text.as_bytes()),
         Field::IntegerId(value) => buffer.write_all(itoa::Buffer::new().format(value).as_bytes()),
         Field::Integer(value) => buffer.write_all(itoa::Buffer::new().format(value).as_bytes()),
-        Field::Decimal(millionths) => buffer.write_all(format_decimal(millionths).as_bytes()),
+        Field::Decimal(decimal) => write!(buffer, "{}", decimal.to_amount()),
         Field::Boolean(value) => write!(buffer, "{value}"),
         Field::Timestamp(timestamp) => jiff::Timestamp::from_microsecond(timestamp)
             .and_then(|instant| DateTimePrinter::new().print_timestamp(&instant, buffer))

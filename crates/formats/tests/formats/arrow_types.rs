@@ -43,16 +43,19 @@ fn load_values(array: impl Array + 'static) -> Vec<Value> {
 
 #[test]
 fn numbers_convert_exactly() {
-    assert_eq!(load_values(Float32Array::from(vec![19.99, f32::NAN])), [Value::Decimal(19_990_000), Value::Null]);
+    assert_eq!(
+        load_values(Float32Array::from(vec![19.99, f32::NAN])),
+        [Value::from_millionths(19_990_000), Value::Null]
+    );
     assert_eq!(
         load_values(Float64Array::from(vec![None, Some(0.1234565), Some(f64::NAN)])),
-        [Value::Null, Value::Decimal(123_457), Value::Null]
+        [Value::Null, Value::parse_decimal("0.1234565").unwrap(), Value::Null]
     );
     let build_decimals =
         |scale| Decimal128Array::from(vec![1_234_567_895]).with_precision_and_scale(38, scale).unwrap();
     assert_eq!(load_values(build_decimals(0)), [Value::Integer(1_234_567_895)]);
-    assert_eq!(load_values(build_decimals(2)), [Value::Decimal(12_345_678_950_000)]);
-    assert_eq!(load_values(build_decimals(7)), [Value::Decimal(123_456_790)]);
+    assert_eq!(load_values(build_decimals(2)), [Value::from_millionths(12_345_678_950_000)]);
+    assert_eq!(load_values(build_decimals(7)), [Value::parse_decimal("123.4567895").unwrap()]);
     assert_eq!(load_values(UInt64Array::from(vec![1])), [Value::Integer(1)]);
     assert_eq!(
         load_values(UInt64Array::from(vec![1, 2, u64::MAX])),

@@ -17,7 +17,7 @@ fn clean_file_keeps_ids_and_types() {
     assert_eq!(events[0].properties, [("ad_group".to_owned(), "Café".into())].into());
     assert_eq!(events[1].user_id, OwnedId::Integer(9_007_199_254_740_993));
     assert_eq!(events[1].event_id, OwnedId::Derived(0));
-    assert_eq!(events[1].properties["revenue"], Value::Decimal(1_234_500_000));
+    assert_eq!(events[1].properties["revenue"], Value::from_millionths(1_234_500_000));
 }
 
 #[test]
@@ -80,10 +80,10 @@ fn options_supply_what_the_file_lacks() {
 
 #[test]
 fn errors_name_file_row_column_and_value() {
-    let result = read_typed(build_value_csv(',', &["1", "\"2\n\"", "1.5"]), PropertyType::Integer);
+    let result = read_typed(build_value_csv(',', &["1", "\"2\n\"", "free"]), PropertyType::Integer);
     assert_eq!(
         result.unwrap_err().to_string(),
-        r#"events: row 5, column "value", value "1.5": expected a value of type integer"#
+        r#"events: row 5, column "value", value "free": expected a value of type integer"#
     );
 }
 
@@ -131,5 +131,8 @@ fn declared_types_accept_the_usual_spellings() {
         [Value::Integer(7), Value::Integer(12), Value::Null]
     );
     assert_eq!(read(&["TRUE", "0", "yes"], PropertyType::Boolean), [true, false, true].map(Value::Boolean));
-    assert_eq!(read(&["0.0000005", "1.5E+2"], PropertyType::Decimal), [1, 150_000_000].map(Value::Decimal));
+    assert_eq!(
+        read(&["0.0000009999995", "1.5E+2"], PropertyType::Decimal),
+        [1, 150_000_000].map(Value::from_millionths)
+    );
 }

@@ -39,7 +39,7 @@ pub fn generate_events(max_count: usize) -> impl Strategy<Value = Vec<Event>> {
             let values = [
                 values.0.map(Value::String),
                 values.1.map(Value::Integer),
-                values.2.map(Value::Decimal),
+                values.2.map(Value::from_millionths),
                 values.3.map(Value::Boolean),
             ];
             let properties = build_schema()

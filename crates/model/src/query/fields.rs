@@ -136,7 +136,7 @@ impl<'a> Fields<'a> {
     /// Takes the name of an integer or decimal property.
     pub fn take_numeric_field(&mut self, name: &'static str) -> Result<Option<Field>> {
         match self.take_field(name)? {
-            Some(field) if !matches!(field.property_type, PropertyType::Integer | PropertyType::Decimal) => {
+            Some(field) if !PropertyType::Decimal.holds(field.property_type) => {
                 let message = format!("{:?} has type {}; expected integer or decimal", field.name, field.property_type);
                 Err(self.reject(name, message))
             }

@@ -145,7 +145,7 @@ fn read_operands(fields: &mut Fields, field: &Field) -> Result<Vec<Value>> {
 }
 
 fn read_text_operand(fields: &mut Fields, field: &Field) -> Result<String> {
-    if field.property_type != PropertyType::String {
+    if !PropertyType::String.holds(field.property_type) {
         let message = format!("this operator needs a string, but {:?} has type {}", field.name, field.property_type);
         return Err(fields.reject("op", message));
     }
@@ -160,6 +160,7 @@ fn check_operand(fields: &Fields, field: &Field, operand: Value) -> Result<Value
         (Value::Null, _) => {
             Err(fields.reject("value", "expected a value; to test for null, use is_null or is_not_null"))
         }
+        (_, PropertyType::Unknown) => Ok(operand),
         (_, property_type) => {
             let json = serde_json::to_string(&operand).expect("a value serializes");
             Err(fields.reject("value", format!("{:?} has type {property_type}, found {json}", field.name)))

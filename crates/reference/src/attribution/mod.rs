@@ -23,7 +23,7 @@ use crate::table::{RowKey, Table};
 
 /// Counters are finer than an [`Amount`], so that the rounding errors of a bot's touches stay negligible. They
 /// hold totals up to 10^24.
-const UNITS_PER_AMOUNT_UNIT: i128 = 100_000;
+const UNITS_PER_AMOUNT_UNIT: i128 = 100;
 const UNITS_PER_ONE: i128 = Amount::SCALE * UNITS_PER_AMOUNT_UNIT;
 
 type JourneysByPeriod = BTreeMap<Option<Date>, Vec<Journey>>;
@@ -163,13 +163,16 @@ fn iter_unconverted_touches<'a>(
     })
 }
 
-/// Rounds the counters to the units of an [`Amount`], and drops the rows that become zero.
+/// Converts the counters to amounts of nine places for conversions and 12 for values. Drops the rows that become zero.
 fn round_counters(table: Table) -> Table {
-    let round_counter =
-        |counter: &i128| (counter + counter.signum() * UNITS_PER_AMOUNT_UNIT / 2) / UNITS_PER_AMOUNT_UNIT;
+    let round_counter = |(counter, step): (&i128, i128)| {
+        let unit = step * UNITS_PER_AMOUNT_UNIT;
+        (counter + counter.signum() * unit / 2) / unit * step
+    };
     let mut rounded_table = Table::default();
     for (key, counters) in table.into_rows() {
-        let rounded_counters: Vec<i128> = counters.iter().map(round_counter).collect();
+        let rounded_counters: Vec<i128> =
+            counters.iter().zip([Amount::from_billionths(1).0, 1]).map(round_counter).collect();
         if rounded_counters != [0, 0] {
             rounded_table.add(key, &rounded_counters);
         }

@@ -90,13 +90,13 @@ pub fn finish(query: &Query, funnel: &Funnel, mut table: Table) -> QueryResult {
 
 fn build_times(bounds: &[i64], total_micros: i128, user_counts: &[i128]) -> TimeToConvert {
     let user_count: i128 = user_counts.iter().sum();
-    let total_seconds = Amount::from_millionths(total_micros);
+    let total_nanos = total_micros * 1000;
     let buckets = user_counts.iter().enumerate().map(|(index, users)| DurationBucket {
         below_seconds: bounds.get(index).map(|bound| Amount::from_millionths((*bound).into())),
         users: *users as u64,
     });
     TimeToConvert {
-        mean_seconds: (2 * total_seconds.0 + user_count).checked_div(2 * user_count).map(Amount),
+        mean_seconds: (2 * total_nanos + user_count).checked_div(2 * user_count).map(Amount::from_billionths),
         buckets: buckets.collect(),
     }
 }

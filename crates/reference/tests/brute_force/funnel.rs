@@ -99,7 +99,7 @@ fn build_times(bounds: &[i64], durations: &[i64]) -> TimeToConvert {
     });
     let tenths_of_nanoseconds = (durations.iter().sum::<i64>() as i128 * 10_000).checked_div(durations.len() as i128);
     TimeToConvert {
-        mean_seconds: tenths_of_nanoseconds.map(|tenths| Amount((tenths + 5) / 10)),
+        mean_seconds: tenths_of_nanoseconds.map(|tenths| Amount::from_billionths((tenths + 5) / 10)),
         buckets: buckets.collect(),
     }
 }

@@ -51,13 +51,13 @@ pub(crate) fn split_into_batches(mut table: Table) -> impl Iterator<Item = Event
 fn create_batch(table: &Table, groups: &UserGroups, positions: Range<usize>) -> EventBatch {
     let rows = &groups.rows[positions.clone()];
     let indexes = || rows.iter().map(|&row| row as usize);
-    let create_property = |column: &TableProperty| (column.property.name.clone(), create_column(column, rows));
+    let create_property = |column: &TableProperty| Some((column.property.name.clone(), create_column(column, rows)?));
     let mut batch = EventBatch {
         timestamps: indexes().map(|row| table.timestamps[row]).collect(),
         event_types: indexes()
             .map(|row| Some(table.event_types.entries().get(table.type_codes[row] as usize)))
             .collect(),
-        properties: table.properties.iter().map(create_property).collect(),
+        properties: table.properties.iter().filter_map(create_property).collect(),
         ..EventBatch::default()
     };
     let mut user_index = groups.offsets.partition_point(|&offset| offset as usize <= positions.start) - 1;
@@ -69,14 +69,15 @@ fn create_batch(table: &Table, groups: &UserGroups, positions: Range<usize>) -> 
     batch
 }
 
-fn create_column(column: &TableProperty, rows: &[u32]) -> PropertyColumn {
+fn create_column(column: &TableProperty, rows: &[u32]) -> Option<PropertyColumn> {
     let get_text = |&row: &u32| Some(column.dictionary.entries().get(column.get_code(row).checked_sub(1)? as usize));
     let collect_numbers =
         || rows.iter().map(|&row| (column.get_code(row) != 0).then(|| column.numbers[row as usize])).collect();
-    match column.property.property_type {
+    Some(match column.property.property_type {
+        PropertyType::Unknown => return None,
         PropertyType::String => PropertyColumn::String(rows.iter().map(get_text).collect()),
         PropertyType::Integer => PropertyColumn::Integer(collect_numbers()),
-        PropertyType::Decimal => PropertyColumn::Decimal(collect_numbers()),
+        PropertyType::Decimal => PropertyColumn::Decimal(rows.iter().map(|&row| column.get_decimal(row)).collect()),
         PropertyType::Boolean => PropertyColumn::Boolean(collect_numbers()),
-    }
+    })
 }

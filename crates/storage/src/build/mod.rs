@@ -57,7 +57,11 @@ impl<'a> BuildPlan<'a> {
         let sources: Vec<_> = runs.map(|(view, origins)| Source::Run { view, origins }).collect();
         // Schemas only grow, so the longest list of properties contains every other.
         let dictionaries = sources.iter().map(Source::dictionaries).max_by_key(|stored| stored.properties.len());
-        let properties = dictionaries.map(|stored| stored.list_properties()).unwrap_or_default();
+        let mut properties = dictionaries.map(|stored| stored.list_properties()).unwrap_or_default();
+        for (index, Property { property_type, .. }) in properties.iter_mut().enumerate() {
+            let stored_types = sources.iter().map(|source| source.dictionaries().get_stored_type(index));
+            *property_type = stored_types.fold(*property_type, |widest, other| widest.join(other).unwrap_or(widest));
+        }
         Self { sources, properties, duplicate_policy: DuplicatePolicy::KeepFirst }
     }
 

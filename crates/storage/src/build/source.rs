@@ -87,10 +87,13 @@ pub(crate) fn map_properties<'a>(
 ) -> Result<Vec<usize>> {
     let properties = properties.into_iter();
     let find_index = |property: &Property| {
-        properties.clone().position(|other| other == property).ok_or_else(|| {
-            let Property { name, property_type } = property;
-            StorageError::Invalid(format!("the dataset has no property {name:?} of type {property_type}"))
-        })
+        properties
+            .clone()
+            .position(|other| other.name == property.name && other.property_type.holds(property.property_type))
+            .ok_or_else(|| {
+                let Property { name, property_type } = property;
+                StorageError::Invalid(format!("the dataset has no property {name:?} of type {property_type}"))
+            })
     };
     dictionaries.properties.iter().map(|stored| find_index(&stored.property)).collect()
 }
@@ -303,8 +306,11 @@ impl<'a> SourceReader<'a> {
                     code_map.translate(code as u32, |index| property.dictionary.intern(dictionary.get(index)))
                 });
             } else {
-                rows.append_values(view.validity, &mut property.codes, |flag| u32::from(flag != 0));
+                rows.append_values(view.validity, &mut property.codes, |code| code as u32);
                 rows.append_values(view.values, &mut property.numbers, identity);
+                if self.source.dictionaries().get_stored_type(descriptor.index) != property.property.property_type {
+                    property.widen_integers(first_row);
+                }
             }
         }
         Ok(())

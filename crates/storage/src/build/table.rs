@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{DictionaryBuilder, IdColumn, Property, PropertyType};
+use userseq_model::{DictionaryBuilder, IdColumn, Property, PropertyType, StoredDecimal};
 
 use super::users::{UserGroups, UserSpans};
 use crate::identity::Scalar;
@@ -11,7 +11,7 @@ use crate::identity::Scalar;
 pub(super) struct TableProperty {
     pub property: Property,
     pub dictionary: DictionaryBuilder,
-    /// 0 for null; otherwise the dictionary code of a string, or 1 for a number.
+    /// 0 for null; otherwise the dictionary code of a string, or 1 plus the extension of a number.
     pub codes: Vec<u32>,
     /// As long as `codes`, unless the property is a string.
     pub numbers: Vec<i64>,
@@ -35,12 +35,26 @@ impl TableProperty {
         self.codes.get(row as usize).copied().unwrap_or(0)
     }
 
+    #[inline]
+    pub fn get_decimal(&self, row: u32) -> Option<StoredDecimal> {
+        let extension = self.get_code(row).checked_sub(1)?;
+        Some(StoredDecimal { value: self.numbers[row as usize], extension })
+    }
+
+    /// Converts the integers from `first_row` on to decimals.
+    pub fn widen_integers(&mut self, first_row: usize) {
+        for (code, number) in self.codes[first_row..].iter_mut().zip(&mut self.numbers[first_row..]) {
+            let decimal = StoredDecimal::from_integer(*number);
+            (*code, *number) = (if *code == 0 { 0 } else { 1 + decimal.extension }, decimal.value);
+        }
+    }
+
     pub fn get(&self, row: u32) -> Option<Scalar<'_>> {
         let index = self.get_code(row).checked_sub(1)? as usize;
         Some(if self.is_string() {
             Scalar::Text(self.dictionary.entries().get(index))
         } else {
-            Scalar::Number(self.numbers[row as usize])
+            Scalar::from_number(self.get_decimal(row)?, self.property.property_type)
         })
     }
 }

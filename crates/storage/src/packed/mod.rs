@@ -35,6 +35,18 @@ impl Packing {
         Self { len, base: value, scale: 1, width: 0 }
     }
 
+    /// Returns the smallest and the largest value that the packing can express, unless they wrap around.
+    pub fn get_bounds(&self) -> Option<std::ops::RangeInclusive<i64>> {
+        let max_offset = self.scale.checked_mul(u64::MAX.checked_shr(64 - self.width).unwrap_or(0))?;
+        Some(self.base..=self.base.checked_add_unsigned(max_offset)?)
+    }
+
+    /// Returns the packing of the values times the positive `factor`, unless one of them may overflow.
+    pub fn multiply(self, factor: i64) -> Option<Self> {
+        self.get_bounds()?.end().checked_mul(factor)?;
+        Some(Self { base: self.base.checked_mul(factor)?, scale: self.scale.checked_mul(factor as u64)?, ..self })
+    }
+
     /// Returns whether the parameters are within the format's limits; [`Self::byte_count`] then cannot overflow.
     pub fn is_valid(&self) -> bool {
         self.width <= 64 && self.len <= u32::MAX as usize && self.scale != 0
@@ -114,6 +126,15 @@ impl<'a> PackedColumn<'a> {
     #[inline]
     pub fn get(&self, index: usize) -> i64 {
         self.base.wrapping_add(self.scale.wrapping_mul(self.get_raw(index)) as i64)
+    }
+
+    pub(crate) fn packing(&self) -> Packing {
+        Packing { len: self.len, base: self.base, scale: self.scale, width: self.width }
+    }
+
+    /// See [`Packing::multiply`].
+    pub(crate) fn multiply(self, factor: i64) -> Option<Self> {
+        self.packing().multiply(factor).map(|packing| Self::new(self.bytes, packing))
     }
 
     /// Returns the value at `index` before `scale` and `base` are applied.

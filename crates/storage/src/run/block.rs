@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use userseq_model::HashRange;
+use userseq_model::{HashRange, PropertyType};
 
 use super::{BlockDescriptor, BlockInfo, RunReader, SectionDescriptor};
 use crate::{EventIds, PackedColumn, PropertyView, Result, StoredIds};
@@ -143,6 +143,16 @@ impl<'a> Section<'a> {
                 Ok(PropertyView { values: zeros, validity: zeros })
             }
         }
+    }
+
+    /// Like [`Self::property`], for the dataset's `property_type`, which may be wider than the stored one.
+    #[inline]
+    pub fn property_as(&self, property_index: usize, property_type: PropertyType) -> Result<PropertyView<'a>> {
+        let view = self.property(property_index)?;
+        Ok(match (self.run.footer.dictionaries.get_stored_type(property_index), property_type) {
+            (PropertyType::Integer, PropertyType::Decimal) => view.widen_integers(),
+            _ => view,
+        })
     }
 
     /// Returns the event id of each row.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_model::HashRange;
+use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
 
 pub use block::{Block, Section};
 pub use reader::RunReader;
@@ -130,6 +130,19 @@ impl Run {
     /// Returns the encoded size.
     pub fn byte_count(&self) -> usize {
         self.stored.byte_count()
+    }
+
+    /// Returns whether some section's view of a `decimal` property [has extensions](crate::PropertyView::has_extensions).
+    /// It reads no column.
+    pub fn has_extensions(&self, property_index: usize) -> bool {
+        let is_integer = self.footer.dictionaries.get_stored_type(property_index) == PropertyType::Integer;
+        let sections = self.footer.blocks.iter().flat_map(|block| &block.sections);
+        let mut descriptors =
+            sections.filter_map(|section| section.rows.properties.iter().find(|other| other.index == property_index));
+        descriptors.any(|descriptor| match is_integer {
+            true => descriptor.values.packing.multiply(DECIMAL_SCALE).is_none(),
+            false => descriptor.validity.packing.get_bounds().is_none_or(|bounds| *bounds.end() > 1),
+        })
     }
 
     /// Returns the blocks in the order of their users. The time slices of one user are in time order.

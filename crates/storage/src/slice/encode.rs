@@ -136,7 +136,7 @@ impl<'a> Encoder<'a> {
                     descriptors.push(PropertyDescriptor { index, values, validity });
                     *dictionary = Some(TextsDescriptor::write_column(&mut self.writer, &entries));
                 }
-            } else if let Some((values, validity)) = self.write_numbers(&property.name) {
+            } else if let Some((values, validity)) = self.write_numbers(property) {
                 descriptors.push(PropertyDescriptor { index, values, validity });
             }
         }
@@ -172,23 +172,24 @@ impl<'a> Encoder<'a> {
         (codes, dictionary.into_entries())
     }
 
-    /// Writes the values and the validity of the property `name`, unless it is null in every row.
-    fn write_numbers(&mut self, name: &str) -> Option<(ColumnDescriptor, ColumnDescriptor)> {
+    /// Writes the values and the validity of `property`, unless it is null in every row.
+    fn write_numbers(&mut self, property: &Property) -> Option<(ColumnDescriptor, ColumnDescriptor)> {
         let mut numbers = Vec::new();
         for (batch, positions) in &self.inputs {
-            let Some(column) = find_numbers(batch, name) else { continue };
-            let rows = column.validity.iter().enumerate().filter(|(_, is_valid)| **is_valid);
-            numbers.extend(rows.map(|(row, _)| (positions[row] as usize, column.values[row])));
+            let column = batch.find_property(&property.name).map(|column| column.widen(property.property_type));
+            let Some(column) = column.as_deref().and_then(get_numbers) else { continue };
+            let rows = positions.iter().enumerate();
+            numbers.extend(rows.filter_map(|(row, &position)| Some((position as usize, column.get_decimal(row)?))));
         }
         let (_, first_number) = *numbers.first()?;
         let values = self.writer.fill_column(self.row_count, |output| {
             // Null rows repeat a real value, so they widen neither the range nor the scale of the column.
-            output.fill(first_number);
-            numbers.iter().for_each(|&(position, number)| output[position] = number);
+            output.fill(first_number.value);
+            numbers.iter().for_each(|&(position, number)| output[position] = number.value);
         });
         let validity = self.writer.fill_column(self.row_count, |output| {
             output.fill(0);
-            numbers.iter().for_each(|&(position, _)| output[position] = 1);
+            numbers.iter().for_each(|&(position, number)| output[position] = 1 + i64::from(number.extension));
         });
         Some((values, validity))
     }
@@ -201,8 +202,8 @@ fn find_strings<'a>(batch: &'a EventBatch, name: &str) -> Option<&'a DictionaryC
     }
 }
 
-fn find_numbers<'a>(batch: &'a EventBatch, name: &str) -> Option<&'a NumberColumn> {
-    match batch.find_property(name)? {
+fn get_numbers(column: &PropertyColumn) -> Option<&NumberColumn> {
+    match column {
         PropertyColumn::String(_) => None,
         PropertyColumn::Integer(column) | PropertyColumn::Decimal(column) | PropertyColumn::Boolean(column) => {
             Some(column)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use userseq_model::{EventBatch, HashRange};
+use userseq_model::{EventBatch, HashRange, Property};
 
 use self::encode::encode_batches;
 use crate::Result;
@@ -70,6 +70,11 @@ impl Slice {
     /// Returns the number of rows.
     pub fn row_count(&self) -> usize {
         self.footer.rows.row_count()
+    }
+
+    /// Returns the properties, with the types in which the slice stores them.
+    pub fn list_properties(&self) -> Vec<Property> {
+        self.footer.dictionaries.list_properties()
     }
 
     /// Returns the range that the slice was cut for, or the whole hash space.

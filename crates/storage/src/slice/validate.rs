@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use userseq_model::{Id, MAX_TIMESTAMP, MIN_TIMESTAMP, PropertyType, Schema};
+use userseq_model::{Id, MAX_TIMESTAMP, MIN_TIMESTAMP, PropertyType, Schema, StoredDecimal};
 
 use super::Slice;
 use crate::build::map_properties;
@@ -32,7 +32,7 @@ fn are_ids_valid(ids: StoredIds, len: usize) -> bool {
 
 impl Slice {
     /// Checks everything that a checksum cannot: the order and hashes of users, the range of every value, and that
-    /// each property is in `schema` with the same type.
+    /// each property is in `schema` with a type that holds its values.
     pub fn validate(&self, schema: &Schema) -> Result<()> {
         let (container, footer) = (&*self.container, &*self.footer);
         let mut property_indexes = map_properties(&footer.dictionaries, &schema.properties)?;
@@ -99,9 +99,12 @@ impl Slice {
                 are_texts_valid(dictionary) && self.is_within(view.values, 0..=dictionary.len() as i64)
             }
             PropertyType::Boolean => self.is_within(view.values, 0..=1) && self.is_within(view.validity, 0..=1),
-            PropertyType::Integer | PropertyType::Decimal => {
-                view.values.len() == self.row_count() && self.is_within(view.validity, 0..=1)
+            PropertyType::Integer => view.values.len() == self.row_count() && self.is_within(view.validity, 0..=1),
+            PropertyType::Decimal => {
+                let max_validity = 1 + i64::from(StoredDecimal::MAX_EXTENSION);
+                view.values.len() == self.row_count() && self.is_within(view.validity, 0..=max_validity)
             }
+            PropertyType::Unknown => false,
         };
         require(is_valid, &format!("values of property {:?}", self.get_name(descriptor)))
     }

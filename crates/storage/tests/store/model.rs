@@ -53,7 +53,8 @@ pub fn open_store(disk: &MemoryDisk, directory: &str) -> Result<Store> {
 fn generate_value(rng: &mut impl Rng, property_type: PropertyType) -> Value {
     match property_type {
         PropertyType::String => ["", "a", "b", "/caf\u{e9}"].choose(rng).copied().unwrap().into(),
-        PropertyType::Decimal => Value::Decimal(rng.random_range(-1..3) * 10_000),
+        PropertyType::Unknown => Value::Null,
+        PropertyType::Decimal => Value::from_millionths(rng.random_range(-1..3) * 10_000),
         PropertyType::Boolean => Value::Boolean(rng.random()),
         PropertyType::Integer => Value::Integer(*[i64::MIN, 0, 7, i64::MAX].choose(rng).unwrap()),
     }

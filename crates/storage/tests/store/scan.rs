@@ -76,7 +76,8 @@ fn read_event(run: &RunReader, block: Block, section: Section, user: usize, row:
             (PropertyType::String, code) => run.dictionary(index)?.get(code as usize - 1).into(),
             _ if view.validity.get(row) == 0 => continue,
             (PropertyType::Integer, number) => Value::Integer(number),
-            (PropertyType::Decimal, number) => Value::Decimal(number),
+            (PropertyType::Unknown, _) => continue,
+            (PropertyType::Decimal, number) => Value::from_millionths(number),
             (PropertyType::Boolean, number) => Value::Boolean(number == 1),
         };
         event.properties.insert(property.name, value);

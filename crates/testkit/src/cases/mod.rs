@@ -59,7 +59,7 @@ pub fn parse_events(user_id: &str, notation: &str) -> Vec<Event> {
         let (initial, details) = head.split_at(1);
         let event_type = ["impression", "click", "page_view", "purchase"]["ICVP".find(initial)?];
         let property = match details.strip_prefix('$') {
-            Some(revenue) => Some(("revenue".into(), Value::Decimal(userseq_model::parse_decimal(revenue)?))),
+            Some(revenue) => Some(("revenue".into(), Value::parse_decimal(revenue)?)),
             None => (!details.is_empty()).then(|| ("campaign".into(), details.trim_matches(['(', ')']).into())),
         };
         Some(Event {

@@ -257,7 +257,10 @@ impl Stream {
         }
         if has_type(&["purchase"]) {
             values.extend([
-                ("revenue", Value::Decimal(generate_zipf(random, 1_000_000) as i64 * distributions.revenue_unit)),
+                (
+                    "revenue",
+                    Value::from_millionths(generate_zipf(random, 1_000_000) as i64 * distributions.revenue_unit),
+                ),
                 ("quantity", Value::Integer(pick_skewed(random, &[1, 2, 3, 0, -1]))),
                 (EXTREME_PROPERTY, Value::Integer(random.random::<i64>() >> random.random_range(0..64))),
             ]);

@@ -164,7 +164,9 @@ fn generate_properties(random: &mut Random) -> Vec<(&'static str, PropertyType, 
     let page_count = pick(random, &[2, 4, 300]);
     let pages: Vec<Value> = (0..page_count).map(|index| Value::String(format!("/p/{index}"))).collect();
     let quantities = [0, 1, 2, 3, 10, -1, 1_000].map(Value::Integer);
-    let revenues = [0, 1, 500_000, 1_000_000, 2_000_000, 19_990_000, -2_500_000, 123_456_789_012].map(Value::Decimal);
+    let revenues =
+        ["0", "0.000001", "0.5", "1", "2", "19.99", "-2.5", "123456.789012", "0.0000014", "-1e-12", "10000000.0000001"]
+            .map(|text| Value::parse_decimal(text).expect("a revenue is a decimal"));
     let extremes = [i64::MIN, i64::MIN + 1, -1, 0, 1 << 32, (1 << 53) + 1, (1 << 58) + 2, (1 << 61) + 4, i64::MAX]
         .map(Value::Integer);
     let mut select_values = |candidates: &[Value], max_count: usize| {

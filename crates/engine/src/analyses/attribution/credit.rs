@@ -3,14 +3,15 @@
 use std::ops::{AddAssign, Neg};
 
 use userseq_model::query::Field;
-use userseq_model::{Amount, Credit, Error, ErrorCode, Result};
+use userseq_model::{Amount, Credit, Error, ErrorCode, PropertyType, Result};
 
-use super::super::to_amount;
 use crate::group_table::add_counters;
-use crate::scan::GroupSums;
+use crate::scan::{GroupSums, Plan};
 
-/// The fraction bits of a number of conversions, and of a value in the property's stored unit.
-const FRACTION_BITS: [u32; 2] = [64, 48];
+/// The fraction bits of a number of conversions, and of a value, which is in trillionths for a decimal.
+const FRACTION_BITS: [u32; 2] = [64, 28];
+/// An integer is shifted by this many bits, which gives it about the precision of a decimal's millionths.
+const INTEGER_SHIFT: u32 = 20;
 /// Values must add up to less than this, in absolute terms, for their fixed-point sums not to overflow.
 const MAX_VALUE_SUM: i128 = 1 << (126 - FRACTION_BITS[1]);
 
@@ -30,8 +31,8 @@ pub(super) fn scale_rate(rate: Rate) -> Rate {
 impl FixedCredit {
     /// Returns the credit of one whole conversion.
     #[inline]
-    pub fn from_conversion(value: i64) -> Self {
-        Self([1 << FRACTION_BITS[0], i128::from(value) << FRACTION_BITS[1]])
+    pub fn from_conversion(value: i128) -> Self {
+        Self([1 << FRACTION_BITS[0], value << FRACTION_BITS[1]])
     }
 
     pub fn from_rate(rate: Rate) -> Self {
@@ -60,15 +61,18 @@ impl FixedCredit {
         Self(self.0.map(|fixed| (fixed as f64 * factor) as i128))
     }
 
-    /// Rounds to the nine places of a result.
-    pub fn round(self, value_field: Option<&Field>) -> Credit {
-        let round = |index: usize, unit: Amount| {
-            let (fixed, bits) = (self.0[index], FRACTION_BITS[index]);
+    /// Rounds conversions to nine places, and the value to 12.
+    fn round(self, value_field: Option<&Field>) -> Credit {
+        let round = |fixed: i128, bits: u32, unit: i128| {
             let fraction = fixed & ((1 << bits) - 1);
-            Amount((fixed >> bits) * unit.0 + ((fraction * unit.0 + (1 << (bits - 1))) >> bits))
+            (fixed >> bits) * unit + ((fraction * unit + (1 << (bits - 1))) >> bits)
         };
-        let value_unit = value_field.map_or(Amount(0), |field| to_amount(1, field));
-        Credit { conversions: round(0, Amount::from_integer(1)), value: round(1, value_unit) }
+        let value = match value_field {
+            Some(field) if field.property_type == PropertyType::Decimal => round(self.0[1], FRACTION_BITS[1], 1),
+            _ => round(self.0[1], FRACTION_BITS[1] + INTEGER_SHIFT, Amount::SCALE),
+        };
+        let conversions = Amount::from_billionths(round(self.0[0], FRACTION_BITS[0], 1_000_000_000));
+        Credit { conversions, value: Amount(value) }
     }
 }
 
@@ -97,9 +101,9 @@ pub(super) struct WholeCredit {
 
 impl WholeCredit {
     #[inline]
-    pub fn add_conversion(&mut self, value: i64) {
+    pub fn add_conversion(&mut self, value: i128) {
         self.conversion_count += 1;
-        self.value += i128::from(value);
+        self.value = self.value.wrapping_add(value);
     }
 
     #[inline]
@@ -109,25 +113,47 @@ impl WholeCredit {
 }
 
 /// The credit of all conversions, and of those that have a touch.
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Totals {
     pub all: FixedCredit,
     pub attributed: FixedCredit,
     absolute_value: i128,
+    /// Whether the value of some conversion has more than nine places.
+    has_fine_values: bool,
 }
 
 impl Totals {
+    /// Rounds `credit` for a result. Fractions leave noise in the last places, so a value gets 12 only if it may need them.
+    pub fn round_credit(&self, credit: FixedCredit, value_field: Option<&Field>) -> Credit {
+        let (Credit { conversions, value }, step) = (credit.round(value_field), Amount::from_billionths(1).0);
+        let coarse_value = Amount::from_billionths((value.0 + step / 2).div_euclid(step));
+        Credit { conversions, value: if self.has_fine_values { value } else { coarse_value } }
+    }
+
+    /// Converts an `addend` of the operand of `plan` to the value of a conversion.
     #[inline]
-    pub fn add_conversion(&mut self, value: i64) {
+    pub fn read_value(&mut self, plan: &Plan, addend: i128) -> i128 {
+        match &plan.operand {
+            Some(field) if field.property_type == PropertyType::Decimal => {
+                let factor = field.numbers.get_sum_factor();
+                self.has_fine_values |= factor == 1 && addend % Amount::from_billionths(1).0 != 0;
+                addend * i128::from(factor)
+            }
+            _ => addend << INTEGER_SHIFT,
+        }
+    }
+
+    #[inline]
+    pub fn add_conversion(&mut self, value: i128) {
         self.add_conversions(std::iter::once(value));
     }
 
     #[inline]
-    pub fn add_conversions(&mut self, values: impl Iterator<Item = i64>) {
+    pub fn add_conversions(&mut self, values: impl Iterator<Item = i128>) {
         let (mut credit, mut absolute_value) = (WholeCredit::default(), self.absolute_value);
         for value in values {
             credit.add_conversion(value);
-            absolute_value += i128::from(value.unsigned_abs());
+            absolute_value = absolute_value.saturating_add(value.abs()).min(MAX_VALUE_SUM);
         }
         self.all += credit.to_fixed();
         self.absolute_value = absolute_value;
@@ -139,23 +165,26 @@ impl Totals {
     }
 
     pub fn add_to_sums(&self, sums: &mut GroupSums) {
-        add_counters(&mut sums.totals, &[&self.all.0[..], &self.attributed.0, &[self.absolute_value]].concat());
+        add_counters(
+            &mut sums.totals,
+            &[&self.all.0[..], &self.attributed.0, &[self.absolute_value, self.has_fine_values.into()]].concat(),
+        );
     }
 
     /// Reads the merged counters of [`Self::add_to_sums`], and fails if the values were too large to be summed.
     pub fn from_counters(mut counters: Vec<i128>, value_field: Option<&Field>) -> Result<Self> {
-        counters.resize(5, 0);
+        counters.resize(6, 0);
         let [all, attributed] = [0, 2].map(|offset| FixedCredit::from_counters(&counters[offset..]));
         match value_field.filter(|_| counters[4] >= MAX_VALUE_SUM) {
             Some(field) => {
                 let message = format!(
                     "value: the sum of {:?} exceeds the limit of {}",
                     field.name,
-                    to_amount(MAX_VALUE_SUM, field)
+                    FixedCredit::from_conversion(MAX_VALUE_SUM).round(Some(field)).value
                 );
                 Err(Error::new(ErrorCode::TooLarge, message))
             }
-            None => Ok(Self { all, attributed, absolute_value: counters[4] }),
+            None => Ok(Self { all, attributed, absolute_value: counters[4], has_fine_values: counters[5] > 0 }),
         }
     }
 }

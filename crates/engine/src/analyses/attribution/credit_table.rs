@@ -30,7 +30,7 @@ pub(super) struct CreditTable {
 
 impl CreditTable {
     pub fn new(value_type: Option<PropertyType>) -> Self {
-        // The stored unit of a decimal is 2^20 times smaller than that of an integer.
+        // The value of a decimal is about 2^20 times that of an equal integer.
         let dropped_bits = [20, if value_type == Some(PropertyType::Decimal) { 30 } else { 10 }];
         Self { wide: Vec::new(), narrow: Vec::new(), dropped_bits, narrow_bound: 0.0 }
     }

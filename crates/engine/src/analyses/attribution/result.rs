@@ -11,7 +11,8 @@ use crate::group_partial::GroupPartial;
 pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: GroupPartial) -> Result<QueryResult> {
     let GroupPartial { groups: mut table, group_pairs, totals, .. } = partial;
     let (models, value_field) = (&attribution.models, attribution.value.as_ref());
-    let Totals { all, attributed, .. } = Totals::from_counters(totals, value_field)?;
+    let totals = Totals::from_counters(totals, value_field)?;
+    let (Totals { all, attributed, .. }, round) = (totals, |credit| totals.round_credit(credit, value_field));
     let has_total_row = query.breakdown.is_empty() && attribution.interval.is_none();
     if has_total_row {
         table.ensure_total_row(2 * models.len());
@@ -27,7 +28,7 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
     }
     let (mut rows, mut truncated) = (Vec::new(), false);
     for (index, &model) in models.iter().enumerate() {
-        let get_credit = |counters: &[i128]| FixedCredit::from_counters(&counters[2 * index..]).round(value_field);
+        let get_credit = |counters: &[i128]| round(FixedCredit::from_counters(&counters[2 * index..]));
         let (ranked_rows, is_truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| {
             let credit = get_credit(counters);
             (credit != Credit::default() || has_total_row).then_some(credit.conversions.0)
@@ -48,10 +49,5 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
     }
     let mut unattributed = all;
     unattributed += -attributed;
-    Ok(QueryResult::Attribution {
-        rows,
-        truncated,
-        total: all.round(value_field),
-        unattributed: unattributed.round(value_field),
-    })
+    Ok(QueryResult::Attribution { rows, truncated, total: round(all), unattributed: round(unattributed) })
 }

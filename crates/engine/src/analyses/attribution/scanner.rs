@@ -58,7 +58,8 @@ impl AttributionScanner {
                 self.attribute_batch(user);
                 self.conversions.clear();
             }
-            let value = self.plan.operand.as_ref().and_then(|_| event.resolve(series).get_operand()).unwrap_or(0);
+            let addend = self.plan.operand.as_ref().map_or(0, |_| event.resolve(series).get_addend());
+            let value = self.models.totals.read_value(&self.plan, addend);
             self.conversions.push(Conversion { event, min_touch_time: next_min_time, value });
             self.models.totals.add_conversion(value);
             if self.reset_on_conversion {

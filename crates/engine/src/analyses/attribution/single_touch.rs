@@ -50,6 +50,10 @@ impl SingleTouchScanner {
     /// Credits the touches of the conversions of `search`, and removes these.
     fn attribute_conversions<'a>(&mut self, search: &mut TouchSearch<'a>, selections: &[Cursors<'a>]) {
         let Self { plan, tiers, models, grouper, credits, totals } = self;
+        search
+            .conversions
+            .iter_mut()
+            .for_each(|conversion| conversion.value = totals.read_value(plan, conversion.value));
         totals.add_conversions(search.conversions.iter().map(|conversion| conversion.value));
         let (mut touches, mut values, mut groups) = (Vec::new(), Vec::new(), Vec::new());
         for (tier_index, Tier { first_selection, lookbacks }) in tiers.iter().enumerate() {

@@ -21,8 +21,8 @@ pub(super) struct Conversion {
     pub event: ListedEvent,
     /// No touch of this conversion is earlier. It never decreases from one conversion to the next.
     pub min_touch_time: Timestamp,
-    /// The stored value, with 0 for null.
-    pub value: i64,
+    /// The result of [`Totals::read_value`](super::credit::Totals::read_value).
+    pub value: i128,
 }
 
 impl Conversion {

@@ -20,7 +20,7 @@ const MIN_WEIGHT_SUM: i128 = UNIT_WEIGHT >> (EPOCH_HALF_LIVES + 2);
 /// An older touch earns less than the precision of any result, even of the largest value, and is not read.
 const READ_HALF_LIVES: i64 = 150;
 /// Larger values get epochs of their own, where their rounding errors cannot reach the credit of small ones.
-const MAX_ORDINARY_VALUE: u64 = 1 << 40;
+const MAX_ORDINARY_VALUE: u128 = 1 << 60;
 
 #[derive(Clone)]
 pub(super) struct TimeDecay {

@@ -15,8 +15,8 @@ const MAX_DECODED_ROWS: usize = 32;
 #[derive(Clone, Copy)]
 pub(super) struct Conversion<'a> {
     pub time: Timestamp,
-    /// The stored value, with 0 for null.
-    pub value: i64,
+    /// The addend of the operand, and after that its result of [`Totals::read_value`](super::credit::Totals::read_value).
+    pub value: i128,
     /// The best touch so far. Its time is [`NEVER`], or the negation for the last touch, if there is none.
     pub touch: EventRef<'a>,
 }
@@ -75,13 +75,15 @@ impl<'a> TouchSearch<'a> {
     pub fn add_conversions(&mut self, user: u32, chunk: &Chunk<'a, '_>, has_value: bool) {
         let touch = EventRef { source: chunk.source, row: 0, time: NEVER };
         self.runs.push((user, self.conversions.len()..self.conversions.len() + chunk.len()));
-        if has_value && chunk.len() >= LONG_RUN_LEN {
-            let values = chunk.read_operands(&mut self.values, &mut self.times);
+        if has_value
+            && chunk.len() >= LONG_RUN_LEN
+            && let Some(values) = chunk.read_operands(&mut self.values, &mut self.times)
+        {
             let pairs = chunk.read_timestamps(&mut self.times).iter().zip(values);
-            self.conversions.extend(pairs.map(|(&time, &value)| Conversion { time, value, touch }));
+            self.conversions.extend(pairs.map(|(&time, &value)| Conversion { time, value: value.into(), touch }));
         } else {
             let values = has_value.then(|| chunk.source.get_operand());
-            let get_value = |row| values.and_then(|values| values.get(row)).unwrap_or(0);
+            let get_value = |row| values.map_or(0, |values| values.get_addend(row));
             self.conversions.extend(chunk.iter_events().map(|event| Conversion {
                 time: event.time,
                 value: get_value(event.row),

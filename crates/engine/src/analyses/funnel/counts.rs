@@ -241,7 +241,7 @@ pub(super) fn build_time_to_convert(bounds: &[i64], counters: &[i128]) -> TimeTo
     let bounds = bounds.iter().map(|bound| Some(Amount::from_millionths((*bound).into()))).chain([None]);
     TimeToConvert {
         mean_seconds: (user_count > 0)
-            .then(|| Amount((Amount::from_millionths(get_counter(0)).0 + user_count / 2) / user_count)),
+            .then(|| Amount::from_billionths((get_counter(0) * 1000 + user_count / 2) / user_count)),
         buckets: bounds
             .zip(1..)
             .map(|(below_seconds, index)| DurationBucket { below_seconds, users: get_counter(index) as u64 })

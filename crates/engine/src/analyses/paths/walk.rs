@@ -14,7 +14,6 @@ use super::heads::{Head, Heads};
 use super::plain::PlainWalk;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
-use crate::group_key::to_value;
 use crate::scan::{Batch, BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, WorkList, simd};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
@@ -81,7 +80,7 @@ impl PathScanner {
     fn get_number_label(&mut self, number: i64) -> u32 {
         *self.number_labels.get_or_insert_default().entry(number).or_insert_with(|| {
             let field = self.plan.operand.as_ref().expect("paths read their label");
-            self.counts.labels.write().intern(&to_value(number, field.property_type).to_string())
+            self.counts.labels.write().intern(&field.numbers.decode(number).to_string())
         })
     }
 

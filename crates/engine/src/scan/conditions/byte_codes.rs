@@ -142,7 +142,7 @@ impl<'a> IdSetReader<'a> {
         let (codes, ids) = match field {
             FieldColumn::ConstantText(id) => (PackedColumn::constant(0, 0), std::slice::from_ref(id)),
             FieldColumn::Text { codes, ids } => (*codes, *ids),
-            FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
+            _ => unreachable!("a numeric field has no ids"),
         };
         let mut tables = [[0; _]; 2];
         for (raw, id) in list_values(&codes).map_while(|code| ids.get(code)).enumerate() {

@@ -8,7 +8,7 @@ use fearless_simd::{Level, Simd, dispatch};
 use foldhash::HashSet;
 use userseq_model::query::{Condition, Predicate};
 use userseq_model::{Amount, PropertyType, Value};
-use userseq_storage::{PackedColumn, Section, StorageError};
+use userseq_storage::{PackedColumn, PropertyView, Section, StorageError};
 
 use super::byte_codes::{self, ByteCodeTest};
 use crate::scan::events::chunk::{CHUNK_ROWS, split_rows};
@@ -34,6 +34,8 @@ enum AcceptedValues {
     /// The values in the sorted `ranges`; or, if `is_negated`, all others and null.
     Numbers {
         ranges: Vec<RangeInclusive<i64>>,
+        /// The same ranges in trillionths, for decimals that have extensions.
+        amount_ranges: Vec<RangeInclusive<i128>>,
         is_negated: bool,
     },
 }
@@ -50,6 +52,11 @@ pub(crate) enum RowTest<'a> {
         values: PackedColumn<'a>,
         ranges: &'a [RangeInclusive<i64>],
     },
+    /// Passes the decimals whose trillionths are in the sorted `ranges`.
+    Decimals {
+        decimals: PropertyView<'a>,
+        ranges: &'a [RangeInclusive<i128>],
+    },
     /// Passes these sorted rows.
     Listed(&'a [u32]),
     All(Vec<RowTest<'a>>),
@@ -64,7 +71,8 @@ impl ConditionPlan {
                 by_run_and_code: (0..run_count).map(|_| OnceLock::new()).collect(),
             },
             None => AcceptedValues::Numbers {
-                ranges: build_number_ranges(&condition.predicate, condition.field.property_type),
+                ranges: build_stored_ranges(&condition.predicate, condition.field.property_type),
+                amount_ranges: build_number_ranges(&condition.predicate, 1),
                 is_negated: matches!(condition.predicate, Predicate::NotIn(_) | Predicate::IsNull),
             },
         };
@@ -82,15 +90,19 @@ impl ConditionPlan {
             let is_accepted = matches!(&self.accepted, AcceptedValues::Text { by_id, .. } if by_id[type_id as usize]);
             return Ok(RowTest::Constant(is_accepted));
         };
-        let property = section.property(property_index)?;
+        let property = section.property_as(property_index, self.field.property_type)?;
         Ok(match &self.accepted {
             AcceptedValues::Text { by_id, by_run_and_code } => {
                 let translate = || self.field.code_maps[run_index].iter().map(|id| by_id[*id as usize]).collect();
                 RowTest::from_codes(property.values, by_run_and_code[run_index].get_or_init(translate))
             }
-            AcceptedValues::Numbers { ranges, is_negated } => {
-                let is_valid = RowTest::from_codes(property.validity, &[false, true]);
-                let test = RowTest::all([is_valid, RowTest::Numbers { values: property.values, ranges }]);
+            AcceptedValues::Numbers { ranges, amount_ranges, is_negated } => {
+                let test = if property.has_extensions() {
+                    RowTest::Decimals { decimals: property, ranges: amount_ranges }
+                } else {
+                    let is_valid = RowTest::from_codes(property.validity, &[false, true]);
+                    RowTest::all([is_valid, RowTest::Numbers { values: property.values, ranges }])
+                };
                 if *is_negated { test.negate() } else { test }
             }
         })
@@ -124,8 +136,17 @@ fn evaluate_texts<'a>(predicate: &Predicate, texts: impl Iterator<Item = &'a str
 }
 
 /// Returns the stored values that pass `predicate`, or for `NotIn` and `IsNull` those that fail it.
-fn build_number_ranges(predicate: &Predicate, property_type: PropertyType) -> Vec<RangeInclusive<i64>> {
+fn build_stored_ranges(predicate: &Predicate, property_type: PropertyType) -> Vec<RangeInclusive<i64>> {
     let unit = if property_type == PropertyType::Decimal { Amount::from_millionths(1).0 } else { Amount::SCALE };
+    let clamp = |range: RangeInclusive<i128>| {
+        let (min, max) = (*range.start().max(&i64::MIN.into()), *range.end().min(&i64::MAX.into()));
+        (min <= max).then_some(min as i64..=max as i64)
+    };
+    build_number_ranges(predicate, unit).into_iter().filter_map(clamp).collect()
+}
+
+/// Like [`build_stored_ranges`], in multiples of `unit` trillionths.
+fn build_number_ranges(predicate: &Predicate, unit: i128) -> Vec<RangeInclusive<i128>> {
     let get_amount = |operand: &Value| {
         operand.to_amount().map_or(i128::from(*operand == Value::Boolean(true)) * unit, |amount| amount.0)
     };
@@ -142,9 +163,7 @@ fn build_number_ranges(predicate: &Predicate, property_type: PropertyType) -> Ve
         Predicate::IsNull | Predicate::IsNotNull => vec![(i128::MIN, i128::MAX)],
         Predicate::Contains(_) | Predicate::StartsWith(_) | Predicate::Regex(_) => Vec::new(),
     };
-    let clamped = bounds.into_iter().map(|(min, max)| (min.max(i64::MIN.into()), max.min(i64::MAX.into())));
-    let mut ranges: Vec<_> =
-        clamped.filter(|(min, max)| min <= max).map(|(min, max)| min as i64..=max as i64).collect();
+    let mut ranges: Vec<_> = bounds.into_iter().filter(|(min, max)| min <= max).map(|(min, max)| min..=max).collect();
     ranges.sort_by_key(|range| *range.start());
     ranges
 }
@@ -240,15 +259,9 @@ impl<'a> RowTest<'a> {
                 }
             }
             Self::Numbers { values, ranges: [range] } => simd::match_number_range(values, rows, range, masks),
-            Self::Numbers { values, ranges } => {
-                let is_accepted = |value| {
-                    ranges
-                        .get(ranges.partition_point(|range| *range.end() < value))
-                        .is_some_and(|range| range.contains(&value))
-                };
-                for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
-                    *mask = rows.rfold(0, |bits, row| bits << 1 | u64::from(is_accepted(values.get(row))));
-                }
+            Self::Numbers { values, ranges } => match_ranges(ranges, rows, masks, |row| Some(values.get(row))),
+            Self::Decimals { decimals, ranges } => {
+                match_ranges(ranges, rows, masks, |row| Some(decimals.get_decimal(row)?.to_amount().0))
             }
             Self::Listed(listed) => {
                 masks.fill(0);
@@ -273,5 +286,20 @@ impl<'a> RowTest<'a> {
             }
         }
         masks[masks.len() - 1] &= u64::MAX >> unused_bit_count;
+    }
+}
+
+/// Sets one bit of `masks` for each of `rows` whose value is in the sorted `ranges`.
+fn match_ranges<T: Ord>(
+    ranges: &[RangeInclusive<T>],
+    rows: Range<usize>,
+    masks: &mut [u64],
+    get_value: impl Fn(usize) -> Option<T>,
+) {
+    let is_accepted = |value| {
+        ranges.get(ranges.partition_point(|range| *range.end() < value)).is_some_and(|range| range.contains(&value))
+    };
+    for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
+        *mask = rows.rfold(0, |bits, row| bits << 1 | u64::from(get_value(row).is_some_and(is_accepted)));
     }
 }

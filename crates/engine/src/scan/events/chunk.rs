@@ -159,19 +159,21 @@ impl<'a> Chunk<'a, '_> {
                     order.translate_codes(ids, &mut buffer.0.0, self.len);
                 }
             }
-            FieldColumn::Numbers { .. } => unreachable!("a numeric field has no ids"),
+            _ => unreachable!("a numeric field has no ids"),
         }
         buffer.get_slice(self)
     }
 
-    /// Returns the values of the plan's numeric operand, with 0 for null.
-    pub fn read_operands<'b>(&self, buffer: &'b mut ChunkBuffer<i64>, scratch: &mut ChunkBuffer<i64>) -> &'b [i64] {
-        let FieldColumn::Numbers { values, validity } = self.source.get_operand() else {
-            unreachable!("the operand is numeric");
-        };
+    /// Returns the values of the plan's numeric operand, with 0 for null, unless they need more than 64 bits.
+    pub fn read_operands<'b>(
+        &self,
+        buffer: &'b mut ChunkBuffer<i64>,
+        scratch: &mut ChunkBuffer<i64>,
+    ) -> Option<&'b [i64]> {
+        let FieldColumn::Numbers { values, validity } = self.source.get_operand() else { return None };
         let values = self.read_column(values, buffer);
         values.iter_mut().zip(self.read_column(validity, scratch)).for_each(|(value, is_valid)| *value *= *is_valid);
-        values
+        Some(values)
     }
 
     /// Iterates over the matching rows.

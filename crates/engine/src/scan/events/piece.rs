@@ -261,6 +261,12 @@ impl EventRef<'_> {
         u64::from(self.source.section_id) << 32 | self.row as u64
     }
 
+    /// Returns the plan's numeric operand as an addend.
+    #[inline]
+    pub fn get_addend(&self) -> i128 {
+        self.source.get_operand().get_addend(self.row)
+    }
+
     /// Returns the number or text id of the plan's operand.
     #[inline]
     pub fn get_operand(&self) -> Option<i64> {

@@ -167,6 +167,7 @@ impl RowTest<'_> {
             Self::Constant(_) | Self::Listed(_) => {}
             Self::ByteCodes(test) => visit(&test.codes),
             Self::Codes { codes: column, .. } | Self::Numbers { values: column, .. } => visit(column),
+            Self::Decimals { decimals, .. } => visit(&decimals.values),
             Self::All(tests) => tests.iter().for_each(|test| test.for_each_column(visit)),
             Self::Not(test) => test.for_each_column(visit),
         }

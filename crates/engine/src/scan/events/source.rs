@@ -3,11 +3,12 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 
-use userseq_storage::{PackedColumn, Section, StorageError};
+use userseq_storage::{PackedColumn, PropertyView, Section, StorageError};
 
 use crate::scan::conditions::filter::RowTest;
 use crate::scan::conditions::long_gaps::LongGaps;
 use crate::scan::driver::unit::BlockAddress;
+use crate::scan::numbers::{DecimalCodes, NumberCoding};
 use crate::scan::plan::{FieldPlan, MatcherPlan, Plan};
 
 pub(crate) struct Source<'a> {
@@ -32,16 +33,32 @@ pub(crate) enum FieldColumn<'a> {
     ConstantText(u32),
     Text { codes: PackedColumn<'a>, ids: &'a [u32] },
     Numbers { values: PackedColumn<'a>, validity: PackedColumn<'a> },
+    ExtendedDecimals { decimals: PropertyView<'a>, codes: &'a DecimalCodes },
 }
 
 impl FieldColumn<'_> {
-    /// Returns the number or the text id of `row`.
+    /// Returns the [code](NumberCoding) of the number, or the text id, of `row`.
     #[inline(always)]
     pub fn get(&self, row: usize) -> Option<i64> {
         match self {
             Self::Numbers { values, validity } => (validity.get(row) != 0).then(|| values.get(row)),
+            Self::ExtendedDecimals { decimals, codes } => Some(codes.encode(decimals.get_decimal(row)?.to_amount())),
             _ => Some(i64::from(self.get_id(row))).filter(|id| *id != 0),
         }
+    }
+
+    /// Returns the number of `row`, or 0 for null, in the unit of [`NumberCoding::get_sum_factor`].
+    #[inline(always)]
+    pub fn get_addend(&self, row: usize) -> i128 {
+        match self {
+            Self::ExtendedDecimals { decimals, .. } => decimals.get_decimal(row).unwrap_or_default().to_amount().0,
+            _ => self.get(row).unwrap_or(0).into(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_numeric(&self) -> bool {
+        matches!(self, Self::Numbers { .. } | Self::ExtendedDecimals { .. })
     }
 
     /// Returns the text id of `row`.
@@ -50,7 +67,7 @@ impl FieldColumn<'_> {
         match self {
             Self::ConstantText(id) => *id,
             Self::Text { codes, ids } => ids[codes.get(row) as usize],
-            Self::Numbers { .. } => unreachable!("a numeric field has no ids"),
+            Self::Numbers { .. } | Self::ExtendedDecimals { .. } => unreachable!("a numeric field has no ids"),
         }
     }
 }
@@ -120,13 +137,16 @@ impl<'a> SectionContext<'a> {
         let Some(property_index) = field.property_index else {
             return Ok(FieldColumn::ConstantText(self.get_type_id()));
         };
-        let property = self.section.property(property_index)?;
+        let property = self.section.property_as(property_index, field.property_type)?;
         Ok(match field.code_maps.get(self.block.run_index) {
             Some(ids) if property.values.width() == 0 => {
                 FieldColumn::ConstantText(ids[property.values.base() as usize])
             }
             Some(ids) => FieldColumn::Text { codes: property.values, ids },
-            None => FieldColumn::Numbers { values: property.values, validity: property.validity },
+            None => match &field.numbers {
+                NumberCoding::Extended(codes) => FieldColumn::ExtendedDecimals { decimals: property, codes },
+                _ => FieldColumn::Numbers { values: property.values, validity: property.validity },
+            },
         })
     }
 }
@@ -154,7 +174,7 @@ impl<'a> Source<'a> {
     pub fn has_constant_operand(&self) -> bool {
         match self.get_operand() {
             FieldColumn::ConstantText(_) => true,
-            FieldColumn::Text { .. } => false,
+            FieldColumn::Text { .. } | FieldColumn::ExtendedDecimals { .. } => false,
             FieldColumn::Numbers { values, validity } => values.width() == 0 && validity.width() == 0,
         }
     }

@@ -8,7 +8,7 @@ use indexmap::IndexMap;
 use userseq_model::Value;
 
 use super::grouper::LocalKey;
-use crate::group_key::{GroupValue, encode_period, encode_value, to_value};
+use crate::group_key::{GroupValue, encode_period, encode_value};
 use crate::group_partial::GroupPartial;
 use crate::group_table::{GroupTable, GroupTableBuilder, add_in_place};
 use crate::memory::{charge_growth, reserve_charged};
@@ -78,7 +78,7 @@ impl GroupSums {
                 (_, Some(_)) => false,
                 // A whole decimal is parsed as an integer.
                 (_, None) => {
-                    let number = to_value(key.values[index], field.property_type);
+                    let number = field.numbers.decode(key.values[index]);
                     number == *value || (number.to_amount().is_some() && number.to_amount() == value.to_amount())
                 }
             };
@@ -140,10 +140,14 @@ fn encode_rows<'a, const KEY_COUNT: usize>(
             plan.breakdown.iter().map(|field| Some(field.dictionary()?.read_recursive())).collect();
         let encode_key = |key: &LocalKey, bytes: &mut Vec<u8>| {
             for (index, dictionary) in dictionaries.iter().enumerate() {
+                let number;
                 let value = match dictionary {
                     _ if key.validity & (1 << index) == 0 => GroupValue::Null,
                     Some(dictionary) => GroupValue::Text(dictionary.entries().get(key.values[index] as usize - 1)),
-                    None => GroupValue::Number(key.values[index]),
+                    None => {
+                        number = plan.breakdown[index].numbers.decode(key.values[index]);
+                        GroupValue::from(&number)
+                    }
                 };
                 encode_value(value, bytes);
             }

@@ -69,7 +69,7 @@ impl HashedGroups {
         for (index, part) in self.parts.iter_mut().enumerate() {
             let ids = match fields.get(index) {
                 None => &mut *groups,
-                Some(field @ FieldColumn::Numbers { .. }) => {
+                Some(field) if field.is_numeric() => {
                     let ids = self.ids.get_slice(chunk);
                     ids.iter_mut().zip(chunk.iter_rows()).for_each(|(id, row)| *id = part.get_id(field, row));
                     ids
@@ -111,9 +111,9 @@ impl KeyPart {
     /// Returns the id of the value of `row`, with 0 for null.
     #[inline]
     fn get_id(&mut self, field: &FieldColumn, row: usize) -> u32 {
-        match (field.get(row), field) {
-            (Some(number), FieldColumn::Numbers { .. }) => self.numbers.intern_key(number as u64) + 1,
-            (id, _) => id.unwrap_or(0) as u32,
+        match field.get(row) {
+            Some(number) if field.is_numeric() => self.numbers.intern_key(number as u64) + 1,
+            id => id.unwrap_or(0) as u32,
         }
     }
 
