@@ -69,6 +69,7 @@ async fn load_parts(
         event_count: commit.event_count,
         staging_seconds,
         commit_seconds: start_time.elapsed().as_secs_f64() - staging_seconds,
+        expiry_sequence: None,
         compaction_seconds: None,
     })
 }

@@ -17,15 +17,17 @@ use tokio::sync::Mutex;
 use userseq_client::wire::DatasetDefinition;
 use userseq_client::{Client, ClientOptions};
 use userseq_formats::Format;
-use userseq_generator::{Config, Generator};
-use userseq_model::{CountRow, ErrorCode, PropertyType, Value};
+use userseq_generator::{Config, Generator, MAX_LATENESS};
+use userseq_model::{CountRow, DeletionFilter, ErrorCode, MICROS_PER_DAY, PropertyType, Value};
 
 use crate::bulk::{load_history, load_nightly_file};
 use crate::{BenchError, LoadReport, Result, feed};
 
 /// Commits are retried for as long as visibility may lag under a survivable fault.
 pub const WRITE_RETRY_TIMEOUT: Duration = Duration::from_secs(300);
-const MAX_CLIENT_COUNT: usize = 64;
+/// Queries go to few enough nodes that connections stay in use.
+const MAX_READER_COUNT: usize = 64;
+const MAX_WRITER_COUNT: usize = 512;
 const FAILOVER_URL_COUNT: usize = 8;
 const MAX_REVISION_COUNT: usize = 100_000;
 const RECOVERY_CONCURRENCY: usize = 32;
@@ -43,13 +45,13 @@ pub struct Target {
 
 impl Target {
     /// Creates clients that start at different URLs and fail over to the following ones.
-    fn create_clients(&self, retry_timeout: Duration) -> Result<Vec<Client>> {
+    fn create_clients(&self, max_count: usize, retry_timeout: Duration) -> Result<Vec<Client>> {
         let options = ClientOptions { token: self.token.clone(), retry_timeout };
         let create_client = |first_index| {
             let urls = self.urls.iter().cycle().skip(first_index).take(self.urls.len().min(FAILOVER_URL_COUNT));
             Ok(Client::new(&urls.collect::<Vec<_>>(), &options)?)
         };
-        let stride = self.urls.len().div_ceil(MAX_CLIENT_COUNT).max(1);
+        let stride = self.urls.len().div_ceil(max_count).max(1);
         (0..self.urls.len().max(1)).step_by(stride).map(create_client).collect()
     }
 }
@@ -61,6 +63,20 @@ pub struct Extent {
     pub live_batch_count: u64,
     /// The size of each nightly file, in commit order.
     pub nightly_event_counts: Vec<u64>,
+    /// The first days of the history that have expired.
+    #[serde(default)]
+    pub expired_day_count: u32,
+}
+
+/// Selects the first `day_count` days of the history. Fails if late events may fall in them, since the outcome would
+/// then depend on the order of commits.
+pub fn create_expiry_filter(generator: &Generator, day_count: u32) -> Result<DeletionFilter> {
+    let history_range = generator.history_range();
+    let cutoff = history_range.start + i64::from(day_count) * MICROS_PER_DAY;
+    if cutoff > history_range.end - MAX_LATENESS {
+        return Err(BenchError::Configuration(format!("the history is too short to expire {day_count} days")));
+    }
+    Ok(DeletionFilter::Before(cutoff))
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,7 +103,8 @@ impl BenchDataset {
     /// Opens the dataset. `config` applies only if it is new. `is_history_loaded` declares that a new one was
     /// already loaded from the files that `config` generates.
     pub async fn open(target: &Target, config: Config, is_history_loaded: bool) -> Result<Self> {
-        let (writers, readers) = (target.create_clients(WRITE_RETRY_TIMEOUT)?, target.create_clients(Duration::ZERO)?);
+        let writers = target.create_clients(MAX_WRITER_COUNT, WRITE_RETRY_TIMEOUT)?;
+        let readers = target.create_clients(MAX_READER_COUNT, Duration::ZERO)?;
         let is_present = match readers[0].get_dataset(&target.dataset).await {
             Err(error) if error.code() == Some(ErrorCode::NotFound) => false,
             outcome => outcome.map(|_| true)?,
@@ -125,6 +142,11 @@ impl BenchDataset {
             .await?;
         for &event_count in &reserved.nightly_event_counts[committed.nightly_event_counts.len()..] {
             load_nightly_file(client, &self.name, &self.generator, event_count, progress).await?;
+        }
+        if reserved.expired_day_count > committed.expired_day_count {
+            client
+                .delete_events(&self.name, &create_expiry_filter(&self.generator, reserved.expired_day_count)?)
+                .await?;
         }
         self.record_commits(reserved.live_batch_count).await?;
         Ok(history_load)

@@ -4,10 +4,11 @@
 //! commit, and afterwards regenerates the events shard by shard for the reference engine. `docs/benchmarks.md`
 //! describes the method.
 
-mod analyst_mix;
 mod bulk;
+mod critical_paths;
 mod dataset;
 mod feed;
+mod mix;
 mod queries;
 mod report;
 mod timeline;
@@ -19,7 +20,9 @@ use userseq_client::ClientError;
 use userseq_loader::LoadError;
 
 pub use bulk::load_history;
+pub use critical_paths::CriticalPathReport;
 pub use dataset::{BenchDataset, Target};
+pub use mix::MixKind;
 pub use report::{FeedReport, LoadReport, Percentiles, QueryReport, Report, Verification};
 pub use verify::{Evidence, PartialCheck, Verifier, verify_evidence};
 pub use workload::{RunOptions, Workload};

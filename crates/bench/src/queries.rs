@@ -12,14 +12,15 @@ use tokio::time::Instant;
 use userseq_client::Client;
 use userseq_model::QueryStats;
 
-use crate::analyst_mix::{MixQuery, SHAPES};
+use crate::mix::MixQuery;
 use crate::{BenchDataset, Result};
 
 const SAMPLE_COUNT_PER_SHAPE: usize = 2;
 
 /// One query. A miss has no latency.
 pub struct Measurement {
-    pub shape_index: usize,
+    pub shape: &'static str,
+    pub query_json: String,
     pub due_time: Instant,
     pub latency_seconds: Option<f64>,
     pub stats: QueryStats,
@@ -41,7 +42,7 @@ pub struct QueryLog {
     /// Each snapshot that was read, with each event count that a response reported for it.
     pub event_counts: BTreeSet<(u64, u64)>,
     /// For each shape, the answers with the lowest sample ranks.
-    samples: [BTreeMap<u64, Answer>; SHAPES.len()],
+    samples: BTreeMap<&'static str, BTreeMap<u64, Answer>>,
 }
 
 struct Outcome {
@@ -60,17 +61,17 @@ struct ResponseSummary {
 impl QueryLog {
     /// Returns the sampled answers.
     pub fn take_samples(&mut self) -> Vec<Answer> {
-        std::mem::take(&mut self.samples).into_iter().flat_map(BTreeMap::into_values).collect()
+        std::mem::take(&mut self.samples).into_values().flat_map(BTreeMap::into_values).collect()
     }
 
     fn add(&mut self, Outcome { query, due_time, latency, response }: Outcome) -> Result<()> {
-        let MixQuery { shape_index, json: query_json, sample_rank } = query;
+        let MixQuery { shape, json: query_json, sample_rank } = query;
         let (latency_seconds, stats) = match response {
             Ok(response_json) => {
                 let ResponseSummary { snapshot, stats } = serde_json::from_str(&response_json)?;
                 self.event_counts.insert((snapshot, stats.event_count));
-                let samples = &mut self.samples[shape_index];
-                samples.insert(sample_rank, Answer { query_json, response_json });
+                let samples = self.samples.entry(shape).or_default();
+                samples.insert(sample_rank, Answer { query_json: query_json.clone(), response_json });
                 if samples.len() > SAMPLE_COUNT_PER_SHAPE {
                     samples.pop_last();
                 }
@@ -81,7 +82,7 @@ impl QueryLog {
                 (None, QueryStats::default())
             }
         };
-        self.measurements.push(Measurement { shape_index, due_time, latency_seconds, stats });
+        self.measurements.push(Measurement { shape, query_json, due_time, latency_seconds, stats });
         Ok(())
     }
 }

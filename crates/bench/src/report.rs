@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::analyst_mix::SHAPES;
 use crate::feed::Feed;
 use crate::queries::Measurement;
 use crate::visibility::SnapshotHistory;
+use crate::{CriticalPathReport, MixKind};
 
 /// Everything that one run measured.
 #[derive(Debug, Serialize)]
@@ -20,6 +20,8 @@ pub struct Report {
     pub event_count: u64,
     /// Each query shape, then `all`.
     pub queries: Vec<QueryReport>,
+    /// Where the time of the answered queries went.
+    pub critical_paths: Vec<CriticalPathReport>,
     /// The number of failed queries with each message.
     pub query_errors: BTreeMap<String, u64>,
     /// The live feed, once for each format.
@@ -69,15 +71,19 @@ pub struct QueryReport {
     pub latency_seconds: Percentiles,
     /// The mean CPU time of the scans of an answered query, over all nodes.
     pub mean_cpu_seconds: f64,
+    /// The most that one query took.
+    pub max_cpu_seconds: f64,
+    /// The query that took it.
+    pub costliest_query: Option<String>,
     /// The largest partial aggregate that one node sent for one query, in bytes.
     pub max_reply_bytes: u64,
 }
 
 impl QueryReport {
     /// Summarises each shape that has queries, then all of them.
-    pub(crate) fn summarize_shapes(measurements: &[Measurement]) -> Vec<Self> {
-        let shapes = SHAPES.iter().enumerate().map(|(index, (name, _))| {
-            Self::summarize(name, measurements.iter().filter(|measurement| measurement.shape_index == index).collect())
+    pub(crate) fn summarize_shapes(mix: MixKind, measurements: &[Measurement]) -> Vec<Self> {
+        let shapes = mix.iter_shape_names().map(|shape| {
+            Self::summarize(shape, measurements.iter().filter(|measurement| measurement.shape == shape).collect())
         });
         let all = Self::summarize("all", measurements.iter().collect());
         shapes.chain([all]).filter(|report| report.query_count > 0).collect()
@@ -86,12 +92,16 @@ impl QueryReport {
     fn summarize(shape: &'static str, measurements: Vec<&Measurement>) -> Self {
         let answer_count = measurements.iter().filter(|measurement| measurement.latency_seconds.is_some()).count();
         let stats = || measurements.iter().map(|measurement| &measurement.stats);
+        let costliest =
+            measurements.iter().max_by(|left, right| left.stats.cpu_seconds.total_cmp(&right.stats.cpu_seconds));
         Self {
             shape,
             query_count: measurements.len() as u64,
             error_count: (measurements.len() - answer_count) as u64,
             latency_seconds: measurements.iter().map(|measurement| measurement.latency_seconds).collect(),
             mean_cpu_seconds: stats().map(|stats| stats.cpu_seconds).sum::<f64>() / answer_count.max(1) as f64,
+            max_cpu_seconds: costliest.map_or(0.0, |measurement| measurement.stats.cpu_seconds),
+            costliest_query: costliest.map(|measurement| measurement.query_json.clone()),
             max_reply_bytes: stats().map(|stats| stats.largest_reply_bytes).max().unwrap_or(0),
         }
     }
@@ -110,6 +120,8 @@ pub struct FeedReport {
     pub events_per_second: f64,
     /// From the scheduled send to the acknowledgement, retries included.
     pub acknowledgement_seconds: Percentiles,
+    /// The longest time between two acknowledgements.
+    pub longest_gap_seconds: f64,
     /// From the acknowledgement until queries read the batch.
     pub visibility_seconds: Percentiles,
 }
@@ -118,12 +130,15 @@ impl FeedReport {
     pub(crate) fn summarize(Feed { format, batches, elapsed }: &Feed, history: &SnapshotHistory) -> Self {
         let event_count = batches.iter().map(|batch| batch.event_count).sum();
         let latencies = batches.iter().map(|batch| Some(batch.get_latency_seconds()));
+        let mut times = Vec::from_iter(batches.iter().map(|batch| batch.acknowledged_at));
+        times.sort_unstable();
         Self {
             format: format.extension(),
             batch_count: batches.len() as u64,
             event_count,
             events_per_second: event_count as f64 / elapsed.as_secs_f64(),
             acknowledgement_seconds: latencies.collect(),
+            longest_gap_seconds: times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default().as_secs_f64(),
             visibility_seconds: batches.iter().map(|batch| history.measure_lag(batch)).collect(),
         }
     }
@@ -140,6 +155,8 @@ pub struct LoadReport {
     pub staging_seconds: f64,
     /// The time that the commit took.
     pub commit_seconds: f64,
+    /// The sequence of the expiry that followed it, if one did.
+    pub expiry_sequence: Option<u64>,
     /// The time that the base swap after it took, if one was requested.
     pub compaction_seconds: Option<f64>,
 }

@@ -4,14 +4,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use tokio::time::Instant;
 
-use crate::analyst_mix::SHAPES;
 use crate::feed::Feed;
 use crate::queries::Measurement;
 use crate::visibility::SnapshotHistory;
 
 /// Returns CSV with a row for each query, each acknowledgement and each wait for visibility. A miss has no duration.
 pub fn format_timeline(measurements: &[Measurement], feeds: &[Feed], history: &SnapshotHistory) -> String {
-    let queries = measurements.iter().map(|query| (query.due_time, SHAPES[query.shape_index].0, query.latency_seconds));
+    let queries = measurements.iter().map(|query| (query.due_time, query.shape, query.latency_seconds));
     let batches = feeds.iter().flat_map(|feed| &feed.batches).flat_map(|batch| {
         [
             (batch.scheduled_at, "acknowledgement", Some(batch.get_latency_seconds())),

@@ -10,18 +10,20 @@ use userseq_formats::Format;
 use userseq_model::QueryResponse;
 use userseq_model::query::QueryType;
 
-use crate::analyst_mix::{AnalystMix, MixQuery};
 use crate::bulk::load_nightly_file;
-use crate::dataset::Extent;
+use crate::dataset::{Extent, create_expiry_filter};
 use crate::feed::{Feed, run_feed, schedule_evenly};
+use crate::mix::{Mix, MixKind, MixQuery};
 use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
 use crate::timeline::format_timeline;
 use crate::verify::Evidence;
 use crate::visibility::SnapshotHistory;
-use crate::{BenchDataset, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
+use crate::{BenchDataset, CriticalPathReport, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
 
-/// Bounds the driver's memory while the cluster takes no writes. Delayed batches still count from their due times.
-const MAX_FEED_CONCURRENCY: usize = 1_024;
+/// The batches in flight are bounded to this many seconds of the feed, and so is the driver's memory while the cluster
+/// takes no writes. Delayed batches still count from their due times.
+const MAX_IN_FLIGHT_SECONDS: f64 = 3.0;
+const MIN_FEED_CONCURRENCY: usize = 1_024;
 
 /// The traffic that decides how long a run lasts. The analyst mix and the live feed run beside it.
 #[derive(Clone, Debug)]
@@ -47,10 +49,12 @@ pub enum Workload {
         /// The number of batches in flight.
         concurrency: usize,
     },
-    /// A nightly load, then the base swap.
+    /// A nightly load, an optional expiry, then the base swap.
     Nightly {
         /// The number of events in the file.
         event_count: u64,
+        /// Whether the oldest day that the dataset still has expires.
+        has_expiry: bool,
     },
 }
 
@@ -59,6 +63,8 @@ pub enum Workload {
 pub struct RunOptions {
     /// Seeds the queries, their arrival times and the sample that is checked.
     pub seed: u64,
+    /// Which queries are sent.
+    pub mix: MixKind,
     /// The queries a second of the analyst mix; zero sends none.
     pub query_rate: f64,
     /// The events a second of the live feed; zero sends none.
@@ -81,6 +87,7 @@ struct Traffic {
 struct Run<'a> {
     dataset: &'a BenchDataset,
     options: &'a RunOptions,
+    mix: Mix,
     /// What earlier runs added to the dataset.
     earlier_extent: Extent,
     /// Becomes true when the workload's own traffic has ended.
@@ -99,6 +106,7 @@ impl BenchDataset {
         let run = Run {
             dataset: self,
             options,
+            mix: Mix::new(options.mix, options.seed, &self.generator, options.is_cache_allowed)?,
             earlier_extent: self.get_committed_extent().await,
             is_finished: watch::Sender::new(false),
         };
@@ -111,7 +119,8 @@ impl BenchDataset {
             elapsed_seconds: traffic.elapsed_seconds,
             driver_cpu_seconds: traffic.cpu_seconds,
             event_count: QueryResponse::from_json(QueryType::Count, &final_count.response_json)?.stats.event_count,
-            queries: QueryReport::summarize_shapes(&traffic.queries.measurements),
+            queries: QueryReport::summarize_shapes(options.mix, &traffic.queries.measurements),
+            critical_paths: CriticalPathReport::summarize_answers(&traffic.queries.measurements),
             query_errors: std::mem::take(&mut traffic.queries.error_counts),
             feeds: feeds.map(|feed| FeedReport::summarize(feed, &snapshots)).collect(),
             verification: None,
@@ -124,9 +133,10 @@ impl BenchDataset {
             earlier_extent: run.earlier_extent,
             live_commits: live_commits.map(|commit| (commit.sequence, commit.batch_index)).collect(),
             nightly_commits: match (workload, &report.nightly_load) {
-                (&Workload::Nightly { event_count }, Some(load)) => vec![(load.sequence, event_count)],
+                (&Workload::Nightly { event_count, .. }, Some(load)) => vec![(load.sequence, event_count)],
                 _ => Vec::new(),
             },
+            expiry_sequences: report.nightly_load.iter().filter_map(|load| load.expiry_sequence).collect(),
             answers: traffic.queries.take_samples().into_iter().chain([final_count]).collect(),
             event_counts: traffic.queries.event_counts,
         };
@@ -157,7 +167,7 @@ impl Run<'_> {
             }
             Workload::Dashboard { query_count, distinct_count } => {
                 start_phase(progress, "Querying", query_count as u64);
-                let distinct_queries: Vec<MixQuery> = self.create_mix().take(distinct_count).collect();
+                let distinct_queries: Vec<MixQuery> = self.mix.clone().take(distinct_count).collect();
                 let due_time = Instant::now();
                 let arrivals = distinct_queries.into_iter().cycle().take(query_count).map(|query| (query, due_time));
                 let queries = run_queries(self.dataset, stream::iter(arrivals), progress);
@@ -167,8 +177,10 @@ impl Run<'_> {
                 let feeds = self.ingest_formats(formats, event_count, concurrency, progress);
                 try_join!(self.run_background_queries(), self.finish_after(feeds), async { Ok(None) })?
             }
-            Workload::Nightly { event_count } => {
-                let load = self.finish_after(self.load_and_compact(event_count, progress)).map(|load| load.map(Some));
+            Workload::Nightly { event_count, has_expiry } => {
+                let load = self
+                    .finish_after(self.load_and_compact(event_count, has_expiry, progress))
+                    .map(|load| load.map(Some));
                 try_join!(self.run_background_queries(), self.run_background_feed(), load)?
             }
         };
@@ -189,12 +201,8 @@ impl Run<'_> {
         self.is_finished.subscribe().wait_for(|is_finished| *is_finished).await.expect("the run holds the sender");
     }
 
-    fn create_mix(&self) -> AnalystMix {
-        AnalystMix::new(self.options.seed, self.dataset.generator.history_range(), self.options.is_cache_allowed)
-    }
-
     fn schedule_mix(&self) -> impl Stream<Item = (MixQuery, Instant)> {
-        schedule_randomly(self.create_mix(), self.options.query_rate, self.options.seed)
+        schedule_randomly(self.mix.clone(), self.options.query_rate, self.options.seed)
     }
 
     async fn run_background_queries(&self) -> Result<QueryLog> {
@@ -207,7 +215,8 @@ impl Run<'_> {
             (self.options.live_format, self.options.live_rate / self.dataset.get_config().live_batch_size as f64);
         let schedule = schedule_evenly(batch_rate).take_until(self.wait_until_finished());
         let first_index = self.earlier_extent.live_batch_count;
-        Ok(vec![run_feed(self.dataset, first_index, format, schedule, MAX_FEED_CONCURRENCY).await?])
+        let concurrency = MIN_FEED_CONCURRENCY.max((batch_rate * MAX_IN_FLIGHT_SECONDS) as usize);
+        Ok(vec![run_feed(self.dataset, first_index, format, schedule, concurrency).await?])
     }
 
     async fn ingest_formats(
@@ -228,10 +237,16 @@ impl Run<'_> {
         Ok(feeds)
     }
 
-    async fn load_and_compact(&self, event_count: u64, progress: &ProgressBar) -> Result<LoadReport> {
+    async fn load_and_compact(&self, event_count: u64, has_expiry: bool, progress: &ProgressBar) -> Result<LoadReport> {
         let BenchDataset { name, generator, writers, .. } = self.dataset;
         self.dataset.reserve(|extent| extent.nightly_event_counts.push(event_count)).await?;
-        let load = load_nightly_file(&writers[0], name, generator, event_count, progress).await?;
+        let mut load = load_nightly_file(&writers[0], name, generator, event_count, progress).await?;
+        if has_expiry {
+            let day_count = self.earlier_extent.expired_day_count + 1;
+            let filter = create_expiry_filter(generator, day_count)?;
+            self.dataset.reserve(|extent| extent.expired_day_count = day_count).await?;
+            load.expiry_sequence = Some(writers[0].delete_events(name, &filter).await?.sequence);
+        }
         progress.set_prefix("Compacting");
         let start_time = Instant::now();
         writers[0].compact(name).await?;

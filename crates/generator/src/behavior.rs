@@ -1,17 +1,21 @@
 //! What users do: a Markov chain over event types, with preferences per user and a click rate per campaign.
 //!
 //! The chain's stationary shares are about 80% impressions, 17.5% page views, 2.2% clicks and 0.3% purchases.
+//! In the wide shape, clicks and purchases are ten times rarer.
 
 use userseq_model::DECIMAL_SCALE;
 
-use crate::Config;
 use crate::population::User;
 use crate::random::{Random, StreamKind, Zipf, mix_bits};
+use crate::{Config, Shape};
 
 /// The values of the property `device`.
 pub const DEVICES: [&str; 3] = ["mobile", "desktop", "tablet"];
 /// Half of a user's ads come from this many campaigns that target that user.
 const TARGETING_CAMPAIGN_COUNT: u64 = 8;
+/// In the wide shape all of them do, from a Zipf distribution over this many.
+const WIDE_TARGETING_CAMPAIGN_COUNT: u32 = 100;
+const WIDE_RESPONSE_FACTOR: f64 = 0.1;
 const MEAN_CLICK_RATE: f64 = 0.0275;
 const ORGANIC_VISIT_RATE: f64 = 0.09;
 const LANDING_RATE: f64 = 0.85;
@@ -61,6 +65,8 @@ pub(crate) struct Profile {
 
 pub(crate) struct Behavior {
     seed: u64,
+    shape: Shape,
+    targeting_slots: Zipf,
     campaigns: Zipf,
     pages: Zipf,
     custom_types: Option<Zipf>,
@@ -70,6 +76,8 @@ impl Behavior {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
             seed: config.seed,
+            shape: config.shape,
+            targeting_slots: Zipf::new(WIDE_TARGETING_CAMPAIGN_COUNT),
             campaigns: Zipf::new(config.campaign_count),
             pages: Zipf::new(config.page_count),
             custom_types: (config.event_type_count > 4).then(|| Zipf::new(config.event_type_count - 4)),
@@ -79,11 +87,13 @@ impl Behavior {
     pub(crate) fn get_profile(&self, user: User) -> Profile {
         let mut random = Random::new(self.seed, StreamKind::Profile, user.0);
         let affinity = random.draw_fraction();
+        let response_factor = if self.shape == Shape::Wide { WIDE_RESPONSE_FACTOR } else { 1.0 };
+        let buyer_purchase_rate = MEAN_PURCHASE_RATE / BUYER_SHARE * response_factor;
         Profile {
             home_device: [0, 0, 0, 1, 1, 2][random.draw_below(6) as usize],
             // The mean of three times the square of a uniform fraction is 1.
-            click_rate: MEAN_CLICK_RATE * 3.0 * affinity * affinity,
-            purchase_rate: if random.draw_boolean(BUYER_SHARE) { MEAN_PURCHASE_RATE / BUYER_SHARE } else { 0.0 },
+            click_rate: MEAN_CLICK_RATE * 3.0 * affinity * affinity * response_factor,
+            purchase_rate: if random.draw_boolean(BUYER_SHARE) { buyer_purchase_rate } else { 0.0 },
             targeting_key: random.draw_bits(),
             is_purchasing_bot: user.get_bot_number() == Some(0),
         }
@@ -137,11 +147,22 @@ impl Behavior {
         }
     }
 
+    /// Draws the campaign of an ad.
+    #[inline]
+    pub(crate) fn draw_campaign(&self, profile: &Profile, random: &mut Random) -> u32 {
+        let key = match self.shape {
+            Shape::Narrow => {
+                let (bits, slot) = (random.draw_bits(), random.draw_below(2 * TARGETING_CAMPAIGN_COUNT));
+                if slot < TARGETING_CAMPAIGN_COUNT { profile.targeting_key ^ slot } else { bits }
+            }
+            Shape::Wide => profile.targeting_key ^ u64::from(self.targeting_slots.draw_rank(random)),
+        };
+        self.campaigns.draw_rank(&mut Random::from_key(key))
+    }
+
     #[inline]
     fn draw_impression(&self, profile: &Profile, random: &mut Random) -> Action {
-        let (bits, slot) = (random.draw_bits(), random.draw_below(2 * TARGETING_CAMPAIGN_COUNT));
-        let key = if slot < TARGETING_CAMPAIGN_COUNT { profile.targeting_key ^ slot } else { bits };
-        Action::Impression { campaign: self.campaigns.draw_rank(&mut Random::from_key(key)) }
+        Action::Impression { campaign: self.draw_campaign(profile, random) }
     }
 
     fn draw_browsing(&self, page: u32, random: &mut Random) -> Action {

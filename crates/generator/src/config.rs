@@ -39,10 +39,35 @@ impl FromStr for IdStyle {
     }
 }
 
+/// The columns of a dataset, and how its users behave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    /// Five properties, and users with hundreds of events.
+    #[default]
+    Narrow,
+    /// The logs of an ad server: 21 properties, unique values among them, mostly tiny users and few clicks.
+    Wide,
+}
+
+impl FromStr for Shape {
+    type Err = String;
+
+    fn from_str(name: &str) -> std::result::Result<Self, String> {
+        match name {
+            "narrow" => Ok(Self::Narrow),
+            "wide" => Ok(Self::Wide),
+            _ => Err(format!("unknown shape {name:?}: expected narrow or wide")),
+        }
+    }
+}
+
 /// The parameters of a dataset. Equal parameters give equal events on every machine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
+    /// The columns and the behaviour of users. [`Self::from_shape`] has the other defaults that go with it.
+    pub shape: Shape,
     /// Selects one of the datasets of this shape.
     pub seed: u64,
     /// The exact number of events in the history, bots included.
@@ -80,6 +105,7 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
+            shape: Shape::Narrow,
             seed: 1,
             event_count: 10_000_000,
             day_count: 30,
@@ -101,6 +127,22 @@ impl Default for Config {
 }
 
 impl Config {
+    /// Returns the default parameters of `shape`.
+    pub fn from_shape(shape: Shape) -> Self {
+        match shape {
+            Shape::Narrow => Self::default(),
+            Shape::Wide => Self {
+                shape,
+                events_per_user: 20,
+                campaign_count: 200_000,
+                page_count: 50_000,
+                id_style: IdStyle::Uuid,
+                timestamp_resolution: 1,
+                ..Self::default()
+            },
+        }
+    }
+
     pub(crate) fn get_bot_event_count(&self) -> u64 {
         self.bot_event_count.unwrap_or((self.event_count / DEFAULT_BOT_SHARE_DIVISOR).min(MAX_DEFAULT_BOT_EVENT_COUNT))
     }

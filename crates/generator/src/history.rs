@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use userseq_model::{EventBatch, Id, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp};
 
-use crate::batch::{BatchBuilder, GeneratedEvent};
+use crate::batch::GeneratedEvent;
 use crate::population::User;
 use crate::random::{Random, StreamKind};
 use crate::{Generator, PART_EVENT_COUNT};
@@ -50,7 +50,10 @@ impl Generator {
 
     /// Returns the shard of the user of any history, live or nightly event. Other ids get an arbitrary, fixed shard.
     pub fn find_user_shard(&self, user_id: Id<'_>) -> usize {
-        let user = self.ids.find_user(user_id).unwrap_or(User(0));
+        self.get_shard(self.ids.find_user(user_id).unwrap_or(User(0)))
+    }
+
+    pub(crate) fn get_shard(&self, user: User) -> usize {
         match user.get_bot_number().filter(|&bot_number| bot_number < self.population.bot_count) {
             Some(bot_number) => (self.count_person_shards() + bot_number) as usize,
             None => (user.0 % self.count_person_shards()) as usize,
@@ -68,16 +71,13 @@ impl Generator {
     /// People are ranked by activity, so taking every n-th one balances the shards.
     fn generate_people(&self, shard_index: u64) -> EventBatch {
         let users = (shard_index..self.population.person_count).step_by(self.count_person_shards() as usize).map(User);
-        let users: Vec<_> = users.map(|user| (user, self.population.get_event_indexes(user))).collect();
-        let mut builder =
-            BatchBuilder::new(self, users.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum());
-        for (user, event_indexes) in users {
-            self.generate_person(user, event_indexes, &mut builder);
-        }
-        builder.finish()
+        let mut events = Vec::with_capacity(PART_EVENT_COUNT.min(self.config.event_count) as usize);
+        users.for_each(|user| self.generate_person(user, &mut events));
+        self.build_batch(&events)
     }
 
-    fn generate_person(&self, user: User, mut event_indexes: Range<u64>, builder: &mut BatchBuilder<'_>) {
+    fn generate_person(&self, user: User, events: &mut Vec<GeneratedEvent>) {
+        let mut event_indexes = self.population.get_event_indexes(user);
         let random = &mut Random::new(self.config.seed, StreamKind::History, event_indexes.start);
         let (profile, active_days, end) =
             (self.behavior.get_profile(user), self.draw_active_days(random), self.config.get_end());
@@ -87,7 +87,7 @@ impl Generator {
             let mut action = self.behavior.draw_independent_action(&profile, random);
             for event_index in &mut event_indexes {
                 let event_number = self.ids.get_history_number(event_index);
-                builder.push(GeneratedEvent { user, timestamp, event_number, action, device });
+                events.push(GeneratedEvent { user, timestamp, event_number, action, device });
                 let fraction = random.draw_fraction();
                 timestamp += (MAX_GAP * fraction * fraction * fraction) as i64 + MICROS_PER_SECOND / 20;
                 if timestamp >= end || random.draw_boolean(SESSION_END_RATE) {
@@ -129,7 +129,7 @@ impl Generator {
         let tie_event_count = (bot_number == 1).then(|| BOT_TIE_EVENT_COUNT.min(event_count.div_ceil(10)));
         let span = self.config.get_end() - self.config.start;
 
-        let mut builder = BatchBuilder::new(self, (positions.end - positions.start) as usize);
+        let mut events = Vec::with_capacity((positions.end - positions.start) as usize);
         let profile = self.behavior.get_profile(user);
         let mut action = self.behavior.draw_independent_action(&profile, random);
         for position in positions {
@@ -137,7 +137,7 @@ impl Generator {
                 Some(count) => (position - position % count) as f64,
                 None => position as f64 + random.draw_fraction(),
             };
-            builder.push(GeneratedEvent {
+            events.push(GeneratedEvent {
                 user,
                 timestamp: self.config.start
                     + ((time_position / event_count as f64 * span as f64) as i64).min(span - 1),
@@ -147,6 +147,6 @@ impl Generator {
             });
             action = self.behavior.draw_next_action(&profile, action, random);
         }
-        builder.finish()
+        self.build_batch(&events)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Every part and batch is a pure function of the [`Config`] and its index, and the generator holds nothing per user,
 //! so any thread or machine can produce any of them. Every event has an `event_id`, and the properties `campaign` and
-//! `channel` (impressions and clicks), `page` (page views), `revenue` (purchases) and `device`.
+//! `channel` (impressions and clicks), `page` (page views), `revenue` (purchases) and `device`. The wide [`Shape`]
+//! adds sixteen more.
 
 mod batch;
 mod behavior;
@@ -11,13 +12,15 @@ mod feed;
 mod history;
 mod ids;
 mod population;
+mod properties;
 mod random;
 
 use std::ops::Range;
 
-pub use batch::CHANNELS;
 pub use behavior::DEVICES;
-pub use config::{Config, IdStyle};
+pub use config::{Config, IdStyle, Shape};
+pub use feed::{FeedPart, MAX_LATENESS};
+pub use properties::{ADVERTISER_COUNT, CHANNELS};
 use userseq_model::{Result, Schema, Timestamp};
 
 use crate::behavior::Behavior;
@@ -54,7 +57,7 @@ impl Generator {
 
     /// The schema of every batch.
     pub fn schema(&self) -> Schema {
-        batch::build_schema()
+        properties::build_schema(self.config.shape)
     }
 
     /// The number of users in the history, bots included. The live feed adds 2% more.

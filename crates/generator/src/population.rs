@@ -6,11 +6,9 @@
 
 use std::ops::Range;
 
-use crate::Config;
 use crate::random::Random;
+use crate::{Config, Shape};
 
-/// The standard deviation of the logarithm of a user's event count.
-const ACTIVITY_DEVIATION: f64 = 1.2;
 /// The curve is tabulated over this many standard deviations either side of the mean.
 const CURVE_RADIUS: f64 = 5.0;
 const CURVE_STEP_COUNT: u32 = 1024;
@@ -48,13 +46,18 @@ impl Population {
         let bot_event_count = config.get_bot_event_count();
         let bot_count = if bot_event_count == 0 { 0 } else { config.bot_count.into() };
         let person_event_count = config.event_count - bot_count * bot_event_count;
+        // The standard deviation of the logarithm of a user's event count.
+        let activity_deviation = match config.shape {
+            Shape::Narrow => 1.2,
+            Shape::Wide => 2.5,
+        };
         Self {
             person_count: (person_event_count / config.events_per_user).max(1),
             person_event_count,
             bot_count,
             bot_event_count,
             user_shares: tabulate_normal_distribution(0.0),
-            event_shares: tabulate_normal_distribution(ACTIVITY_DEVIATION),
+            event_shares: tabulate_normal_distribution(activity_deviation),
         }
     }
 

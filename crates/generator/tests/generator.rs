@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
 
-use userseq_generator::{Config, Generator, IdStyle};
+use userseq_generator::{Config, Generator, IdStyle, Shape};
 use userseq_model::{Event, EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND, OwnedId};
 
 fn build_generator(event_count: u64, config: Config) -> Generator {
@@ -148,4 +148,23 @@ fn nightly_file_repeats_and_corrects_the_live_feed() {
 fn invalid_parameters_are_named() {
     let error = Generator::new(Config { event_type_count: 3, ..Config::default() }).err().unwrap();
     assert!(error.message.contains("event_type_count"));
+}
+
+#[test]
+fn wide_logs_have_mostly_tiny_users_unique_auctions_and_consistent_attributes() {
+    let generator = build_generator(100_000, Config { bot_count: 0, ..Config::from_shape(Shape::Wide) });
+    let events = collect_history(&generator);
+    assert_eq!(generator.schema().properties.len(), 21);
+    let user_sizes = count_by(&events, |event| &event.user_id);
+    assert_share(user_sizes.values().filter(|size| **size <= 5).count(), user_sizes.len(), 0.75);
+
+    let count_values = |names: &[&str]| {
+        let values = events.iter().map(|event| names.iter().map(|name| event.properties.get(*name)).collect());
+        values.flat_map(|values: Option<Vec<_>>| values).collect::<HashSet<_>>().len()
+    };
+    assert_eq!(count_values(&["auction_id"]), count_by(&events, |event| event.event_type.as_str())["impression"]);
+    for [key, attribute] in [["campaign", "advertiser"], ["creative", "campaign"], ["city", "country"]] {
+        assert_eq!(count_values(&[key]), count_values(&[key, attribute]), "{key} determines {attribute}");
+    }
+    assert!(count_values(&["campaign"]) > 5_000);
 }

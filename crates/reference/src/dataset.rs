@@ -93,14 +93,14 @@ impl<'a> Dataset<'a> {
         self.iter_versions(snapshot).count() as u64
     }
 
-    /// Returns, for each sequence, the number of events that its commit added rather than replaced.
-    pub fn count_added_events(&self) -> BTreeMap<u64, u64> {
+    /// Returns, for each sequence, the number of events that its commit added, less those that it replaced or deleted.
+    pub fn count_added_events(&self) -> BTreeMap<u64, i64> {
         let mut counts = BTreeMap::new();
         for version in self.users.iter().flatten() {
             *counts.entry(version.committed_at).or_default() += 1;
         }
         for sequence in self.users.iter().flatten().filter_map(|version| version.removed_at) {
-            counts.entry(sequence).and_modify(|count| *count -= 1);
+            *counts.entry(sequence).or_default() -= 1;
         }
         counts
     }

@@ -22,6 +22,9 @@ pub struct Evidence {
     pub(crate) live_commits: Vec<(u64, u64)>,
     /// The sequence and the event count of each nightly load.
     pub(crate) nightly_commits: Vec<(u64, u64)>,
+    /// The sequence of each expiry, which removed one more day.
+    #[serde(default)]
+    pub(crate) expiry_sequences: Vec<u64>,
     pub(crate) answers: Vec<Answer>,
     /// Each snapshot that was read, with each event count that a response reported for it.
     pub(crate) event_counts: BTreeSet<(u64, u64)>,
@@ -33,12 +36,14 @@ impl Evidence {
         let mut extent = self.earlier_extent.clone();
         extent.live_batch_count += self.live_commits.len() as u64;
         extent.nightly_event_counts.extend(self.nightly_commits.iter().map(|(_, event_count)| event_count));
+        extent.expired_day_count += self.expiry_sequences.len() as u32;
         if next.config != self.config || next.earlier_extent != extent {
             let message = "the run does not directly follow the previous one on the same dataset";
             return Err(BenchError::Configuration(message.to_owned()));
         }
         self.live_commits.extend(next.live_commits);
         self.nightly_commits.extend(next.nightly_commits);
+        self.expiry_sequences.extend(next.expiry_sequences);
         self.answers.extend(next.answers);
         self.event_counts.extend(next.event_counts);
         Ok(())

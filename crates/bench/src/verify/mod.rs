@@ -63,14 +63,19 @@ impl<'a> Verifier<'a> {
     /// Runs the reference on every `part_count`-th shard of users, starting with `part_index`.
     pub fn compute_part(&self, part_index: usize, part_count: usize, progress: &ProgressBar) -> Result<PartialCheck> {
         let sources = shards::list_sources(&self.generator, self.evidence);
+        let expiries = shards::list_expiries(&self.generator, self.evidence)?;
         let shards: Vec<usize> = (part_index..self.generator.user_shard_count()).step_by(part_count).collect();
         start_phase(progress, "Checking answers", shards.len() as u64);
         let create_empty_check = || PartialCheck::new(self.evidence_hash);
         let mut passes =
             shards::iter_shard_commits(&self.generator, &sources, &self.snapshots, &shards, PASS_ROW_COUNT);
         passes.try_fold(create_empty_check(), |check, pass| {
-            let checks =
-                pass.map(|(shard, commits)| Ok(self.compute_shard(shard, &commits))).inspect(|_| progress.inc(1));
+            let checks = pass
+                .map(|(shard, mut commits)| {
+                    commits.extend_from_slice(&expiries);
+                    Ok(self.compute_shard(shard, &commits))
+                })
+                .inspect(|_| progress.inc(1));
             check.merge(checks.try_reduce(create_empty_check, PartialCheck::merge)?)
         })
     }
@@ -99,8 +104,8 @@ impl<'a> Verifier<'a> {
             return Err(BenchError::Configuration(format!("user shard {shard} is in no partial check")));
         }
         let count_mismatches = self.event_counts.iter().filter_map(|&(snapshot, actual)| {
-            let expected: u64 = check.added_event_counts.range(..=snapshot).map(|(_, count)| count).sum();
-            (expected != actual)
+            let expected: i64 = check.added_event_counts.range(..=snapshot).map(|(_, count)| count).sum();
+            (expected != actual as i64)
                 .then(|| format!("snapshot {snapshot} has {expected} events, but a query read {actual}"))
         });
         let mut mismatches: Vec<String> = count_mismatches.collect();

@@ -15,8 +15,8 @@ pub struct PartialCheck {
     pub(super) shards: BTreeSet<usize>,
     /// For each answer; empty if there is no shard.
     pub(super) counters: Vec<Counters>,
-    /// The number of events that each commit added.
-    pub(super) added_event_counts: BTreeMap<u64, u64>,
+    /// The number of events that each commit added, less those that it removed.
+    pub(super) added_event_counts: BTreeMap<u64, i64>,
 }
 
 impl PartialCheck {

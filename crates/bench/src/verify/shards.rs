@@ -3,14 +3,15 @@
 //! The generator yields the history shard by shard, but live batches and nightly parts mix all users. Those are
 //! regenerated in passes, each of which keeps the rows of as many shards as fit in a fixed amount of memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use rayon::prelude::*;
-use userseq_generator::Generator;
-use userseq_model::{EventBatch, IdColumn, PropertyColumn};
+use userseq_generator::{FeedPart, Generator};
 use userseq_reference::{Commit, CommitKind};
 
 use super::Evidence;
+use crate::Result;
+use crate::dataset::create_expiry_filter;
 
 /// The live batches that one task generates and splits.
 const CHUNK_BATCH_COUNT: usize = 1_000;
@@ -22,13 +23,7 @@ pub struct Source {
     sequence: u64,
     /// An estimate, for sizing the passes.
     row_count: u64,
-    rows: Rows,
-}
-
-#[derive(Clone, Copy)]
-enum Rows {
-    LiveBatch { index: u64 },
-    NightlyPart { event_count: u64, index: usize },
+    rows: FeedPart,
 }
 
 /// Lists in commit order what was committed beyond the history.
@@ -41,18 +36,30 @@ pub fn list_sources(generator: &Generator, evidence: &Evidence) -> Vec<Source> {
     let row_count = generator.config().live_batch_size as u64;
     let mut sources: Vec<Source> = earlier_batches
         .chain(live_commits.iter().copied())
-        .map(|(sequence, index)| Source { sequence, row_count, rows: Rows::LiveBatch { index } })
+        .map(|(sequence, index)| Source { sequence, row_count, rows: FeedPart::LiveBatch { index } })
         .collect();
     for (sequence, event_count) in earlier_loads.chain(nightly_commits.iter().copied()) {
         let part_count = generator.nightly_part_count(event_count);
         sources.extend((0..part_count).map(|index| Source {
             sequence,
             row_count: event_count / part_count as u64,
-            rows: Rows::NightlyPart { event_count, index },
+            rows: FeedPart::NightlyPart { event_count, index },
         }));
     }
     sources.sort_by_key(|source| source.sequence);
     sources
+}
+
+/// Lists the commits that expired days of the history. Those of earlier runs follow the other stand-in sequences.
+pub fn list_expiries(generator: &Generator, evidence: &Evidence) -> Result<Vec<Commit>> {
+    let Evidence { earlier_extent, expiry_sequences, .. } = evidence;
+    let earlier_sequence = HISTORY_SEQUENCE + 2 + earlier_extent.nightly_event_counts.len() as u64;
+    let expiries = std::iter::once(&earlier_sequence).chain(expiry_sequences).zip(earlier_extent.expired_day_count..);
+    let create_commit = |(&sequence, day_count)| {
+        let kind = CommitKind::Deletion(create_expiry_filter(generator, day_count)?);
+        Ok(Commit { sequence, kind, batches: Vec::new() })
+    };
+    expiries.filter(|(_, day_count)| *day_count > 0).map(create_commit).collect()
 }
 
 /// Yields passes, which together yield each of the sorted `shards` once, with its commits. Live batches that no
@@ -65,7 +72,7 @@ pub fn iter_shard_commits<'a>(
     pass_row_count: u64,
 ) -> impl Iterator<Item = impl ParallelIterator<Item = (usize, Vec<Commit>)>> {
     let can_join = |earlier: &Source, later: &Source| {
-        matches!((earlier.rows, later.rows), (Rows::LiveBatch { .. }, Rows::LiveBatch { .. }))
+        matches!((earlier.rows, later.rows), (FeedPart::LiveBatch { .. }, FeedPart::LiveBatch { .. }))
             && snapshots.range(earlier.sequence..later.sequence).next().is_none()
     };
     let chunks: Vec<&[Source]> = sources.chunk_by(can_join).flat_map(|run| run.chunks(CHUNK_BATCH_COUNT)).collect();
@@ -84,13 +91,16 @@ pub fn iter_shard_commits<'a>(
 
 /// Returns the commits of `chunks` for each of `shards`.
 fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &[usize]) -> Vec<Vec<Commit>> {
-    let split_chunks: Vec<_> = chunks.par_iter().map(|chunk| split_chunk(generator, chunk, shards)).collect();
+    let split_chunks: Vec<_> = chunks
+        .par_iter()
+        .map(|chunk| generator.generate_shard_rows(chunk.iter().map(|source| source.rows), shards))
+        .collect();
     let mut commits_by_shard: Vec<Vec<Commit>> = vec![Vec::new(); shards.len()];
     for (chunk, batches) in chunks.iter().zip(split_chunks) {
         let Source { sequence, rows, .. } = chunk[0];
-        let kind = if matches!(rows, Rows::LiveBatch { .. }) { CommitKind::Live } else { CommitKind::Bulk };
-        for (index, batch) in batches {
-            let commits = &mut commits_by_shard[index];
+        let kind = if matches!(rows, FeedPart::LiveBatch { .. }) { CommitKind::Live } else { CommitKind::Bulk };
+        for (shard, batch) in batches {
+            let commits = &mut commits_by_shard[shards.partition_point(|other| *other < shard)];
             match commits.last_mut() {
                 Some(commit) if commit.sequence == sequence => commit.batches.push(batch),
                 _ => commits.push(Commit { sequence, kind: kind.clone(), batches: vec![batch] }),
@@ -98,48 +108,6 @@ fn collect_commits(generator: &Generator, chunks: &[&[Source]], shards: &[usize]
         }
     }
     commits_by_shard
-}
-
-/// Generates `chunk` and returns the rows, in order, of each of `shards` that has any, with its index there.
-fn split_chunk(generator: &Generator, chunk: &[Source], shards: &[usize]) -> Vec<(usize, EventBatch)> {
-    let generate_rows = |source: &Source| match source.rows {
-        Rows::LiveBatch { index } => generator.generate_live_batch(index),
-        Rows::NightlyPart { event_count, index } => generator.generate_nightly_part(event_count, index),
-    };
-    let batches: Vec<EventBatch> = chunk.iter().map(generate_rows).collect();
-    let mut rows_by_shard: BTreeMap<usize, Vec<(&EventBatch, usize)>> = BTreeMap::new();
-    for batch in &batches {
-        for row in 0..batch.len() {
-            let shard = generator.find_user_shard(batch.user_ids.get(row));
-            if let Ok(index) = shards.binary_search(&shard) {
-                rows_by_shard.entry(index).or_default().push((batch, row));
-            }
-        }
-    }
-    rows_by_shard.into_iter().map(|(index, rows)| (index, gather_rows(generator, &rows))).collect()
-}
-
-fn gather_rows(generator: &Generator, rows: &[(&EventBatch, usize)]) -> EventBatch {
-    let gather_ids = |get_column: fn(&EventBatch) -> &IdColumn| {
-        let mut ids = IdColumn::default();
-        rows.iter().for_each(|&(batch, row)| ids.push(get_column(batch).get(row)));
-        ids
-    };
-    let properties = generator.schema().properties.into_iter().filter_map(|property| {
-        let get_value = |&(batch, row): &(&EventBatch, usize)| {
-            batch.find_property(&property.name).map_or(userseq_model::Value::Null, |column| column.get(row))
-        };
-        let values: Vec<_> = rows.iter().map(get_value).collect();
-        Some((property.name, PropertyColumn::from_values(property.property_type, values.iter())?))
-    });
-    EventBatch {
-        user_ids: gather_ids(|batch| &batch.user_ids),
-        timestamps: rows.iter().map(|&(batch, row)| batch.timestamps[row]).collect(),
-        event_types: rows.iter().map(|&(batch, row)| batch.event_types.get(row)).collect(),
-        event_ids: gather_ids(|batch| &batch.event_ids),
-        properties: properties.collect(),
-        rounded_value_count: 0,
-    }
 }
 
 #[cfg(test)]
@@ -162,6 +130,7 @@ mod tests {
             earlier_extent: Default::default(),
             live_commits: live_commits.into(),
             nightly_commits: vec![(nightly_sequence, nightly_event_count)],
+            expiry_sequences: Vec::new(),
             answers: Vec::new(),
             event_counts: BTreeSet::new(),
         };

@@ -9,7 +9,8 @@ use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_bench::{
-    BenchDataset, Evidence, PartialCheck, Report, RunOptions, Target, Verification, Verifier, Workload, verify_evidence,
+    BenchDataset, Evidence, MixKind, PartialCheck, Report, RunOptions, Target, Verification, Verifier, Workload,
+    verify_evidence,
 };
 use userseq_formats::Format;
 use userseq_generator::Config;
@@ -50,6 +51,9 @@ pub struct BenchArguments {
     /// Use a dataset that was loaded from `userseq generate` with the same data options
     #[arg(long)]
     already_loaded: bool,
+    /// Ten common shapes; the same with one advertiser in half of them; or random steps and options
+    #[arg(long, value_name = "analyst|advertiser|random", default_value = "analyst")]
+    mix: MixKind,
     /// Queries a second, on average; 0 sends none
     #[arg(long = "rate", value_name = "RATE", default_value = "10", value_parser = parse_rate)]
     query_rate: f64,
@@ -77,6 +81,9 @@ pub struct BenchArguments {
     /// The number of events in the nightly file [default: a thirtieth of the history]
     #[arg(long = "nightly-events", value_name = "COUNT", value_parser = parse_count)]
     nightly_event_count: Option<u64>,
+    /// In nightly mode, also erase the oldest day of the history
+    #[arg(long = "expire")]
+    has_expiry: bool,
     /// Bypass every cache of results
     #[arg(long)]
     no_cache: bool,
@@ -109,6 +116,7 @@ impl BenchArguments {
         let config = dataset.get_config();
         let options = RunOptions {
             seed: self.query_seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            mix: self.mix,
             query_rate: self.query_rate,
             live_rate: self.feed_rate.unwrap_or(config.live_rate as f64),
             live_format: self.feed_formats[0],
@@ -159,6 +167,7 @@ impl BenchArguments {
             },
             Mode::Nightly => Workload::Nightly {
                 event_count: self.nightly_event_count.unwrap_or(config.event_count / HISTORY_TO_NIGHTLY_RATIO),
+                has_expiry: self.has_expiry,
             },
             Mode::Load => return None,
         })

@@ -9,7 +9,7 @@ use clap::Args;
 use rayon::prelude::*;
 use serde_json::json;
 use userseq_formats::{EventWriter, Format, WriteOptions};
-use userseq_generator::{Config, Generator, IdStyle};
+use userseq_generator::{Config, Generator, IdStyle, Shape};
 use userseq_model::{EventBatch, Timestamp, parse_duration, parse_timestamp};
 
 use crate::output::print_json;
@@ -21,6 +21,9 @@ const LIVE_FILE_EVENT_COUNT: u64 = 1_000_000;
 #[derive(Args)]
 #[command(next_help_heading = "Data options")]
 pub struct DataArguments {
+    /// Five properties and large users, or an ad server's logs: 21 properties and mostly tiny users
+    #[arg(long, value_name = "narrow|wide", default_value = "narrow")]
+    shape: Shape,
     /// The number of events in the history, such as 300e6
     #[arg(long = "events", value_name = "COUNT", default_value_t = Config::default().event_count, value_parser = parse_count)]
     event_count: u64,
@@ -33,30 +36,30 @@ pub struct DataArguments {
     /// The start of the history, in RFC 3339
     #[arg(long, value_name = "TIME", default_value = format_default_start(), value_parser = parse_timestamp)]
     start: Timestamp,
-    /// The mean number of events of a user who is not a bot
-    #[arg(long, value_name = "COUNT", default_value_t = Config::default().events_per_user)]
-    events_per_user: u64,
+    /// The mean number of events of a user who is not a bot [default: 667; wide: 20]
+    #[arg(long, value_name = "COUNT")]
+    events_per_user: Option<u64>,
     /// The number of event types
     #[arg(long = "event-types", value_name = "COUNT", default_value_t = Config::default().event_type_count)]
     event_type_count: u32,
-    /// The number of campaigns
-    #[arg(long = "campaigns", value_name = "COUNT", default_value_t = Config::default().campaign_count)]
-    campaign_count: u32,
-    /// The number of page URLs
-    #[arg(long = "pages", value_name = "COUNT", default_value_t = Config::default().page_count)]
-    page_count: u32,
+    /// The number of campaigns [default: 5000; wide: 200000]
+    #[arg(long = "campaigns", value_name = "COUNT")]
+    campaign_count: Option<u32>,
+    /// The number of pages [default: 10000; wide: 50000]
+    #[arg(long = "pages", value_name = "COUNT")]
+    page_count: Option<u32>,
     /// The number of bots
     #[arg(long = "bots", value_name = "COUNT", default_value_t = Config::default().bot_count)]
     bot_count: u32,
     /// The number of events of each bot [default: 1/300 of the history, at most 10 million]
     #[arg(long = "bot-events", value_name = "COUNT", value_parser = parse_count)]
     bot_event_count: Option<u64>,
-    /// How user ids and event ids are spelled
-    #[arg(long = "ids", value_name = "integer|text|uuid", default_value = "integer")]
-    id_style: IdStyle,
-    /// The resolution of timestamps
-    #[arg(long = "resolution", value_name = "DURATION", default_value = "1ms", value_parser = parse_duration)]
-    timestamp_resolution: i64,
+    /// How user ids and event ids are spelled [default: integer; wide: uuid]
+    #[arg(long = "ids", value_name = "integer|text|uuid")]
+    id_style: Option<IdStyle>,
+    /// The resolution of timestamps [default: 1ms; wide: 1us]
+    #[arg(long = "resolution", value_name = "DURATION", value_parser = parse_duration)]
+    timestamp_resolution: Option<i64>,
     /// The share of live events that are up to 48 hours late
     #[arg(long, value_name = "SHARE", default_value_t = Config::default().late_share)]
     late_share: f64,
@@ -84,19 +87,21 @@ pub fn parse_count(text: &str) -> Result<u64> {
 
 impl DataArguments {
     pub fn create_config(&self) -> Config {
+        let defaults = Config::from_shape(self.shape);
         Config {
+            shape: self.shape,
             seed: self.seed,
             event_count: self.event_count,
             day_count: self.day_count,
             start: self.start,
-            events_per_user: self.events_per_user,
+            events_per_user: self.events_per_user.unwrap_or(defaults.events_per_user),
             event_type_count: self.event_type_count,
-            campaign_count: self.campaign_count,
-            page_count: self.page_count,
+            campaign_count: self.campaign_count.unwrap_or(defaults.campaign_count),
+            page_count: self.page_count.unwrap_or(defaults.page_count),
             bot_count: self.bot_count,
             bot_event_count: self.bot_event_count,
-            id_style: self.id_style,
-            timestamp_resolution: self.timestamp_resolution,
+            id_style: self.id_style.unwrap_or(defaults.id_style),
+            timestamp_resolution: self.timestamp_resolution.unwrap_or(defaults.timestamp_resolution),
             late_share: self.late_share,
             duplicate_share: self.duplicate_share,
             live_rate: self.live_rate,

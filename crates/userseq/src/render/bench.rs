@@ -1,7 +1,7 @@
 //! The report of a benchmark.
 
 use bytesize::ByteSize;
-use userseq_bench::{FeedReport, LoadReport, Percentiles, QueryReport, Report, Verification};
+use userseq_bench::{CriticalPathReport, FeedReport, LoadReport, Percentiles, QueryReport, Report, Verification};
 
 use super::table::Table;
 use super::text::{escape_text, format_count};
@@ -20,6 +20,7 @@ pub fn render_report(report: &Report, query_seed: u64) -> String {
         let errors = report.query_errors.iter().map(|(text, count)| format!("{count} failed: {}\n", escape_text(text)));
         sections.push(build_query_table(&report.queries).to_string() + &errors.collect::<String>());
     }
+    sections.extend(build_critical_path_table(&report.critical_paths).as_ref().map(Table::to_string));
     if !report.feeds.is_empty() {
         sections.push(build_feed_table(&report.feeds).to_string());
     }
@@ -42,15 +43,35 @@ pub fn render_load(label: &str, load: &LoadReport) -> String {
 fn build_query_table(reports: &[QueryReport]) -> Table {
     let mut table = Table::default();
     table.add_text_columns(["shape"]);
-    table.add_number_columns(["queries", "errors", "p50 ms", "p99 ms", "max ms", "CPU ms", "largest reply"]);
+    table.add_number_columns(["queries", "errors", "p50 ms", "p99 ms", "max ms", "CPU ms", "max", "largest reply"]);
     for report in reports {
         let mut cells =
             vec![report.shape.to_owned(), format_count(report.query_count), format_count(report.error_count)];
         cells.extend(format_percentiles(report.latency_seconds));
-        cells.extend([format_milliseconds(report.mean_cpu_seconds), ByteSize(report.max_reply_bytes).to_string()]);
+        cells.extend([
+            format_milliseconds(report.mean_cpu_seconds),
+            format_milliseconds(report.max_cpu_seconds),
+            ByteSize(report.max_reply_bytes).to_string(),
+        ]);
         table.add_row(cells);
     }
     table
+}
+
+fn build_critical_path_table(reports: &[CriticalPathReport]) -> Option<Table> {
+    let mut table = Table::default();
+    table.add_text_columns(["mean ms in"]);
+    table.add_number_columns(reports.first()?.phase_seconds.iter().map(|(phase, _)| *phase));
+    table.add_text_columns(["most awaited node"]);
+    for report in reports {
+        let mut cells = vec![report.queries.to_owned()];
+        cells.extend(report.phase_seconds.iter().map(|(_, seconds)| format_milliseconds(*seconds)));
+        cells.extend(
+            report.awaited_nodes.first().map(|(node, share)| format!("{} ({:.0}%)", escape_text(node), share * 100.0)),
+        );
+        table.add_row(cells);
+    }
+    Some(table)
 }
 
 fn build_feed_table(reports: &[FeedReport]) -> Table {

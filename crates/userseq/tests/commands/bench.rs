@@ -25,12 +25,23 @@ fn every_mode_matches_the_reference_on_what_earlier_runs_left() {
     let feeds = ingest["feeds"].as_array().unwrap();
     assert_eq!(feeds.iter().map(|feed| &feed["event_count"]).collect::<Vec<_>>(), [&json!(5000); 4]);
 
-    let nightly = run_bench(&shell, "nightly --nightly-events 30000 --rate 5");
+    let nightly = run_bench(&shell, "nightly --expire --nightly-events 30000 --rate 5");
     assert_eq!(nightly["nightly_load"]["event_count"], 30_000);
 
     let dashboard = run_bench(&shell, "dashboard --queries 40 --distinct-queries 10");
     assert_eq!(dashboard["queries"][10]["query_count"], 40);
     assert_eq!(dashboard["event_count"], shell.count_events("bench"));
+}
+
+#[test]
+fn the_other_mixes_match_the_reference_on_both_shapes() {
+    let shell = Shell::start_cluster(3);
+    for (shape, mix, answer_count) in [("wide", "advertiser", 21), ("wide", "random", 15), ("narrow", "random", 15)] {
+        let report =
+            run_bench(&shell, &format!("mix --dataset {shape} --shape {shape} --mix {mix} --queries 30 --rate 20"));
+        assert_eq!(report["verification"]["answer_count"], answer_count);
+    }
+    assert_contains(&shell.run_failing("bench --dataset narrow --mix advertiser"), &["--shape wide"]);
 }
 
 #[test]
