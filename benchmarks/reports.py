@@ -18,17 +18,21 @@ def print_queries(report: Record) -> None:
 
 
 def print_run(title: str, run: Record, has_shapes: bool) -> None:
-    print(f"{title}: {run['elapsed_seconds']:.1f} s, node CPU {run['node_cpu_seconds']:.0f} s,", end=" ")
-    print(f"driver CPU {run['driver_cpu_seconds']:.0f} s")
+    print(f"{title}: {run['elapsed_seconds']:.1f} s, driver CPU {run['driver_cpu_seconds']:.0f} s")
     for report in run["queries"] if has_shapes else run["queries"][-1:]:
         print_queries(report)
+    for path in run["critical_paths"] if has_shapes else []:
+        phases = ", ".join(f"{phase} {seconds:.2f}" for phase, seconds in path["phase_seconds"])
+        nodes = ", ".join(f"{node} {share:.0%}" for node, share in path["awaited_nodes"])
+        print(f"  mean seconds of {path['queries']}: {phases}; waited for {nodes}")
     for message, error_count in list(run["query_errors"].items())[:2]:
-        print(f"  {error_count} times: {message[:100]}")
+        print(f"  {error_count} times: {message[:200]}")
     for feed in run["feeds"]:
         print(
             f"  {feed['format']}: {feed['events_per_second']:.0f} events/s,"
             f" acknowledged {format_percentiles(feed['acknowledgement_seconds'])} s,"
-            f" visible {format_percentiles(feed['visibility_seconds'])} s"
+            f" visible {format_percentiles(feed['visibility_seconds'])} s,"
+            f" longest gap {feed['longest_gap_seconds']:.2f} s"
         )
     if load := run["nightly_load"]:
         print(
@@ -46,4 +50,5 @@ def run_bench(
     output = cluster.run_command("bench", *options, f"--dataset={DATASET}", f"--evidence={evidence_path}")
     run: Record = output["run"] | {"node_cpu_seconds": cluster.read_cpu_seconds() - start_cpu}
     print_run(title, run, has_shapes)
+    print(f"  node CPU {run['node_cpu_seconds']:.0f} s")
     return run

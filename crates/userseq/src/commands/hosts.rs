@@ -5,8 +5,9 @@ use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use serde_json::json;
 use tokio::time::Instant;
 use userseq_client::Client;
 use userseq_client::wire::{ClusterStatus, Partition};
@@ -16,7 +17,7 @@ use crate::directory_lock::lock_directory;
 use crate::host_list::{Host, read_hosts, select_seeds};
 use crate::inputs::count_cores;
 use crate::local_cluster::{LocalCluster, NodeOptions, list_ports};
-use crate::output::print_text;
+use crate::output::print_outcome;
 use crate::render::escape_text;
 use crate::signals::TerminationSignals;
 
@@ -110,13 +111,13 @@ impl CheckArguments {
                 _ => tokio::time::sleep(CHECK_INTERVAL).await,
             }
         };
-        if problems.is_empty() {
-            let (node_count, host_count) = (hosts.len() * ports.len(), hosts.len());
-            return print_text(format!("All {node_count} nodes on {host_count} hosts are up and fully replicated.\n"));
-        }
-        let lines = problems.iter().take(MAX_LISTED_PROBLEMS).map(|problem| format!("{}\n", escape_text(problem)));
-        print_text(lines.collect::<String>())?;
-        bail!("the cluster has {} problems", problems.len())
+        let (node_count, host_count) = (hosts.len() * ports.len(), hosts.len());
+        let summary = format!("All {node_count} nodes on {host_count} hosts are up and fully replicated.");
+        let lines = Vec::from_iter(problems.iter().take(MAX_LISTED_PROBLEMS).map(|problem| escape_text(problem)));
+        let text = if problems.is_empty() { summary } else { lines.join("\n") };
+        print_outcome(arguments.format, &json!({"problems": problems}), &text)?;
+        ensure!(problems.is_empty(), "the cluster has {} problems", problems.len());
+        Ok(())
     }
 }
 

@@ -1,0 +1,96 @@
+"""Serve a machine's usage counters and its result files over HTTP, and read them from the driver. Linux only."""
+
+import contextlib
+import functools
+import http.server
+import json
+import statistics
+import time
+import urllib.request
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+Counters = dict[str, float]
+
+USAGE_PATH = "/usage"
+TICKS_PER_SECOND = 100
+REQUEST_TIMEOUT_SECONDS = 10
+CONCURRENT_REQUEST_COUNT = 64
+
+
+def read_counters(node_pid: int | None) -> Counters:
+    """Return the cumulative counters of this machine and of its node."""
+    user, nice, system, idle, io_wait, *others = map(float, Path("/proc/stat").read_text().split()[1:9])
+    memory_counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    counters = {
+        "seconds": time.monotonic(),
+        "idle_ticks": idle + io_wait,
+        "all_ticks": user + nice + system + idle + io_wait + sum(others),
+        "read_megabytes": float(memory_counters["pgpgin"]) / 1e3,
+        "written_megabytes": float(memory_counters["pgpgout"]) / 1e3,
+    }
+    with contextlib.suppress(OSError):
+        fields = Path(f"/proc/{node_pid}/stat").read_text().rpartition(")")[2].split()
+        counters["node_cpu_seconds"] = (float(fields[11]) + float(fields[12])) / TICKS_PER_SECOND
+    return counters
+
+
+def serve_usage(port: int, result_directory: Path, find_node_pid: Callable[[], int | None]) -> None:
+    """Serve the counters at `USAGE_PATH`, and the files of `result_directory` by name, until the process ends."""
+
+    class Handler(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self) -> None:
+            if self.path != USAGE_PATH:
+                return super().do_GET()
+            self.send_response(http.HTTPStatus.OK)
+            self.end_headers()
+            self.wfile.write(json.dumps(read_counters(find_node_pid())).encode())
+
+    handler = functools.partial(Handler, directory=str(result_directory))
+    http.server.ThreadingHTTPServer(("", port), handler).serve_forever()
+
+
+def download_file(address: str, path: str) -> bytes:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}{path}", timeout=REQUEST_TIMEOUT_SECONDS) as response:
+        content: bytes = response.read()
+    return content
+
+
+def collect_counters(hosts: Sequence[str], read_host: Callable[[str], Counters]) -> dict[str, Counters]:
+    """Return the counters of each of `hosts` that answers."""
+
+    def try_host(host: str) -> Counters:
+        with contextlib.suppress(OSError):
+            return read_host(host)
+        return {}
+
+    with ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as pool:
+        return {host: counters for host, counters in zip(hosts, pool.map(try_host, hosts), strict=True) if counters}
+
+
+def compute_rates(before: Counters, after: Counters) -> Counters:
+    """Return the idle share and the rate per second of each other counter. A counter that was reset is left out."""
+    changes = {name: after[name] - before[name] for name in before.keys() & after.keys() if after[name] >= before[name]}
+    seconds, idle_ticks, all_ticks = changes.pop("seconds"), changes.pop("idle_ticks"), changes.pop("all_ticks")
+    rates = {f"{name}/s": change / seconds for name, change in sorted(changes.items())}
+    return {"idle share": idle_ticks / all_ticks} | rates
+
+
+@contextlib.contextmanager
+def measure_usage(hosts: Sequence[str], read_host: Callable[[str], Counters]) -> Iterator[dict[str, Counters]]:
+    """Yield a dictionary that holds each host's rates once the block has ended."""
+    rates: dict[str, Counters] = {}
+    before = collect_counters(hosts, read_host)
+    yield rates
+    after = collect_counters(hosts, read_host)
+    rates.update({host: compute_rates(before[host], after[host]) for host in hosts if host in before and host in after})
+
+
+def print_spread(rates: dict[str, Counters]) -> None:
+    for name in dict.fromkeys(name for host_rates in rates.values() for name in host_rates):
+        values = sorted((host_rates[name], host) for host, host_rates in rates.items() if name in host_rates)
+        median = statistics.median(value for value, _ in values)
+        (lowest, lowest_host), (highest, highest_host) = values[0], values[-1]
+        print(f"  {name}: min {lowest:.2f} ({lowest_host}), median {median:.2f}, max {highest:.2f} ({highest_host})")
