@@ -181,7 +181,6 @@ impl Container {
 
     /// Returns a part of a column that has the values at `indexes`, and the position of the first of them in it. Of a
     /// file that has page checksums, only the pages of those values are read, and they are cached one by one.
-    #[cfg_attr(not(test), expect(dead_code))]
     pub fn read_column_part(
         &self,
         column: &ColumnDescriptor,

@@ -16,6 +16,7 @@ pub use block::{Block, Section};
 pub use reader::RunReader;
 
 use crate::format::{ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, RowColumns, StoredContainer};
+use crate::probe::RecentFilters;
 use crate::{ColumnCache, DiskReader, Result};
 
 pub(crate) const RUN_MAGIC: Magic = *b"USQR";
@@ -81,6 +82,7 @@ pub struct Run {
     pub(crate) footer: RunFooter,
     time_range: (i64, i64),
     event_count: usize,
+    pub(crate) recent_filters: RecentFilters,
 }
 
 impl Run {
@@ -107,7 +109,7 @@ impl Run {
             (min.min(section.time_range.0), max.max(section.time_range.1))
         });
         let event_count = sections().map(|section| section.rows.row_count()).sum();
-        Ok(Self { stored: Arc::new(stored), footer, time_range, event_count })
+        Ok(Self { stored: Arc::new(stored), footer, time_range, event_count, recent_filters: RecentFilters::default() })
     }
 
     /// Returns the event types, indexed by type code.
@@ -125,6 +127,11 @@ impl Run {
     /// Returns the number of rows, hidden ones included.
     pub fn event_count(&self) -> usize {
         self.event_count
+    }
+
+    /// Returns whether the run has no file.
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.stored.get_memory_bytes().is_some()
     }
 
     /// Returns the encoded size.

@@ -6,6 +6,7 @@ mod corruption;
 mod crashes;
 mod deletions;
 mod histories;
+mod late_events;
 mod maintenance;
 mod model;
 mod scan;

@@ -1,0 +1,134 @@
+//! Finds the rows that two runs have in common, without decoding either.
+//!
+//! The sparser run is read in order and each of its rows is searched in the denser one. Time ranges of runs, sections
+//! and users rule out most rows first, and the cold id columns are read only where timestamps are equal.
+//! A block in a file that is searched for only a few users is read by page ([`paged`]), or not at all ([`filter`]).
+
+mod entries;
+mod filter;
+mod paged;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use userseq_model::HashRange;
+
+use self::entries::{Entries, Matches, match_entries};
+pub(crate) use self::filter::RecentFilters;
+use crate::mask::Mask;
+use crate::{Block, Result, Run, RunView, Section};
+
+/// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
+/// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
+const TARGET_PREFERENCE: usize = 4;
+/// A block is searched by page if it has this many times more rows than are searched in it.
+const PAGED_SEARCH_RATIO: usize = 256;
+
+/// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
+pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
+    let mut mask = Mask::default();
+    for other in others.iter().filter(|other| overlaps(other.run.time_range(), target.run.time_range())) {
+        let Some(range) = target.hash_range.intersect(other.hash_range) else { continue };
+        let is_target_outer = target.run.estimate_rows(range) <= other.run.estimate_rows(range) * TARGET_PREFERENCE;
+        let (outer, inner) = if is_target_outer { (target, other) } else { (other, target) };
+        let mut matches = Matches::new();
+        visit_section_pairs(&outer.run, &inner.run, range, |pair| {
+            matches.clear();
+            pair.find_matches(&mut matches)?;
+            let (side, other_side) = if is_target_outer { (pair.outer, pair.inner) } else { (pair.inner, pair.outer) };
+            let hidden = other.hidden_rows(other_side.block.index(), other_side.section.type_code());
+            let rows =
+                matches.iter().map(|&(outer, inner)| if is_target_outer { (outer, inner) } else { (inner, outer) });
+            let rows = rows.filter(|&(_, other_row)| hidden.is_none_or(|hidden| hidden.get_raw(other_row) == 0));
+            let rows = rows.map(|(row, _)| row);
+            mask.hide_rows(side.block.index(), side.section, rows);
+            Ok(())
+        })?;
+    }
+    Ok(mask)
+}
+
+fn overlaps(left: (i64, i64), right: (i64, i64)) -> bool {
+    left.0 <= right.1 && right.0 <= left.1
+}
+
+/// Visits the pairs of sections that have one type and overlap in hash and time.
+fn visit_section_pairs(
+    outer: &Arc<Run>,
+    inner: &Arc<Run>,
+    range: HashRange,
+    mut visit: impl FnMut(SectionPair) -> Result<()>,
+) -> Result<()> {
+    let inner_codes: hashbrown::HashMap<&String, u32> = inner.event_types().iter().zip(0..).collect();
+    // The next live commit probes the same files again. Two files are probed against each other once, by a load.
+    let is_repeated = outer.is_in_memory() || inner.is_in_memory();
+    let open_reader = |run: &Arc<Run>| if is_repeated { run.open_reader() } else { run.open_transient_reader() };
+    for outer_index in outer.find_block_indexes(range) {
+        let outer_reader = open_reader(outer);
+        let outer_block = outer_reader.read_block(outer_index)?;
+        let Some(range) = outer_block.info().hash_range().intersect(range) else { continue };
+        for inner_index in inner.find_block_indexes(range) {
+            let inner_reader = open_reader(inner);
+            let inner_block = inner_reader.read_block(inner_index)?;
+            let Some(range) = inner_block.info().hash_range().intersect(range) else { continue };
+            let outer_users = outer_block.find_users(range)?;
+            let outer_row_count =
+                outer_block.info().event_count * outer_users.len() / outer_block.info().user_count.max(1);
+            let is_paged =
+                !inner.is_in_memory() && outer_row_count * PAGED_SEARCH_RATIO < inner_block.info().event_count;
+            for outer_section in outer_block.sections().filter(|_| !outer_users.is_empty()) {
+                let inner_code = inner_codes.get(&outer.event_types()[outer_section.type_code() as usize]);
+                let Some(inner_section) = inner_code.and_then(|&code| inner_block.find_section(code)) else { continue };
+                if overlaps(outer_section.time_range(), inner_section.time_range()) {
+                    visit(SectionPair {
+                        outer_entries: outer_section.find_entries(outer_users.clone())?,
+                        outer: Side { block: outer_block, section: outer_section },
+                        inner: Side { block: inner_block, section: inner_section },
+                        is_paged,
+                    })?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A section and its block.
+#[derive(Clone, Copy)]
+struct Side<'a> {
+    block: Block<'a>,
+    section: Section<'a>,
+}
+
+struct SectionPair<'a> {
+    outer: Side<'a>,
+    inner: Side<'a>,
+    outer_entries: Range<usize>,
+    is_paged: bool,
+}
+
+impl SectionPair<'_> {
+    /// Appends the rows of equal identity.
+    fn find_matches(&self, matches: &mut Matches) -> Result<()> {
+        let outer = Entries::read(self.outer)?;
+        let is_candidate = |&entry: &usize| overlaps(outer.get_time_range(entry), self.inner.section.time_range());
+        let mut outer_entries = self.outer_entries.clone().filter(is_candidate).peekable();
+        if outer_entries.peek().is_none() {
+            return Ok(());
+        }
+        if self.is_paged {
+            return paged::find_matches(&outer, outer_entries, self.inner, matches);
+        }
+        let (inner, mut cursor) = (Entries::read(self.inner)?, 0);
+        for outer_entry in outer_entries {
+            let hash = outer.get_hash(outer_entry);
+            cursor = inner.find_first_entry(cursor, hash);
+            for inner_entry in (cursor..inner.count()).take_while(|&entry| inner.get_hash(entry) == hash) {
+                if overlaps(outer.get_time_range(outer_entry), inner.get_time_range(inner_entry)) {
+                    match_entries(&outer.read_rows(outer_entry)?, &inner.read_rows(inner_entry)?, matches)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
