@@ -22,6 +22,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RELAY_COUNT: u8 = 6;
 /// While a voter does not answer, the others are asked whether they lead at intervals of this many heartbeats.
 const LEADER_POLL_HEARTBEAT_COUNT: u32 = 3;
+/// The time between the Raft rounds that carry live commits grows by this for every [`MEMBERS_PER_COMMIT_ROUND_STEP`].
+const COMMIT_ROUND_STEP: Duration = Duration::from_millis(5);
+const MEMBERS_PER_COMMIT_ROUND_STEP: usize = 40;
+const MAX_COMMIT_ROUND_STEP_COUNT: usize = 6;
 
 /// A command for the leader, or a request for its position if `command` is `None`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,10 +57,24 @@ pub(crate) fn start(context: &Arc<Context>) {
     context.serve(|context, request: Submit| async move {
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
         match request.command {
-            Some(command) => voter.write(command).await,
+            Some(command) => {
+                if matches!(command, Command::CommitSegments(_)) {
+                    wait_for_commit_round(&context).await;
+                }
+                voter.write(command).await
+            }
             None => voter.read_position().await.map(Outcome::from_position),
         }
     });
+}
+
+/// Lets the writers of a large cluster share Raft rounds, each of which costs every voter a message and a sync.
+async fn wait_for_commit_round(context: &Context) {
+    let step_count = context.feed.get_state().members.len() / MEMBERS_PER_COMMIT_ROUND_STEP;
+    let period = (COMMIT_ROUND_STEP * step_count.min(MAX_COMMIT_ROUND_STEP_COUNT) as u32).as_micros() as u64;
+    if let Some(phase) = context.environment().get_wall_time().unsigned_abs().checked_rem(period) {
+        sleep(Duration::from_micros(period - phase)).await;
+    }
 }
 
 pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Result<P::Reply, CatalogError> {
@@ -73,6 +91,7 @@ pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Resul
 pub(crate) async fn read_linearizable(context: &Context) -> Result<Arc<CatalogState>, CatalogError> {
     let deadline = Instant::now() + context.config.proposal_timeout;
     let outcome = submit(context, Submit { command: None }, MAX_RELAY_COUNT, deadline).await?;
+    context.feed.raise_demand(outcome.position);
     wait_for_position(context, outcome.position, deadline).await
 }
 

@@ -16,6 +16,8 @@ const PENDING_EVENT_BYTES: u64 = 128;
 const MERGED_ROW_BYTES: u64 = 24;
 /// The peak memory per row of the block that a load, a flush or a merge is building.
 const BUILD_ROW_BYTES: u64 = 256;
+/// The most bytes of segments that one node reads at a time for its stores, if memory allows.
+const MAX_NODE_STEP_BYTES: u64 = 64 << 20;
 const MIN_BLOCK_ROWS: u64 = 1 << 16;
 /// The memory for scans on a node without a memory limit.
 const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
@@ -60,6 +62,11 @@ impl NodeConfig {
         affordable_count.min(self.settings.max_pending_event_count as u64).clamp(1, u32::MAX.into()) as usize
     }
 
+    /// Returns the most bytes of segments that this node reads at a time. Merging them takes about eight times as much.
+    pub(crate) fn get_node_step_byte_limit(&self) -> u64 {
+        self.memory_limit.map_or(MAX_NODE_STEP_BYTES, |limit| (limit / 64).min(MAX_NODE_STEP_BYTES))
+    }
+
     /// Returns the options of a store. Under a memory limit, building a block takes at most an eighth of it, and so do
     /// the layers merged in memory by as many stores as a node starts with.
     pub(crate) fn get_store_options(&self) -> StoreOptions {
@@ -83,20 +90,21 @@ impl NodeConfig {
 /// The intervals and thresholds of the log, the replicas and repair. None of them affects an answer.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The shortest time between two group commits of one writer. A full segment does not wait.
+    /// The shortest time between two group commits of one writer in a small cluster. A full segment does not wait.
     pub group_commit_interval: Duration,
     /// A segment takes no further batch once it has this many events.
     pub segment_event_count: usize,
-    /// One more replica group writes the log for every this many live events in an epoch.
-    pub writer_group_event_count: u64,
-    /// A slice with fewer events is stored and sent whole instead of being cut by partition.
-    pub min_cut_event_count: usize,
+    /// One node writes the log for every this many live events in an epoch.
+    pub writer_event_count: u64,
     /// Live batches are refused while this node has this many events waiting for their commit, or fewer if
     /// memory is short.
     pub max_pending_event_count: usize,
-    /// Live batches are refused while visibility lags by more than this and by `max_unpublished_event_count`.
+    /// They are also refused while many have waited for longer than this.
+    pub max_commit_delay: Duration,
+    /// All live batches are refused while the replicas need this long for their backlog, and a growing share of them
+    /// from a third of it on.
     pub max_visibility_lag: Duration,
-    /// See `max_visibility_lag`.
+    /// A backlog of at most this many events causes no refusals, however old it is.
     pub max_unpublished_event_count: u64,
     /// A holder that has not synced a segment within this time is replaced by a stand-in, or left out if none exists.
     pub stand_in_delay: Duration,
@@ -129,7 +137,7 @@ pub struct Settings {
     pub min_divided_event_count: u64,
     /// The most memory of one partial aggregate, or less if memory is short.
     pub max_partial_bytes: usize,
-    /// The width of the trees that carry log segments and requests to all nodes. At least 2.
+    /// The width of the trees that carry requests to all nodes, and the size from which a zone relays the log. At least 2.
     pub fan_out: usize,
     /// The options of every store.
     pub store: StoreOptions,
@@ -140,11 +148,11 @@ impl Default for Settings {
         Self {
             group_commit_interval: Duration::from_millis(10),
             segment_event_count: 128 << 10,
-            writer_group_event_count: 250_000,
-            min_cut_event_count: 2048,
+            writer_event_count: 50_000,
             max_pending_event_count: 2 << 20,
+            max_commit_delay: Duration::from_millis(1500),
             max_visibility_lag: Duration::from_secs(15),
-            max_unpublished_event_count: 5_000_000,
+            max_unpublished_event_count: 1_000_000,
             stand_in_delay: Duration::from_secs(1),
             rpc_timeout: Duration::from_secs(5),
             bulk_rpc_timeout: Duration::from_secs(120),

@@ -158,6 +158,11 @@ impl Context {
         peers
     }
 
+    /// Returns whether `node_id` is a member in this node's zone.
+    pub fn is_in_own_zone(&self, state: &CatalogState, node_id: NodeId) -> bool {
+        state.members.get(&node_id).is_some_and(|member| member.zone == self.config.catalog.zone)
+    }
+
     /// Fails if the node is out of service.
     pub fn check_in_service(&self) -> Result<()> {
         match self.catalog.get_out_of_service_reason() {

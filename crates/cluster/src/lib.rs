@@ -37,5 +37,6 @@ pub use config::{NodeConfig, Settings};
 pub use deletion::UnpurgedNode;
 pub use export::Export;
 pub use load::{LoadHandle, SliceAddress};
+pub use log::IngestTicket;
 pub use node::{CommitReceipt, Node};
 pub use status::{ClusterStatus, NodeStatus};

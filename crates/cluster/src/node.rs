@@ -1,5 +1,6 @@
 //! The interface of one node to its HTTP server and to tests.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use userseq_catalog::{
@@ -7,13 +8,13 @@ use userseq_catalog::{
     PutDataset, PutProvisionalDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, fingerprint_events};
-use userseq_runtime::Rpc;
+use userseq_runtime::{Rpc, Traffic};
 use userseq_storage::{Disk, StoreStatistics};
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
-use crate::log::{AppendBatch, Log};
+use crate::log::{AppendBatch, IngestTicket, Log};
 use crate::query::Coordinator;
 use crate::replica::Replicas;
 use crate::slices::SliceFiles;
@@ -92,6 +93,11 @@ impl Node {
         self.replicas.clone().serve_progress(ReadProgress).await
     }
 
+    /// Returns the messages that this node has exchanged with others, by service.
+    pub fn get_rpc_traffic(&self) -> BTreeMap<&'static str, Traffic> {
+        self.context.rpc.get_traffic()
+    }
+
     /// Returns the size of each store on this node.
     pub fn list_store_statistics(&self) -> Vec<StoreStatistics> {
         self.replicas.list_store_statistics()
@@ -166,13 +172,19 @@ impl Node {
         batches: Vec<EventBatch>,
         idempotency_key: Option<&str>,
     ) -> Result<CommitReceipt> {
-        self.ingest_with_offsets(dataset_name, batches, idempotency_key, None).await
+        self.ingest_with_offsets(self.issue_ingest_ticket()?, dataset_name, batches, idempotency_key, None).await
+    }
+
+    /// Fails with `overloaded` if the next live batch must be refused. Ask before parsing it.
+    pub fn issue_ingest_ticket(&self) -> Result<IngestTicket> {
+        self.log.issue_ticket()
     }
 
     /// Like [`Self::ingest`], and commits `offsets` atomically with the batch. If the stored offsets are not those
     /// that `offsets` starts from, nothing commits and the error is `conflict`.
     pub async fn ingest_with_offsets(
         &self,
+        ticket: IngestTicket,
         dataset_name: &str,
         batches: Vec<EventBatch>,
         idempotency_key: Option<&str>,
@@ -187,11 +199,12 @@ impl Node {
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
         let bind_key = move || (key.map(|key| key.with_fingerprint(fingerprint_events(&batches))), batches);
         let (key, inputs) = self.context.environment().run_blocking(bind_key).await;
-        let conflict = match self.log.append(AppendBatch { dataset_id: dataset.id, inputs, key, offsets }).await? {
-            OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
-            KEY_CONFLICT => "the Idempotency-Key was used for other events within the last hour; use a new key",
-            sequence => return Ok(CommitReceipt { sequence, event_count }),
-        };
+        let conflict =
+            match self.log.append(ticket, AppendBatch { dataset_id: dataset.id, inputs, key, offsets }).await? {
+                OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
+                KEY_CONFLICT => "the Idempotency-Key was used for other events within the last hour; use a new key",
+                sequence => return Ok(CommitReceipt { sequence, event_count }),
+            };
         Err(Error::new(ErrorCode::Conflict, conflict))
     }
 }

@@ -68,7 +68,9 @@ impl Environment {
         Task { receiver, token, aborts_on_drop: false }
     }
 
-    /// Runs `job` on the blocking pool. A job that has started runs to its end even if the future is dropped.
+    /// Runs `job` on the blocking pool. If the future is dropped, a job that has started runs to its end, and one
+    /// that is waiting for a thread is discarded.
+    ///
     /// After shutdown the job does not run and the future never completes.
     ///
     /// # Panics
@@ -78,7 +80,8 @@ impl Environment {
         let (shutdown, token) = (self.shutdown.clone(), self.tracker.token());
         self.host.spawn_blocking(Box::new(move || {
             let _token = token;
-            drop(sender.send((!shutdown.is_cancelled()).then(job)));
+            let is_needed = !shutdown.is_cancelled() && !sender.is_closed();
+            drop(sender.send(is_needed.then(job)));
         }));
         match receiver.await {
             Ok(Some(output)) => output,

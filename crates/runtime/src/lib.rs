@@ -10,10 +10,12 @@ mod host;
 mod identity;
 pub mod memory;
 mod rpc;
+mod traffic;
 mod transport;
 
 pub use environment::{Cancelled, Environment, Task};
 pub use host::{Host, SystemHost};
 pub use identity::{ClusterId, NodeId, Peer};
 pub use rpc::{Request, Rpc, RpcError, WIRE_VERSION};
+pub use traffic::{Traffic, Volume};
 pub use transport::{Transport, TransportError};

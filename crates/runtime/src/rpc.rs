@@ -10,15 +10,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, FrameError};
-use crate::{ClusterId, Environment, NodeId, Peer, Transport};
+use crate::{ClusterId, Environment, NodeId, Peer, Traffic, Transport};
 
 /// The version of all messages. A release that changes any of them raises it, and nodes refuse every other version.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// A request type. It is encoded with postcard, so it cannot use untagged enums, `flatten` or skipped fields.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -65,13 +65,15 @@ struct Shared {
     address: String,
     identity: OnceLock<(ClusterId, NodeId)>,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
+    traffic: Mutex<BTreeMap<&'static str, Traffic>>,
 }
 
 impl Rpc {
     /// Creates the endpoint of the node that advertises `address`. Calls to that address bypass `transport`.
     pub fn new(environment: Environment, transport: Arc<dyn Transport>, address: impl Into<String>) -> Self {
         let (address, identity, handlers) = (address.into(), OnceLock::new(), RwLock::default());
-        let rpc = Self(Arc::new(Shared { environment, transport, address, identity, handlers }));
+        let rpc =
+            Self(Arc::new(Shared { environment, transport, address, identity, handlers, traffic: Mutex::default() }));
         // Handlers hold clones of the endpoint. Dropping them at shutdown breaks the reference cycle.
         let guard = HandlerGuard(rpc.clone());
         rpc.environment().spawn(async move {
@@ -130,8 +132,29 @@ impl Rpc {
         self.send(address, None, request, timeout).await
     }
 
+    /// Returns the messages that this node has exchanged with others, by service.
+    pub fn get_traffic(&self) -> BTreeMap<&'static str, Traffic> {
+        self.0.traffic.lock().clone()
+    }
+
     /// Handles an encoded request and returns the encoded response. The server side of a transport calls this.
     pub async fn dispatch(&self, service: &str, request: Bytes) -> Bytes {
+        let known_service = self.0.handlers.read().get_key_value(service).map(|(service, _)| *service);
+        known_service.inspect(|service| self.count_received(service, &request));
+        let response = self.run_handler(service, request).await;
+        known_service.inspect(|service| self.count_sent(service, &response));
+        response
+    }
+
+    fn count_sent(&self, service: &'static str, message: &[u8]) {
+        self.0.traffic.lock().entry(service).or_default().sent.add_message(message);
+    }
+
+    fn count_received(&self, service: &'static str, message: &[u8]) {
+        self.0.traffic.lock().entry(service).or_default().received.add_message(message);
+    }
+
+    async fn run_handler(&self, service: &str, request: Bytes) -> Bytes {
         let (rpc, service) = (self.clone(), service.to_owned());
         let task = self.environment().spawn(async move {
             let handler = rpc.0.handlers.read().get(service.as_str()).cloned();
@@ -157,9 +180,13 @@ impl Rpc {
         let request = encode_message(&(recipient, request));
         let exchange = async {
             if address == self.address() {
-                return Ok(self.dispatch(R::SERVICE, request).await);
+                return Ok(self.run_handler(R::SERVICE, request).await);
             }
-            self.0.transport.call(address, R::SERVICE, request).await.map_err(|error| RpcError::Unreachable(error.0))
+            self.count_sent(R::SERVICE, &request);
+            let response = self.0.transport.call(address, R::SERVICE, request).await;
+            response
+                .inspect(|response| self.count_received(R::SERVICE, response))
+                .map_err(|error| RpcError::Unreachable(error.0))
         };
         let response = tokio::time::timeout(timeout, exchange).await.map_err(|_| RpcError::Timeout(timeout))??;
         frame::decode_payload(frame::verify_with_version(WIRE_VERSION, &response)?)?

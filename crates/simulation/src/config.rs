@@ -39,8 +39,7 @@ fn generate_catalog_config(random: &Random) -> CatalogConfig {
 fn generate_settings(random: &Random) -> Settings {
     Settings {
         group_commit_interval: random.pick([10, 200].map(Duration::from_millis)),
-        writer_group_event_count: random.pick([20, 250_000]),
-        min_cut_event_count: random.pick([0, 10, 2048]),
+        writer_event_count: random.pick([5, 50_000]),
         segment_repair_delay: random.pick([1, 30].map(Duration::from_secs)),
         straggler_timeout: random.pick([0, 3].map(Duration::from_secs)),
         flush_interval: random.pick([1, 3, 8].map(Duration::from_secs)),

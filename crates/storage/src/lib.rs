@@ -29,6 +29,6 @@ pub use identity::compare_event_ids;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn};
 pub use run::{Block, BlockInfo, Run, RunReader, Section};
-pub use slice::{MAX_SLICE_ROWS, Slice};
+pub use slice::{MAX_SLICE_ROWS, MergeInput, Slice};
 pub use snapshot::{RunView, Snapshot};
 pub use store::{Export, Installer, PreparedLoad, Store, StoreStatistics};

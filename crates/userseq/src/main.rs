@@ -20,6 +20,10 @@ mod upload;
 
 use std::process::ExitCode;
 
+/// The limit of the blocking pool. Each kind of job has a lower limit of its own, and their sum stays below this.
+const BASE_BLOCKING_THREAD_COUNT: usize = 48;
+const BLOCKING_THREADS_PER_CORE: usize = 8;
+
 fn main() -> ExitCode {
     allocator::start_heap_in_small_pages();
     abort_on_panic();
@@ -49,6 +53,8 @@ fn run_command(command_line: commands::CommandLine) -> anyhow::Result<()> {
     if let Some(thread_count) = command_line.get_network_thread_count() {
         builder.worker_threads(thread_count);
     }
+    let core_count = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
+    builder.max_blocking_threads(BASE_BLOCKING_THREAD_COUNT + BLOCKING_THREADS_PER_CORE * core_count);
     let runtime = builder.enable_all().build()?;
     let format = command_line.get_output_format();
     let outcome = runtime.block_on(command_line.run());

@@ -17,7 +17,7 @@ use userseq_storage::Disk;
 
 use super::checkpoint_file::{Content, PATH};
 use super::{Entry, LogId, Outcome, Types, to_position, to_voters};
-use crate::feed::{Change, Effect, Feed};
+use crate::feed::{Change, Effect, EncodedChange, Feed};
 use crate::{Command, Sequence};
 
 pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
@@ -76,13 +76,15 @@ impl StateMachine {
         meta.last_log_id = Some(entry.log_id);
         let leader = meta.last_membership.get_node(&entry.log_id.leader_id.node_id).map(|node| node.peer.id);
         let (start, position) = (state.position, to_position(&entry.log_id));
-        let change = Change { position, leader, effect };
+        let mut change = Change { position, leader, effect };
         let reply = change.apply(state);
-        if let (Effect::Command(Command::CommitSegments(commit)), Ok(reply)) = (&change.effect, &reply) {
-            keys.record(commit, &frame::decode::<Vec<Vec<Sequence>>>(reply).expect("the reply was just encoded"));
+        if let (Effect::Command(Command::CommitSegments(commit)), Ok(reply)) = (&mut change.effect, &reply) {
+            let sequences: Vec<Vec<Sequence>> = frame::decode(reply).expect("the reply was just encoded");
+            keys.record(commit, &sequences);
+            commit.remove_keys(&sequences);
         }
         keys.advance_clock(state.clock);
-        self.feed.publish(start, vec![Arc::new(change)], Arc::new(state.clone()));
+        self.feed.publish(start, vec![EncodedChange::encode(&change, state.clock)], Arc::new(state.clone()));
         Outcome { position, reply }
     }
 

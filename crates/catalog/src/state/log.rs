@@ -249,6 +249,21 @@ impl Proposal for CommitSegments {
     }
 }
 
+impl CommitSegments {
+    /// Turns an applied command into the form that other nodes need. It has the same effect, and no keys.
+    pub(crate) fn remove_keys(&mut self, reply: &[Vec<Sequence>]) {
+        let batches = self.segments.iter_mut().flat_map(|segment| &mut segment.batches);
+        let mut new_keys = BTreeSet::new();
+        for (batch, sequence) in batches.zip(reply.iter().flatten()) {
+            let Some(key) = batch.key.take().filter(|_| batch.first_sequence.is_none()) else { continue };
+            if new_keys.range(key.get_name_range()).next().is_some() {
+                batch.first_sequence = Some(*sequence);
+            }
+            new_keys.insert(key);
+        }
+    }
+}
+
 impl NewSegment {
     fn commit(
         &self,

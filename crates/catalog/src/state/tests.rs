@@ -104,6 +104,20 @@ fn repeated_commit_returns_the_same_sequences_and_an_older_one_is_rejected() {
 }
 
 #[test]
+fn a_commit_has_the_same_effect_without_its_keys() {
+    let fixture = Fixture::new();
+    let mut command = fixture.create_commit(0, &[Some("a"), None, Some("a"), Some("b"), Some("c"), Some("b")]);
+    command.segments[0].batches[4].first_sequence = Some(7);
+    let (mut voter_state, mut follower_state) = (fixture.state.clone(), fixture.state);
+    let reply = voter_state.apply(&command).unwrap();
+    assert_eq!(reply, [[1, 2, 1, 3, 7, 3]]);
+    command.remove_keys(&reply);
+    assert!(command.segments[0].batches.iter().all(|batch| batch.key.is_none()));
+    assert_eq!(follower_state.apply(&command), Ok(reply));
+    assert_eq!(follower_state, voter_state);
+}
+
+#[test]
 fn one_copy_does_not_commit() {
     let mut fixture = Fixture::new();
     for holders in [vec![NodeId(0)], vec![NodeId(0), NodeId(0)], vec![NodeId(0), NodeId(9)]] {

@@ -8,14 +8,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use userseq_runtime::Request;
 
+use super::transfer::copy_state;
 use super::{AVOIDANCE_FACTOR, avoid_parent, choose_parent, get_call_interval, get_topology};
 use crate::context::Context;
-use crate::feed::Update;
-use crate::{CatalogConfig, Position};
+use crate::{CatalogConfig, CatalogState, Position};
 
 /// Bounds the calls per child under load; changes that arrive meanwhile travel together.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -27,19 +28,35 @@ const MAX_EMPTY_VOTER_POLL_COUNT: u32 = 2;
 #[derive(Serialize, Deserialize)]
 struct Follow {
     position: Position,
+    /// While this is above `position`, the child also needs deferred changes.
+    demand: Position,
 }
 
 impl Request for Follow {
     const SERVICE: &'static str = "catalog.follow";
-    /// `None` if the parent did not pass `position` in time.
-    type Response = Option<Update>;
+    type Response = Update;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Update {
+    /// The parent did not pass the child's position in time.
+    None,
+    Changes(Vec<Bytes>),
+    /// The parent's changes do not reach back to the child's position.
+    StateRequired,
 }
 
 pub(super) fn start(context: &Arc<Context>) {
-    context.serve(|context, Follow { position }| async move {
-        let has_update = context.feed.wait_until(|state| state.position > position);
-        timeout(get_hold_time(&context.config), has_update).await.ok()?;
-        Some(context.feed.get_update(position))
+    context.serve(|context, Follow { position, demand }| async move {
+        let feed = &context.feed;
+        feed.raise_demand(demand);
+        let is_due =
+            |state: &CatalogState| state.position > position && (demand > position || feed.has_prompt_change(position));
+        let _ = timeout(get_hold_time(&context.config), feed.wait_until(is_due)).await;
+        if feed.get_state().position <= position {
+            return Update::None;
+        }
+        feed.list_changes(position).map_or(Update::StateRequired, Update::Changes)
     });
     context.environment().spawn(follow_parents(context.clone()));
 }
@@ -53,7 +70,7 @@ async fn follow_parents(context: Arc<Context>) {
     context.rpc.set_identity(context.identity.wait_for_cluster_id().await, context.node_id);
     // The parents that answer but have no changes. They still receive this node's heartbeats.
     let mut stale_parents = BTreeSet::new();
-    let (mut empty_poll_count, mut last_stale_time) = (0, Instant::now());
+    let (mut empty_poll_count, mut failed_copy_count, mut last_stale_time) = (0, 0, Instant::now());
     loop {
         let state = context.feed.get_state();
         let is_fed_by_raft = state.voters.contains(context.node_id)
@@ -64,19 +81,31 @@ async fn follow_parents(context: Arc<Context>) {
             sleep(if is_fed_by_raft { config.failure_timeout / 4 } else { config.heartbeat_interval }).await;
             continue;
         };
-        // The whole state may be large; a later poll has at most a few seconds of changes.
-        let transfer_time =
-            if state.position == Position::default() { config.failure_timeout } else { config.failure_timeout / 4 };
-        let request = Follow { position: state.position };
-        match context.rpc.call_address(&parent, &request, get_hold_time(config) + transfer_time).await {
-            Ok(Some(update)) => {
-                context.feed.apply_update(&state, update);
+        let request = Follow { position: state.position, demand: *context.feed.demand.borrow() };
+        let timeout = get_hold_time(config) + config.failure_timeout / 4;
+        let response = tokio::select! {
+            biased;
+            response = context.rpc.call_address(&parent, &request, timeout) => response,
+            () = wait_for_demand(&context, state.position), if request.demand <= state.position => continue,
+        };
+        let has_advanced = match response {
+            Ok(Update::None) => Some(false),
+            Ok(Update::Changes(changes)) => context.feed.apply_changes(&state, changes).is_ok().then_some(true),
+            Ok(Update::StateRequired) => {
+                let has_copied = copy_state(&context, &parent, failed_copy_count).await;
+                failed_copy_count = if has_copied { 0 } else { failed_copy_count + 1 };
+                has_copied.then_some(true)
+            }
+            Err(_) => None,
+        };
+        match has_advanced {
+            Some(true) => {
                 empty_poll_count = 0;
                 if last_stale_time.elapsed() > config.failure_timeout * AVOIDANCE_FACTOR {
                     stale_parents.clear();
                 }
             }
-            Ok(None) => {
+            Some(false) => {
                 empty_poll_count += 1;
                 let is_voter = state.voters.iter_peers().any(|voter| voter.address == parent);
                 let max_count = if is_voter { MAX_EMPTY_VOTER_POLL_COUNT } else { MAX_EMPTY_POLL_COUNT };
@@ -85,8 +114,13 @@ async fn follow_parents(context: Arc<Context>) {
                     (empty_poll_count, last_stale_time) = (0, Instant::now());
                 }
             }
-            Err(_) => avoid_parent(&context, parent),
+            None => avoid_parent(&context, parent),
         }
         sleep(get_call_interval(&state, MIN_POLL_INTERVAL)).await;
     }
+}
+
+async fn wait_for_demand(context: &Context, position: Position) {
+    let mut demands = context.feed.demand.subscribe();
+    demands.wait_for(|demand| *demand > position).await.expect("the sender outlives the wait");
 }

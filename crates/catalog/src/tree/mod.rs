@@ -6,6 +6,7 @@
 mod follow;
 mod reports;
 mod topology;
+mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -33,12 +34,14 @@ pub(crate) struct Tree {
     /// the voters a copy of the state for every node of a new cluster.
     pub discovery_seed: OnceLock<String>,
     topology: Mutex<Option<Arc<Topology>>>,
+    encoded_state: transfer::EncodedState,
     avoided_until: Mutex<BTreeMap<String, Instant>>,
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
     follow::start(context);
     reports::start(context);
+    transfer::start(context);
 }
 
 /// Returns the parent that passes this node's requests towards the leader, unless the node is next to the voters.

@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use userseq_catalog::{CommitSegments, LeaseId, NewSegment, Sequence};
 use userseq_model::{Error, Result};
 use userseq_runtime::{Cancelled, Task};
 
+use super::admission::Permit;
 use crate::context::{Context, create_shutdown_error};
 
 pub(super) type Reply = oneshot::Sender<Result<Sequence>>;
@@ -24,7 +25,7 @@ pub(super) struct PendingSegment {
     /// One per batch.
     pub replies: Vec<Reply>,
     /// The batches count against the writer's queue until they are answered.
-    pub permits: Vec<OwnedSemaphorePermit>,
+    pub permits: Vec<Permit>,
 }
 
 /// The sending side of the task that commits segments.
@@ -49,7 +50,7 @@ impl Committer {
 struct Group {
     segments: Vec<NewSegment>,
     replies: Vec<Reply>,
-    permits: Vec<OwnedSemaphorePermit>,
+    permits: Vec<Permit>,
 }
 
 impl Group {

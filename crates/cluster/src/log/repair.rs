@@ -24,6 +24,8 @@ use crate::slices::{FileKey, ReadFile, SliceFiles, WriteFile};
 const CONCURRENT_COPY_COUNT: usize = 8;
 /// The most segments whose holders one catalog command changes.
 const MAX_SEGMENTS_PER_ROUND: usize = 512;
+/// A round reads every segment, so a longer log is checked less often, at the same share of a core.
+const CHECKED_SEGMENTS_PER_INTERVAL: usize = 4096;
 
 struct Repairer {
     context: Arc<Context>,
@@ -41,7 +43,11 @@ pub(crate) async fn repair_segments(context: Arc<Context>, files: Arc<SliceFiles
         let state = repairer.context.catalog.get_state();
         let segments = repairer.find_due_segments(&state, &mut degraded_since);
         if !repairer.add_holders(&state, segments).await {
-            repairer.context.sleep_before_retry().await;
+            let interval_count = 1 + state.segments.len() / CHECKED_SEGMENTS_PER_INTERVAL;
+            drop(state);
+            for _ in 0..interval_count {
+                repairer.context.sleep_before_retry().await;
+            }
         }
     }
 }

@@ -1,24 +1,28 @@
-//! Chooses the writer of a live batch.
+//! Hands a live batch to a writer of the [`WritePlan`].
 //!
-//! Every writer adds segments for the catalog to record and holders for each replica to ask. So only the nodes of a few
-//! replica groups write, more as the event rate grows, and the other nodes forward their batches to them.
-//!
-//! Invariant: a forwarded batch has an idempotency key. If the writer fails, the entry node can therefore write the
-//! batch itself, and it still commits at most once.
+//! Invariant: a forwarded batch has an idempotency key. If its writer fails, the entry node can therefore try another
+//! or write the batch itself, and it still commits at most once.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, DatasetId, IdempotencyKey, Sequence};
-use userseq_model::{ErrorCode, EventBatch, OffsetUpdate, Result};
+use tokio::time::{Instant, sleep};
+use userseq_catalog::{DatasetId, IdempotencyKey, Sequence};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
-use super::admission::Admission;
-use super::count_live_events;
+use super::admission::{Admission, IngestTicket};
+use super::plan::WritePlan;
 use super::writer::Writer;
 use crate::context::Context;
 use crate::slices::SliceFiles;
+
+/// An entry node sends its batches to this many writers in turn. More would even out the load, and cost connections.
+const WRITERS_PER_ENTRY: usize = 4;
+/// The number of writers that a batch is sent to before the entry node writes it.
+const MAX_FORWARD_COUNT: usize = 2;
 
 /// Commits `inputs`, which follow the dataset's schema, as one batch.
 #[derive(Serialize, Deserialize)]
@@ -40,65 +44,110 @@ impl AppendBatch {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct ProbeWriter;
+
+impl Request for ProbeWriter {
+    const SERVICE: &'static str = "log.probe_writer";
+    type Response = Result<()>;
+}
+
 /// The entry point of the log on one node.
 pub(crate) struct Log {
     context: Arc<Context>,
     admission: Arc<Admission>,
     writer: Writer,
-    /// The node to which this one forwards its batches, if any.
-    remote_writer: Mutex<Option<NodeId>>,
+    plan: Arc<Mutex<WritePlan>>,
+    forward_count: AtomicUsize,
 }
 
 impl Log {
     pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>) -> Arc<Self> {
-        let (admission, writer) = (Admission::start(context), Writer::start(context, files));
-        let log = Arc::new(Self { context: context.clone(), admission, writer, remote_writer: Mutex::default() });
+        let (admission, plan) = (Admission::start(context), Arc::<Mutex<WritePlan>>::default());
+        let writer = Writer::start(context, files, plan.clone());
+        let log = Arc::new(Self { context: context.clone(), admission, writer, plan, forward_count: 0.into() });
         context.register(&log, |log, batch: AppendBatch| async move {
             log.context.catalog.check_ready()?;
             let permit = log.admission.admit(batch.count_events())?;
             log.writer.append(batch, permit).await
         });
-        context.environment().spawn(log.clone().track_writer());
+        context.register(context, |context, ProbeWriter| async move { context.check_in_service() });
+        context.environment().spawn(log.clone().update_plan());
         log
     }
 
-    /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
-    pub async fn append(&self, mut batch: AppendBatch) -> Result<Sequence> {
-        let (settings, event_count) = (self.context.settings(), batch.count_events());
-        let permit = self.admission.admit(event_count)?;
-        // A batch that fills a segment gains nothing from a group commit.
-        let remote_writer = self.remote_writer.lock().filter(|_| event_count < settings.segment_event_count);
-        let Some(node_id) = remote_writer.filter(|node_id| !self.context.is_suspected(*node_id)) else {
-            return self.writer.append(batch, permit).await;
-        };
-        batch.key.get_or_insert_with(|| self.context.generate_idempotency_key(batch.dataset_id));
-        let remote_error = match self.context.call(node_id, &batch, 2 * settings.stand_in_delay).await {
-            Ok(sequence) => return Ok(sequence),
-            Err(error) => error,
-        };
-        // `overloaded` promises that nothing commits, so it is the answer only if both attempts gave it.
-        let result = self.writer.append(batch, permit).await;
-        result.map_err(|error| if error.code == ErrorCode::Overloaded { remote_error } else { error })
+    /// Fails with `overloaded` if the next batch should be refused before it is parsed.
+    pub fn issue_ticket(&self) -> Result<IngestTicket> {
+        self.admission.issue_ticket()
     }
 
-    async fn track_writer(self: Arc<Self>) {
-        loop {
-            let change = self.context.watch_next_change();
-            let remote_writer = self.choose_remote_writer(&self.context.catalog.get_state());
-            *self.remote_writer.lock() = remote_writer;
-            change.await;
+    /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
+    pub async fn append(&self, _: IngestTicket, mut batch: AppendBatch) -> Result<Sequence> {
+        let (start_time, event_count) = (Instant::now(), batch.count_events());
+        let permit = self.admission.admit(event_count)?;
+        let mut first_error: Option<Error> = None;
+        // `overloaded` promises that nothing commits, so it is the answer only if no earlier attempt may commit.
+        let choose_error = |first_error: Option<Error>, error: Error| match error.code {
+            ErrorCode::Overloaded => first_error.unwrap_or(error),
+            _ => error,
+        };
+        // A batch that fills a segment gains nothing from a group commit.
+        let forward_count =
+            if event_count < self.context.settings().segment_event_count { MAX_FORWARD_COUNT } else { 0 };
+        for _ in 0..forward_count {
+            let Some(node_id) = self.choose_remote_writer() else { break };
+            batch.key.get_or_insert_with(|| self.context.generate_idempotency_key(batch.dataset_id));
+            let error = match self.forward(node_id, &batch).await {
+                Err(error) if error.code != ErrorCode::Overloaded => error,
+                result => return result.map_err(|error| choose_error(first_error, error)),
+            };
+            self.context.record_answer(node_id, false);
+            if start_time.elapsed() >= self.context.config.catalog.proposal_timeout {
+                return Err(error);
+            }
+            first_error.get_or_insert(error);
+        }
+        self.writer.append(batch, permit).await.map_err(|error| choose_error(first_error, error))
+    }
+
+    /// Waits for `node_id` for as long as it answers probes. If a slow commit counted as a failure, an election or an
+    /// overload would make every node a writer.
+    async fn forward(&self, node_id: NodeId, batch: &AppendBatch) -> Result<Sequence> {
+        let probe_interval = self.context.settings().stand_in_delay;
+        let probe_until_failure = async {
+            loop {
+                sleep(probe_interval).await;
+                self.context.call(node_id, &ProbeWriter, probe_interval).await?;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.context.call(node_id, batch, self.context.config.catalog.proposal_timeout) => result,
+            result = probe_until_failure => result,
         }
     }
 
-    fn choose_remote_writer(&self, state: &CatalogState) -> Option<NodeId> {
-        let epoch_start =
-            state.epochs.get(&state.closed_sequence).map_or(state.closed_sequence, |epoch| epoch.previous_sequence);
-        let event_count = count_live_events(state, epoch_start).sum::<u64>();
-        let group_count = (event_count / self.context.settings().writer_group_event_count.max(1)) as usize + 1;
-        // The first groups hold the catalog's voters.
-        let groups = state.placement.list_base_groups().into_iter().rev().take(group_count);
-        let writers = groups.flatten().copied().filter(|node_id| state.is_up(*node_id));
-        let own_id = self.context.node_id();
-        writers.min_by_key(|node_id| node_id.0 ^ own_id.0).filter(|node_id| *node_id != own_id)
+    /// Returns `None` if this node is a writer or suspects all of them.
+    fn choose_remote_writer(&self) -> Option<NodeId> {
+        let plan = self.plan.lock();
+        if plan.writer_ids.contains(&self.context.node_id()) {
+            return None;
+        }
+        let turn = self.forward_count.fetch_add(1, Ordering::Relaxed);
+        let (local_ids, remote_ids) = plan.writer_ids.split_at(plan.local_writer_count);
+        [local_ids, remote_ids].into_iter().find_map(|node_ids| {
+            let candidates = node_ids.iter().copied().filter(|node_id| !self.context.is_suspected(*node_id));
+            let candidates = Vec::from_iter(candidates.take(WRITERS_PER_ENTRY));
+            Some(candidates[turn.checked_rem(candidates.len())?])
+        })
+    }
+
+    async fn update_plan(self: Arc<Self>) {
+        loop {
+            let change = self.context.watch_next_change();
+            let plan = WritePlan::new(&self.context, &self.context.catalog.get_state());
+            *self.plan.lock() = plan;
+            change.await;
+        }
     }
 }

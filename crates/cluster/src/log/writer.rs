@@ -8,19 +8,22 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use userseq_catalog::{
     CloseLease, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
 };
 use userseq_model::{EventBatch, OffsetUpdate, Result};
-use userseq_storage::{Slice, StorageError};
+use userseq_storage::Slice;
 
 use super::AppendBatch;
+use super::admission::Permit;
 use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
+use super::plan::WritePlan;
 use crate::context::{Context, create_shutdown_error};
-use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file, get_relay_prefix_bits};
+use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
 
 /// The fewest segments that one writer sorts and replicates at a time.
 const MIN_CONCURRENT_SEGMENT_COUNT: usize = 4;
@@ -32,7 +35,7 @@ struct QueuedBatch {
     key: Option<IdempotencyKey>,
     offsets: Option<OffsetUpdate>,
     reply: Reply,
-    permit: OwnedSemaphorePermit,
+    permit: Permit,
 }
 
 /// The log writer of this node.
@@ -41,11 +44,12 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>) -> Self {
+    pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>, plan: Arc<Mutex<WritePlan>>) -> Self {
         let (queue, receiver) = mpsc::unbounded_channel();
         let grouper = Grouper {
             context: context.clone(),
             files,
+            plan,
             queue: receiver,
             committer: Committer::start(context),
             write_slots: Arc::new(Semaphore::new(context.config.get_job_limit().max(MIN_CONCURRENT_SEGMENT_COUNT))),
@@ -57,8 +61,9 @@ impl Writer {
         Self { queue }
     }
 
-    /// Commits `batch` and returns its sequence. `permit` is held until then, even if the caller stops waiting.
-    pub async fn append(&self, batch: AppendBatch, permit: OwnedSemaphorePermit) -> Result<Sequence> {
+    /// Commits `batch` and returns its sequence. If the caller stops waiting, the batch is dropped unless its
+    /// segment has been started; `permit` is held until either.
+    pub async fn append(&self, batch: AppendBatch, permit: Permit) -> Result<Sequence> {
         let (event_count, AppendBatch { dataset_id, inputs, key, offsets }) = (batch.count_events(), batch);
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
@@ -70,6 +75,7 @@ impl Writer {
 struct Grouper {
     context: Arc<Context>,
     files: Arc<SliceFiles>,
+    plan: Arc<Mutex<WritePlan>>,
     queue: mpsc::UnboundedReceiver<QueuedBatch>,
     committer: Committer,
     write_slots: Arc<Semaphore>,
@@ -81,7 +87,7 @@ impl Grouper {
     async fn run(mut self) {
         let mut next_start = Instant::now();
         while let Some(batches) = self.receive_batches(next_start).await {
-            next_start = Instant::now() + self.context.settings().group_commit_interval;
+            next_start = Instant::now() + self.plan.lock().group_commit_interval;
             match self.get_lease().await {
                 Ok(lease_id) => {
                     for group in group_batches(batches) {
@@ -145,8 +151,12 @@ impl Grouper {
         Ok(*self.lease_id.insert(catalog.propose(OpenLease { owner, boot_id, token: boot_id.0 }).await?))
     }
 
-    async fn start_segment(&mut self, lease_id: LeaseId, group: Vec<QueuedBatch>) {
+    async fn start_segment(&mut self, lease_id: LeaseId, mut group: Vec<QueuedBatch>) {
         let slot = self.write_slots.clone().acquire_owned().await;
+        group.retain(|batch| !batch.reply.is_closed());
+        if group.is_empty() {
+            return;
+        }
         let id = SegmentId { lease_id, number: self.next_number };
         self.next_number += 1;
         let (mut inputs, mut batches, mut replies, mut permits) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -188,16 +198,7 @@ async fn write_segment(
     inputs: Vec<EventBatch>,
     batches: Vec<NewBatch>,
 ) -> Result<NewSegment> {
-    let placement = context.catalog.get_state().placement.clone();
-    let min_cut_event_count = context.settings().min_cut_event_count;
-    // Relays read spans of many partitions, which a holder cuts on demand.
-    let has_relays = get_relay_prefix_bits(&placement, context.settings().fan_out) > 0;
-    let encode_segment = move || -> Result<_, StorageError> {
-        let slice = Slice::from_batches(&inputs)?;
-        let is_whole = has_relays || slice.row_count() < min_cut_event_count;
-        let pieces = if is_whole { vec![Piece::from(slice)] } else { Piece::cut_by_partition(slice, &placement)? };
-        Ok(encode_file(&pieces))
-    };
+    let encode_segment = move || Slice::from_batches(&inputs).map(|slice| encode_file([&Piece::from(slice)]));
     let content = context.environment().run_blocking(encode_segment).await?;
     let byte_count = content.len() as u64;
     let holders = replicate_segment(context, files, WriteFile { key: FileKey::Segment(id), content }).await?;

@@ -1,30 +1,27 @@
 //! Applies the commit log to one store.
 //!
-//! Invariants:
-//! - Commits are applied in sequence order, without a gap, and only once their epoch is closed.
-//! - No step spans an epoch boundary, so the store retains every snapshot that the catalog can publish.
+//! Invariant: commits are applied in sequence order, without a gap, and only once their epoch is closed.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Segment, Sequence};
-use userseq_model::{DeletionFilter, Error, Result};
-use userseq_storage::{Slice, StorageError};
+use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, SegmentId, Sequence};
+use userseq_model::{DeletionFilter, Error, HashRange, Result};
+use userseq_storage::{MergeInput, Slice, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
-use crate::slices::Piece;
-
-/// A step takes no further segment once it reads about this many bytes.
-const MAX_STEP_BYTES: u64 = 16 << 20;
+use crate::NodeConfig;
+use crate::log::{LiveStep, LogCursor, Step, get_dataset_id, plan_step};
 
 /// What a store applies next.
-enum Step {
-    /// The segments of the dataset up to `sequence`, possibly none.
-    Live {
+enum Action {
+    /// The commits up to `sequence` have nothing for the store.
+    Skip {
         sequence: Sequence,
-        segments: Vec<Arc<Segment>>,
     },
+    Live(LiveStep),
     Load {
         sequence: Sequence,
         load_id: LoadId,
@@ -41,6 +38,7 @@ impl Replicas {
         replica: &Replica,
         store: &Arc<OpenStore>,
     ) -> Result<Infallible, Interruption> {
+        let mut cursor = LogCursor::new(replica.key.dataset_id, replica.key.range);
         loop {
             let change = self.context.watch_next_change();
             let state = self.context.catalog.get_state();
@@ -49,71 +47,89 @@ impl Replicas {
                 return std::future::pending().await;
             };
             store.check_history(&state)?;
-            let step = plan_step(&state, replica, store.applied_sequence())?;
-            match step {
-                Some(Step::Live { sequence, segments }) => {
-                    self.apply_segments(state, dataset, store, sequence, segments).await?
+            match plan_action(&state, &self.context.config, replica, store.applied_sequence())? {
+                Some(Action::Skip { sequence }) => {
+                    self.apply_live(state, dataset, store, sequence, Vec::new(), Vec::new()).await?
                 }
-                Some(Step::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
-                Some(Step::Deletion { sequence, filter }) => {
+                Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cursor).await?,
+                Some(Action::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
+                Some(Action::Deletion { sequence, filter }) => {
                     self.apply_deletion(state, store, sequence, filter).await?
                 }
                 None => {
                     drop(state);
+                    cursor.release_window();
                     change.await;
                 }
             }
         }
     }
 
-    /// Applies `segments`, or pauses and applies nothing if they cannot be read or stored now.
+    /// Applies `step`, or pauses and applies nothing if its segments cannot be read or stored now.
     async fn apply_segments(
         &self,
         state: Arc<CatalogState>,
         dataset: Arc<Dataset>,
         store: &Arc<OpenStore>,
-        sequence: Sequence,
-        segments: Vec<Arc<Segment>>,
+        step: LiveStep,
+        cursor: &mut LogCursor,
     ) -> Result<(), StorageError> {
-        let has_segments = !segments.is_empty();
-        let pieces = if has_segments { self.fetch_pieces(&state, store, &segments).await } else { Ok(Vec::new()) };
-        let Ok(pieces) = pieces.inspect_err(|error| tracing::debug!("{} cannot follow the log: {error}", store.key()))
+        let inputs = self.read_step(&state, store, &step, cursor).await;
+        let Ok(inputs) = inputs.inspect_err(|error| tracing::debug!("{} cannot follow the log: {error}", store.key()))
         else {
             self.context.sleep_before_retry().await;
             return Ok(());
         };
+        let segment_ids = step.iter_segments(dataset.id).map(|segment| segment.id).collect();
+        self.apply_live(state, dataset, store, step.through, segment_ids, inputs).await?;
+        store.memory_merge_request.notify_one();
+        self.limit_memory(store).await
+    }
+
+    async fn apply_live(
+        &self,
+        state: Arc<CatalogState>,
+        dataset: Arc<Dataset>,
+        store: &Arc<OpenStore>,
+        sequence: Sequence,
+        segment_ids: Vec<SegmentId>,
+        inputs: Vec<MergeInput>,
+    ) -> Result<(), StorageError> {
         let (epoch, catalog) = (state.epochs.get(&sequence).copied(), self.context.catalog.clone());
         let apply = move |store: &OpenStore| {
-            let slices = remove_void_batches(&segments, pieces)?;
+            let slices = order_rows(inputs, store.hash_range())?;
             store.apply_unless_frozen(epoch, || {
                 // This replica may have reported a segment as lost while it was being read.
                 let state = catalog.get_state();
                 let has_holder = |id| state.segments.get(id).is_some_and(|segment| !segment.holders.is_empty());
-                if segments.iter().all(|segment| has_holder(&segment.id)) {
+                if segment_ids.iter().all(has_holder) {
                     store.apply_live(sequence, &dataset.schema, &slices)?;
                 }
                 Ok(())
             })
         };
-        let permit = self.limits.applications.acquire().await;
+        let _permit = self.limits.applications.acquire().await;
         store.run_job(&self.context, apply).await?;
-        drop(permit);
         self.notify_change();
-        if has_segments {
-            store.memory_merge_request.notify_one();
-            self.limit_memory(store).await?;
-        }
         Ok(())
     }
 
-    async fn fetch_pieces(
+    async fn read_step(
         &self,
         state: &CatalogState,
         store: &OpenStore,
-        segments: &[Arc<Segment>],
-    ) -> Result<Vec<Piece>> {
+        step: &LiveStep,
+        cursor: &mut LogCursor,
+    ) -> Result<Vec<MergeInput>> {
         self.context.check_flush_space().inspect_err(|error| self.handle_full_disk(store, error))?;
-        self.files.fetch_segments(state, segments, store.hash_range()).await
+        let list_ranges = |applied_sequences: Range<Sequence>| {
+            let table = self.get_table();
+            let replicas = table.iter_replicas(store.key().dataset_id, HashRange::FULL);
+            let stores = replicas.filter_map(|replica| replica.get_store());
+            let stores = stores.filter(|store| applied_sequences.contains(&store.applied_sequence()));
+            stores.map(|store| store.hash_range()).collect()
+        };
+        self.log_reader.read_step(state, step, cursor, list_ranges).await
     }
 
     /// Takes the node out of service if `store` has no room for its next commit and the other replicas have gone on,
@@ -159,68 +175,53 @@ impl Replicas {
     }
 }
 
-/// Returns the step after `applied_sequence`, or `None` if every closed epoch is applied or the next
+/// Returns the action after `applied_sequence`, or `None` if every closed epoch is applied or the next
 /// segment has no holder.
-fn plan_step(
+fn plan_action(
     state: &CatalogState,
+    config: &NodeConfig,
     replica: &Replica,
     applied_sequence: Sequence,
-) -> Result<Option<Step>, Interruption> {
+) -> Result<Option<Action>, Interruption> {
     let (ReplicaKey { dataset_id, range }, start_sequence) = (replica.key, replica.get_start_sequence(state));
     if applied_sequence < start_sequence {
         return match applied_sequence {
-            0 => Ok(Some(Step::Live { sequence: start_sequence, segments: Vec::new() })),
+            0 => Ok(Some(Action::Skip { sequence: start_sequence })),
             _ => Err(Interruption::Abandoned(start_sequence)),
         };
     }
     if applied_sequence < state.log_floor {
         return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
     }
-    let Some(epoch) = state.iter_epochs(applied_sequence).next() else { return Ok(None) };
-    let (mut last_sequence, mut segments, mut byte_count) = (applied_sequence, Vec::new(), 0);
-    for (sequence, commit) in state.iter_commits(applied_sequence, epoch.sequence) {
-        match commit {
-            Commit::Gap(_) if state.is_unreadable(commit, dataset_id, range) => {
-                return Err(Interruption::Abandoned(sequence));
-            }
-            Commit::Load(load)
-                if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) =>
-            {
-                if last_sequence == applied_sequence {
-                    return Ok(Some(Step::Load { sequence, load_id: load.id }));
-                }
-                break;
-            }
-            Commit::Deletion(Deletion { dataset_id: id, filter: Some(filter), .. }) if *id == dataset_id => {
-                if last_sequence == applied_sequence {
-                    return Ok(Some(Step::Deletion { sequence, filter: filter.clone() }));
-                }
-                break;
-            }
-            Commit::Segment(segment) if segment.batches.iter().any(|batch| batch.dataset_id == dataset_id) => {
-                if segment.holders.is_empty() {
-                    break;
-                }
-                byte_count += ((u128::from(segment.byte_count) * range.width()) >> u64::BITS) as u64;
-                segments.push(segment.clone());
-            }
-            Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) | Commit::Gap(_) => {}
+    let (sequence, commit) = match plan_step(state, config, applied_sequence) {
+        None => return Ok(None),
+        Some(Step::Live(step)) if step.iter_segments(dataset_id).next().is_some() => {
+            return Ok(Some(Action::Live(step)));
         }
-        last_sequence = sequence;
-        if byte_count >= MAX_STEP_BYTES {
-            break;
+        Some(Step::Live(step)) => return Ok(Some(Action::Skip { sequence: step.through })),
+        Some(Step::Single(sequence, commit)) => (sequence, commit),
+    };
+    Ok(match commit {
+        Commit::Gap(_) if state.is_unreadable(commit, dataset_id, range) => {
+            return Err(Interruption::Abandoned(sequence));
         }
-    }
-    Ok((last_sequence > applied_sequence).then_some(Step::Live { sequence: last_sequence, segments }))
+        Commit::Load(load) if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) => {
+            Some(Action::Load { sequence, load_id: load.id })
+        }
+        Commit::Deletion(Deletion { dataset_id: id, filter: Some(filter), .. }) if *id == dataset_id => {
+            Some(Action::Deletion { sequence, filter: filter.clone() })
+        }
+        Commit::Segment(segment) if get_dataset_id(segment) == dataset_id => None,
+        Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) | Commit::Gap(_) => Some(Action::Skip { sequence }),
+    })
 }
 
-/// Returns the slices of `pieces`, one per segment, without the batches that repeated an idempotency key.
-fn remove_void_batches(segments: &[Arc<Segment>], pieces: Vec<Piece>) -> Result<Vec<Slice>, StorageError> {
-    let slices = segments.iter().zip(pieces).filter_map(|(segment, piece)| Some((segment, piece.slice?)));
-    slices
-        .map(|(segment, slice)| {
-            let void_indexes = (0..segment.batches.len()).filter(|&index| segment.batches[index].sequence.is_none());
-            slice.without_batches(&void_indexes.collect::<Vec<_>>())
-        })
-        .collect()
+/// Returns slices that hold the rows of `inputs` in `range` in commit order, without those of void batches. Blocks.
+fn order_rows(mut inputs: Vec<MergeInput>, range: HashRange) -> Result<Vec<Slice>, StorageError> {
+    let is_merged = |input: &MergeInput| input.origin.is_none();
+    if inputs.iter().any(|input| !input.excluded_origins.is_empty() || is_merged(input) && inputs.len() > 1) {
+        return Ok(vec![Slice::merge(&inputs, &[range])?]);
+    }
+    inputs.sort_by_key(|input| input.origin);
+    Ok(inputs.into_iter().map(|input| input.slice).collect())
 }

@@ -40,6 +40,7 @@ use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::abandonment::ListDeficits;
 use crate::context::{Context, wait_for};
 use crate::download::{Offers, Throttle};
+use crate::log::LogReader;
 use crate::multicast::register_relay;
 use crate::pins::PinSnapshot;
 use crate::slices::SliceFiles;
@@ -89,6 +90,7 @@ struct Limits {
 pub(crate) struct Replicas {
     context: Arc<Context>,
     files: Arc<SliceFiles>,
+    log_reader: Arc<LogReader>,
     offers: Arc<Offers>,
     directories: Directories,
     limits: Limits,
@@ -119,6 +121,7 @@ impl Replicas {
         };
         let replicas = Arc::new(Self {
             context: context.clone(),
+            log_reader: LogReader::start(context, files.clone()),
             files,
             offers,
             directories: Directories::default(),

@@ -10,7 +10,6 @@
 mod bundling;
 mod fetch;
 mod file;
-mod relay;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -32,13 +31,12 @@ use userseq_storage::WithPath;
 use self::bundling::{MAX_BUNDLED_FILE_BYTES, QueuedFile};
 pub(crate) use self::fetch::FetchError;
 pub(crate) use self::file::{FileKey, Piece, encode_file};
-use self::relay::RelayCache;
-pub(crate) use self::relay::get_relay_prefix_bits;
 use self::stored::{DIRECTORY, KeyedFiles, StoredFile, open_files, parse_file_name, write_files};
 use crate::context::{Context, create_unavailable_error};
 use crate::multicast::{Multicast, register_relay};
 
 const MIN_STAGING_SLOT_COUNT: usize = 4;
+const MIN_SEGMENT_SLOT_COUNT: usize = 12;
 
 /// Durably stores a slice file.
 #[derive(Serialize, Deserialize)]
@@ -92,12 +90,13 @@ impl Index {
 pub(crate) struct SliceFiles {
     context: Arc<Context>,
     index: Mutex<Index>,
-    /// All partitions read at the start of an epoch. Each would otherwise take a thread to wait for the same files.
+    /// All partitions read a load at once. Each would otherwise take a thread to wait for the same files.
     read_slots: Semaphore,
     /// Every loader may send a slice at once. Each would otherwise take a thread to wait for the same disk.
     staging_slots: Semaphore,
+    /// The same for segments, whose writes must not wait for those of a load.
+    segment_slots: Semaphore,
     bundle_queue: mpsc::UnboundedSender<(LoadId, QueuedFile)>,
-    relay_cache: RelayCache,
 }
 
 impl SliceFiles {
@@ -113,13 +112,12 @@ impl SliceFiles {
             index: Mutex::new(index),
             read_slots,
             staging_slots,
+            segment_slots: Semaphore::new(MIN_SEGMENT_SLOT_COUNT.max(context.config.thread_count)),
             bundle_queue,
-            relay_cache: RelayCache::default(),
         });
         context.register(&files, |files, WriteFile { key, content }| async move { files.write(key, content).await });
         context.register(&files, |files, ReadFile { key }| async move { files.read_file(key).await });
-        context.register(&files, Self::serve_pieces);
-        context.register(&files, Self::relay_pieces);
+        context.register(&files, Self::serve_piece);
         register_relay::<WriteFile>(&context);
         context.environment().spawn(files.clone().collect_garbage());
         context.environment().spawn(files.clone().write_bundles(queued_files));
@@ -155,7 +153,10 @@ impl SliceFiles {
     pub async fn write(self: &Arc<Self>, key: FileKey, content: Bytes) -> Result<()> {
         match key {
             FileKey::Segment(_) if self.contains(key) => Ok(()),
-            FileKey::Segment(_) => self.store_files(vec![(key, content)]).await,
+            FileKey::Segment(_) => {
+                let _permit = self.segment_slots.acquire().await;
+                self.store_files(vec![(key, content)]).await
+            }
             FileKey::Staged(load_id, _) if content.len() <= MAX_BUNDLED_FILE_BYTES => {
                 self.write_in_bundle(load_id, key, content).await
             }
@@ -194,11 +195,16 @@ impl SliceFiles {
     }
 
     /// Returns the verified content of a local file of `key`.
-    pub async fn read_file(&self, key: FileKey) -> Result<Bytes> {
-        let (files, disk) = (self.get_files(key), self.context.disk.clone());
-        let read_file = move || Some(encode_file(&*files.iter().find_map(|file| file.read_pieces(&*disk))?));
+    pub async fn read_file(self: &Arc<Self>, key: FileKey) -> Result<Bytes> {
+        let files = self.clone();
+        let read_file = move || files.read_all_pieces(key).map(|pieces| encode_file(&*pieces));
         let content = self.context.environment().run_blocking(read_file).await;
         content.ok_or_else(|| create_unavailable_error(format!("{} has no intact {key}", self.context.rpc.address())))
+    }
+
+    /// Returns the verified pieces of a local file of `key`. Blocks.
+    pub fn read_all_pieces(&self, key: FileKey) -> Option<Arc<[Piece]>> {
+        self.get_files(key).iter().find_map(|file| file.read_pieces(&*self.context.disk))
     }
 
     /// Returns, for each of `keys`, a local piece that covers `range`.
@@ -229,7 +235,6 @@ impl SliceFiles {
         self.context.catalog.wait_until_ready().await;
         loop {
             self.context.sleep_before_retry().await;
-            self.relay_cache.remove_expired(self.context.settings().rpc_timeout);
             let (unused_files, garbage) = self.remove_garbage_from_index();
             let release_files = move |context: &Context| {
                 unused_files.iter().for_each(|file| file.release_pieces());

@@ -49,7 +49,6 @@ pub fn create_config() -> NodeConfig {
         ..CatalogConfig::default()
     };
     let settings = Settings {
-        min_cut_event_count: 30,
         segment_repair_delay: Duration::from_secs(3),
         flush_interval: Duration::from_secs(4),
         scrub_interval: Duration::from_secs(20),

@@ -102,11 +102,11 @@ async fn a_segment_gets_a_stand_in_when_a_holder_is_unreachable() {
         let state = cluster.get_state();
         state.segments.values().find(|segment| segment.batches[0].sequence == Some(sequence)).unwrap().holders.clone()
     };
-    let own_id = cluster.node(0).catalog().node_id();
     let first_holders = get_holders(&mut cluster, 0..10).await;
     let state = cluster.get_state();
-    let lost_holder = *first_holders.iter().find(|id| **id != own_id && Some(**id) != state.leader).unwrap();
-    cluster.network.block_link(&Cluster::get_address(0), &state.members[&lost_holder].peer.address);
+    let writer = &state.members[&state.leases.values().next().unwrap().owner].peer;
+    let lost_holder = *first_holders.iter().find(|id| **id != writer.id && Some(**id) != state.leader).unwrap();
+    cluster.network.block_link(&writer.address, &state.members[&lost_holder].peer.address);
     let holders = get_holders(&mut cluster, 10..20).await;
     assert!(holders.len() == 3 && !holders.contains(&lost_holder), "{holders:?}");
     cluster.network.unblock_links();
@@ -176,7 +176,7 @@ async fn an_export_keeps_its_snapshot_beyond_the_retention() {
 #[tokio::test(start_paused = true)]
 async fn few_nodes_write_the_log_until_the_rate_grows() {
     let mut config = create_config();
-    config.settings.writer_group_event_count = 500;
+    config.settings.writer_event_count = 200;
     let mut cluster = Cluster::start(9, config).await;
     for index in 0..9 {
         cluster.ingest(index, index as i64 * 10..index as i64 * 10 + 10).await;
@@ -191,19 +191,22 @@ async fn few_nodes_write_the_log_until_the_rate_grows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_forwarded_batch_commits_once_when_the_response_of_its_writer_is_lost() {
-    let cluster = Cluster::start(6, create_config()).await;
+async fn a_forwarded_batch_commits_once_when_the_responses_of_its_writers_are_lost() {
+    let mut cluster = Cluster::start(9, create_config()).await;
+    for index in 0..9 {
+        cluster.ingest(index, 0..10).await;
+    }
     let state = cluster.get_state();
-    let writer_ids = state.placement.groups.last().unwrap();
+    let writer_ids = Vec::from_iter(state.leases.values().map(|lease| lease.owner));
     let is_entry = |node_id| !writer_ids.contains(&node_id) && state.leader != Some(node_id);
-    let entry_index = (0..6).find(|&index| is_entry(cluster.node(index).catalog().node_id())).unwrap();
-    for writer_id in writer_ids {
+    let entry_index = (0..9).find(|&index| is_entry(cluster.node(index).catalog().node_id())).unwrap();
+    for writer_id in &writer_ids {
         cluster.network.block_link(&state.members[writer_id].peer.address, &Cluster::get_address(entry_index));
     }
     let receipt = cluster.node(entry_index).ingest(DATASET, vec![create_batch(0..10, 0)], None).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     let state = cluster.get_state();
-    assert_eq!((receipt.sequence, state.last_sequence, state.leases.len()), (1, 1, 2));
+    assert_eq!((receipt.sequence, state.last_sequence, state.leases.len()), (10, 10, writer_ids.len() + 1));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@
 mod abandonment;
 mod crashes;
 mod deletions;
+mod feed;
 mod harness;
 mod ingest;
 mod loads;

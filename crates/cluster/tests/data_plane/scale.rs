@@ -51,7 +51,7 @@ async fn relays_carry_loads_and_the_log_while_a_zone_is_cut_off() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn segments_that_were_cut_by_partition_reach_their_replicas_through_relays() {
+async fn segments_from_before_a_cluster_grew_reach_a_node_that_was_down() {
     let mut config = create_relay_config(2);
     config.catalog.repair_delay = Duration::from_secs(3600);
     let mut cluster = Cluster::start(6, config).await;

@@ -45,8 +45,9 @@ pub(super) async fn commit_events(
     let format = parse_format(get_content_type(&headers))?;
     let offsets = parse_offsets_header(&headers)?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
+    let ticket = api.node.issue_ingest_ticket()?;
     let batches = parse_events(&api, &dataset, format, bytes).await?;
-    let receipt = api.node.ingest_with_offsets(&dataset.name, batches, key.as_deref(), offsets).await?;
+    let receipt = api.node.ingest_with_offsets(ticket, &dataset.name, batches, key.as_deref(), offsets).await?;
     api.metrics.record_live_events(receipt.event_count);
     Ok(Json(convert_receipt(receipt)))
 }

@@ -13,6 +13,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use userseq_model::{QueryResponse, QueryResult, get_lag_seconds};
+use userseq_runtime::Traffic;
 
 use super::access::Caller;
 use super::error::ApiResult;
@@ -99,12 +100,28 @@ impl Metrics {
 #[utoipa::path(get, path = "/metrics", responses((status = OK)))]
 pub(super) async fn get_metrics(State(api): ApiState, Extension(claims): Caller) -> ApiResult<impl IntoResponse> {
     claims.authorize_cluster(Role::Read)?;
-    let gauges = collect_gauges(&api).await;
+    let mut gauges = collect_gauges(&api).await;
+    register_rpc_traffic(&api, &mut gauges);
     let mut text = String::new();
     encode_registry(&mut text, &api.metrics.registry)
         .and_then(|()| encode(&mut text, &gauges))
         .expect("writing to a string cannot fail");
     Ok(([(CONTENT_TYPE, OPEN_METRICS_CONTENT_TYPE)], text))
+}
+
+fn register_rpc_traffic(api: &Api, registry: &mut Registry) {
+    let traffic = api.node.get_rpc_traffic();
+    let mut add = |name: &str, help: &str, get_count: fn(&Traffic) -> u64| {
+        let family = Family::<Labels<1>, Counter>::default();
+        for (service, traffic) in &traffic {
+            family.get_or_create(&[("service", (*service).to_owned())]).inc_by(get_count(traffic));
+        }
+        registry.register(name, help, family);
+    };
+    add("rpc_sent_messages", "Requests and responses sent to other nodes", |traffic| traffic.sent.message_count);
+    add("rpc_sent_bytes", "Their payload", |traffic| traffic.sent.byte_count);
+    add("rpc_received_messages", "Requests and responses from other nodes", |traffic| traffic.received.message_count);
+    add("rpc_received_bytes", "Their payload", |traffic| traffic.received.byte_count);
 }
 
 async fn collect_gauges(api: &Api) -> Registry {

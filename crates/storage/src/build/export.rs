@@ -39,7 +39,7 @@ fn read_table(runs: &[RunView], range: HashRange, last_containers: &mut Vec<Cont
 }
 
 /// Returns the rows of `table` that are not excluded, grouped by user.
-pub(crate) fn split_into_batches(mut table: Table) -> impl Iterator<Item = EventBatch> {
+fn split_into_batches(mut table: Table) -> impl Iterator<Item = EventBatch> {
     let groups = table.take_user_groups();
     let row_count = groups.rows.len();
     (0..row_count)
@@ -48,7 +48,7 @@ pub(crate) fn split_into_batches(mut table: Table) -> impl Iterator<Item = Event
 }
 
 /// Decodes the rows at `positions` in `groups`.
-fn create_batch(table: &Table, groups: &UserGroups, positions: Range<usize>) -> EventBatch {
+pub(super) fn create_batch(table: &Table, groups: &UserGroups, positions: Range<usize>) -> EventBatch {
     let rows = &groups.rows[positions.clone()];
     let indexes = || rows.iter().map(|&row| row as usize);
     let create_property = |column: &TableProperty| Some((column.property.name.clone(), create_column(column, rows)?));

@@ -9,6 +9,7 @@ mod chunks;
 mod encode;
 mod export;
 mod large_user;
+mod merge;
 mod run_writer;
 mod sort;
 mod source;
@@ -22,7 +23,8 @@ use std::sync::Arc;
 use userseq_model::{HashRange, Property, Schema};
 
 pub(crate) use block_builder::DuplicatePolicy;
-pub(crate) use export::{read_batches, split_into_batches};
+pub(crate) use export::read_batches;
+pub(crate) use merge::read_merged_rows;
 use run_writer::RunWriter;
 pub(crate) use sort::sort_by_spread_key;
 pub(crate) use source::{CodeMap, Source, SourceReader, map_properties};

@@ -19,8 +19,16 @@ use crate::{Result, StorageError};
 
 const TYPICAL_ROW_BYTES: usize = 20;
 
-/// Encodes `batches`, whose users are all in `hash_range`. With `has_origins`, each row keeps the index of its batch.
-pub(super) fn encode_batches(batches: &[EventBatch], hash_range: HashRange, has_origins: bool) -> Result<Slice> {
+/// The origins that the rows of a slice get.
+pub(super) enum Origins<'a> {
+    Zero,
+    BatchIndexes,
+    /// One for each row, in input order.
+    Given(&'a [u32]),
+}
+
+/// Encodes `batches`, whose users are all in `hash_range`.
+pub(super) fn encode_batches(batches: &[EventBatch], hash_range: HashRange, origins: Origins) -> Result<Slice> {
     let schema = check_batches(batches)?;
     let user_ids = concatenate_ids(batches.iter().map(|batch| &batch.user_ids));
     let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&user_ids, |id| id.hash_user());
@@ -33,7 +41,13 @@ pub(super) fn encode_batches(batches: &[EventBatch], hash_range: HashRange, has_
     let (type_codes, event_types) = encoder.write_strings(|batch| Some(&batch.event_types), -1);
     let timestamps = encoder.write_values(|batch| batch.timestamps.iter().copied());
     let (stored_properties, properties) = encoder.write_properties(schema.properties);
-    let origins = if has_origins { encoder.write_origins() } else { ColumnDescriptor::constant(positions.len(), 0) };
+    let origins = match origins {
+        Origins::Zero => ColumnDescriptor::constant(positions.len(), 0),
+        Origins::BatchIndexes => encoder.write_origins(),
+        Origins::Given(origins) => encoder.writer.fill_column(positions.len(), |output| {
+            scatter_values(origins.iter().map(|&origin| origin.into()), &positions, output)
+        }),
+    };
     let footer = SliceFooter {
         hash_range,
         dictionaries: Dictionaries {

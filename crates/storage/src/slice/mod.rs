@@ -12,9 +12,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use userseq_model::{EventBatch, HashRange, Property};
 
-use self::encode::encode_batches;
+use self::encode::{Origins, encode_batches};
 use crate::Result;
-use crate::build::{Source, SourceReader, Table, split_into_batches};
+use crate::build::read_merged_rows;
 use crate::format::{
     ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, Retention, RowColumns, StoredContainer,
 };
@@ -44,15 +44,26 @@ pub struct Slice {
     pub(crate) footer: Arc<SliceFooter>,
 }
 
+/// An input of [`Slice::merge`].
+#[derive(Clone, Debug)]
+pub struct MergeInput {
+    /// The rows.
+    pub slice: Slice,
+    /// Replaces the origin of every row. `None` keeps the stored origins.
+    pub origin: Option<u32>,
+    /// The rows with one of these stored origins are left out.
+    pub excluded_origins: Vec<u32>,
+}
+
 impl Slice {
     /// Encodes `batches`. The rows of each user keep their order, and each row keeps the index of its batch.
     pub fn from_batches(batches: &[EventBatch]) -> Result<Self> {
-        encode_batches(batches, HashRange::FULL, true)
+        encode_batches(batches, HashRange::FULL, Origins::BatchIndexes)
     }
 
     /// Encodes a part of a bulk load: like [`Self::from_batches`], but as if the rows were one batch.
     pub fn from_load_batches(batches: &[EventBatch]) -> Result<Self> {
-        encode_batches(batches, HashRange::FULL, false)
+        encode_batches(batches, HashRange::FULL, Origins::Zero)
     }
 
     /// Opens encoded bytes without copying them, and verifies their checksums.
@@ -88,17 +99,13 @@ impl Slice {
         Ok(users.offsets.get_offset_range(users.find(range)).len())
     }
 
-    /// Returns the slice without the rows of the batches at `batch_indexes` in [`Self::from_batches`].
-    pub fn without_batches(&self, batch_indexes: &[usize]) -> Result<Self> {
-        if batch_indexes.is_empty() {
-            return Ok(self.clone());
-        }
-        let excluded: hashbrown::HashSet<usize> = batch_indexes.iter().copied().collect();
-        let mut table = Table::new(self.footer.dictionaries.list_properties());
-        SourceReader::new(&Source::Slice(self), &mut table, HashRange::FULL)?
-            .read_range(HashRange::FULL, &mut table)?;
-        table.exclude_origins(|origin| excluded.contains(&(origin as usize)));
-        encode_batches(&Vec::from_iter(split_into_batches(table)), self.hash_range(), false)
+    /// Returns the rows of `inputs` whose user hash is in `ranges`, which are sorted and disjoint. Each row keeps its new
+    /// origin, and those of one user are ordered by it, then by input.
+    pub fn merge(inputs: &[MergeInput], ranges: &[HashRange]) -> Result<Self> {
+        let bounds = ranges.first().zip(ranges.last());
+        let hash_range = bounds.map_or(HashRange::FULL, |(first, last)| HashRange::new(first.first, last.last));
+        let (batch, origins) = read_merged_rows(inputs, ranges)?;
+        encode_batches(&[batch], hash_range, Origins::Given(&origins))
     }
 
     fn open(bytes: Bytes) -> Result<Self> {

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema};
-use userseq_storage::{MemoryDisk, Slice, Snapshot};
+use userseq_storage::{MemoryDisk, MergeInput, Slice, Snapshot};
 
 use crate::model::{Commit, DIRECTORY, Model, create_full_schema, create_rng, open_store};
 use crate::scan::scan_snapshot;
@@ -23,7 +23,10 @@ fn cut_and_filtered_slices_hold_exactly_the_remaining_rows() -> Result<()> {
             let part = Slice::decode(slice.cut(range)?.as_bytes().clone())?;
             assert_eq!((part.hash_range(), part.row_count()), (range, slice.count_rows(range)?));
             part.validate(&schema)?;
-            parts.push(part.without_batches(&[0])?);
+            parts.push(Slice::merge(
+                &[MergeInput { slice: part, origin: None, excluded_origins: vec![0] }],
+                &[HashRange::FULL],
+            )?);
         }
         commit.batches[0].clear();
         let store = open_store(&MemoryDisk::new(), DIRECTORY)?;

@@ -1,0 +1,78 @@
+//! Which nodes write the log, and how often.
+//!
+//! Every writer adds segments for the catalog to commit and holders for the replicas to ask. So only a few nodes write,
+//! more as the event rate grows, and the more there are, the longer each collects batches for a segment.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use userseq_catalog::{CatalogState, REPLICA_COUNT};
+use userseq_runtime::NodeId;
+
+use super::{count_live_events, iter_segments};
+use crate::context::Context;
+use crate::multicast::get_affinity_rank;
+
+/// The busiest of this many epochs sets the number of writers, so that it does not change with every epoch.
+const MEASURED_EPOCH_COUNT: usize = 4;
+/// The writers are limited to twice the square root of the node count, but this many are always allowed.
+const MIN_WRITER_LIMIT: usize = 12;
+/// Limits the cluster to about 200 segments a second.
+const INTERVAL_PER_WRITER: Duration = Duration::from_millis(5);
+/// Every query waits for the busiest node, so the few writers of a large cluster must sync rarely even at a low rate.
+const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(333);
+const MAX_INTERVAL_FOR_MEMBERS: Duration = Duration::from_millis(100);
+const MAX_INTERVAL_FOR_WRITERS: Duration = Duration::from_secs(1);
+
+/// One node's view of the writers.
+#[derive(Default)]
+pub(super) struct WritePlan {
+    /// The writers in this node's zone, then the others, each in this node's order of preference.
+    pub writer_ids: Vec<NodeId>,
+    /// The number of writers in this node's zone.
+    pub local_writer_count: usize,
+    /// The shortest time between two group commits of one writer.
+    pub group_commit_interval: Duration,
+}
+
+impl WritePlan {
+    pub fn new(context: &Context, state: &CatalogState) -> Self {
+        let (settings, own_id) = (context.settings(), context.node_id());
+        let epochs = state.epochs.values().rev().take(MEASURED_EPOCH_COUNT);
+        let event_counts = epochs.map(|epoch| count_live_events(state, epoch.previous_sequence, epoch.sequence));
+        let writer_count = event_counts.max().unwrap_or(0).div_ceil(settings.writer_event_count.max(1)) as usize;
+        let writer_limit = (4 * state.members.len()).isqrt().max(MIN_WRITER_LIMIT);
+        let mut writer_ids = list_writers(state, writer_count.clamp(REPLICA_COUNT, writer_limit));
+        let is_remote = |node_id: &NodeId| !context.is_in_own_zone(state, *node_id);
+        writer_ids.sort_by_cached_key(|node_id| (is_remote(node_id), get_affinity_rank(own_id, *node_id)));
+        Self {
+            local_writer_count: writer_ids.partition_point(|node_id| !is_remote(node_id)),
+            writer_ids,
+            group_commit_interval: settings.group_commit_interval.max(get_min_interval(state)),
+        }
+    }
+}
+
+/// Takes one node of each replica group in turn, from alternating zones, because a writer's group holds its segments.
+/// The groups with a voter come last.
+fn list_writers(state: &CatalogState, writer_count: usize) -> Vec<NodeId> {
+    let has_voter = |group: &&Vec<NodeId>| group.iter().any(|node_id| state.voters.contains(*node_id));
+    let (voter_groups, other_groups): (Vec<_>, Vec<_>) =
+        state.placement.list_base_groups().into_iter().rev().partition(has_voter);
+    let candidates = [&other_groups, &voter_groups].into_iter().flat_map(|groups| {
+        (0..REPLICA_COUNT).flat_map(move |round| {
+            groups.iter().zip(round..).filter_map(|(group, index)| group.get(index % REPLICA_COUNT).copied())
+        })
+    });
+    let mut seen_ids = BTreeSet::new();
+    candidates.filter(|node_id| state.is_up(*node_id) && seen_ids.insert(*node_id)).take(writer_count).collect()
+}
+
+/// Counts the leases that committed in the last epoch, since a node that reaches no writer writes for itself.
+fn get_min_interval(state: &CatalogState) -> Duration {
+    let epoch = state.epochs.get(&state.closed_sequence).into_iter();
+    let segments = epoch.flat_map(|epoch| iter_segments(state, epoch.previous_sequence, epoch.sequence));
+    let writer_count = BTreeSet::from_iter(segments.map(|segment| segment.id.lease_id)).len();
+    let for_writers = (INTERVAL_PER_WRITER * writer_count.saturating_sub(1) as u32).min(MAX_INTERVAL_FOR_WRITERS);
+    for_writers.max((INTERVAL_PER_MEMBER * state.members.len() as u32).min(MAX_INTERVAL_FOR_MEMBERS))
+}
