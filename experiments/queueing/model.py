@@ -15,8 +15,8 @@ STEP_SECONDS = 0.002
 SHAPE_COSTS = np.array([0.34, 0.52, 1.90, 0.20, 0.46, 0.16, 0.35, 0.18, 1.12, 0.96]) * 0.083 / 0.619
 # Each machine loses most of its core for a second at a time, 3% of the time.
 STALL_SECONDS, STALL_SHARE, STALL_SPEED = 1.0, 0.03, 0.3
-# A machine that has finished takes half of a neighbour's remainder, and pays a fixed cost and a colder cache for it.
-MIN_STOLEN_SECONDS, STEAL_FIXED_SECONDS, STEAL_COST_FACTOR = 0.04, 0.005, 1.3
+# A machine that has finished takes 60% of its predecessor's remainder, at a fixed cost and with a colder cache.
+MIN_REMAINING_SECONDS, STEAL_FIXED_SECONDS, STEAL_COST_FACTOR = 0.03, 0.005, 1.3
 
 
 @dataclass(frozen=True)
@@ -25,7 +25,7 @@ class Policy:
     is_chained: bool = False
     follows_speed: bool = False
     steals: bool = False
-    service_weight: float = 2.0
+    service_weight: float = 0.0
 
 
 def divide_work(policy: Policy, speeds: Vector) -> Vector:
@@ -44,12 +44,11 @@ def divide_work(policy: Policy, speeds: Vector) -> Vector:
 def steal_work(remaining: Vector, speeds: Vector, is_chained: bool) -> None:
     """Moves work of each query to the machines that have finished their part of it."""
     nodes = np.arange(NODE_COUNT)
-    for offset in (1, -1):
-        victims = (nodes + offset) % NODE_COUNT if is_chained else nodes // 3 * 3 + (nodes + offset) % 3
-        is_stealing = (remaining == 0) & (speeds > 0) & (remaining[:, victims] > 2 * MIN_STOLEN_SECONDS)
-        stolen = np.where(is_stealing, remaining[:, victims] / 2, 0)
-        remaining[:, victims] -= stolen
-        remaining += stolen * STEAL_COST_FACTOR + is_stealing * STEAL_FIXED_SECONDS
+    victims = (nodes - 1) % NODE_COUNT if is_chained else nodes // 3 * 3 + (nodes - 1) % 3
+    is_stealing = (remaining == 0) & (speeds > 0) & (remaining[:, victims] > MIN_REMAINING_SECONDS)
+    stolen = np.where(is_stealing, 0.6 * remaining[:, victims], 0)
+    remaining[:, victims] -= stolen
+    remaining += stolen * STEAL_COST_FACTOR + is_stealing * STEAL_FIXED_SECONDS
 
 
 def simulate(policy: Policy, speeds: Vector, rate: float) -> Vector:
@@ -88,12 +87,13 @@ def main() -> None:
     degraded = healthy * random.permutation([0] * 3 + [1 / 3] * 15 + [1] * (NODE_COUNT - 18))
     chained = Policy("chained, by speed", is_chained=True, follows_speed=True)
     policies = [
+        Policy("disjoint, thirds, service weight 2", service_weight=2),
         Policy("disjoint, thirds"),
         Policy("disjoint, by speed", follows_speed=True),
         Policy("disjoint, by speed, stealing", follows_speed=True, steals=True),
         chained,
         replace(chained, name="chained, by speed, stealing", steals=True),
-        replace(chained, name="the same in order of arrival", steals=True, service_weight=0),
+        replace(chained, name="the same with a service weight of 2", steals=True, service_weight=2),
         replace(chained, name="the same with a service weight of 6", steals=True, service_weight=6),
     ]
     cases = [(healthy, rate) for rate in (2, 6, 8, 10)] + [(degraded, rate) for rate in (4, 6, 8)]

@@ -4,10 +4,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
-use userseq_model::{Error, ErrorCode};
-use userseq_storage::StorageError;
+use userseq_model::{Error, ErrorCode, HashRange};
+use userseq_storage::{Snapshot, StorageError};
+
+use crate::tail::Tail;
 
 /// Why a scan produced no partial aggregate.
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +51,7 @@ struct State {
     is_cancelled: AtomicBool,
     arrival_time: OnceLock<Duration>,
     pool_usage: Mutex<PoolUsage>,
+    tail: Mutex<Tail>,
 }
 
 impl ScanControl {
@@ -64,7 +67,7 @@ impl ScanControl {
         extend_budget: impl FnOnce() -> Option<(usize, G)> + Send + 'static,
     ) -> Self {
         let extension = Box::new(|| extend_budget().map(|(byte_count, guard)| (byte_count, Box::new(guard) as _)));
-        let (memory_bytes, cpu_nanos, is_cancelled, arrival_time, pool_usage) = Default::default();
+        let (memory_bytes, cpu_nanos, is_cancelled, arrival_time, pool_usage, tail) = Default::default();
         Self(Arc::new(State {
             memory_budget_bytes,
             extension: LazyLock::new(extension),
@@ -73,6 +76,7 @@ impl ScanControl {
             is_cancelled,
             arrival_time,
             pool_usage,
+            tail,
         }))
     }
 
@@ -98,6 +102,22 @@ impl ScanControl {
     /// Stops the scan after the work units that are running.
     pub fn cancel(&self) {
         self.0.is_cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// Makes the scan skip some of the users from `min_hash` on that it has not reached, if enough remain. Returns the
+    /// last hash that it keeps then.
+    pub fn shorten(&self, min_hash: u64) -> Option<u64> {
+        self.lock_tail().release_units(min_hash)
+    }
+
+    /// Returns the parts of the `inputs` of a finished scan that its result covers.
+    pub fn list_kept_inputs(&self, inputs: &[(Snapshot, HashRange)]) -> Vec<(Snapshot, HashRange)> {
+        let kept_range = HashRange::new(0, self.lock_tail().last_kept_hash.unwrap_or(u64::MAX));
+        inputs.iter().filter_map(|(snapshot, range)| Some((snapshot.clone(), range.intersect(kept_range)?))).collect()
+    }
+
+    pub(crate) fn lock_tail(&self) -> MutexGuard<'_, Tail> {
+        self.0.tail.lock()
     }
 
     /// Returns the CPU time that the scan has used on all threads.

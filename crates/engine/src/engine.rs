@@ -43,7 +43,7 @@ impl Engine {
     }
 
     /// Aggregates the users of each snapshot that lie in its hash range. The ranges must be disjoint.
-    /// Blocks until the scan ends.
+    /// Blocks until the scan ends. Only a first round may be [shortened](ScanControl::shorten) meanwhile.
     pub fn scan(
         &self,
         request: &ScanRequest,
@@ -68,7 +68,9 @@ impl Engine {
                 Err(output) => first_output = Some((*output, summary)),
             }
         }
-        let key = (request.query_id, inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect());
+        let kept_inputs = control.list_kept_inputs(inputs);
+        let key =
+            (request.query_id, kept_inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect());
         let entry = self.outputs.get_or_compute(&key, || {
             let (output, summary) = first_output.map_or_else(run_scan, Ok)?;
             let byte_count = output.memory_bytes();
@@ -97,12 +99,13 @@ impl Engine {
             analysis.scan(&Scan { request, plan: &plan, pool: &self.pool, control, evict_finished_outputs })?;
         let known_event_types =
             list_event_types(query).into_iter().filter(|name| plan.event_types.contains(name)).cloned().collect();
-        let mut latest_timestamp = None;
-        if let Some(bound) = request.timestamp_bound {
-            for (snapshot, range) in inputs {
-                latest_timestamp = latest_timestamp.max(snapshot.find_latest_timestamp(*range, bound)?);
+        let mut summary = ScanSummary { known_event_types, ..ScanSummary::default() };
+        for (snapshot, range) in control.list_kept_inputs(inputs) {
+            summary.event_count += snapshot.count_events_in(range)?;
+            if let Some(bound) = request.timestamp_bound {
+                summary.latest_timestamp = summary.latest_timestamp.max(snapshot.find_latest_timestamp(range, bound)?);
             }
         }
-        Ok((output, ScanSummary { event_count: plan.count_events()?, known_event_types, latest_timestamp }))
+        Ok((output, summary))
     }
 }

@@ -24,6 +24,7 @@ mod request;
 mod round_cache;
 mod scan;
 mod scan_output;
+mod tail;
 
 pub use control::{PoolUsage, ScanControl, ScanError};
 pub use engine::Engine;

@@ -1,10 +1,11 @@
 //! The scan threads, shared fairly between queries.
 //!
 //! A job is a list of small tasks. A free thread takes the next task of the job with the lowest priority value: the
-//! arrival time of its query, plus a multiple of the service that its scan has received. So a new query overtakes a long
-//! one, queries of similar cost finish in arrival order, and none starves. All nodes get the same arrival times, and
-//! shares of similar duration, so they serve queries in the same order.
+//! arrival time of its query, plus a delay that grows with the service that its scan has received. So a look-up overtakes
+//! a scan and a scan a long one, ordinary scans finish in arrival order, and none starves. All nodes get the same arrival
+//! times, and shares of similar duration, so they serve queries in the same order.
 
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -13,11 +14,15 @@ use userseq_model::{Error, Result, catch_panic};
 
 use crate::ScanControl;
 
-/// How much faster a job's priority value grows with its own service than that of a later arrival.
-const SERVICE_WEIGHT: u32 = 2;
-/// The weight of a job that has had [`LONG_JOB_SERVICE`] per thread. While others wait, it gets 1/16 of the threads'
-/// time, which leaves enough for a node that was already busy.
-const LONG_JOB_WEIGHT: u32 = 16;
+/// For each range of service time per thread, how much delay a unit of service adds.
+const DELAY_RATES: [(Range<Duration>, u32); 3] = [
+    // Look-ups end in this range, and so overtake the scans of the last two seconds.
+    (Duration::from_millis(2)..Duration::from_millis(4), 1000),
+    // Ordinary scans end before this one. Interleaving them lengthens all (`journal/query-balancing.md`).
+    (Duration::from_millis(400)..LONG_JOB_SERVICE, 4),
+    // While others wait, a long scan gets 1/16 of the time, which leaves enough for a node that was already busy.
+    (LONG_JOB_SERVICE..Duration::MAX, 16),
+];
 const LONG_JOB_SERVICE: Duration = Duration::from_secs(2);
 
 /// Runs the task with the given index on the thread with the given index.
@@ -42,7 +47,7 @@ struct Queue {
 
 struct QueuedJob {
     job: Arc<Job>,
-    remaining_tasks: std::ops::Range<usize>,
+    remaining_tasks: Range<usize>,
 }
 
 struct Job {
@@ -131,10 +136,8 @@ impl Shared {
 impl Job {
     fn get_priority(&self) -> Duration {
         let service_time = self.control.get_pool_usage().service_time;
-        let ordinary_time = service_time.min(LONG_JOB_SERVICE);
-        self.control.get_arrival_time()
-            + ordinary_time * SERVICE_WEIGHT
-            + (service_time - ordinary_time) * LONG_JOB_WEIGHT
+        let delays = DELAY_RATES.map(|(range, rate)| service_time.min(range.end).saturating_sub(range.start) * rate);
+        self.control.get_arrival_time() + delays.iter().sum::<Duration>()
     }
 }
 
@@ -169,6 +172,19 @@ mod tests {
         [3, 1, 2].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 1));
         let jobs = std::iter::from_fn(|| queue.take_task());
         assert_eq!(Vec::from_iter(jobs.map(|(job, _)| job.control.get_arrival_time().as_secs())), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_later_query_overtakes_an_ordinary_scan_only_for_its_first_milliseconds() {
+        let mut queue = Queue::default();
+        [0, 1].into_iter().for_each(|seconds| add_job(&mut queue, Duration::from_secs(seconds), 100));
+        let mut order = Vec::new();
+        while let Some((job, _)) = queue.take_task() {
+            job.control.update_pool_usage(|usage| usage.service_time += Duration::from_millis(3));
+            order.push(job.control.get_arrival_time().as_secs());
+        }
+        assert_eq!(order[..5], [0, 0, 1, 1, 0]);
+        assert!(order[102..].iter().all(|&seconds| seconds == 1), "{order:?}");
     }
 
     #[test]

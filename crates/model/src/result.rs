@@ -221,6 +221,8 @@ pub struct QueryStats {
     pub node_count: u64,
     /// The number of scatter and merge rounds.
     pub round_count: u64,
+    /// How many times a replica scanned the end of a slower one's share.
+    pub takeover_count: u64,
     /// The bytes of partial aggregates sent between nodes.
     pub bytes_sent: u64,
     /// The size of the largest partial aggregate that one node sent, summed over the rounds.

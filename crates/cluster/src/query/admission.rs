@@ -14,10 +14,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Peer, Request};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission_queue::{AdmissionQueue, TICKET_LIFETIME, Ticket};
+use super::balancer::{Assignment, Balancer};
 use super::health::HealthMonitor;
 use super::plan::Rank;
+use super::protocol::ScanRecord;
+use super::speeds::SpeedSample;
 use crate::context::Context;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +36,7 @@ struct Enqueue {
     ticket: Ticket,
     /// With `None` the reply is immediate, and may be [`Status::Duplicate`].
     max_wait: Option<Duration>,
+    needs_shares: bool,
 }
 
 impl Request for Enqueue {
@@ -45,6 +50,8 @@ pub(super) struct Grant {
     /// The time since the Unix epoch at which the query entered the queue.
     pub arrival_time: Duration,
     pub wait_time: Duration,
+    /// The shares of all replicas, if the query asked for them.
+    pub assignment: Option<Arc<Assignment>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,13 +63,14 @@ enum Status {
 }
 
 #[derive(Serialize, Deserialize)]
-enum TicketUpdate {
+enum Update {
     Renew(Ticket),
     Release(Ticket),
+    AddSample(SpeedSample),
 }
 
-impl Request for TicketUpdate {
-    const SERVICE: &'static str = "query.update_ticket";
+impl Request for Update {
+    const SERVICE: &'static str = "query.update_admission";
     type Response = ();
 }
 
@@ -70,12 +78,14 @@ pub(super) struct Admission {
     context: Arc<Context>,
     health: Arc<HealthMonitor>,
     queue: Mutex<AdmissionQueue>,
+    pub balancer: Balancer,
 }
 
 /// A coordinator's side of a ticket.
 pub(super) struct Permit {
     admission: Arc<Admission>,
     ticket: Ticket,
+    needs_shares: bool,
     /// The nodes whose queues to use before this node's own. The ticket is in the first one's.
     queue_nodes: Vec<Peer>,
     status: Status,
@@ -83,25 +93,45 @@ pub(super) struct Permit {
 
 impl Admission {
     pub fn start(context: Arc<Context>, health: Arc<HealthMonitor>) -> Arc<Self> {
-        let admission = Arc::new(Self { context, health, queue: Mutex::new(AdmissionQueue::new()) });
+        let admission =
+            Arc::new(Self { context, health, queue: Mutex::new(AdmissionQueue::new()), balancer: Balancer::default() });
         admission
             .context
             .register(&admission, |admission, request| async move { admission.enqueue_ticket(request).await });
-        admission.context.register(&admission, |admission, update| async move { admission.update_ticket(update) });
+        admission.context.register(&admission, |admission, update| async move { admission.apply_update(update) });
         admission
     }
 
     /// Returns a permit that is not in any queue yet.
-    pub fn create_permit(self: &Arc<Self>, query_hash: Option<u64>) -> Permit {
-        let (state, coordinator) = (self.context.catalog.get_state(), self.context.node_id());
-        let peers = state.members.values().rev().filter(|member| member.is_up()).map(|member| &member.peer);
-        let peers = peers.take_while(|peer| peer.id != coordinator);
-        let peers = peers.filter(|peer| self.health.get_rank(peer) < Rank::Down).take(MAX_REMOTE_QUEUE_COUNT);
-        let ticket = Ticket { id: self.context.environment().generate_random(), coordinator, query_hash };
-        Permit { admission: Arc::clone(self), ticket, queue_nodes: peers.cloned().collect(), status: Status::Queued }
+    pub fn create_permit(self: &Arc<Self>, query_hash: Option<u64>, needs_shares: bool) -> Permit {
+        let (id, zone_hash) =
+            (self.context.environment().generate_random(), xxh3_64(self.context.config.catalog.zone.as_bytes()));
+        let ticket = Ticket { id, coordinator: self.context.node_id(), zone_hash, query_hash };
+        Permit {
+            admission: Arc::clone(self),
+            ticket,
+            needs_shares,
+            queue_nodes: self.list_queue_nodes(),
+            status: Status::Queued,
+        }
     }
 
-    async fn enqueue_ticket(&self, Enqueue { ticket, max_wait }: Enqueue) -> Result<Status> {
+    /// Lets the shares of later queries follow the speeds that the first round of a query has shown.
+    pub fn report_scans(&self, scans: &[ScanRecord]) {
+        if let Some(sample) = SpeedSample::new(scans) {
+            self.send_update(self.list_queue_nodes().first(), Update::AddSample(sample));
+        }
+    }
+
+    /// Returns the nodes whose queues to use before this node's own.
+    fn list_queue_nodes(&self) -> Vec<Peer> {
+        let state = self.context.catalog.get_state();
+        let peers = state.members.values().rev().filter(|member| member.is_up()).map(|member| &member.peer);
+        let peers = peers.take_while(|peer| peer.id != self.context.node_id());
+        peers.filter(|peer| self.health.get_rank(peer) < Rank::Down).take(MAX_REMOTE_QUEUE_COUNT).cloned().collect()
+    }
+
+    async fn enqueue_ticket(&self, Enqueue { ticket, max_wait, needs_shares }: Enqueue) -> Result<Status> {
         let start_signal = {
             let mut queue = self.queue.lock();
             if let Some(coordinator) = queue.find_duplicate(ticket).filter(|_| max_wait.is_none()) {
@@ -115,14 +145,23 @@ impl Admission {
         let Some(arrival_instant) = start_signal.get() else { return Ok(Status::Queued) };
         let now = Duration::from_micros(self.context.environment().get_wall_time().max(0) as u64);
         let wait_time = arrival_instant.elapsed();
-        Ok(Status::Running(Grant { arrival_time: now.saturating_sub(wait_time), wait_time }))
+        let assignment = needs_shares.then(|| self.balancer.get_divided_shares(&self.context.catalog.get_state()));
+        Ok(Status::Running(Grant { arrival_time: now.saturating_sub(wait_time), wait_time, assignment }))
     }
 
-    fn update_ticket(&self, update: TicketUpdate) {
+    fn apply_update(&self, update: Update) {
         match update {
-            TicketUpdate::Renew(ticket) => self.queue.lock().renew_ticket(ticket),
-            TicketUpdate::Release(ticket) => self.queue.lock().release_ticket(ticket),
+            Update::Renew(ticket) => self.queue.lock().renew_ticket(ticket),
+            Update::Release(ticket) => self.queue.lock().release_ticket(ticket),
+            Update::AddSample(sample) => self.balancer.add_sample(&sample),
         }
+    }
+
+    /// Sends `update` to `peer`, or to this node, and does not wait for the reply. A ticket's lifetime covers a lost one.
+    fn send_update(&self, peer: Option<&Peer>, update: Update) {
+        let Some(peer) = peer.cloned() else { return self.apply_update(update) };
+        let rpc = self.context.rpc.clone();
+        self.context.environment().spawn(async move { rpc.call(&peer, &update, TICKET_LIFETIME).await });
     }
 }
 
@@ -154,19 +193,19 @@ impl Permit {
     async fn renew_periodically(&self) -> Infallible {
         loop {
             tokio::time::sleep(RENEWAL_INTERVAL).await;
-            self.send_update(TicketUpdate::Renew(self.ticket));
+            self.send_update(Update::Renew(self.ticket));
         }
     }
 
     async fn refresh_status(&mut self, max_wait: Option<Duration>) -> Result<()> {
-        let request = Enqueue { ticket: self.ticket, max_wait };
+        let request = Enqueue { ticket: self.ticket, max_wait, needs_shares: self.needs_shares };
         self.status = loop {
             let Some(peer) = self.queue_nodes.first() else { break self.admission.enqueue_ticket(request).await? };
             match self.admission.context.rpc.call(peer, &request, max_wait.unwrap_or_default() + REPLY_TIMEOUT).await {
                 Ok(status) => break status?,
                 Err(_) => {
                     self.admission.health.record_failure(peer);
-                    self.send_update(TicketUpdate::Release(self.ticket));
+                    self.send_update(Update::Release(self.ticket));
                     self.queue_nodes.remove(0);
                 }
             }
@@ -174,16 +213,13 @@ impl Permit {
         Ok(())
     }
 
-    /// Does not wait for the reply. The ticket's lifetime covers a lost update.
-    fn send_update(&self, update: TicketUpdate) {
-        let Some(peer) = self.queue_nodes.first().cloned() else { return self.admission.update_ticket(update) };
-        let rpc = self.admission.context.rpc.clone();
-        self.admission.context.environment().spawn(async move { rpc.call(&peer, &update, TICKET_LIFETIME).await });
+    fn send_update(&self, update: Update) {
+        self.admission.send_update(self.queue_nodes.first(), update);
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.send_update(TicketUpdate::Release(self.ticket));
+        self.send_update(Update::Release(self.ticket));
     }
 }

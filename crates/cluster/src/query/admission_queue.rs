@@ -2,7 +2,11 @@
 //!
 //! A query starts when another has finished, so the rate of admissions follows whatever limits the cluster: scans,
 //! merges, the network or one heavy user.
+//!
+//! Zones take turns, and so do the coordinators of a zone. A query is refused by the number of queries that would go
+//! before it, so the backlog of one node or zone, as after a pause, gets only its own queries refused.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +38,8 @@ const REFUSAL_DECAY_TIME: Duration = Duration::from_secs(5);
 pub(super) struct Ticket {
     pub id: u64,
     pub coordinator: NodeId,
+    /// The hash of the coordinator's zone.
+    pub zone_hash: u64,
     /// The hash of the dataset and the query text, if the execution may be shared.
     pub query_hash: Option<u64>,
 }
@@ -49,14 +55,13 @@ struct Entry {
 }
 
 pub(super) struct AdmissionQueue {
-    /// In order of arrival. The first [`MAX_RUNNING_QUERIES`] run.
+    /// In order of arrival.
     entries: Vec<Entry>,
     last_completion_time: Instant,
     /// The moving average of the time between two completions while the cluster is busy.
     completion_interval: Duration,
-    last_refusal_time: Instant,
-    /// The decayed number of refusals at `last_refusal_time`.
-    refusal_count: f64,
+    /// By zone hash: the time of the last refusal, and the decayed number of refusals then.
+    refusals: BTreeMap<u64, (Instant, f64)>,
 }
 
 impl AdmissionQueue {
@@ -65,8 +70,7 @@ impl AdmissionQueue {
             entries: Vec::new(),
             last_completion_time: Instant::now(),
             completion_interval: Duration::ZERO,
-            last_refusal_time: Instant::now(),
-            refusal_count: 0.0,
+            refusals: BTreeMap::new(),
         }
     }
 
@@ -84,10 +88,10 @@ impl AdmissionQueue {
         self.advance_queue();
         let ticket_count = self.entries.len();
         match self.entries.iter().find(|entry| entry.ticket == ticket) {
-            Some(entry) if entry.start_signal.initialized() || entry.arrival_time.elapsed() < MAX_DELAY => {
+            Some(entry) if entry.is_running() || entry.arrival_time.elapsed() < MAX_DELAY => {
                 Ok(Arc::clone(&entry.start_signal))
             }
-            None if ticket_count < self.get_capacity() => {
+            None if self.count_preceding_tickets(ticket) < self.get_capacity(ticket.zone_hash) => {
                 let (now, signal) = (Instant::now(), StartSignal::default());
                 self.entries.push(Entry { ticket, arrival_time: now, renewal_time: now, start_signal: signal.clone() });
                 self.advance_queue();
@@ -95,7 +99,8 @@ impl AdmissionQueue {
             }
             _ => {
                 self.entries.retain(|entry| entry.ticket != ticket);
-                (self.refusal_count, self.last_refusal_time) = (self.count_recent_refusals() + 1.0, Instant::now());
+                self.refusals
+                    .insert(ticket.zone_hash, (Instant::now(), self.count_recent_refusals(ticket.zone_hash) + 1.0));
                 let message = format!("the cluster is overloaded: {ticket_count} queries are running or queued");
                 Err(Error::new(ErrorCode::Overloaded, message))
             }
@@ -111,7 +116,7 @@ impl AdmissionQueue {
     pub fn release_ticket(&mut self, ticket: Ticket) {
         let Some(index) = self.entries.iter().position(|entry| entry.ticket == ticket) else { return };
         let entry = self.entries.remove(index);
-        if index < MAX_RUNNING_QUERIES {
+        if entry.is_running() {
             // With fewer queries, the interval measures their arrivals and not the cluster.
             if self.entries.len() >= MAX_RUNNING_QUERIES / 2 {
                 let interval = self.last_completion_time.max(entry.arrival_time).elapsed().min(MAX_COMPLETION_INTERVAL);
@@ -126,23 +131,55 @@ impl AdmissionQueue {
     fn advance_queue(&mut self) {
         let now = Instant::now();
         self.entries.retain(|entry| !entry.is_expired(now));
-        self.entries.iter().take(MAX_RUNNING_QUERIES).for_each(|entry| _ = entry.start_signal.set(entry.arrival_time));
+        self.refusals.retain(|_, (time, _)| time.elapsed() < 4 * REFUSAL_DECAY_TIME);
+        let mut running: Vec<Ticket> =
+            self.entries.iter().filter(|entry| entry.is_running()).map(|entry| entry.ticket).collect();
+        while running.len() < MAX_RUNNING_QUERIES {
+            let count_running = |entry: &&Entry| {
+                let in_zone = || running.iter().filter(|other| other.zone_hash == entry.ticket.zone_hash);
+                (in_zone().count(), in_zone().filter(|other| other.coordinator == entry.ticket.coordinator).count())
+            };
+            let Some(next) = self.entries.iter().filter(|entry| !entry.is_running()).min_by_key(count_running) else {
+                break;
+            };
+            let _ = next.start_signal.set(next.arrival_time);
+            running.push(next.ticket);
+        }
     }
 
-    /// Returns the number of tickets at which new ones are refused. A few always wait, so that no slot stays idle.
-    fn get_capacity(&self) -> usize {
+    /// Estimates how many tickets would finish before the new `ticket`.
+    fn count_preceding_tickets(&self, ticket: Ticket) -> usize {
+        let mut counts = BTreeMap::<u64, BTreeMap<NodeId, usize>>::new();
+        for Entry { ticket, .. } in &self.entries {
+            *counts.entry(ticket.zone_hash).or_default().entry(ticket.coordinator).or_default() += 1;
+        }
+        let own_zone = counts.remove(&ticket.zone_hash).unwrap_or_default();
+        let coordinator_turn_count = own_zone.get(&ticket.coordinator).unwrap_or(&0) + 1;
+        let zone_count: usize = own_zone.values().map(|count| coordinator_turn_count.min(*count)).sum();
+        zone_count + counts.values().map(|zone| zone.values().sum::<usize>().min(zone_count + 1)).sum::<usize>()
+    }
+
+    /// Returns the number of preceding tickets at which those of a zone are refused. A few always wait, so that no slot stays idle.
+    fn get_capacity(&self, zone_hash: u64) -> usize {
         let (min_count, max_count) = BURST_TICKET_COUNTS;
         let burst_count = MAX_DELAY.div_duration_f64(self.completion_interval).clamp(min_count, max_count);
-        let capacity = burst_count / (1.0 + self.count_recent_refusals() / HALVING_REFUSAL_COUNT);
+        let refusal_count = self.count_recent_refusals(zone_hash) * self.refusals.len() as f64;
+        let capacity = burst_count / (1.0 + refusal_count / HALVING_REFUSAL_COUNT);
         (capacity.round() as usize).max(MAX_RUNNING_QUERIES + 2)
     }
 
-    fn count_recent_refusals(&self) -> f64 {
-        self.refusal_count * (-self.last_refusal_time.elapsed().div_duration_f64(REFUSAL_DECAY_TIME)).exp()
+    fn count_recent_refusals(&self, zone_hash: u64) -> f64 {
+        let decay =
+            |(time, count): &(Instant, f64)| count * (-time.elapsed().div_duration_f64(REFUSAL_DECAY_TIME)).exp();
+        self.refusals.get(&zone_hash).map_or(0.0, decay)
     }
 }
 
 impl Entry {
+    fn is_running(&self) -> bool {
+        self.start_signal.initialized()
+    }
+
     fn is_expired(&self, now: Instant) -> bool {
         now >= self.renewal_time + TICKET_LIFETIME
     }
@@ -172,10 +209,20 @@ mod tests {
 
         /// Returns the number of refusals.
         fn submit_queries(&mut self, query_count: usize) -> usize {
+            self.submit_to_coordinator(query_count, 1)
+        }
+
+        /// Coordinator `number` is in zone `number % 3`.
+        fn submit_to_coordinator(&mut self, query_count: usize, number: u64) -> usize {
             let expected_count = self.tickets.len() + query_count;
             for _ in 0..query_count {
                 self.next_id += 1;
-                let ticket = Ticket { id: self.next_id, coordinator: NodeId(1), query_hash: Some(self.next_id) };
+                let ticket = Ticket {
+                    id: self.next_id,
+                    coordinator: NodeId(number),
+                    zone_hash: number % 3,
+                    query_hash: Some(self.next_id),
+                };
                 self.tickets.extend(self.queue.enqueue_ticket(ticket).map(|_| ticket));
             }
             expected_count - self.tickets.len()
@@ -229,6 +276,25 @@ mod tests {
         model.complete_queries(model.tickets.len(), 0).await;
         model.advance_time(3 * REFUSAL_DECAY_TIME).await;
         assert_eq!(model.submit_queries(40), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_backlog_of_a_node_or_a_zone_neither_refuses_nor_delays_the_queries_of_others() {
+        for (flooding_count, other_numbers) in [(1, [3, 4]), (100, [1, 2])] {
+            let mut model = Model::new();
+            model.submit_queries(MAX_RUNNING_QUERIES);
+            model.complete_queries(100, 1).await;
+            model.complete_queries(MAX_RUNNING_QUERIES, 0).await;
+            let refusal_count: usize =
+                (0..300).map(|index| model.submit_to_coordinator(1, index % flooding_count * 3)).sum();
+            assert!(refusal_count > 200);
+            let backlog_count = model.tickets.len();
+            for number in other_numbers {
+                assert_eq!(model.submit_to_coordinator(4, number), 0);
+            }
+            model.complete_queries(8, 0).await;
+            assert!((backlog_count - 8..backlog_count).all(|index| model.is_running(index)));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 //! The queries of a dashboard arrive at many nodes. The admission queue names the coordinator of the first copy, and
 //! the other coordinators forward theirs to it.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -81,15 +82,16 @@ impl Executor {
                 return Ok(response);
             }
         }
-        self.admission.create_permit(None).run_when_admitted(|grant| self.run_rounds(pinned, grant)).await
+        self.create_permit(pinned, false).run_when_admitted(|grant| self.run_rounds(pinned, grant)).await
     }
 
-    fn create_shared_permit(&self, pinned: &PinnedQuery) -> Permit {
-        self.admission.create_permit(Some(xxh3_64_with_seed(pinned.query_json.as_bytes(), pinned.dataset_id.0)))
+    fn create_permit(&self, pinned: &PinnedQuery, is_shared: bool) -> Permit {
+        let query_hash = is_shared.then(|| xxh3_64_with_seed(pinned.query_json.as_bytes(), pinned.dataset_id.0));
+        self.admission.create_permit(query_hash, self.tree.planner.divides_partitions(pinned.dataset_id))
     }
 
     async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<QueryResponse> {
-        let (mut permit, start) = (self.create_shared_permit(pinned), Instant::now());
+        let (mut permit, start) = (self.create_permit(pinned, true), Instant::now());
         if let Some(coordinator) = permit.enqueue_unless_duplicate().await?
             && coordinator != self.context.node_id()
             && let Some(outcome) = self.forward_query(coordinator, pinned, start.elapsed()).await
@@ -127,7 +129,7 @@ impl Executor {
         self.context.catalog.check_ready()?;
         let response = match self.recent_answers.find_answer(&pinned, age) {
             Some(response) => response,
-            None => self.run_shared_rounds(&pinned, self.create_shared_permit(&pinned)).await?,
+            None => self.run_shared_rounds(&pinned, self.create_permit(&pinned, true)).await?,
         };
         let json = self.context.environment().run_blocking(move || serde_json::to_string(&response)).await;
         json.map_err(|error| Error::new(ErrorCode::Internal, format!("cannot encode the response: {error}")))
@@ -153,11 +155,11 @@ impl Executor {
 
     async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<QueryResponse> {
         let PublishedSnapshot { sequence, watermark } = pinned.snapshot;
-        let rotation_counter = self.get_rotation_counter();
+        let (rotation_counter, state) = (self.get_rotation_counter(), self.context.catalog.get_state());
         let mut round = Round {
             dataset_id: pinned.dataset_id,
             sequence,
-            placement_version: self.context.catalog.get_state().placement.version,
+            placement_version: state.placement.version,
             request: Arc::new(pinned.first_request.with_timestamp_bound(pinned.completeness.unrecorded_until)),
             priority: Priority::FirstRound,
             arrival_time: grant.arrival_time,
@@ -165,13 +167,24 @@ impl Executor {
             rotation: rotation_counter.fetch_add(1, Ordering::Relaxed),
             depth: 0,
         };
+        let assignment = match grant.assignment {
+            Some(assignment) if assignment.placement_version >= state.placement.version => assignment,
+            Some(_) => self.admission.balancer.get_divided_shares(&state),
+            None => self.admission.balancer.get_undivided_shares(&state, round.rotation),
+        };
+        let mut shares = assignment.shares.clone();
         let (mut stats, start) = (QueryStats::default(), Instant::now());
         let mut latest_timestamp = pinned.completeness.latest_timestamp;
         loop {
             let (partial, cost) = match round.request.list_slices() {
-                slices if slices.is_empty() => self.tree.gather_all(&round).await?,
-                slices => gather_slices(&self.tree, &round, slices).await?,
+                slices if slices.is_empty() => self.tree.gather_all(&round, &shares).await?,
+                slices => gather_slices(&self.tree, &round, &shares, slices).await?,
             };
+            if round.priority == Priority::FirstRound {
+                self.admission.report_scans(&cost.scans);
+                // These nodes have kept the outputs of exactly these ranges.
+                shares = cost.scans.iter().map(|scan| scan.share.clone()).collect();
+            }
             add_round_cost(&mut stats, cost);
             let request = Arc::clone(&round.request);
             latest_timestamp = latest_timestamp.max(partial.latest_timestamp());
@@ -208,7 +221,9 @@ pub(super) fn get_snapshot(response: &QueryResponse) -> PublishedSnapshot {
 fn add_round_cost(stats: &mut QueryStats, cost: Cost) {
     stats.round_count += 1;
     stats.cpu_seconds += cost.cpu_seconds;
-    stats.node_count = stats.node_count.max(cost.scanning_nodes.len() as u64);
+    let node_ids: BTreeSet<NodeId> = cost.scans.iter().map(|scan| scan.share.node_id).collect();
+    stats.node_count = stats.node_count.max(node_ids.len() as u64);
+    stats.takeover_count += cost.takeover_count;
     stats.bytes_sent += cost.bytes_sent;
     stats.largest_reply_bytes += cost.largest_reply_bytes;
     stats.critical_path.append_path(cost.critical_path);

@@ -8,6 +8,8 @@
 
 mod admission;
 mod admission_queue;
+mod balancer;
+mod calls;
 mod executor;
 mod health;
 mod plan;
@@ -18,6 +20,8 @@ mod retention;
 mod scan_slots;
 mod scanner;
 mod sharing;
+mod speeds;
+mod takeover;
 mod tree;
 
 use std::sync::Arc;

@@ -1,38 +1,54 @@
-//! Applies the [plan](super::plan) to what this node knows: the catalog, the health of its peers and dataset sizes.
+//! Turns [shares](super::plan) into calls, by what this node knows of the catalog and of the health of its peers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_catalog::{CatalogState, DatasetId};
+use userseq_catalog::{CatalogState, DatasetId, REPLICA_COUNT};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
-use userseq_runtime::NodeId;
+use userseq_runtime::{NodeId, Peer};
 
 use super::health::HealthMonitor;
-use super::plan::{Call, Candidate, FAN_OUT, Layout, Rank, Routing};
+use super::plan::{FAN_OUT, Rank, Share, coalesce_ranges, cut_subtrees, divide_ranges, list_delegates};
 use super::protocol::{DatasetSize, Round};
 use crate::context::Context;
 
-/// Four levels of delegation reach a million nodes. The limit bounds the tree when nodes disagree on the placement.
-const MAX_TREE_DEPTH: u8 = 4;
-const MAX_CACHED_LAYOUT_COUNT: usize = 256;
-
 /// The nodes that were already asked for some ranges, and why they did not answer.
 pub(super) type Exclusions = BTreeMap<NodeId, Error>;
-/// The placement version and the requested ranges.
-type LayoutKey = (u64, Vec<HashRange>);
+
+/// One request to one node.
+#[derive(Clone)]
+pub(super) struct Call {
+    pub peer: Peer,
+    /// Other nodes that can take the whole call, if it is a delegation or has a heavy user.
+    pub alternates: Vec<Peer>,
+    /// The node's own share, unless the call is a delegation.
+    pub shares: Vec<Share>,
+    /// Whether the node calls the nodes of the shares.
+    pub is_delegation: bool,
+}
+
+impl Call {
+    /// Returns whether the call may take much longer than its siblings on any replica.
+    pub fn has_heavy_user(&self) -> bool {
+        self.shares.iter().any(|share| share.has_heavy_user)
+    }
+}
+
+/// Returns the coalesced ranges of `shares`.
+pub(super) fn list_ranges(shares: &[Share]) -> Vec<HashRange> {
+    coalesce_ranges(shares.iter().flat_map(|share| share.ranges.iter().copied()).collect())
+}
 
 pub(super) struct Planner {
     context: Arc<Context>,
     health: Arc<HealthMonitor>,
-    /// The layouts that delegate.
-    layouts: Mutex<BTreeMap<LayoutKey, Arc<Layout>>>,
     dataset_sizes: Mutex<BTreeMap<DatasetId, DatasetSize>>,
 }
 
 impl Planner {
     pub fn new(context: Arc<Context>, health: Arc<HealthMonitor>) -> Self {
-        Self { context, health, layouts: Mutex::default(), dataset_sizes: Mutex::default() }
+        Self { context, health, dataset_sizes: Mutex::default() }
     }
 
     pub fn get_dataset_size(&self, dataset_id: DatasetId) -> Option<DatasetSize> {
@@ -44,42 +60,92 @@ impl Planner {
         self.dataset_sizes.lock().entry(dataset_id).and_modify(|known| *known = size.max(*known)).or_insert(size);
     }
 
-    pub fn plan_calls(&self, round: &Round, ranges: &[HashRange], exclusions: &Exclusions) -> Result<Vec<Call>> {
-        let state = self.context.catalog.get_state();
-        // The coordinator's rotation selects a zone, and its delegates stay in theirs.
-        let delegate = state.members.get(&self.context.node_id()).filter(|_| round.depth > 0);
-        let describe_node = |node_id| {
-            let (peer, member) = (state.get_peer(node_id)?.clone(), state.members.get(&node_id)?);
-            let rank = match member.is_up() {
-                _ if exclusions.contains_key(&node_id) => Rank::Excluded,
-                false => Rank::Down,
-                true => self.health.get_rank(&peer),
-            };
-            Some(Candidate { peer, rank, is_preferred: delegate.is_some_and(|delegate| delegate.zone == member.zone) })
-        };
-        let group_count = state.placement.groups.len().max(1) as u64;
+    /// Returns whether all replicas should scan for a query of the dataset, and not one of each partition.
+    pub fn divides_partitions(&self, dataset_id: DatasetId) -> bool {
+        let member_count = self.context.catalog.get_state().members.len();
         let min_event_count = self.context.settings().min_divided_event_count;
-        let is_small = round.dataset_size.is_some_and(|size| size.event_count / group_count < min_event_count);
-        let routing = Routing { rotation: round.rotation, divides_ranges: state.members.len() <= FAN_OUT || !is_small };
-        let layout = self.get_layout(&state, ranges, round.depth < MAX_TREE_DEPTH);
-        layout.plan_calls(routing, describe_node).map_err(|range| describe_exhaustion(range, exclusions))
+        let is_large = |size: DatasetSize| size.event_count / (member_count / REPLICA_COUNT) as u64 >= min_event_count;
+        member_count <= FAN_OUT || self.get_dataset_size(dataset_id).is_none_or(is_large)
     }
 
-    fn get_layout(&self, state: &CatalogState, ranges: &[HashRange], may_delegate: bool) -> Arc<Layout> {
-        let key = (state.placement.version, ranges.to_vec());
-        if let Some(layout) = self.layouts.lock().get(&key).filter(|_| may_delegate) {
-            return Arc::clone(layout);
+    /// Returns calls whose ranges tile those of `shares`. The share of a node that is not healthy is divided again.
+    pub fn plan_calls(&self, round: &Round, shares: &[Share], exclusions: &Exclusions) -> Result<Vec<Call>> {
+        let view = View { state: self.context.catalog.get_state(), health: &self.health, exclusions };
+        let calls = match cut_subtrees(shares) {
+            Some(subtrees) => subtrees.into_iter().map(|subtree| view.plan_delegation(round, subtree)).collect(),
+            None => view.plan_scans(shares),
+        };
+        calls.map_err(|range| describe_exhaustion(range, exclusions))
+    }
+
+    /// Returns the end of `share` that its successor replicates, if that is healthy.
+    pub fn find_takeover_range(&self, share: &Share, exclusions: &Exclusions) -> Option<HashRange> {
+        let view = View { state: self.context.catalog.get_state(), health: &self.health, exclusions };
+        let node_id = share.successor.filter(|node_id| view.get_rank(*node_id) == Rank::Healthy)?;
+        let last_range = *share.ranges.last()?;
+        let partitions = view.state.placement.find_partitions(last_range).iter().rev();
+        let first_partition = partitions.take_while(|partition| partition.replicas.contains(&node_id)).last()?;
+        Some(HashRange::new(first_partition.range.first.max(last_range.first), last_range.last))
+    }
+}
+
+/// The nodes as one caller sees them.
+struct View<'a> {
+    state: Arc<CatalogState>,
+    health: &'a HealthMonitor,
+    exclusions: &'a Exclusions,
+}
+
+impl View<'_> {
+    fn get_rank(&self, node_id: NodeId) -> Rank {
+        match self.state.get_peer(node_id).filter(|_| !self.exclusions.contains_key(&node_id)) {
+            None => Rank::Excluded,
+            Some(_) if !self.state.is_up(node_id) => Rank::Down,
+            Some(peer) => self.health.get_rank(peer),
         }
-        let get_zone = |node_id| state.members.get(&node_id).map(|member| &member.zone);
-        let layout = Arc::new(Layout::new(&state.placement, ranges, may_delegate, get_zone));
-        if layout.is_delegation {
-            let mut layouts = self.layouts.lock();
-            if layouts.len() == MAX_CACHED_LAYOUT_COUNT {
-                layouts.pop_first();
+    }
+
+    fn plan_scans(&self, shares: &[Share]) -> Result<Vec<Call>, HashRange> {
+        let mut calls = Vec::new();
+        for share in shares {
+            let shares = match self.get_rank(share.node_id) {
+                Rank::Healthy => vec![share.clone()],
+                _ => divide_ranges(&self.state.placement, &share.ranges, |node_id| self.get_rank(node_id), |_| 1.0)?,
+            };
+            for share in shares {
+                calls.push(self.plan_scan(share)?);
             }
-            layouts.insert(key, Arc::clone(&layout));
         }
-        layout
+        Ok(calls)
+    }
+
+    fn plan_scan(&self, share: Share) -> Result<Call, HashRange> {
+        let node_ids = if share.has_heavy_user { self.list_replicas(&share) } else { vec![share.node_id] };
+        self.create_call(node_ids, vec![share], false)
+    }
+
+    /// The alternates of a delegate replicate its share, so they are in other zones.
+    fn plan_delegation(&self, round: &Round, subtree: Vec<Share>) -> Result<Call, HashRange> {
+        let delegates = list_delegates(&subtree, round.depth, round.rotation);
+        let delegate = delegates.into_iter().min_by_key(|share| self.get_rank(share.node_id));
+        self.create_call(self.list_replicas(delegate.expect("a subtree has a share")), subtree, true)
+    }
+
+    /// Returns the node of `share`, then the other replicas of its first hash.
+    fn list_replicas(&self, share: &Share) -> Vec<NodeId> {
+        let partition = share.ranges.first().and_then(|range| self.state.placement.find_partitions(*range).first());
+        let replicas = partition.into_iter().flat_map(|partition| partition.replicas.iter().copied());
+        std::iter::once(share.node_id).chain(replicas.filter(|node_id| *node_id != share.node_id)).collect()
+    }
+
+    /// Returns a call to the first of the best-ranked `node_ids`, with the others as its alternates.
+    fn create_call(&self, node_ids: Vec<NodeId>, shares: Vec<Share>, is_delegation: bool) -> Result<Call, HashRange> {
+        let ranks: Vec<Rank> = node_ids.iter().map(|node_id| self.get_rank(*node_id)).collect();
+        let best_rank = ranks.iter().min().filter(|rank| **rank != Rank::Excluded);
+        let best_nodes = node_ids.iter().zip(&ranks).filter(|(_, rank)| Some(*rank) == best_rank);
+        let mut peers = best_nodes.filter_map(|(node_id, _)| self.state.get_peer(*node_id).cloned());
+        let peer = peers.next().ok_or_else(|| list_ranges(&shares)[0])?;
+        Ok(Call { peer, alternates: peers.collect(), shares, is_delegation })
     }
 }
 

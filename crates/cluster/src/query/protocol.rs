@@ -1,6 +1,5 @@
 //! The messages that nodes exchange for a query, and the aggregate that travels up the tree.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +9,9 @@ use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Partial, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
-use userseq_runtime::{NodeId, Request, frame};
+use userseq_runtime::{Request, frame};
 
-use super::plan::coalesce_ranges;
+use super::plan::{Share, coalesce_ranges};
 use super::scan_slots::Priority;
 
 /// Calls end with their query or when the peer stops answering probes, so they need no timeout of their own.
@@ -44,18 +43,37 @@ pub(super) struct DatasetSize {
     pub event_count: u64,
 }
 
-/// Asks a node for the aggregate of `ranges`.
+/// Asks a node for an aggregate.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Gather {
     pub round: Round,
-    pub ranges: Vec<HashRange>,
-    /// Whether the node asks other nodes, instead of scanning its own replicas.
-    pub is_delegation: bool,
+    pub task: Task,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Task {
+    /// Scan the own replicas. The reply lacks the end of `share` if the scan was shortened.
+    Scan { scan_id: u64, share: Share },
+    /// Call the nodes of the shares.
+    Delegate(Vec<Share>),
 }
 
 impl Request for Gather {
     const SERVICE: &'static str = "query.gather";
     type Response = std::result::Result<Aggregate<Bytes>, Failure>;
+}
+
+/// Asks a scan to give up some of the users from `min_hash` on that it has not reached.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ShortenScan {
+    pub scan_id: u64,
+    pub min_hash: u64,
+}
+
+impl Request for ShortenScan {
+    const SERVICE: &'static str = "query.shorten_scan";
+    /// The last hash that the scan keeps, if it gave up any.
+    type Response = Option<u64>;
 }
 
 /// Tests whether a node responds.
@@ -83,11 +101,20 @@ impl Failure {
     }
 }
 
+/// One scan whose result is part of an aggregate.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ScanRecord {
+    pub share: Share,
+    /// The wall time without the waits for the snapshot and for other scans, or 0 if it says nothing of the node's speed.
+    pub busy_seconds: f64,
+}
+
 /// What it took to compute an aggregate.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Cost {
     pub cpu_seconds: f64,
-    pub scanning_nodes: BTreeSet<NodeId>,
+    pub scans: Vec<ScanRecord>,
+    pub takeover_count: u64,
     pub bytes_sent: u64,
     pub largest_reply_bytes: u64,
     pub critical_path: CriticalPath,
@@ -98,7 +125,8 @@ impl Cost {
     pub fn add(&mut self, other: Self) {
         self.critical_path = other.critical_path;
         self.cpu_seconds += other.cpu_seconds;
-        self.scanning_nodes.extend(other.scanning_nodes);
+        self.scans.extend(other.scans);
+        self.takeover_count += other.takeover_count;
         self.bytes_sent += other.bytes_sent;
         self.largest_reply_bytes = self.largest_reply_bytes.max(other.largest_reply_bytes);
     }

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use userseq_catalog::REPLICA_COUNT;
 use userseq_engine::{Partial, ScanRequest};
 use userseq_model::Result;
 
+use super::plan::Share;
 use super::protocol::{Cost, Round};
 use super::tree::Tree;
 
@@ -17,11 +17,16 @@ use super::tree::Tree;
 const MAX_REDUCER_COUNT: usize = 4;
 
 /// Returns the top groups of the `slices` of `round`.
-pub(super) async fn gather_slices(tree: &Tree, round: &Round, slices: Vec<ScanRequest>) -> Result<(Partial, Cost)> {
+pub(super) async fn gather_slices(
+    tree: &Tree,
+    round: &Round,
+    shares: &[Share],
+    slices: Vec<ScanRequest>,
+) -> Result<(Partial, Cost)> {
     let reduce_slice = |(index, slice): (usize, ScanRequest)| async move {
-        // This selects other delegates in the same zone, whose replicas have kept the output of the first round.
-        let rotation = round.rotation + REPLICA_COUNT * index;
-        tree.call_reducer(&Round { request: Arc::new(slice), rotation, ..round.clone() }, index).await
+        // Each slice has other delegates.
+        let rotation = round.rotation + index;
+        tree.call_reducer(&Round { request: Arc::new(slice), rotation, ..round.clone() }, shares, index).await
     };
     let mut replies = futures::stream::iter(slices).enumerate().map(reduce_slice).buffer_unordered(MAX_REDUCER_COUNT);
     let (mut merged, mut cost, mut reduced_bytes) = (Partial::default(), Cost::default(), 0);

@@ -22,6 +22,8 @@ pub(super) enum Priority {
     FirstRound,
     /// A later round. It runs at once, since it usually reads only what the first round left in memory.
     LaterRound,
+    /// The end of the share of a slower replica. It runs at once, since its query is late.
+    Takeover,
 }
 
 pub(super) struct ScanSlots(Arc<Semaphore>);
@@ -43,7 +45,7 @@ impl ScanSlots {
                 Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"))
             }
             Priority::Hedge | Priority::FirstRound => Ok(slots.acquire_owned().await.ok()),
-            Priority::LaterRound => Ok(slots.try_acquire_owned().ok()),
+            Priority::LaterRound | Priority::Takeover => Ok(slots.try_acquire_owned().ok()),
         }
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! Cancellation: dropping the future of a scan stops the engine. The scan keeps its slot until the engine has returned.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_engine::{Engine, Partial, PoolUsage, ScanControl, ScanError};
@@ -13,9 +15,9 @@ use userseq_model::{CriticalPath, Error, ErrorCode, HashRange};
 use userseq_runtime::{Environment, NodeId};
 use userseq_storage::Snapshot;
 
-use super::plan::coalesce_ranges;
-use super::protocol::{Aggregate, Cost, Failure, Round};
-use super::scan_slots::{MAX_RUNNING_SCANS, ScanSlots};
+use super::plan::{Share, coalesce_ranges};
+use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
+use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots};
 use crate::context::Context;
 use crate::replica::Replicas;
 
@@ -34,16 +36,24 @@ pub(super) struct Scanner {
     replicas: Arc<Replicas>,
     engine: Arc<Engine>,
     slots: ScanSlots,
+    /// The scans that may be shortened, by id.
+    controls: Mutex<BTreeMap<u64, ScanControl>>,
     /// Half is divided among the scan slots. The other half goes to one scan at a time that outgrew its share.
     memory_bytes: usize,
     large_scan_slot: Arc<Semaphore>,
 }
 
-struct CancelOnDrop(ScanControl);
+/// Cancels and unlists a scan when it is dropped.
+struct RunningScan<'a> {
+    scanner: &'a Scanner,
+    scan_id: u64,
+    control: ScanControl,
+}
 
-impl Drop for CancelOnDrop {
+impl Drop for RunningScan<'_> {
     fn drop(&mut self) {
-        self.0.cancel();
+        self.control.cancel();
+        self.scanner.controls.lock().remove(&self.scan_id);
     }
 }
 
@@ -59,6 +69,7 @@ impl Scanner {
             replicas,
             engine,
             slots: ScanSlots::new(),
+            controls: Mutex::default(),
             memory_bytes,
             large_scan_slot: Arc::new(Semaphore::new(1)),
         }
@@ -68,10 +79,15 @@ impl Scanner {
         self.slots.count_running_scans()
     }
 
-    /// Scans `ranges`, or refuses unless this node holds exactly the round's snapshot of all of them.
-    pub async fn scan(&self, round: &Round, ranges: &[HashRange]) -> Result<Aggregate, Failure> {
-        let start = Instant::now();
-        let sources = self.pin_sources(round, ranges).await?;
+    /// Returns the last hash that the scan keeps, if it has given up some.
+    pub fn shorten_scan(&self, request: &ShortenScan) -> Option<u64> {
+        self.controls.lock().get(&request.scan_id)?.shorten(request.min_hash)
+    }
+
+    /// Scans `share`, or refuses unless this node holds exactly the round's snapshot of all of it.
+    pub async fn scan(&self, round: &Round, scan_id: u64, share: Share) -> Result<Aggregate, Failure> {
+        let (start, ranges) = (Instant::now(), &share.ranges);
+        let mut sources = self.pin_sources(round, ranges).await?;
         let snapshot_time = start.elapsed();
         let slot = self.slots.acquire_slot(round.priority).await.map_err(Failure::Node)?;
         let slot_time = start.elapsed() - snapshot_time;
@@ -83,10 +99,10 @@ impl Scanner {
             is_slot_taken.store(large_slot.is_err(), Ordering::Relaxed);
             Some((large_budget, large_slot.ok()?))
         });
-        let mut outcome = self.run_engine(round, &sources, control, slot).await;
+        let mut outcome = self.run_engine(round, scan_id, &mut sources, control, slot).await;
         if outcome.is_err() && was_slot_taken.load(Ordering::Relaxed) {
             let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;
-            outcome = self.run_engine(round, &sources, ScanControl::new(large_budget), slot).await;
+            outcome = self.run_engine(round, scan_id, &mut sources, ScanControl::new(large_budget), slot).await;
         }
         let (partial, cpu_seconds, usage) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
         let mut critical_path = CriticalPath {
@@ -99,7 +115,13 @@ impl Scanner {
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
         tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
-        let cost = Cost { cpu_seconds, scanning_nodes: [self.node_id].into(), critical_path, ..Cost::default() };
+        let busy_seconds = match round.priority {
+            Priority::FirstRound => critical_path.scan_seconds + critical_path.disk_seconds,
+            _ => 0.0,
+        };
+        let share = Share { node_id: self.node_id, ranges: Vec::clone(&ranges), successor: None, ..share };
+        let cost =
+            Cost { cpu_seconds, scans: vec![ScanRecord { share, busy_seconds }], critical_path, ..Cost::default() };
         Ok(Aggregate { partial, ranges, cost })
     }
 
@@ -112,24 +134,29 @@ impl Scanner {
         Ok(sources.into())
     }
 
-    /// Returns the partial result, its CPU seconds and its use of the scan threads.
+    /// Returns the partial result, its CPU seconds and its use of the scan threads. Leaves in `sources` those that the
+    /// scan has kept.
     async fn run_engine(
         &self,
         round: &Round,
-        sources: &Sources,
+        scan_id: u64,
+        sources: &mut Sources,
         control: ScanControl,
         slot: impl Send + 'static,
     ) -> Result<(Partial, f64, PoolUsage), ScanError> {
         let control = control.with_arrival_time(round.arrival_time);
-        let _cancellation = CancelOnDrop(control.clone());
-        let (engine, request, sources) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
+        let running = RunningScan { scanner: self, scan_id, control: control.clone() };
+        self.controls.lock().insert(scan_id, control.clone());
+        let (engine, request, inputs) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
         let job = move || {
             let _slot = slot;
             engine
-                .scan(&request, &sources, &control)
+                .scan(&request, &inputs, &control)
                 .map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
         };
-        self.environment.run_blocking(job).await
+        let outcome = self.environment.run_blocking(job).await;
+        *sources = running.control.list_kept_inputs(sources).into();
+        outcome
     }
 
     fn handle_scan_error(&self, round: &Round, ranges: &[HashRange], error: ScanError) -> Failure {

@@ -167,11 +167,6 @@ impl Plan {
     pub fn count_rows(&self) -> usize {
         self.runs.iter().map(|run| run.view.run().event_count()).sum()
     }
-
-    /// Returns the number of events of the scanned users.
-    pub fn count_events(&self) -> Result<u64, StorageError> {
-        self.inputs.iter().map(|(snapshot, hash_range)| snapshot.count_events_in(*hash_range)).sum()
-    }
 }
 
 fn plan_runs(schema: &Schema, inputs: &[(Snapshot, HashRange)]) -> (Vec<String>, Vec<RunPlan>) {

@@ -1,7 +1,7 @@
 //! Runs a query as a coordinator does, with random ranges, nodes and merge order.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use anyhow::{Result, bail};
 use rand::Rng;
@@ -50,13 +50,14 @@ pub fn scatter_query(
         request = request.with_max_partial_bytes(SMALL_PARTIAL_BYTES);
     }
     let mut assignments = assign_ranges(snapshots, user_hashes, random);
-    for _ in 0..MAX_ROUND_COUNT {
+    for round_index in 0..MAX_ROUND_COUNT {
         let mut top_groups: Option<Partial> = None;
         for slice in request.list_slices() {
-            let partial = slice.keep_top_groups(gather_partials(&slice, &assignments, random)?)?;
+            let partial = slice.keep_top_groups(gather_partials(&slice, &mut assignments, false, random)?)?;
             top_groups.get_or_insert_default().merge(partial);
         }
-        let partial = top_groups.map_or_else(|| gather_partials(&request, &assignments, random), Ok)?;
+        let partial =
+            top_groups.map_or_else(|| gather_partials(&request, &mut assignments, round_index == 0, random), Ok)?;
         match request.finish(partial, case.watermark)? {
             Outcome::Done { result, warnings, event_count } => return Ok(Answer { result, warnings, event_count }),
             Outcome::NextRound(next_request) => request = next_request,
@@ -69,12 +70,42 @@ pub fn scatter_query(
     bail!("the query did not finish in {MAX_ROUND_COUNT} rounds")
 }
 
-fn gather_partials(request: &ScanRequest, assignments: &[Assignment], random: &mut Random) -> Result<Partial> {
+/// A scan that `is_shortened` gives up its end when it first allocates, which is after it has started a unit.
+fn create_control(is_shortened: bool) -> ScanControl {
+    if !is_shortened {
+        return ScanControl::new(MEMORY_BUDGET_BYTES);
+    }
+    let shared_control = Arc::new(OnceLock::<ScanControl>::new());
+    let own_control = Arc::clone(&shared_control);
+    let control = ScanControl::with_extension(0, move || {
+        own_control.get().map(|control| control.shorten(0));
+        Some((MEMORY_BUDGET_BYTES, ()))
+    });
+    shared_control.get_or_init(|| control).clone()
+}
+
+/// The ranges that a shortened scan gives up become a new assignment.
+fn gather_partials(
+    request: &ScanRequest,
+    assignments: &mut Vec<Assignment>,
+    may_shorten: bool,
+    random: &mut Random,
+) -> Result<Partial> {
     let received_request: ScanRequest = copy_through_wire(request)?;
     let mut partials: Vec<Partial> = Vec::new();
-    for (engine_index, ranges) in assignments {
-        let control = ScanControl::new(MEMORY_BUDGET_BYTES);
-        partials.push(copy_through_wire(&ENGINES[*engine_index].scan(&received_request, ranges, &control)?)?);
+    let mut index = 0;
+    while let Some((engine_index, inputs)) = assignments.get_mut(index) {
+        let control = create_control(may_shorten && random.random_bool(0.5));
+        partials.push(copy_through_wire(&ENGINES[*engine_index].scan(&received_request, inputs, &control)?)?);
+        let kept_inputs = control.list_kept_inputs(inputs);
+        let last_kept_hash = kept_inputs.iter().map(|(_, range)| range.last).max().expect("a scan keeps a unit");
+        let released_range = last_kept_hash.checked_add(1).map(|first| HashRange::new(first, u64::MAX));
+        let released_inputs = std::mem::replace(inputs, kept_inputs).into_iter();
+        let released_inputs =
+            released_inputs.filter_map(|(snapshot, range)| Some((snapshot, range.intersect(released_range?)?)));
+        let takeover = (random.random_range(0..ENGINES.len()), Vec::from_iter(released_inputs));
+        assignments.extend(Some(takeover).filter(|(_, inputs)| !inputs.is_empty()));
+        index += 1;
     }
     while partials.len() > 1 {
         partials.shuffle(random);

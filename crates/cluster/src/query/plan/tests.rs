@@ -1,131 +1,167 @@
-use userseq_catalog::Partition;
+use std::collections::BTreeSet;
+
+use userseq_catalog::{Partition, Placement};
+use userseq_model::HashRange;
+use userseq_runtime::NodeId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 
-const DIVIDED: Routing = Routing { rotation: 1, divides_ranges: true };
-
-/// Returns groups of three nodes that divide the hash space.
-fn create_placement(group_count: usize) -> Placement {
-    let create_partition = |(range, index): (HashRange, u64)| Partition {
+/// Returns a placement of equal partitions. Each is on three consecutive nodes, from one of `first_nodes` on.
+fn create_placement(node_count: u64, first_nodes: Vec<u64>) -> Placement {
+    let ranges = HashRange::FULL.split(first_nodes.len());
+    let create_partition = |(range, first_node): (HashRange, u64)| Partition {
         range,
-        replicas: (3 * index..3 * index + 3).map(NodeId).collect(),
+        replicas: (first_node..first_node + 3).map(|number| NodeId(number % node_count)).collect(),
         incoming: Vec::new(),
-        group_index: index as usize,
+        group_index: 0,
     };
-    let partitions = HashRange::FULL.split(group_count).zip(0..).map(create_partition).collect();
-    Placement { partitions, ..Placement::default() }
+    Placement { partitions: ranges.zip(first_nodes).map(create_partition).collect(), ..Placement::default() }
 }
 
-fn get_zone(node_id: NodeId) -> u64 {
-    (node_id.0 + node_id.0 / 3) % 3
+fn create_groups(group_count: u64) -> Placement {
+    create_placement(3 * group_count, (0..group_count).map(|index| 3 * index).collect())
 }
 
-fn describe_node(id: NodeId, rank: Rank, caller: Option<NodeId>) -> Option<Candidate> {
-    let is_preferred = caller.map(get_zone) == Some(get_zone(id));
-    Some(Candidate { peer: Peer { id, address: format!("host{}", id.0) }, rank, is_preferred })
+fn create_ring(node_count: u64) -> Placement {
+    create_placement(
+        node_count,
+        (0..node_count).step_by(3).flat_map(|first| [first, first, first + 1, first + 2]).collect(),
+    )
 }
 
-/// Plans a query of all users. Node `i` has rank `get_rank(i)`.
-fn plan_query(group_count: usize, get_rank: impl Fn(u64) -> Rank) -> Result<Vec<Call>, HashRange> {
-    let layout = Layout::new(&create_placement(group_count), &[HashRange::FULL], true, get_zone);
-    layout.plan_calls(DIVIDED, |id| describe_node(id, get_rank(id.0), None))
+/// Divides all users among the nodes. Node `i` has speed `get_speed(i)`, and is down if that is 0.
+fn divide_by_speed(placement: &Placement, get_speed: impl Fn(u64) -> f64) -> Vec<Share> {
+    let get_rank = |node_id: NodeId| if get_speed(node_id.0) > 0.0 { Rank::Healthy } else { Rank::Down };
+    let shares = divide_ranges(placement, &[HashRange::FULL], get_rank, |node_id| get_speed(node_id.0)).unwrap();
+    assert_valid(placement, &shares);
+    shares
 }
 
-fn assert_tiling(calls: &[Call]) {
-    assert!(HashRange::FULL.is_tiled_by(calls.iter().flat_map(|call| call.ranges.clone())));
-}
-
-/// Expands every delegation and returns the scans and the depth of the tree.
-fn expand_tree(
-    placement: &Placement,
-    ranges: &[HashRange],
-    routing: Routing,
-    delegate: Option<NodeId>,
-) -> (Vec<Call>, usize) {
-    let layout = Layout::new(placement, ranges, true, get_zone);
-    let calls = layout.plan_calls(routing, |id| describe_node(id, Rank::Healthy, delegate)).unwrap();
-    assert!(calls.len() <= FAN_OUT);
-    let (mut scans, mut depth) = (Vec::new(), 1);
-    for call in calls {
-        if !call.is_delegation {
-            scans.push(call);
-            continue;
-        }
-        let (subtree_scans, subtree_depth) = expand_tree(placement, &call.ranges, routing, Some(call.peer.id));
-        scans.extend(subtree_scans);
-        depth = depth.max(subtree_depth + 1);
+fn assert_valid(placement: &Placement, shares: &[Share]) {
+    assert!(HashRange::FULL.is_tiled_by(shares.iter().flat_map(|share| share.ranges.clone())));
+    for share in shares {
+        let mut partitions = share.ranges.iter().flat_map(|range| placement.find_partitions(*range));
+        assert!(partitions.all(|partition| partition.replicas.contains(&share.node_id)), "{share:?}");
     }
-    (scans, depth)
+}
+
+/// Returns the longest scan time, relative to that of a perfect division.
+fn measure_imbalance(shares: &[Share], get_speed: impl Fn(u64) -> f64) -> f64 {
+    let speed_sum: f64 = shares.iter().map(|share| get_speed(share.node_id.0)).sum();
+    let get_time = |share: &Share| {
+        share.ranges.iter().map(|range| range.width()).sum::<u128>() as f64 / get_speed(share.node_id.0)
+    };
+    shares.iter().map(get_time).fold(0.0, f64::max) * speed_sum / HashRange::FULL.width() as f64
+}
+
+/// Returns the shares of the leaves, and the depth of the tree.
+fn expand_tree(shares: Vec<Share>) -> (Vec<Share>, usize) {
+    let Some(subtrees) = cut_subtrees(&shares) else { return (shares, 1) };
+    assert!(subtrees.len() <= FAN_OUT);
+    let (leaves, depths): (Vec<_>, Vec<_>) = subtrees.into_iter().map(expand_tree).unzip();
+    (leaves.concat(), depths.into_iter().max().unwrap() + 1)
 }
 
 #[test]
-fn healthy_replicas_scan_a_third_each() {
-    let calls = plan_query(1, |_| Rank::Healthy).unwrap();
-    let ranges: Vec<HashRange> = calls.iter().flat_map(|call| call.ranges.clone()).collect();
+fn equal_replicas_scan_a_third_each() {
+    let shares = divide_by_speed(&create_groups(1), |_| 1.0);
+    let ranges: Vec<HashRange> = shares.iter().flat_map(|share| share.ranges.clone()).collect();
     assert_eq!(ranges, HashRange::FULL.split(3).collect::<Vec<_>>());
+    assert_eq!(Vec::from_iter(shares.iter().map(|share| share.successor.unwrap().0)), [1, 2, 0]);
 }
 
 #[test]
-fn remaining_replicas_keep_their_thirds_and_divide_the_other() {
-    let calls = plan_query(1, |id| if id == 0 { Rank::Down } else { Rank::Healthy }).unwrap();
-    assert_tiling(&calls);
-    assert_eq!(calls.len(), 2);
-    for (call, third) in calls.iter().zip(HashRange::FULL.split(3).skip(1)) {
-        assert!(call.ranges.iter().any(|range| range.covers(third)));
-        let width: u128 = call.ranges.iter().map(|range| range.width()).sum();
-        assert!(width.abs_diff(1 << 63) <= 2);
-    }
+fn a_ring_gives_each_node_one_range_in_proportion_to_its_speed() {
+    let get_speed = |number: u64| 1.0 + (xxh3_64(&number.to_le_bytes()) % 1000) as f64 / 1000.0;
+    let shares = divide_by_speed(&create_ring(300), get_speed);
+    assert!(measure_imbalance(&shares, get_speed) < 1.13, "{}", measure_imbalance(&shares, get_speed));
+    assert!(shares.iter().map(|share| share.ranges.len()).sum::<usize>() <= 301);
+    let is_followed_by_successor = |share: &&Share| share.successor == Some(NodeId((share.node_id.0 + 1) % 300));
+    assert!(shares.iter().filter(is_followed_by_successor).count() >= 295);
+}
+
+#[test]
+fn a_ring_spreads_the_work_of_a_dead_node_but_distant_shares_stay() {
+    let get_speed = |number: u64| f64::from(number != 150);
+    assert!(measure_imbalance(&divide_by_speed(&create_groups(100), get_speed), get_speed) > 1.45);
+    let [before, after] = [divide_by_speed(&create_ring(300), |_| 1.0), divide_by_speed(&create_ring(300), get_speed)];
+    assert!(measure_imbalance(&after, get_speed) < 1.13, "{}", measure_imbalance(&after, get_speed));
+    assert_eq!(before[..120], after[..120]);
+}
+
+#[test]
+fn the_other_zones_share_the_work_of_a_dead_one_equally() {
+    let get_speed = |number: u64| f64::from(!number.is_multiple_of(3));
+    let shares = divide_by_speed(&create_ring(300), get_speed);
+    assert!(shares.len() == 200 && measure_imbalance(&shares, get_speed) < 1.04);
 }
 
 #[test]
 fn a_replica_marked_down_is_chosen_last() {
-    let calls = plan_query(1, |id| if id == 2 { Rank::Down } else { Rank::Excluded }).unwrap();
-    assert_tiling(&calls);
-    assert_eq!(calls.iter().map(|call| call.peer.id).collect::<Vec<_>>(), [NodeId(2)]);
+    let get_rank = |node_id: NodeId| if node_id.0 == 2 { Rank::Down } else { Rank::Excluded };
+    let shares = divide_ranges(&create_groups(1), &[HashRange::FULL], get_rank, |_| 1.0).unwrap();
+    assert_eq!(
+        shares,
+        [Share { node_id: NodeId(2), ranges: vec![HashRange::FULL], successor: None, has_heavy_user: false }]
+    );
 }
 
 #[test]
 fn a_range_without_candidates_is_an_error() {
-    let outcome = plan_query(2, |id| if id < 3 { Rank::Healthy } else { Rank::Excluded });
+    let get_rank = |node_id: NodeId| if node_id.0 < 3 { Rank::Healthy } else { Rank::Excluded };
+    let outcome = divide_ranges(&create_groups(2), &[HashRange::FULL], get_rank, |_| 1.0);
     assert_eq!(outcome, Err(HashRange::new(1 << 63, u64::MAX)));
 }
 
 #[test]
+fn a_single_hash_beside_a_wide_range_is_assigned() {
+    let range = HashRange::new(1 << 62, 1 << 63);
+    let shares = divide_ranges(&create_groups(2), &[range], |_| Rank::Healthy, |_| 1.0).unwrap();
+    assert!(range.is_tiled_by(shares.into_iter().flat_map(|share| share.ranges)));
+}
+
+#[test]
 fn every_node_of_a_large_cluster_scans_once() {
-    for (group_count, expected_depth) in [(5, 1), (8, 2), (70, 2), (1000, 3)] {
-        let (scans, depth) = expand_tree(&create_placement(group_count), &[HashRange::FULL], DIVIDED, None);
-        assert_tiling(&scans);
-        assert_eq!((scans.len(), depth), (3 * group_count, expected_depth));
+    for (node_count, expected_depth) in [(15, 1), (24, 2), (210, 2), (3000, 3)] {
+        let placement = create_ring(node_count);
+        let (shares, depth) = expand_tree(divide_by_speed(&placement, |_| 1.0));
+        assert_valid(&placement, &shares);
+        assert_eq!((shares.len() as u64, depth), (node_count, expected_depth));
     }
 }
 
 #[test]
-fn undivided_ranges_are_scanned_in_the_zone_that_the_rotation_selects() {
+fn a_subtree_has_twelve_delegates() {
+    let shares = divide_by_speed(&create_ring(60), |_| 1.0);
+    let delegates = BTreeSet::from_iter((0..100).map(|rotation| list_delegates(&shares, 0, rotation)[0].node_id));
+    assert_eq!(delegates.len(), 12);
+}
+
+#[test]
+fn whole_partitions_are_scanned_in_the_zone_that_the_rotation_selects() {
+    let placement = create_ring(3000);
     for rotation in 0..6 {
-        let routing = Routing { rotation, divides_ranges: false };
-        let (scans, _) = expand_tree(&create_placement(1000), &[HashRange::FULL], routing, None);
-        assert_tiling(&scans);
-        assert_eq!(scans.len(), 1000);
-        assert!(scans.iter().all(|scan| get_zone(scan.peer.id) == rotation as u64 % 3));
+        let shares = assign_whole_partitions(&placement, rotation, |_| Rank::Healthy, |node_id| node_id.0 % 3).unwrap();
+        assert_valid(&placement, &shares);
+        assert_eq!(shares.len(), 1000);
+        assert!(shares.iter().all(|share| share.node_id.0 % 3 == rotation as u64 % 3));
     }
 }
 
 #[test]
-fn a_heavy_user_gets_a_call_that_any_replica_can_take() {
-    let mut placement = create_placement(2);
+fn a_heavy_user_gets_a_share_that_any_replica_can_take() {
+    let mut placement = create_groups(2);
     let narrow = Partition { range: HashRange::new(0, 99), ..placement.partitions[0].clone() };
     placement.partitions[0].range.first = 100;
     placement.partitions.insert(0, narrow);
-    let [first, second] =
-        [0, 1].map(|rotation| expand_tree(&placement, &[HashRange::FULL], Routing { rotation, ..DIVIDED }, None).0);
-    assert_tiling(&first);
-    assert_eq!((&first[0].ranges[..], first[0].alternates.len()), (&[HashRange::new(0, 99)][..], 2));
-    assert_ne!(first[0].peer, second[0].peer);
-    assert_eq!(first[1..], second[1..], "the shares of the other ranges do not rotate");
+    let shares = divide_by_speed(&placement, |_| 1.0);
+    let heavy_ranges = shares.iter().filter(|share| share.has_heavy_user).flat_map(|share| share.ranges.clone());
+    assert_eq!(Vec::from_iter(heavy_ranges), [HashRange::new(0, 99)]);
 
-    let (scans, _) = expand_tree(&placement, &[HashRange::FULL], Routing { divides_ranges: false, ..DIVIDED }, None);
-    let alternate_counts: Vec<usize> = scans.iter().map(|scan| scan.alternates.len()).collect();
-    assert_eq!(alternate_counts, [2, 2, 0], "the undivided ranges of the same group avoid a busy replica too");
+    let shares = assign_whole_partitions(&placement, 0, |_| Rank::Healthy, |node_id| node_id.0 % 3).unwrap();
+    let flags: Vec<bool> = shares.iter().map(|share| share.has_heavy_user).collect();
+    assert_eq!(flags, [true, true, false], "the undivided ranges of the same group avoid a busy replica too");
 }
 
 #[test]

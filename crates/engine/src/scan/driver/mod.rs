@@ -62,12 +62,16 @@ pub(crate) fn visit_units(
         is_parallel: pool.has_threads(),
     });
     let shared_scan = scan.clone();
-    pool.run(control, scan.units.len(), move |unit_index, thread_index| {
+    control.lock_tail().start_pass(scan.units.iter().map(|unit| unit.hash_range));
+    let outcome = pool.run(control, scan.units.len(), move |unit_index, thread_index| {
         let unit = &shared_scan.units[unit_index];
-        if is_needed(unit.hash_range) {
+        let is_kept = shared_scan.control.lock_tail().claim_unit(unit.hash_range);
+        if is_kept && is_needed(unit.hash_range) {
             shared_scan.run_task(unit, thread_index, &visit);
         }
-    })?;
+    });
+    control.lock_tail().end_pass();
+    outcome?;
     scan.error.lock().take().map_or(Ok(()), Err)
 }
 

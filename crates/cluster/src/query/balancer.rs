@@ -1,0 +1,88 @@
+//! Keeps the shares that this node hands to queries, and the speeds that they follow.
+//!
+//! Coordinators take the divided shares of the node that [admits](super::admission) them, and report their scans to it,
+//! so the whole cluster uses the same ones. All of this is soft state: a share that is out of date fails over.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use userseq_catalog::{CatalogState, REPLICA_COUNT};
+use userseq_model::HashRange;
+use userseq_runtime::NodeId;
+
+use super::plan::{Rank, Share, assign_whole_partitions, divide_ranges};
+use super::speeds::{SpeedSample, SpeedTable};
+
+/// The shortest time after which changed speeds lead to new shares.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The shares of all users.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Assignment {
+    pub placement_version: u64,
+    member_version: u64,
+    /// Empty while the cluster has no placement.
+    pub shares: Vec<Share>,
+}
+
+impl Assignment {
+    fn new(state: &CatalogState, shares: Result<Vec<Share>, HashRange>) -> Arc<Self> {
+        let shares = shares.expect("no replica is excluded");
+        Arc::new(Self { placement_version: state.placement.version, member_version: state.member_version, shares })
+    }
+
+    fn is_current(&self, state: &CatalogState) -> bool {
+        (self.placement_version, self.member_version) == (state.placement.version, state.member_version)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Balancer {
+    speeds: Mutex<SpeedTable>,
+    /// With the version of its speeds and the time of its creation.
+    divided: Mutex<Option<(Arc<Assignment>, u64, Instant)>>,
+    /// By rotation.
+    undivided: Mutex<BTreeMap<usize, Arc<Assignment>>>,
+}
+
+impl Balancer {
+    pub fn add_sample(&self, sample: &SpeedSample) {
+        self.speeds.lock().add_sample(sample);
+    }
+
+    /// Returns shares for all live replicas.
+    pub fn get_divided_shares(&self, state: &CatalogState) -> Arc<Assignment> {
+        let (mut divided, mut speeds) = (self.divided.lock(), self.speeds.lock());
+        if let Some((assignment, speed_version, creation_time)) = &*divided
+            && assignment.is_current(state)
+            && (*speed_version == speeds.version || creation_time.elapsed() < REFRESH_INTERVAL)
+        {
+            return Arc::clone(assignment);
+        }
+        speeds.retain_nodes(|node_id| state.members.contains_key(&node_id));
+        let get_speed = |node_id| speeds.get_speed(node_id);
+        let shares = divide_ranges(&state.placement, &[HashRange::FULL], |node_id| get_rank(state, node_id), get_speed);
+        Arc::clone(&divided.insert((Assignment::new(state, shares), speeds.version, Instant::now())).0)
+    }
+
+    /// Returns shares for one replica of each partition.
+    pub fn get_undivided_shares(&self, state: &CatalogState, rotation: usize) -> Arc<Assignment> {
+        let (mut undivided, rotation) = (self.undivided.lock(), rotation % REPLICA_COUNT);
+        undivided.retain(|_, assignment| assignment.is_current(state));
+        let assignment = undivided.entry(rotation).or_insert_with(|| {
+            let get_zone = |node_id| state.members.get(&node_id).map(|member| &member.zone);
+            let shares =
+                assign_whole_partitions(&state.placement, rotation, |node_id| get_rank(state, node_id), get_zone);
+            Assignment::new(state, shares)
+        });
+        Arc::clone(assignment)
+    }
+}
+
+fn get_rank(state: &CatalogState, node_id: NodeId) -> Rank {
+    if state.is_up(node_id) { Rank::Healthy } else { Rank::Down }
+}

@@ -1,0 +1,270 @@
+//! Divides hash ranges among their replicas, so that all nodes take about equally long to scan their shares.
+//!
+//! Invariant: the shares tile the requested ranges, and each lies in partitions that its node replicates. They depend
+//! only on the inputs and change little when those do, so a node keeps little more than its share in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use userseq_catalog::Placement;
+use userseq_model::HashRange;
+use userseq_runtime::NodeId;
+
+/// A partition this many times narrower than the average was split repeatedly, which only a heavy user causes.
+const HEAVY_USER_NARROWING: u128 = 3;
+/// A node scans at the edge of its partitions only if that spares a peer this much more than the mean scan time. So the
+/// work of a dead node spreads over about twenty others, and the rest of the ring keeps its cached shares.
+const EDGE_PENALTY: f64 = 0.01;
+/// Each sweep moves work by about one node, and these suffice for the distance that [`EDGE_PENALTY`] allows.
+const MAX_SWEEP_COUNT: usize = 200;
+/// Levelling ends once a sweep changes no share by more than this fraction.
+const CONVERGENCE_TOLERANCE: f64 = 0.0005;
+/// The shares of a segment are multiples of one in this many of its hashes.
+const SEGMENT_STEP_COUNT: u128 = 96;
+/// How many adjacent partitions are examined to order the replicas of a segment.
+const MAX_REACH: usize = 16;
+
+/// How willing a caller is to use a replica. It uses only the best rank that a range has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    Healthy,
+    /// Recently slow, or refused a scan.
+    Degraded,
+    /// Believed to be down. The belief may be stale, so such a replica is still the last resort.
+    Down,
+    /// Already asked for these ranges.
+    Excluded,
+}
+
+/// The ranges of one scan on one node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub node_id: NodeId,
+    /// Coalesced.
+    pub ranges: Vec<HashRange>,
+    /// The replica that takes over the end of the last range if this node is slow. Usually its own share follows there.
+    pub successor: Option<NodeId>,
+    /// Whether the scan may take much longer than others on any replica, so that it goes to the least busy one.
+    pub has_heavy_user: bool,
+}
+
+/// Adjacent partitions that have the same replicas.
+struct Segment {
+    range: HashRange,
+    /// Those of the best rank. On a ring, the one whose partitions end first comes first.
+    replicas: Vec<Replica>,
+    has_heavy_user: bool,
+}
+
+struct Replica {
+    node_id: NodeId,
+    /// Whether the node lacks the partition before the segment or the one after it.
+    is_edge: bool,
+    /// The fraction of the segment that the node scans.
+    fraction: f64,
+}
+
+/// Sorts `ranges` and joins the adjacent ones. Overlapping ranges stay separate, so they remain detectable.
+pub fn coalesce_ranges(mut ranges: Vec<HashRange>) -> Vec<HashRange> {
+    ranges.sort_unstable();
+    ranges.dedup_by(|next, previous| {
+        let is_adjacent = previous.last.checked_add(1) == Some(next.first);
+        if is_adjacent {
+            previous.last = next.last;
+        }
+        is_adjacent
+    });
+    ranges
+}
+
+/// Gives the replicas of `ranges` shares in proportion to their speeds, as far as the placement allows. The error is a
+/// range whose replicas are all excluded.
+pub fn divide_ranges(
+    placement: &Placement,
+    ranges: &[HashRange],
+    get_rank: impl Fn(NodeId) -> Rank,
+    get_speed: impl Fn(NodeId) -> f64,
+) -> Result<Vec<Share>, HashRange> {
+    let segments = list_segments(placement, ranges, get_rank)?;
+    let (heavy_segments, mut segments): (Vec<_>, Vec<_>) =
+        segments.into_iter().partition(|segment| segment.has_heavy_user);
+    level_segments(&mut segments, get_speed);
+    let mut shares = ShareList::default();
+    heavy_segments.iter().for_each(|segment| shares.add_heavy_range(segment.replicas[0].node_id, segment.range));
+    for Segment { range, replicas, .. } in &segments {
+        let (mut start, mut fraction_sum) = (0, 0.0);
+        for (index, replica) in replicas.iter().enumerate() {
+            fraction_sum += replica.fraction;
+            let step_count = (fraction_sum * SEGMENT_STEP_COUNT as f64).round() as u128;
+            let end = range.width() * step_count / SEGMENT_STEP_COUNT;
+            if start < end {
+                let part = HashRange::new(range.first + start as u64, range.first + (end - 1) as u64);
+                let successor = replicas[(index + 1) % replicas.len()].node_id;
+                shares.add_range(replica.node_id, part, Some(successor).filter(|node_id| *node_id != replica.node_id));
+            }
+            start = end;
+        }
+    }
+    Ok(shares.into_shares())
+}
+
+/// Gives each partition to one replica, for a dataset so small that a call costs more than a share of it. Equal
+/// values of `rotation` select the same zone in all partitions.
+pub fn assign_whole_partitions<Z: Ord>(
+    placement: &Placement,
+    rotation: usize,
+    get_rank: impl Fn(NodeId) -> Rank,
+    get_zone: impl Fn(NodeId) -> Z,
+) -> Result<Vec<Share>, HashRange> {
+    let segments = list_segments(placement, &[HashRange::FULL], get_rank)?;
+    let list_node_ids = |segment: &Segment| {
+        let mut node_ids = Vec::from_iter(segment.replicas.iter().map(|replica| replica.node_id));
+        node_ids.sort_by_key(|node_id| (get_zone(*node_id), *node_id));
+        node_ids
+    };
+    let heavy_groups = BTreeSet::from_iter(segments.iter().filter(|segment| segment.has_heavy_user).map(list_node_ids));
+    let mut shares = ShareList::default();
+    for segment in &segments {
+        let node_ids = list_node_ids(segment);
+        let node_id = node_ids[rotation % node_ids.len()];
+        // A heavy user blocks a scan thread for long, so the group's other ranges avoid a busy replica too.
+        if heavy_groups.contains(&node_ids) {
+            shares.add_heavy_range(node_id, segment.range);
+        } else {
+            shares.add_range(node_id, segment.range, None);
+        }
+    }
+    Ok(shares.into_shares())
+}
+
+fn list_segments(
+    placement: &Placement,
+    ranges: &[HashRange],
+    get_rank: impl Fn(NodeId) -> Rank,
+) -> Result<Vec<Segment>, HashRange> {
+    let partitions = &placement.partitions;
+    let max_heavy_width = HashRange::FULL.width() / (HEAVY_USER_NARROWING * partitions.len().max(1) as u128);
+    let is_heavy = |range: HashRange| range.width() < max_heavy_width;
+    let mut segments = Vec::new();
+    for &range in ranges {
+        let mut start_index = partitions.partition_point(|partition| partition.range.last < range.first);
+        let chunks = placement.find_partitions(range).chunk_by(|left, right| {
+            is_heavy(left.range) == is_heavy(right.range)
+                && left.replicas.len() == right.replicas.len()
+                && left.replicas.iter().all(|node_id| right.replicas.contains(node_id))
+        });
+        for chunk in chunks {
+            let (first, last_index) = (&chunk[0], start_index + chunk.len() - 1);
+            let range =
+                HashRange::new(first.range.first.max(range.first), partitions[last_index].range.last.min(range.last));
+            let ranks: Vec<Rank> = first.replicas.iter().map(|node_id| get_rank(*node_id)).collect();
+            let best_rank = ranks.iter().min().filter(|rank| **rank != Rank::Excluded).ok_or(range)?;
+            let best_replicas = first.replicas.iter().zip(&ranks).filter(|(_, rank)| *rank == best_rank);
+            let mut node_ids: Vec<NodeId> = best_replicas.map(|(node_id, _)| *node_id).collect();
+            let is_stored = |index: usize, node_id| partitions[index % partitions.len()].replicas.contains(&node_id);
+            let get_reach = |node_id| (1..MAX_REACH).take_while(|step| is_stored(last_index + step, node_id)).count();
+            node_ids.sort_by_cached_key(|&node_id| (get_reach(node_id), node_id));
+            let create_replica = |node_id| {
+                let is_edge =
+                    !is_stored(last_index + 1, node_id) || !is_stored(start_index + partitions.len() - 1, node_id);
+                Replica { node_id, is_edge, fraction: 0.0 }
+            };
+            let replicas = node_ids.into_iter().map(create_replica).collect();
+            segments.push(Segment { range, replicas, has_heavy_user: is_heavy(first.range) });
+            start_index = last_index + 1;
+        }
+    }
+    Ok(segments)
+}
+
+/// Sets the fractions, by levelling the scan times of each segment's replicas in turn until nothing changes.
+fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
+    let node_ids: BTreeSet<NodeId> =
+        segments.iter().flat_map(|segment| &segment.replicas).map(|replica| replica.node_id).collect();
+    let node_ids = Vec::from_iter(node_ids);
+    let speeds: Vec<f64> = node_ids.iter().map(|node_id| get_speed(*node_id)).collect();
+    let list_indexes = |segment: &Segment| {
+        Vec::from_iter(
+            segment.replicas.iter().map(|replica| node_ids.partition_point(|other| *other < replica.node_id)),
+        )
+    };
+    let node_indexes: Vec<Vec<usize>> = segments.iter().map(list_indexes).collect();
+    // In this unit, the mean scan time is 1.
+    let work_per_hash =
+        speeds.iter().sum::<f64>() / segments.iter().map(|segment| segment.range.width() as f64).sum::<f64>();
+    let mut scan_times = vec![0.0; node_ids.len()];
+    for (segment, indexes) in segments.iter_mut().zip(&node_indexes) {
+        let speed_sum: f64 = indexes.iter().map(|&index| speeds[index]).sum();
+        for (replica, &index) in segment.replicas.iter_mut().zip(indexes) {
+            replica.fraction = speeds[index] / speed_sum;
+            scan_times[index] += segment.range.width() as f64 * work_per_hash / speed_sum;
+        }
+    }
+    let mut levels = Vec::new();
+    for _ in 0..MAX_SWEEP_COUNT {
+        let mut max_change = 0.0_f64;
+        for (segment, indexes) in segments.iter_mut().zip(&node_indexes) {
+            let work = segment.range.width() as f64 * work_per_hash;
+            levels.clear();
+            for (replica, &index) in segment.replicas.iter().zip(indexes) {
+                let other_time = scan_times[index] - replica.fraction * work / speeds[index];
+                levels.push((other_time + EDGE_PENALTY * f64::from(replica.is_edge), speeds[index]));
+            }
+            let final_level = find_final_level(&levels, work);
+            for ((replica, &index), (level, speed)) in segment.replicas.iter_mut().zip(indexes).zip(&levels) {
+                let fraction = (final_level - level).max(0.0) * speed / work;
+                scan_times[index] += (fraction - replica.fraction) * work / speed;
+                max_change = max_change.max((fraction - replica.fraction).abs());
+                replica.fraction = fraction;
+            }
+            normalize_fractions(&mut segment.replicas);
+        }
+        if max_change < CONVERGENCE_TOLERANCE {
+            break;
+        }
+    }
+}
+
+/// Makes the fractions sum to 1, which rounding prevents if the segment is tiny.
+fn normalize_fractions(replicas: &mut [Replica]) {
+    let (sum, count) = (replicas.iter().map(|replica| replica.fraction).sum::<f64>(), replicas.len() as f64);
+    replicas
+        .iter_mut()
+        .for_each(|replica| replica.fraction = if sum > 0.0 { replica.fraction / sum } else { 1.0 / count });
+}
+
+/// Returns the time at which nodes that are free from the given (time, speed) pairs on have done `work` together.
+fn find_final_level(levels: &[(f64, f64)], work: f64) -> f64 {
+    (0..levels.len()).fold(f64::INFINITY, |final_level, _| {
+        let free_nodes = levels.iter().filter(|(level, _)| *level <= final_level);
+        let (work_sum, speed_sum) =
+            free_nodes.fold((work, 0.0), |sums, (level, speed)| (sums.0 + level * speed, sums.1 + speed));
+        final_level.min(work_sum / speed_sum)
+    })
+}
+
+/// One share for each node, and one for each range with a heavy user.
+#[derive(Default)]
+struct ShareList {
+    ordinary_shares: BTreeMap<NodeId, Share>,
+    heavy_shares: Vec<Share>,
+}
+
+impl ShareList {
+    /// Ranges must be added in hash order.
+    fn add_range(&mut self, node_id: NodeId, range: HashRange, successor: Option<NodeId>) {
+        let empty_share = Share { node_id, ranges: Vec::new(), successor, has_heavy_user: false };
+        let share = self.ordinary_shares.entry(node_id).or_insert(empty_share);
+        share.ranges.push(range);
+        share.successor = successor;
+    }
+
+    fn add_heavy_range(&mut self, node_id: NodeId, range: HashRange) {
+        self.heavy_shares.push(Share { node_id, ranges: vec![range], successor: None, has_heavy_user: true });
+    }
+
+    fn into_shares(self) -> Vec<Share> {
+        let shares = self.heavy_shares.into_iter().chain(self.ordinary_shares.into_values());
+        shares.map(|share| Share { ranges: coalesce_ranges(share.ranges), ..share }).collect()
+    }
+}
