@@ -64,8 +64,9 @@ impl PropertyDictionary {
         let reader = run.open_transient_reader();
         let dictionary = reader.dictionary(property_index)?;
         let mut strings = self.strings.write();
-        let ids = (0..dictionary.len()).map(|index| strings.intern(dictionary.get(index)));
-        let code_map: CodeMap = std::iter::once(0).chain(ids).collect();
+        let mut ids = vec![0];
+        dictionary.visit_texts(0..dictionary.len(), |_, text| ids.push(strings.intern(text)))?;
+        let code_map = CodeMap::from(ids);
         self.code_maps.insert(address, (Arc::downgrade(run), code_map.clone()));
         Ok(code_map)
     }

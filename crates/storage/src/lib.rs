@@ -21,14 +21,15 @@ mod snapshot;
 mod store;
 pub mod sync;
 
+pub use build::MergeInput;
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};
 pub use error::{Result, StorageError, WithPath};
-pub use format::{Dictionary, EventIds, IdBuffer, PropertyView, StoredIds, Uuids};
+pub use format::{IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer};
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn};
-pub use run::{Block, BlockInfo, Run, RunReader, Section};
-pub use slice::{MAX_SLICE_ROWS, MergeInput, Slice};
+pub use run::{Block, BlockInfo, Candidates, Dictionary, Run, RunReader, Section, StoredValue};
+pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};
 pub use store::{Export, Installer, PreparedLoad, Store, StoreStatistics};

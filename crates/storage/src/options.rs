@@ -13,6 +13,11 @@ pub struct StoreOptions {
     pub block_rows: usize,
     /// The target row count of a run, whose blocks share dictionaries.
     pub run_rows: usize,
+    /// Runs get fewer rows where building their dictionaries would take more memory than this.
+    pub max_dictionary_bytes: usize,
+    /// Gives every string and integer property of every run inverted lists, so that tests with few events use them.
+    /// Off by default, because it costs bytes and CPU for lists that rule out few users (`journal/wide-format.md`).
+    pub indexes_all_properties: bool,
     /// The most rows of merged unflushed layers that are kept in memory. More are written to disk at once.
     pub max_memory_layer_rows: usize,
     /// The rows up to which flushed layers are merged in memory, without rewriting their files, however small the
@@ -28,6 +33,8 @@ impl Default for StoreOptions {
             parallelism: 1,
             block_rows: 1 << 20,
             run_rows: 32 << 20,
+            max_dictionary_bytes: 512 << 20,
+            indexes_all_properties: false,
             max_memory_layer_rows: 8 << 20,
             min_cached_rows: 1 << 16,
             column_cache: Arc::default(),

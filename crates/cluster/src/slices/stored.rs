@@ -44,7 +44,7 @@ impl StoredFile {
     pub fn read_pieces(&self, disk: &dyn Disk) -> Option<Arc<[Piece]>> {
         let mut pieces = self.pieces.lock();
         if pieces.is_none() && !self.is_damaged() {
-            let decode = |content| decode_file(&self.path, &content).inspect(|_| disk.advise_scattered_reads(&content));
+            let decode = |content| decode_file(&self.path, &content);
             match self.read_content(disk).and_then(decode) {
                 Ok(decoded) => *pieces = Some(decoded.into()),
                 Err(error) => {

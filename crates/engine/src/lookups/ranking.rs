@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Id, QueryResult, UserRow};
+use userseq_model::{QueryResult, UserRow};
+use userseq_storage::StoredId;
 
 /// Holds at most `limit + 1` users; the extra one shows that the result is truncated. Ties are ordered by id, bytewise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,8 +23,8 @@ impl UserRanking {
         self.users.last().filter(|_| self.users.len() > self.limit).map_or(u64::MAX, |(rank, _)| *rank)
     }
 
-    pub fn add_user(&mut self, rank: u64, id: Id) {
-        self.users.insert((rank, id.to_string()));
+    pub fn add_user(&mut self, rank: u64, id: StoredId) {
+        self.users.insert((rank, id.spell(&mut Default::default()).to_string()));
         self.drop_excess();
     }
 

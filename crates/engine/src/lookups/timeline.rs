@@ -9,8 +9,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Timeline;
-use userseq_model::{Id, PropertyType, Query, QueryResult, Result, Schema, TimelineRow, Timestamp, format_timestamp};
-use userseq_storage::StorageError;
+use userseq_model::{
+    Id, PropertyType, Query, QueryResult, Result, Schema, StoredDecimal, TimelineRow, Timestamp, format_timestamp,
+};
+use userseq_storage::{StorageError, StoredValue, TextBuffer};
 
 use super::{EVENTS, describe_reads};
 use crate::analysis::{Analysis, Conclusion, Scan};
@@ -70,7 +72,7 @@ fn read_page(scan: &Scan, timeline: &Timeline, limit: usize) -> Result<Page, Sca
     let hash = user_id.as_id().hash_user();
     let read_unit = move |unit: &OpenUnit| {
         let users = unit.identify_users()?;
-        let Some(user) = users.iter().find(|user| user.id == user_id.as_id()) else { return Ok(0) };
+        let Some(user) = users.iter().find(|user| user.id == user_id.as_id().into()) else { return Ok(0) };
         let (series, mut page) = (user.events.get_series(EVENTS), shared_page.lock());
         page.total_events = series.count_events(&range) as u64;
         if offset < page.total_events {
@@ -119,22 +121,25 @@ fn merge_pieces<'a>(series: Series<'a>, times: Range<Timestamp>) -> impl Iterato
 
 fn decode_event(event: &EventRef, schema: &Schema) -> Result<DecodedEvent, StorageError> {
     let (section, row) = (&event.source.section, event.row);
-    let mut values = Vec::new();
-    for (index, property) in schema.properties.iter().enumerate() {
-        let column = section.property_as(index, property.property_type)?;
-        let value = match (property.property_type, column.values.get(row)) {
-            (PropertyType::String, 0) => continue,
-            (PropertyType::String, code) => GroupValue::Text(section.run().dictionary(index)?.get(code as usize - 1)),
-            _ if column.validity.get(row) == 0 => continue,
-            (PropertyType::Decimal, _) => GroupValue::Decimal(column.get_decimal(row).unwrap_or_default().to_amount()),
-            (_, number) => GroupValue::Number(number),
+    let (mut values, text_buffer) = (Vec::new(), &mut TextBuffer::default());
+    for pair in section.iter_values(row) {
+        let (index, value) = match pair? {
+            (index, _) if index >= schema.properties.len() => continue,
+            (index, StoredValue::Text(text)) => (index, GroupValue::Text(text.spell(text_buffer))),
+            (index, StoredValue::Integer(integer))
+                if schema.properties[index].property_type == PropertyType::Decimal =>
+            {
+                (index, GroupValue::Decimal(StoredDecimal::from_integer(integer).to_amount()))
+            }
+            (index, StoredValue::Integer(integer)) => (index, GroupValue::Number(integer)),
+            (index, StoredValue::Decimal(decimal)) => (index, GroupValue::Decimal(decimal.to_amount())),
         };
         let mut encoded = Vec::new();
         encode_value(value, &mut encoded);
         values.push((index, encoded));
     }
     let id_buffer = &mut Default::default();
-    let event_id = Some(section.event_ids()?.get(row, id_buffer)).filter(|id| !matches!(id, Id::Derived(_)));
+    let event_id = Some(section.read_event_id(row)?.spell(id_buffer)).filter(|id| !matches!(id, Id::Derived(_)));
     Ok(DecodedEvent {
         time: event.time,
         event_type: section.run().event_types()[section.type_code() as usize].clone(),

@@ -43,7 +43,13 @@ impl Layout {
         Self::new(
             random,
             true,
-            StoreOptions { block_rows, run_rows, max_memory_layer_rows, ..StoreOptions::default() },
+            StoreOptions {
+                block_rows,
+                run_rows,
+                max_memory_layer_rows,
+                indexes_all_properties: true,
+                ..StoreOptions::default()
+            },
             store_count,
         )
     }

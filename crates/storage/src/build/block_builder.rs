@@ -4,10 +4,13 @@ use std::cmp::Ordering;
 
 use userseq_model::{Id, IdColumn};
 
+use super::index_builder::IndexBuilder;
+use super::ordered_rows::OrderedRows;
 use super::sort::sort_by_spread_key;
 use super::table::Table;
 use super::users::User;
-use crate::format::ContainerWriter;
+use crate::StoredId;
+use crate::format::{ContainerWriter, RowColumns};
 use crate::run::{BlockDescriptor, BlockInfo, SectionDescriptor};
 
 /// What happens to rows of one identity.
@@ -50,19 +53,25 @@ impl SectionBuilder {
         self.end_offsets.push(self.keys.len() as u32);
     }
 
-    fn write(&mut self, type_code: u32, table: &Table, writer: &mut ContainerWriter) -> SectionDescriptor {
-        let offsets = || [0].iter().chain(&self.end_offsets).map(|&offset| offset as usize);
-        let first_timestamps = || offsets().take(self.end_offsets.len()).map(|offset| self.keys[offset].0);
+    /// `write_rows` takes the first row of each entry, followed by the row count.
+    fn write(
+        &mut self,
+        type_code: u32,
+        writer: &mut ContainerWriter,
+        write_rows: impl FnOnce(&mut ContainerWriter, &[u32]) -> RowColumns,
+    ) -> SectionDescriptor {
+        let offsets = [&[0], &self.end_offsets[..]].concat();
+        let first_timestamps = || offsets[..self.end_offsets.len()].iter().map(|&offset| self.keys[offset as usize].0);
         let last_timestamps = || self.end_offsets.iter().map(|&offset| self.keys[offset as usize - 1].0);
-        let rows: Vec<u32> = self.keys.iter().map(|key| key.1).collect();
         let descriptor = SectionDescriptor {
             type_code,
             time_range: (first_timestamps().fold(i64::MAX, i64::min), last_timestamps().fold(i64::MIN, i64::max)),
+            first_entry: 0,
             user_indexes: writer.write_column(self.user_indexes.iter().map(|&index| index.into())),
-            user_offsets: writer.write_column(offsets().map(|offset| offset as i64)),
+            user_offsets: writer.write_column(offsets.iter().map(|&offset| offset.into())),
             first_timestamps: writer.write_column(first_timestamps()),
             last_timestamps: writer.write_column(last_timestamps()),
-            rows: table.write_rows(writer, &rows),
+            rows: write_rows(writer, &offsets),
         };
         self.keys.clear();
         self.user_indexes.clear();
@@ -97,9 +106,9 @@ fn resolve_ties(keys: &mut [SortKey], table: &mut Table, policy: DuplicatePolicy
         for index in start + 1..end {
             let (previous_row, row) = (keys[kept_count - 1].1, keys[index].1);
             if compare_rows(table, previous_row, row, policy).is_eq() {
-                match (policy, table.event_ids.get(previous_row as usize)) {
-                    (DuplicatePolicy::RenumberDerived, Id::Derived(occurrence)) => {
-                        table.event_ids.words[row as usize] = IdColumn::DERIVED_TAG | u64::from(occurrence + 1);
+                match (policy, table.get_event_id(previous_row)) {
+                    (DuplicatePolicy::RenumberDerived, StoredId::Plain(Id::Derived(occurrence))) => {
+                        table.event_ids[row as usize] = IdColumn::DERIVED_TAG | u64::from(occurrence + 1);
                     }
                     _ => continue,
                 }
@@ -113,11 +122,13 @@ fn resolve_ties(keys: &mut [SortKey], table: &mut Table, policy: DuplicatePolicy
 }
 
 fn compare_rows(table: &Table, left_row: u32, right_row: u32, policy: DuplicatePolicy) -> Ordering {
-    match (table.event_ids.get(left_row as usize), table.event_ids.get(right_row as usize)) {
-        (Id::Derived(left), Id::Derived(right)) => table.compare_values(left_row, right_row).then(match policy {
-            DuplicatePolicy::KeepFirst => left.cmp(&right),
-            DuplicatePolicy::RenumberDerived => Ordering::Equal,
-        }),
+    match (table.get_event_id(left_row), table.get_event_id(right_row)) {
+        (StoredId::Plain(Id::Derived(left)), StoredId::Plain(Id::Derived(right))) => {
+            table.compare_values(left_row, right_row).then(match policy {
+                DuplicatePolicy::KeepFirst => left.cmp(&right),
+                DuplicatePolicy::RenumberDerived => Ordering::Equal,
+            })
+        }
         (left, right) => left.cmp(&right),
     }
 }
@@ -156,16 +167,33 @@ impl BlockBuilder {
     }
 
     /// Writes the collected users, if there are any, and starts a new block.
-    pub fn write(&mut self, table: &Table, writer: &mut ContainerWriter) -> Option<(BlockInfo, BlockDescriptor)> {
+    pub fn write(
+        &mut self,
+        table: &Table,
+        writer: &mut ContainerWriter,
+        indexes: &mut IndexBuilder,
+    ) -> Option<(BlockInfo, BlockDescriptor)> {
         let info = BlockInfo {
             first_hash: self.users.first()?.hash,
             last_hash: self.users.last()?.hash,
             event_count: self.sections.iter().map(|section| section.keys.len()).sum(),
             user_count: self.users.len(),
         };
-        let (user_hashes, user_ids) = table.write_users(writer, &self.users);
+        let user_hashes = writer.write_column(self.users.iter().map(|user| user.hash as i64));
+        let user_ids = table.users.write_ids(writer, &self.users);
+        let mut rows = Vec::with_capacity(info.event_count);
+        self.sections.iter().for_each(|section| rows.extend(section.keys.iter().map(|key| key.1)));
+        let (rows, mut end_position) = (OrderedRows::new(table, rows), 0);
+        let write_section = |(section, type_code): (&mut SectionBuilder, u32)| {
+            let first_position = end_position;
+            end_position += section.keys.len();
+            section.write(type_code, writer, |writer, offsets| {
+                indexes.start_section(offsets);
+                rows.write(table, writer, first_position, offsets, |index, cells| indexes.add_cells(index, cells))
+            })
+        };
         let sections = self.sections.iter_mut().zip(0..).filter(|(section, _)| !section.keys.is_empty());
-        let sections = sections.map(|(section, type_code)| section.write(type_code, table, writer)).collect();
+        let sections = sections.map(write_section).collect();
         self.users.clear();
         self.added_row_count = 0;
         Some((info, BlockDescriptor { user_hashes, user_ids, sections }))

@@ -4,7 +4,7 @@ use userseq_model::HashRange;
 
 use super::BuildPlan;
 use super::large_user::{choose_time_windows, list_user_rows};
-use super::source::SourceReader;
+use super::source_reader::SourceReader;
 use super::table::Table;
 use crate::Result;
 
@@ -21,17 +21,14 @@ impl BuildPlan<'_> {
         &self,
         range: HashRange,
         block_rows: usize,
+        readers: &mut [SourceReader],
         table: &mut Table,
         mut visit: impl FnMut(&mut Table) -> Result<()>,
     ) -> Result<()> {
         // The margin lets a chunk of above-average size still fit one block.
         let (row_count, chunk_rows) = (self.estimate_rows(range)?, (block_rows * 3 / 4).max(1));
-        if row_count > chunk_rows {
-            self.sources.iter().try_for_each(|source| source.read_users_ahead(range))?;
-        }
         let chunks = self.plan_chunks(range.split(row_count.div_ceil(chunk_rows)), block_rows)?;
         table.reserve_rows(row_count.min(block_rows));
-        let mut readers = self.open_readers(table, range)?;
         for chunk in chunks {
             match chunk {
                 Chunk::Users(range) => {
@@ -39,7 +36,7 @@ impl BuildPlan<'_> {
                     readers.iter_mut().try_for_each(|reader| reader.read_range(range, table))?;
                     visit(table)?;
                 }
-                Chunk::LargeUser(hash) => visit_time_slices(&mut readers, hash, chunk_rows, table, &mut visit)?,
+                Chunk::LargeUser(hash) => visit_time_slices(readers, hash, chunk_rows, table, &mut visit)?,
             }
         }
         Ok(())

@@ -4,13 +4,14 @@ use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, PropertyColumn, PropertyType};
+use userseq_model::{DictionaryColumn, EventBatch, HashRange, NumberColumn, PropertyColumn, PropertyType, TextColumn};
 
 use super::BuildPlan;
-use super::table::{Table, TableProperty};
-use super::users::UserGroups;
-use crate::format::Container;
-use crate::{Result, RunView};
+use super::ordered_rows::OrderedRows;
+use super::table::Table;
+use super::users::{User, UserGroups};
+use crate::format::{Cells, CodeSet, Container, TextOrder};
+use crate::{IdBuffer, Result, RunView};
 
 const BATCH_ROWS: usize = 1 << 16;
 const CHUNK_ROWS: usize = 1 << 18;
@@ -20,64 +21,97 @@ pub(crate) fn read_batches(runs: Arc<[RunView]>, range: HashRange) -> impl Itera
     let row_count: usize =
         runs.iter().filter_map(|view| Some(view.run.estimate_rows(view.hash_range.intersect(range)?))).sum();
     let mut last_containers = Vec::new();
-    range.split(row_count.div_ceil(CHUNK_ROWS)).flat_map(move |chunk| -> Box<dyn Iterator<Item = _> + Send> {
-        match read_table(&runs, chunk, &mut last_containers) {
-            Ok(table) => Box::new(split_into_batches(table).map(Ok)),
+    range.split(row_count.div_ceil(CHUNK_ROWS)).flat_map(move |range| -> Box<dyn Iterator<Item = _> + Send> {
+        match Chunk::read(&runs, range, &mut last_containers) {
+            Ok(chunk) => Box::new(chunk.into_batches().map(Ok)),
             Err(error) => Box::new(iter::once(Err(error))),
         }
     })
 }
 
-/// `last_containers` keeps the columns that were read in memory for the next call.
-fn read_table(runs: &[RunView], range: HashRange, last_containers: &mut Vec<Container>) -> Result<Table> {
-    let plan = BuildPlan::for_runs(runs.iter().map(|view| (view, &[][..])));
-    let mut table = Table::new(plan.properties.clone());
-    let mut readers = plan.open_readers(&mut table, range)?;
-    readers.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
-    *last_containers = readers.into_iter().map(|reader| reader.last_container).collect();
-    Ok(table)
+/// The rows of a hash range, grouped by user.
+struct Chunk {
+    table: Table,
+    dictionaries: Vec<TextColumn>,
+    users: Vec<User>,
+    /// The first position of each user in `rows`, followed by the row count.
+    user_offsets: Vec<u32>,
+    rows: OrderedRows,
 }
 
-/// Returns the rows of `table` that are not excluded, grouped by user.
-fn split_into_batches(mut table: Table) -> impl Iterator<Item = EventBatch> {
-    let groups = table.take_user_groups();
-    let row_count = groups.rows.len();
-    (0..row_count)
-        .step_by(BATCH_ROWS)
-        .map(move |start| create_batch(&table, &groups, start..row_count.min(start + BATCH_ROWS)))
-}
-
-/// Decodes the rows at `positions` in `groups`.
-pub(super) fn create_batch(table: &Table, groups: &UserGroups, positions: Range<usize>) -> EventBatch {
-    let rows = &groups.rows[positions.clone()];
-    let indexes = || rows.iter().map(|&row| row as usize);
-    let create_property = |column: &TableProperty| Some((column.property.name.clone(), create_column(column, rows)?));
-    let mut batch = EventBatch {
-        timestamps: indexes().map(|row| table.timestamps[row]).collect(),
-        event_types: indexes()
-            .map(|row| Some(table.event_types.entries().get(table.type_codes[row] as usize)))
-            .collect(),
-        properties: table.properties.iter().filter_map(create_property).collect(),
-        ..EventBatch::default()
-    };
-    let mut user_index = groups.offsets.partition_point(|&offset| offset as usize <= positions.start) - 1;
-    for (row, position) in indexes().zip(positions) {
-        user_index += usize::from(groups.offsets[user_index + 1] as usize == position);
-        batch.user_ids.push(table.users.get_id(groups.users[user_index]));
-        batch.event_ids.push(table.event_ids.get(row));
+impl Chunk {
+    /// `last_containers` keeps the columns that were read in memory for the next call.
+    fn read(runs: &[RunView], range: HashRange, last_containers: &mut Vec<Container>) -> Result<Self> {
+        let (plan, mut dictionaries) = (BuildPlan::for_runs(runs.iter().map(|view| (view, &[][..]))), Vec::new());
+        let (mut table, mut readers) = plan.open_readers(&[range], TextOrder::Arbitrary, |texts| {
+            dictionaries.push(texts.to_column());
+            Ok(())
+        })?;
+        readers.iter_mut().try_for_each(|reader| reader.read_range(range, &mut table))?;
+        *last_containers = readers.into_iter().filter_map(|reader| reader.last_container).collect();
+        let UserGroups { users, offsets, rows } = table.take_user_groups();
+        Ok(Self { rows: OrderedRows::new(&table, rows), table, dictionaries, users, user_offsets: offsets })
     }
-    batch
+
+    fn into_batches(self) -> impl Iterator<Item = EventBatch> {
+        let row_count = self.user_offsets[self.users.len()] as usize;
+        (0..row_count).step_by(BATCH_ROWS).map(move |start| self.create_batch(start..row_count.min(start + BATCH_ROWS)))
+    }
+
+    fn create_batch(&self, positions: Range<usize>) -> EventBatch {
+        let (table, rows) = (&self.table, self.rows.get_rows(positions.clone()));
+        let create_property = |index: usize| {
+            Some((table.properties[index].property.name.clone(), self.create_column(index, positions.clone())?))
+        };
+        let mut batch = EventBatch {
+            timestamps: rows.iter().map(|&row| table.timestamps[row as usize]).collect(),
+            event_types: DictionaryColumn {
+                codes: rows.iter().map(|&row| table.type_codes[row as usize] + 1).collect(),
+                dictionary: table.event_types.entries().clone(),
+            },
+            properties: (0..table.properties.len()).filter_map(create_property).collect(),
+            ..EventBatch::default()
+        };
+        let mut user_index = self.user_offsets.partition_point(|&offset| offset as usize <= positions.start) - 1;
+        for (&row, position) in rows.iter().zip(positions) {
+            user_index += usize::from(self.user_offsets[user_index + 1] as usize == position);
+            batch.user_ids.push(table.users.get_id(self.users[user_index]).spell(&mut IdBuffer::default()));
+            batch.event_ids.push(table.get_event_id(row).spell(&mut IdBuffer::default()));
+        }
+        batch
+    }
+
+    fn create_column(&self, property_index: usize, positions: Range<usize>) -> Option<PropertyColumn> {
+        let mut cells = Cells::default();
+        self.rows.gather_cells(&self.table, property_index, positions.clone(), &mut cells);
+        cells.make_dense(positions.len());
+        Some(match self.table.properties[property_index].property.property_type {
+            PropertyType::Unknown => return None,
+            PropertyType::String => {
+                PropertyColumn::String(create_strings(cells.codes, &self.dictionaries[property_index]))
+            }
+            PropertyType::Integer => PropertyColumn::Integer(create_numbers(cells)),
+            PropertyType::Decimal => PropertyColumn::Decimal(create_numbers(cells)),
+            PropertyType::Boolean => PropertyColumn::Boolean(create_numbers(cells)),
+        })
+    }
 }
 
-fn create_column(column: &TableProperty, rows: &[u32]) -> Option<PropertyColumn> {
-    let get_text = |&row: &u32| Some(column.dictionary.entries().get(column.get_code(row).checked_sub(1)? as usize));
-    let collect_numbers =
-        || rows.iter().map(|&row| (column.get_code(row) != 0).then(|| column.numbers[row as usize])).collect();
-    Some(match column.property.property_type {
-        PropertyType::Unknown => return None,
-        PropertyType::String => PropertyColumn::String(rows.iter().map(get_text).collect()),
-        PropertyType::Integer => PropertyColumn::Integer(collect_numbers()),
-        PropertyType::Decimal => PropertyColumn::Decimal(rows.iter().map(|&row| column.get_decimal(row)).collect()),
-        PropertyType::Boolean => PropertyColumn::Boolean(collect_numbers()),
-    })
+fn create_numbers(Cells { codes, numbers, .. }: Cells) -> NumberColumn {
+    let extended_len = codes.iter().rposition(|&code| code > 1).map_or(0, |row| row + 1);
+    NumberColumn {
+        values: numbers,
+        validity: codes.iter().map(|&code| code != 0).collect(),
+        extensions: codes[..extended_len].iter().map(|code| code.saturating_sub(1)).collect(),
+    }
+}
+
+/// Returns a column whose dictionary has only the entries of `texts` that `codes` use.
+fn create_strings(mut codes: Vec<u32>, texts: &TextColumn) -> DictionaryColumn {
+    let mut used = CodeSet::new(texts.len());
+    codes.iter().for_each(|&code| used.insert(code as usize));
+    let dictionary = used.iter_entries().map(|index| texts.get(index)).collect();
+    let code_map = used.into_compacting_map();
+    codes.iter_mut().for_each(|code| *code = code_map.translate(*code as usize));
+    DictionaryColumn { codes, dictionary }
 }

@@ -2,11 +2,10 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use userseq_model::{HashRange, Id};
+use userseq_model::HashRange;
 
-use super::source::Source;
-use crate::format::RowColumns;
-use crate::{PackedColumn, Result, RunReader};
+use super::source::{RowGroup, Source};
+use crate::{PackedColumn, Result, RunReader, StoredId};
 
 /// The number of timestamps that are sampled for each time slice.
 const SAMPLES_PER_TIME_SLICE: usize = 1024;
@@ -14,8 +13,8 @@ const SAMPLES_PER_TIME_SLICE: usize = 1024;
 /// Consecutive rows of one user in a source.
 pub(super) struct UserRows<'a> {
     pub hash: u64,
-    pub id: Id<'a>,
-    pub columns: &'a RowColumns,
+    pub id: StoredId<'a>,
+    pub group: RowGroup<'a>,
     pub type_codes: PackedColumn<'a>,
     timestamps: PackedColumn<'a>,
     hidden: Option<PackedColumn<'a>>,
@@ -52,22 +51,20 @@ pub(super) fn list_user_rows<'a>(
     hash: u64,
 ) -> Result<Vec<UserRows<'a>>> {
     let Some(range) = source.hash_range().intersect(HashRange::new(hash, hash)) else { return Ok(Vec::new()) };
-    let clamp = |rows: Range<usize>, columns: &RowColumns| rows.start..rows.end.min(columns.row_count());
     let mut parts = Vec::new();
     match *source {
-        Source::Slice(slice) | Source::CommittedSlice(slice) => {
+        Source::Slice { slice, .. } => {
             let (container, footer) = (&*slice.container, &*slice.footer);
-            let users = slice.read_users()?;
+            let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice));
             for user in users.find(range) {
-                let rows = users.offsets.get_offset_range(user..user + 1);
                 parts.push(UserRows {
                     hash,
                     id: users.ids.get(user),
-                    columns: &footer.rows,
+                    group,
                     type_codes: container.read_column(&footer.type_codes)?,
                     timestamps: container.read_column(&footer.rows.timestamps)?,
                     hidden: None,
-                    rows: clamp(rows, &footer.rows),
+                    rows: group.find_rows(user..user + 1)?,
                     time_range: (i64::MIN, i64::MAX),
                 });
             }
@@ -75,16 +72,16 @@ pub(super) fn list_user_rows<'a>(
         Source::Run { view, .. } => {
             let blocks = reader.into_iter().flat_map(|reader| reader.find_blocks(range));
             for (block, section) in blocks.flat_map(|block| block.sections().map(move |section| (block, section))) {
-                let columns = &section.descriptor.rows;
+                let group = RowGroup::from_section(section);
                 for entry in section.find_entries(block.find_users(range)?)? {
                     parts.push(UserRows {
                         hash,
                         id: block.user_ids()?.get(section.user_indexes()?.get(entry) as usize),
-                        columns,
+                        group,
                         type_codes: PackedColumn::constant(section.row_count(), section.type_code().into()),
                         timestamps: section.timestamps()?,
                         hidden: view.hidden_rows(block.index(), section.type_code()),
-                        rows: clamp(section.user_offsets()?.get_offset_range(entry..entry + 1), columns),
+                        rows: group.find_rows(entry..entry + 1)?,
                         time_range: (section.first_timestamps()?.get(entry), section.last_timestamps()?.get(entry)),
                     });
                 }

@@ -1,18 +1,21 @@
 //! Builds runs from slices or from other runs. Live commits, bulk loads and merges all take this path.
 //!
-//! The hash range is cut into *jobs*, each of which writes one run, and a job into *chunks* of about one block. A chunk
-//! is decoded from every source into a [`Table`], sorted and encoded, so memory is bounded by a chunk and the run's
-//! dictionaries whatever the size of the input.
+//! The hash range is cut into *jobs*, each of which writes one run. A job first merges the dictionaries of its sources,
+//! and is then cut into *chunks* of about one block. A chunk is decoded from every source into a table, sorted and
+//! encoded, so memory is bounded by a chunk and the run's dictionaries whatever the size of the input.
 
 mod block_builder;
 mod chunks;
-mod encode;
 mod export;
+mod index_builder;
 mod large_user;
-mod merge;
+mod ordered_rows;
 mod run_writer;
+mod slice_merge;
 mod sort;
 mod source;
+mod source_reader;
+mod survey;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -24,20 +27,18 @@ use userseq_model::{HashRange, Property, Schema};
 
 pub(crate) use block_builder::DuplicatePolicy;
 pub(crate) use export::read_batches;
-pub(crate) use merge::read_merged_rows;
-use run_writer::RunWriter;
+use run_writer::DictionaryWriter;
+pub use slice_merge::MergeInput;
 pub(crate) use sort::sort_by_spread_key;
-pub(crate) use source::{CodeMap, Source, SourceReader, map_properties};
-pub(crate) use table::Table;
+use source::Source;
 
+use crate::format::TextOrder;
 use crate::parallel::map_in_parallel;
 use crate::store::{Directory, RunFile};
 use crate::{Result, RunView, Slice, StoreOptions};
 
 /// A build is divided for idle threads only down to this fraction of `run_rows`, because scans prefer large runs.
 const MIN_RUN_FRACTION: usize = 8;
-/// Runs get fewer rows where their dictionaries, which are built in memory, would exceed this size.
-const MAX_DICTIONARY_BYTES: usize = 256 << 20;
 /// Blocks get fewer rows where the decoded properties of one would exceed this size.
 const MAX_DECODED_PROPERTY_BYTES: usize = 192 << 20;
 
@@ -50,7 +51,8 @@ pub(crate) struct BuildPlan<'a> {
 
 impl<'a> BuildPlan<'a> {
     pub fn for_slices(schema: &Schema, slices: &'a [Slice], duplicate_policy: DuplicatePolicy) -> Self {
-        let sources = slices.iter().map(Source::CommittedSlice).collect();
+        let sources =
+            slices.iter().map(|slice| Source::Slice { slice, origin: Some(0), excluded_origins: &[] }).collect();
         Self { sources, properties: schema.properties.clone(), duplicate_policy }
     }
 
@@ -77,9 +79,8 @@ impl<'a> BuildPlan<'a> {
         let row_count = self.estimate_rows(range)?;
         let run_rows = options.run_rows.max(1);
         let parallel_job_count = options.parallelism.min(row_count * MIN_RUN_FRACTION / run_rows);
-        let dictionary_bytes: usize =
-            self.sources.iter().map(|source| source.estimate_dictionary_bytes(range)).sum::<Result<_>>()?;
-        let job_count = row_count.div_ceil(run_rows).max(dictionary_bytes.div_ceil(MAX_DICTIONARY_BYTES));
+        let dictionary_job_count = self.estimate_dictionary_bytes(range)?.div_ceil(options.max_dictionary_bytes.max(1));
+        let job_count = row_count.div_ceil(run_rows).max(dictionary_job_count);
         let jobs: Vec<HashRange> = range.split(job_count.max(parallel_job_count)).collect();
         let runs = map_in_parallel(options.parallelism, &jobs, |&job| self.build_run(job, options, directory))?;
         Ok(runs.into_iter().flatten().collect())
@@ -89,22 +90,22 @@ impl<'a> BuildPlan<'a> {
         self.sources.iter().map(|source| source.estimate_rows(range)).sum()
     }
 
-    fn open_readers(&self, table: &mut Table, range: HashRange) -> Result<Vec<SourceReader<'_>>> {
-        let sources = self.sources.iter().filter(|source| source.hash_range().intersect(range).is_some());
-        sources.map(|source| SourceReader::new(source, table, range)).collect()
-    }
-
     fn build_run(
         &self,
         hash_range: HashRange,
         options: &StoreOptions,
         directory: Option<&Directory>,
     ) -> Result<Option<(RunView, Option<Arc<RunFile>>)>> {
-        let mut table = Table::new(self.properties.clone());
-        let block_rows =
-            options.block_rows.clamp(1, MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1));
-        let mut writer = RunWriter::new(directory, block_rows, self.duplicate_policy)?;
-        self.visit_chunks(hash_range, block_rows, &mut table, |table| writer.write_table(table))?;
+        let mut writer = DictionaryWriter::new(directory, self.estimate_rows(hash_range)?)?;
+        let (mut table, mut readers) =
+            self.open_readers(&[hash_range], TextOrder::Sorted, |texts| writer.write(&texts))?;
+        let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
+        let block_rows = options.block_rows.min(max_block_rows).max(1);
+        let mut writer = writer.start_blocks(&table, options, self.duplicate_policy);
+        self.visit_chunks(hash_range, block_rows, &mut readers, &mut table, |table| {
+            writer.write_table(table, block_rows)
+        })?;
+        drop(readers);
         Ok(writer.finish(&table)?.map(|(run, file)| (RunView { run: Arc::new(run), hash_range, mask: None }, file)))
     }
 }

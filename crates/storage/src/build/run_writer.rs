@@ -1,46 +1,101 @@
-//! Cuts tables into blocks and streams them to a file or to memory.
+//! Writes the dictionaries, blocks and indexes of a run, in that order, streaming them to a file or to memory.
 
+use std::iter;
 use std::sync::Arc;
 
-use userseq_model::IdColumn;
+use userseq_model::{IdColumn, Property};
 
 use super::block_builder::{BlockBuilder, DuplicatePolicy};
+use super::index_builder::IndexBuilder;
 use super::table::Table;
-use crate::format::ContainerWriter;
+use crate::format::{ContainerWriter, Dictionaries, SortedTexts, StoredProperty, TextsDescriptor};
 use crate::run::{BlockDescriptor, BlockInfo, RUN_MAGIC, RunFooter};
 use crate::store::{Directory, RunFile, RunFileWriter};
-use crate::{Result, Run};
+use crate::{Result, Run, StoreOptions};
 
-pub(super) struct RunWriter<'a> {
+/// Smaller runs get no indexes, because scanning them is cheap anyway.
+const MIN_INDEXED_ROWS: usize = 1 << 16;
+/// Smaller runs in memory are soon merged again, so they get neither indexes nor compressed text.
+const MIN_LASTING_MEMORY_ROWS: usize = 1 << 19;
+
+/// The bytes of a run, and where they go.
+struct RunOutput<'a> {
     file: Option<RunFileWriter<'a>>,
     container: ContainerWriter,
-    block: BlockBuilder,
-    blocks: Vec<(BlockInfo, BlockDescriptor)>,
-    block_rows: usize,
-    duplicate_policy: DuplicatePolicy,
 }
 
-impl<'a> RunWriter<'a> {
-    pub fn new(directory: Option<&'a Directory>, block_rows: usize, duplicate_policy: DuplicatePolicy) -> Result<Self> {
+impl RunOutput<'_> {
+    fn drain(&mut self) -> Result<()> {
+        self.file.as_mut().map_or(Ok(()), |file| self.container.drain(|bytes| file.append(bytes)))
+    }
+}
+
+/// A run whose dictionaries are being written.
+pub(super) struct DictionaryWriter<'a> {
+    output: RunOutput<'a>,
+    is_lasting: bool,
+    dictionaries: Vec<TextsDescriptor>,
+}
+
+impl<'a> DictionaryWriter<'a> {
+    /// Starts a run of about `row_count` rows, as a file of `directory` or, without one, in memory.
+    pub fn new(directory: Option<&'a Directory>, row_count: usize) -> Result<Self> {
+        let file = directory.map(Directory::create_run_file).transpose()?;
         Ok(Self {
-            file: directory.map(Directory::create_run_file).transpose()?,
-            container: ContainerWriter::default(),
-            block: BlockBuilder::default(),
-            blocks: Vec::new(),
-            block_rows,
-            duplicate_policy,
+            is_lasting: file.is_some() || row_count >= MIN_LASTING_MEMORY_ROWS,
+            output: RunOutput { file, container: ContainerWriter::default() },
+            dictionaries: Vec::new(),
         })
     }
 
-    /// Writes all rows of `table`, which must follow those of earlier calls, and ends the block.
-    pub fn write_table(&mut self, table: &mut Table) -> Result<()> {
+    /// Writes the dictionary of the next property.
+    pub fn write(&mut self, texts: &SortedTexts) -> Result<()> {
+        self.dictionaries.push(TextsDescriptor::write(&mut self.output.container, texts, self.is_lasting));
+        self.output.drain()
+    }
+
+    /// Continues with the blocks, which hold the rows of `table`.
+    pub fn start_blocks(self, table: &Table, options: &StoreOptions, policy: DuplicatePolicy) -> RunWriter<'a> {
+        let create_property =
+            |(property, dictionary): (&Property, _)| StoredProperty { property: property.clone(), dictionary };
+        let properties = table.properties.iter().map(|column| &column.property);
+        let properties = Vec::from_iter(properties.zip(self.dictionaries).map(create_property));
+        let is_indexed =
+            options.indexes_all_properties || (self.is_lasting && table.total_row_count >= MIN_INDEXED_ROWS);
+        let candidates = iter::zip(&properties, table.properties.iter().map(|column| column.value_count));
+        RunWriter {
+            indexes: IndexBuilder::new(candidates.filter(|_| is_indexed), options.indexes_all_properties),
+            properties,
+            first_block_offset: self.output.container.byte_count(),
+            output: self.output,
+            block: BlockBuilder::default(),
+            blocks: Vec::new(),
+            duplicate_policy: policy,
+        }
+    }
+}
+
+/// A run whose blocks are being written.
+pub(super) struct RunWriter<'a> {
+    output: RunOutput<'a>,
+    properties: Vec<StoredProperty>,
+    first_block_offset: usize,
+    block: BlockBuilder,
+    blocks: Vec<(BlockInfo, BlockDescriptor)>,
+    indexes: IndexBuilder,
+    duplicate_policy: DuplicatePolicy,
+}
+
+impl RunWriter<'_> {
+    /// Writes all rows of `table`, which must follow those of earlier calls, in blocks of at most `block_rows`.
+    pub fn write_table(&mut self, table: &mut Table, block_rows: usize) -> Result<()> {
         if self.duplicate_policy == DuplicatePolicy::RenumberDerived {
-            table.event_ids.words.iter_mut().for_each(|word| *word = IdColumn::DERIVED_TAG.min(*word));
+            table.event_ids.iter_mut().for_each(|word| *word = IdColumn::DERIVED_TAG.min(*word));
         }
         let groups = table.take_user_groups();
         for (&user, offsets) in groups.users.iter().zip(groups.offsets.windows(2)) {
             let rows = &groups.rows[offsets[0] as usize..offsets[1] as usize];
-            if self.block.added_row_count + rows.len() > self.block_rows {
+            if self.block.added_row_count + rows.len() > block_rows {
                 self.write_block(table)?;
             }
             self.block.add_user(table, user, rows, self.duplicate_policy);
@@ -49,20 +104,28 @@ impl<'a> RunWriter<'a> {
     }
 
     fn write_block(&mut self, table: &Table) -> Result<()> {
-        let Some(block) = self.block.write(table, &mut self.container) else { return Ok(()) };
+        let Some(block) = self.block.write(table, &mut self.output.container, &mut self.indexes) else { return Ok(()) };
         self.blocks.push(block);
-        self.file.as_mut().map_or(Ok(()), |file| self.container.drain(|bytes| file.append(bytes)))
+        self.indexes.finish_block(self.count_block_bytes());
+        self.output.drain()
     }
 
-    /// Writes the dictionaries of `table` and the footer. Returns nothing if the run has no rows.
-    pub fn finish(mut self, table: &Table) -> Result<Option<(Run, Option<Arc<RunFile>>)>> {
+    fn count_block_bytes(&self) -> usize {
+        self.output.container.byte_count() - self.first_block_offset
+    }
+
+    /// Writes the indexes and the footer. Returns nothing if the run has no rows.
+    pub fn finish(self, table: &Table) -> Result<Option<(Run, Option<Arc<RunFile>>)>> {
         if self.blocks.is_empty() {
             return Ok(None);
         }
-        let dictionaries = table.write_dictionaries(&mut self.container);
+        let (block_bytes, RunOutput { file, mut container }) = (self.count_block_bytes(), self.output);
+        let indexes = self.indexes.write(&mut container, block_bytes);
+        let event_types = table.event_types.entries().iter().map(str::to_owned).collect();
+        let dictionaries = Dictionaries { event_types, properties: self.properties };
         let (block_infos, blocks) = self.blocks.into_iter().unzip();
-        let bytes = self.container.finish(RUN_MAGIC, &RunFooter { dictionaries, block_infos, blocks });
-        Ok(Some(match self.file {
+        let bytes = container.finish(RUN_MAGIC, &RunFooter { dictionaries, block_infos, blocks, indexes });
+        Ok(Some(match file {
             Some(file) => file.finish(&bytes).map(|(run, file)| (run, Some(file)))?,
             None => (Run::open(bytes)?, None),
         }))

@@ -1,61 +1,27 @@
-//! Decoded, unsorted rows with interned strings.
+//! Decoded, unsorted rows whose strings are the codes of one dictionary per property.
 
 use std::cmp::Ordering;
 
-use userseq_model::{DictionaryBuilder, IdColumn, Property, PropertyType, StoredDecimal};
+use userseq_model::{DictionaryBuilder, Property, PropertyType};
 
 use super::users::{UserGroups, UserSpans};
-use crate::identity::Scalar;
+use crate::StoredId;
+use crate::format::{Cells, IdPool};
 
-/// The values of one property. Rows past the end of `codes` are null.
 pub(super) struct TableProperty {
     pub property: Property,
-    pub dictionary: DictionaryBuilder,
-    /// 0 for null; otherwise the dictionary code of a string, or 1 plus the extension of a number.
-    pub codes: Vec<u32>,
-    /// As long as `codes`, unless the property is a string.
-    pub numbers: Vec<i64>,
+    /// An upper bound on the rows of the whole build that are not null.
+    pub value_count: usize,
+    pub cells: Cells,
 }
 
 impl TableProperty {
-    pub fn is_string(&self) -> bool {
-        self.property.property_type == PropertyType::String
-    }
-
-    /// Appends nulls until the next row is `row`.
-    pub fn pad_to(&mut self, row: usize) {
-        self.codes.resize(row, 0);
-        if !self.is_string() {
-            self.numbers.resize(row, 0);
-        }
-    }
-
+    /// Returns a number that orders the value of `row` among those of the property, unless it is null.
     #[inline]
-    pub fn get_code(&self, row: u32) -> u32 {
-        self.codes.get(row as usize).copied().unwrap_or(0)
-    }
-
-    #[inline]
-    pub fn get_decimal(&self, row: u32) -> Option<StoredDecimal> {
-        let extension = self.get_code(row).checked_sub(1)?;
-        Some(StoredDecimal { value: self.numbers[row as usize], extension })
-    }
-
-    /// Converts the integers from `first_row` on to decimals.
-    pub fn widen_integers(&mut self, first_row: usize) {
-        for (code, number) in self.codes[first_row..].iter_mut().zip(&mut self.numbers[first_row..]) {
-            let decimal = StoredDecimal::from_integer(*number);
-            (*code, *number) = (if *code == 0 { 0 } else { 1 + decimal.extension }, decimal.value);
-        }
-    }
-
-    pub fn get(&self, row: u32) -> Option<Scalar<'_>> {
-        let index = self.get_code(row).checked_sub(1)? as usize;
-        Some(if self.is_string() {
-            Scalar::Text(self.dictionary.entries().get(index))
-        } else {
-            Scalar::from_number(self.get_decimal(row)?, self.property.property_type)
-        })
+    fn get_sort_key(&self, row: u32) -> Option<i128> {
+        let cell = self.cells.get(row);
+        let number = cell.to_number()?;
+        Some(if self.cells.is_string { cell.code.into() } else { number.to_millionths() })
     }
 }
 
@@ -68,21 +34,25 @@ pub(crate) struct Table {
     pub(super) timestamps: Vec<i64>,
     /// Rows past its end have origin 0.
     pub(super) origins: Vec<u32>,
-    pub(super) event_ids: IdColumn,
+    /// The words of `event_id_pool`.
+    pub(super) event_ids: Vec<u64>,
+    pub(super) event_id_pool: IdPool,
     pub(super) properties: Vec<TableProperty>,
     /// Indexes into `properties`, sorted by name.
     pub(super) name_order: Vec<usize>,
+    /// The rows of the whole build.
+    pub(super) total_row_count: usize,
 }
 
 impl Table {
-    pub fn new(properties: Vec<Property>) -> Self {
+    /// Prepares for a build of `row_count` rows, of which each property has a value in at most its `value_counts`.
+    pub(super) fn new(properties: &[Property], value_counts: &[usize], row_count: usize) -> Self {
         let mut name_order: Vec<usize> = (0..properties.len()).collect();
         name_order.sort_by_key(|&index| &properties[index].name);
-        let create_column = |property| TableProperty {
-            property,
-            dictionary: DictionaryBuilder::default(),
-            codes: Vec::new(),
-            numbers: Vec::new(),
+        let create_column = |(property, &value_count): (&Property, _)| TableProperty {
+            property: property.clone(),
+            value_count,
+            cells: Cells::new(property.property_type == PropertyType::String, value_count, row_count),
         };
         Self {
             users: UserSpans::default(),
@@ -90,54 +60,62 @@ impl Table {
             type_codes: Vec::new(),
             timestamps: Vec::new(),
             origins: Vec::new(),
-            event_ids: IdColumn::default(),
-            properties: properties.into_iter().map(create_column).collect(),
+            event_ids: Vec::new(),
+            event_id_pool: IdPool::default(),
+            properties: properties.iter().zip(value_counts).map(create_column).collect(),
             name_order,
+            total_row_count: row_count,
         }
     }
 
-    /// Returns the memory that the properties of one row take if none is null in every row.
+    /// Returns the memory that the properties of a row take on average.
     pub(super) fn count_property_bytes_per_row(&self) -> usize {
-        self.properties
-            .iter()
-            .map(|property| size_of::<u32>() + if property.is_string() { 0 } else { size_of::<i64>() })
-            .sum()
+        let count_bytes = |TableProperty { value_count, cells, .. }: &TableProperty| {
+            cells.count_cell_bytes() * if cells.rows.is_some() { *value_count } else { self.total_row_count }
+        };
+        self.properties.iter().map(count_bytes).sum::<usize>().div_ceil(self.total_row_count.max(1))
     }
 
     /// Reserves memory for `row_count` more rows in the columns that every row has.
-    pub fn reserve_rows(&mut self, row_count: usize) {
+    pub(super) fn reserve_rows(&mut self, row_count: usize) {
         self.users.reserve(row_count);
         self.type_codes.reserve(row_count);
         self.timestamps.reserve(row_count);
-        self.event_ids.words.reserve(row_count);
+        self.event_ids.reserve(row_count);
     }
 
-    /// Removes all rows, which must have been grouped, and keeps the dictionaries.
+    /// Removes all rows, which must have been grouped.
     pub(super) fn clear_rows(&mut self) {
-        self.users.texts = Default::default();
+        self.users.id_pool.clear();
         self.type_codes.clear();
         self.timestamps.clear();
         self.origins.clear();
-        self.event_ids.words.clear();
-        self.event_ids.texts = Default::default();
-        self.properties.iter_mut().for_each(|property| property.pad_to(0));
-    }
-
-    /// Leaves the rows whose origin satisfies `predicate` out of the output.
-    pub fn exclude_origins(&mut self, predicate: impl Fn(u32) -> bool) {
-        self.users.exclude_rows(|row| predicate(self.origins.get(row).copied().unwrap_or(0)));
+        self.event_ids.clear();
+        self.event_id_pool.clear();
+        self.properties.iter_mut().for_each(|property| property.cells.clear());
     }
 
     /// Groups the rows that are not excluded. A second call returns only the rows appended since the first.
-    pub fn take_user_groups(&mut self) -> UserGroups {
+    pub(super) fn take_user_groups(&mut self) -> UserGroups {
         self.users.take_groups()
     }
 
-    /// Orders two rows by their non-null (name, value) pairs, as derived ids are ordered.
+    #[inline]
+    pub(super) fn get_origin(&self, row: u32) -> u32 {
+        self.origins.get(row as usize).copied().unwrap_or(0)
+    }
+
+    #[inline]
+    pub(super) fn get_event_id(&self, row: u32) -> StoredId<'_> {
+        self.event_id_pool.get(self.event_ids[row as usize])
+    }
+
+    /// Orders two rows by their non-null (name, value) pairs, as derived ids are ordered. The dictionaries must be
+    /// sorted, so that codes compare like their strings.
     pub(super) fn compare_values(&self, left_row: u32, right_row: u32) -> Ordering {
         let iter_pairs = |row| {
             let ranks = self.name_order.iter().enumerate();
-            ranks.filter_map(move |(rank, &index)| Some((rank, self.properties[index].get(row)?)))
+            ranks.filter_map(move |(rank, &index)| Some((rank, self.properties[index].get_sort_key(row)?)))
         };
         iter_pairs(left_row).cmp(iter_pairs(right_row))
     }

@@ -39,7 +39,7 @@ fn users_with_one_hash_stay_distinct() -> Result<()> {
     let mut user_ids = Vec::new();
     for block in snapshot.runs()[0].run().open_reader().find_blocks(HashRange::FULL) {
         let ids = block.user_ids()?;
-        user_ids.extend((0..block.info().user_count).map(|user| ids.get(user).to_string()));
+        user_ids.extend((0..block.info().user_count).map(|user| OwnedId::from(ids.get(user)).as_id().to_string()));
     }
     assert_eq!(user_ids, ["7", "a", "b", "c", "d"]);
     Ok(())

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use userseq_model::{Id, IdColumn, TextColumn};
-
 use super::sort::sort_by_spread_key;
+use crate::StoredId;
+use crate::format::{ContainerWriter, IdPool, IdsDescriptor};
 
-/// A user's hash and its id as a tagged word of [`IdColumn`].
+/// A user's hash and its id as a word of an [`IdPool`].
 #[derive(Clone, Copy)]
 pub(crate) struct User {
     pub hash: u64,
@@ -36,8 +36,7 @@ pub(crate) struct UserGroups {
 #[derive(Default)]
 pub(super) struct UserSpans {
     spans: Vec<Span>,
-    /// The ids that are not integers.
-    pub texts: TextColumn,
+    pub id_pool: IdPool,
 }
 
 impl UserSpans {
@@ -46,21 +45,17 @@ impl UserSpans {
     }
 
     #[inline]
-    pub fn create_user(&mut self, hash: u64, id: Id) -> User {
-        let id_word = match id {
-            Id::Integer(value) => value,
-            Id::Derived(occurrence) => IdColumn::DERIVED_TAG | u64::from(occurrence),
-            Id::Text(text) => {
-                self.texts.push(text);
-                IdColumn::TEXT_TAG | (self.texts.len() - 1) as u64
-            }
-        };
-        User { hash, id_word }
+    pub fn create_user(&mut self, hash: u64, id: StoredId) -> User {
+        User { hash, id_word: self.id_pool.add(id) }
     }
 
     #[inline]
-    pub fn get_id(&self, user: User) -> Id<'_> {
-        IdColumn::decode_word(user.id_word, |index| self.texts.get(index))
+    pub fn get_id(&self, user: User) -> StoredId<'_> {
+        self.id_pool.get(user.id_word)
+    }
+
+    pub fn write_ids(&self, writer: &mut ContainerWriter, users: &[User]) -> IdsDescriptor {
+        IdsDescriptor::write_words(writer, users.iter().map(|user| user.id_word), &self.id_pool)
     }
 
     /// Assigns `rows` to `user`.
@@ -71,23 +66,7 @@ impl UserSpans {
         }
     }
 
-    /// Assigns those of `rows` to `user` for which `is_excluded` fails.
-    fn push_filtered(&mut self, user: User, rows: Range<usize>, is_excluded: impl Fn(usize) -> bool) {
-        let mut start = rows.start;
-        for row in rows.clone().filter(|&row| is_excluded(row)) {
-            self.push(user, start..row);
-            start = row + 1;
-        }
-        self.push(user, start..rows.end);
-    }
-
-    pub fn exclude_rows(&mut self, is_excluded: impl Fn(usize) -> bool) {
-        for span in std::mem::take(&mut self.spans) {
-            self.push_filtered(span.user, span.start as usize..span.end as usize, &is_excluded);
-        }
-    }
-
-    /// Removes all spans and returns their rows by user. The users refer to `texts`.
+    /// Removes all spans and returns their rows by user. The users refer to `id_pool`.
     pub fn take_groups(&mut self) -> UserGroups {
         let mut spans = std::mem::take(&mut self.spans);
         if !spans.is_sorted_by_key(|span| span.user.hash) {

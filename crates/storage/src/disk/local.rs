@@ -9,7 +9,6 @@ use bytes::Bytes;
 use memmap2::Mmap;
 use rustix::process::{Resource, getrlimit};
 
-use super::advice::disable_read_ahead;
 use super::local_reader::{Readers, evict_pages};
 use super::{Disk, DiskFile, DiskReader, split_path};
 
@@ -125,12 +124,6 @@ impl Disk for LocalDisk {
         }
         // SAFETY: this process owns the directory, and `Disk` has no operation that truncates or overwrites a file.
         Ok(Bytes::from_owner(unsafe { Mmap::map(&file)? }))
-    }
-
-    fn advise_scattered_reads(&self, content: &Bytes) {
-        if content.len() as u64 >= MIN_MAPPED_BYTES {
-            disable_read_ahead(content);
-        }
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

@@ -3,7 +3,6 @@
 //! Paths are relative to the disk's root and separated by `/`; the root itself is `""`. A file's bytes are durable
 //! after [`DiskFile::sync`]. Its name (creation, link, rename or removal) is durable after [`Disk::sync_directory`].
 
-mod advice;
 mod local;
 mod local_reader;
 mod memory;
@@ -17,7 +16,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub(crate) use advice::read_ahead;
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
 
@@ -69,10 +67,6 @@ pub trait Disk: Debug + Send + Sync {
 
     /// Returns the file's current content without copying it. The bytes stay valid after the file is removed.
     fn read(&self, path: &str) -> io::Result<Bytes>;
-
-    /// Announces that `content`, a result of [`Self::read`], will be read in many small parts. The kernel would read up
-    /// to megabytes around each, and evict them again before their turn if memory is short.
-    fn advise_scattered_reads(&self, _content: &Bytes) {}
 
     /// Returns the sorted names of the files and directories in `path`; none if the directory is missing.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;

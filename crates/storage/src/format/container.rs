@@ -20,7 +20,7 @@ use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values
 use crate::{CacheSlot, Result, StorageError};
 
 const FORMAT_VERSION: u32 = 3;
-const FIRST_PAGED_VERSION: u32 = 3;
+const LAST_LEGACY_VERSION: u32 = 2;
 /// The bytes that one page checksum covers.
 pub(super) const PAGE_BYTES: usize = 16 << 10;
 pub(super) const TRAILER_BYTES: usize = 24;
@@ -73,6 +73,11 @@ impl Trailer {
         Ok(Self { column_bytes, columns_checksum, version, checksum })
     }
 
+    /// Returns whether the container is of format 1 or 2, which have other footers and no page checksums.
+    pub fn is_legacy(&self) -> bool {
+        self.version <= LAST_LEGACY_VERSION
+    }
+
     /// Verifies `tail`, the bytes after the columns, and returns the page checksums and the encoded footer in it.
     pub(super) fn verify_footer<'a>(&self, tail: &'a [u8], name: &str) -> Result<(&'a [u8], &'a [u8])> {
         if crc32c(&tail[..tail.len() - size_of::<u32>()]) != self.checksum {
@@ -81,7 +86,7 @@ impl Trailer {
         if !(1..=FORMAT_VERSION).contains(&self.version) {
             return Err(StorageError::UnsupportedVersion { name: name.to_owned(), version: self.version });
         }
-        let page_count = if self.version < FIRST_PAGED_VERSION { 0 } else { self.column_bytes.div_ceil(PAGE_BYTES) };
+        let page_count = if self.is_legacy() { 0 } else { self.column_bytes.div_ceil(PAGE_BYTES) };
         let parts = tail[PADDING_BYTES..tail.len() - TRAILER_BYTES].split_at_checked(page_count * size_of::<u32>());
         parts.ok_or_else(|| StorageError::corrupt(name, "it has too few page checksums"))
     }
@@ -135,11 +140,16 @@ impl ContainerWriter {
         self.describe_column(start, packing)
     }
 
-    /// Appends the concatenation of `strings` as a column of width 8.
-    pub fn write_bytes<'a>(&mut self, strings: impl Iterator<Item = &'a str>) -> ColumnDescriptor {
+    /// Appends a column of width 8, whose bytes `append` adds to the end of its argument.
+    pub fn write_bytes(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> ColumnDescriptor {
         let start = self.buffer.len();
-        strings.for_each(|text| self.buffer.extend_from_slice(text.as_bytes()));
+        append(&mut self.buffer);
         self.describe_column(start, Packing { len: self.buffer.len() - start, base: 0, scale: 1, width: 8 })
+    }
+
+    /// Returns the size of the columns so far.
+    pub fn byte_count(&self) -> usize {
+        self.drained_bytes + self.buffer.len()
     }
 
     fn describe_column(&mut self, start: usize, packing: Packing) -> ColumnDescriptor {

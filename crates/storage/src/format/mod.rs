@@ -1,19 +1,38 @@
 //! The encodings that runs, slices and manifests share.
 
-mod columns;
+mod ascending;
+mod cells;
+mod code_set;
 mod container;
 mod container_file;
-mod ids;
+mod id;
+mod id_columns;
+mod layout;
+mod legacy;
+mod pages;
+mod property;
+mod property_writer;
 mod rows;
 mod stored;
+#[cfg(test)]
+mod tests;
+mod texts;
 mod uuids;
 
-pub use columns::Dictionary;
-pub(crate) use columns::TextsDescriptor;
+pub(crate) use ascending::AscendingDescriptor;
+pub(crate) use cells::{Cell, Cells};
+pub(crate) use code_set::{CodeMap, CodeSet, DictionaryMerger};
 pub(crate) use container::{ColumnDescriptor, ContainerWriter, Magic};
-pub(crate) use ids::IdsDescriptor;
-pub use ids::{EventIds, StoredIds};
-pub use rows::PropertyView;
-pub(crate) use rows::{Dictionaries, PropertyDescriptor, RowColumns, StoredProperty};
-pub(crate) use stored::{Container, Retention, StoredContainer};
-pub use uuids::{IdBuffer, Uuids};
+pub(crate) use id::IdPool;
+pub use id::StoredId;
+pub use id_columns::StoredIds;
+pub(crate) use id_columns::{IdColumns, IdsDescriptor};
+pub(crate) use layout::{Layout, LayoutDescriptor};
+pub(crate) use pages::Pages;
+pub use property::PropertyView;
+pub(crate) use property::{ExpandedProperty, PropertyDescriptor};
+pub(crate) use rows::{Dictionaries, PropertyIndexes, RowColumns, StoredProperty};
+pub(crate) use stored::{Container, Footer, Retention, StoredContainer};
+pub(crate) use texts::{SortedTexts, TextOrder, Texts, TextsDescriptor, sort_texts};
+pub use texts::{StoredText, TextBuffer};
+pub use uuids::{IdBuffer, StyledUuid};

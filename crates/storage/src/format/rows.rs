@@ -1,10 +1,11 @@
 //! The per-row columns and the dictionaries that slices and the sections of runs have in common.
 
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{DECIMAL_SCALE, Property, PropertyType, StoredDecimal};
+use userseq_model::{Property, PropertyType};
 
-use super::{ColumnDescriptor, Container, Dictionary, IdsDescriptor, TextsDescriptor};
-use crate::{PackedColumn, Result};
+use super::{ColumnDescriptor, Container, IdsDescriptor, Pages, PropertyDescriptor, Texts, TextsDescriptor};
+use crate::{Result, StorageError};
 
 /// The strings that the codes of one container refer to.
 #[derive(Debug, Deserialize, Serialize)]
@@ -18,15 +19,22 @@ pub(crate) struct Dictionaries {
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct StoredProperty {
     pub property: Property,
-    /// Absent if the container has no string of this property.
-    pub dictionary: Option<TextsDescriptor>,
+    /// Code `c` is entry `c - 1`. The entries of a run are distinct and, since format 3, sorted.
+    pub dictionary: TextsDescriptor,
 }
 
 impl Dictionaries {
+    /// Returns the entries of a property, of which there are none if the container lacks it.
     #[inline]
-    pub fn read_dictionary<'a>(&self, container: &'a Container, property_index: usize) -> Result<Dictionary<'a>> {
-        let dictionary = self.properties.get(property_index).and_then(|stored| stored.dictionary.as_ref());
-        dictionary.map_or(Ok(Dictionary::empty()), |dictionary| dictionary.read(container))
+    pub fn get_texts<'a>(&'a self, container: &'a Container, property_index: usize) -> Texts<'a> {
+        static NO_TEXTS: TextsDescriptor = TextsDescriptor::EMPTY;
+        self.properties.get(property_index).map_or(&NO_TEXTS, |stored| &stored.dictionary).bind(container)
+    }
+
+    /// Returns whether the dictionaries of a container of `byte_count` bytes may be read.
+    pub fn is_valid(&self, byte_count: usize) -> bool {
+        // An entry takes at least one bit.
+        self.properties.iter().all(|stored| stored.dictionary.is_valid(byte_count * 8))
     }
 
     /// Returns the type in which the property was stored, which its dataset may have widened since.
@@ -40,6 +48,33 @@ impl Dictionaries {
     }
 }
 
+/// Finds stored properties among those of a dataset.
+pub(crate) struct PropertyIndexes<'a> {
+    properties: &'a [Property],
+    indexes: HashMap<&'a str, usize>,
+}
+
+impl<'a> PropertyIndexes<'a> {
+    pub fn new(properties: &'a [Property]) -> Self {
+        Self { properties, indexes: properties.iter().map(|property| property.name.as_str()).zip(0..).collect() }
+    }
+
+    /// Returns the index of the property `name`.
+    pub fn get(&self, name: &str) -> Option<usize> {
+        self.indexes.get(name).copied()
+    }
+
+    /// Returns the dataset's index of each property of `dictionaries`.
+    pub fn map_properties(&self, dictionaries: &Dictionaries) -> Result<Vec<usize>> {
+        let find_index = |Property { name, property_type }: &Property| {
+            self.get(name).filter(|&index| self.properties[index].property_type.holds(*property_type)).ok_or_else(
+                || StorageError::Invalid(format!("the dataset has no property {name:?} of type {property_type}")),
+            )
+        };
+        dictionaries.properties.iter().map(|stored| find_index(&stored.property)).collect()
+    }
+}
+
 /// The columns of a group of rows.
 #[derive(Debug, Deserialize, Serialize)]
 pub(crate) struct RowColumns {
@@ -48,7 +83,7 @@ pub(crate) struct RowColumns {
     pub origins: ColumnDescriptor,
     /// The properties that are not null in every row, sorted by name.
     pub properties: Vec<PropertyDescriptor>,
-    pub event_ids: IdsDescriptor,
+    pub event_ids: Pages<IdsDescriptor>,
 }
 
 impl RowColumns {
@@ -57,63 +92,12 @@ impl RowColumns {
         self.timestamps.packing.len
     }
 
-    /// Returns whether the row count is within the format's limit and every property is in `dictionaries`.
+    /// Returns whether the row count is within the format's limit, every row has an event id and every property is in
+    /// `dictionaries`.
     pub fn is_valid(&self, dictionaries: &Dictionaries) -> bool {
         self.timestamps.packing.is_valid()
+            && self.event_ids.is_valid()
+            && self.event_ids.item_count() == self.row_count()
             && self.properties.iter().all(|property| property.index < dictionaries.properties.len())
-    }
-}
-
-#[derive(Debug, Deserialize, Serialize)]
-pub(crate) struct PropertyDescriptor {
-    /// An index into [`Dictionaries::properties`].
-    pub index: usize,
-    pub values: ColumnDescriptor,
-    pub validity: ColumnDescriptor,
-}
-
-impl PropertyDescriptor {
-    #[inline]
-    pub fn read<'a>(&self, container: &'a Container) -> Result<PropertyView<'a>> {
-        Ok(PropertyView {
-            values: container.read_column(&self.values)?,
-            validity: container.read_column(&self.validity)?,
-        })
-    }
-}
-
-/// The values of one property in a section.
-#[derive(Clone, Copy, Debug)]
-pub struct PropertyView<'a> {
-    /// A dictionary code (0 is null), an integer, the [`StoredDecimal::value`] of a decimal, or a boolean as 0 or 1.
-    /// The number in a null row is unspecified.
-    pub values: PackedColumn<'a>,
-    /// 0 where a number is null, and otherwise 1 plus its [`StoredDecimal::extension`]. Its width is 0 when it is
-    /// uniform. Unused for strings.
-    pub validity: PackedColumn<'a>,
-}
-
-impl PropertyView<'_> {
-    /// Returns whether `values` alone may not give the exact decimals.
-    pub fn has_extensions(&self) -> bool {
-        self.validity.packing().get_bounds().is_none_or(|bounds| *bounds.end() > 1)
-    }
-
-    /// Returns the decimal of `row`.
-    #[inline]
-    pub fn get_decimal(&self, row: usize) -> Option<StoredDecimal> {
-        let extension = (self.validity.get(row) as u32).checked_sub(1)?;
-        Some(StoredDecimal { value: self.values.get(row), extension })
-    }
-
-    /// Presents integers as decimals, without reading them.
-    pub(crate) fn widen_integers(self) -> Self {
-        match self.values.multiply(DECIMAL_SCALE) {
-            Some(values) => Self { values, ..self },
-            None => {
-                let validity = self.validity.multiply((1 + StoredDecimal::WHOLE).into());
-                Self { validity: validity.unwrap_or(self.validity), ..self }
-            }
-        }
     }
 }

@@ -19,6 +19,17 @@ use crate::{CacheSlot, CacheValue, ColumnCache, DiskReader, Result, StorageError
 /// The size of the reads that verify a whole container.
 const CHUNK_BYTES: usize = 1 << 20;
 
+/// The decoded footer of a container.
+pub(crate) trait Footer: DeserializeOwned {
+    /// What formats 1 and 2 stored instead.
+    type Legacy: DeserializeOwned + Into<Self>;
+}
+
+/// The compressed manifest.
+impl Footer for Vec<u8> {
+    type Legacy = Self;
+}
+
 #[derive(Debug)]
 enum Content {
     /// Bytes that were verified as a whole or never left memory, and the values computed from them.
@@ -56,12 +67,12 @@ pub(crate) struct StoredContainer {
 
 impl StoredContainer {
     /// Verifies and decodes the footer of `bytes`. Call [`Self::verify_columns`] unless they never left memory.
-    pub fn open<F: DeserializeOwned>(bytes: Bytes, name: &str, magic: Magic) -> Result<(Self, F)> {
+    pub fn open<F: Footer>(bytes: Bytes, name: &str, magic: Magic) -> Result<(Self, F)> {
         Self::open_content(Content::Memory { bytes, computed_values: Pins::default() }, name, magic)
     }
 
     /// Reads, verifies and decodes the footer of `file`, whose columns will be kept in `cache`.
-    pub fn open_file<F: DeserializeOwned>(
+    pub fn open_file<F: Footer>(
         file: Arc<dyn DiskReader>,
         cache: &Arc<ColumnCache>,
         name: &str,
@@ -70,7 +81,7 @@ impl StoredContainer {
         Self::open_content(Content::File(ContainerFile::new(file, cache)), name, magic)
     }
 
-    fn open_content<F: DeserializeOwned>(mut content: Content, name: &str, magic: Magic) -> Result<(Self, F)> {
+    fn open_content<F: Footer>(mut content: Content, name: &str, magic: Magic) -> Result<(Self, F)> {
         let byte_count = content.byte_count();
         let trailer_bytes = content.read_range(byte_count.saturating_sub(TRAILER_BYTES)..byte_count, name)?;
         let trailer = Trailer::decode(&trailer_bytes, byte_count, name, magic)?;
@@ -79,7 +90,12 @@ impl StoredContainer {
         if let Content::File(file) = &mut content {
             file.set_pages(page_checksums, trailer.column_bytes);
         }
-        let footer = postcard::from_bytes_exact(footer).map_err(|error| StorageError::corrupt(name, error))?;
+        let footer = if trailer.is_legacy() {
+            postcard::from_bytes_exact::<F::Legacy>(footer).map(Into::into)
+        } else {
+            postcard::from_bytes_exact(footer)
+        };
+        let footer = footer.map_err(|error| StorageError::corrupt(name, error))?;
         Ok((Self { content, name: name.to_owned(), trailer }, footer))
     }
 
@@ -201,6 +217,12 @@ impl Container {
         Ok((PackedColumn::new(bytes, packing), indexes.start - first_index))
     }
 
+    /// Returns the value at `index` of a column, reading no more of a file than [`Self::read_column_part`].
+    #[inline]
+    pub fn read_value(&self, column: &ColumnDescriptor, index: usize) -> Result<i64> {
+        self.read_column_part(column, index..index.saturating_add(1)).map(|(part, position)| part.get(position))
+    }
+
     /// Returns the value of `slot`, which is cached like a column. Unless it is in memory, `compute` makes it with a
     /// transient reader.
     #[inline]
@@ -231,6 +253,10 @@ mod tests {
 
     const MAGIC: Magic = *b"TEST";
     const VALUE_COUNT: usize = 100_000;
+
+    impl Footer for ColumnDescriptor {
+        type Legacy = Self;
+    }
 
     fn get_value(index: usize) -> i64 {
         (index * 7919 % 5003) as i64

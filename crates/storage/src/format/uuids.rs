@@ -1,14 +1,16 @@
-//! Columns of UUIDs, which take 16 bytes each instead of the 36 of their text and 3 of its offset.
+//! UUIDs and other numbers of 32 hexadecimal digits, which are stored as numbers and spelled again exactly.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::Id;
 use uuid::Uuid;
-use uuid::fmt::Hyphenated;
+use uuid::fmt::{Hyphenated, Simple};
 
 use super::{ColumnDescriptor, Container, ContainerWriter};
 use crate::{PackedColumn, Result};
+
+/// Rotating the high half by this many bits moves the version to its top, where packing removes it.
+const VERSION_ROTATION: u32 = 48;
 
 /// Room for the text of an id that is not stored as text.
 #[derive(Clone, Copy, Debug)]
@@ -20,61 +22,122 @@ impl Default for IdBuffer {
     }
 }
 
-/// Hyphenated UUIDs in one letter case.
+/// How a number is spelled. Within one style, spellings have the order of their numbers.
+///
+/// Format 2 stored a flag for uppercase, whose encoding equals that of the first two variants.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub(crate) enum UuidStyle {
+    Lowercase,
+    Uppercase,
+    LowercaseWithoutHyphens,
+    UppercaseWithoutHyphens,
+}
+
+impl UuidStyle {
+    fn has_hyphens(self) -> bool {
+        matches!(self, Self::Lowercase | Self::Uppercase)
+    }
+}
+
+/// A UUID and its spelling.
+#[derive(Clone, Copy, Debug)]
+pub struct StyledUuid {
+    /// The high and the low 64 bits.
+    pub(crate) halves: [u64; 2],
+    pub(crate) style: UuidStyle,
+}
+
+impl StyledUuid {
+    /// Returns the UUID whose spelling is exactly `text`, if there is one.
+    #[inline]
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let bytes = text.as_bytes();
+        let has_hyphens = bytes.len() == Hyphenated::LENGTH;
+        if !has_hyphens && bytes.len() != Simple::LENGTH {
+            return None;
+        }
+        let halves = Uuid::try_parse_ascii(bytes).ok()?.as_u64_pair().into();
+        // Bit 6 is set only in letters, and bit 5 is clear only in uppercase ones.
+        let words = bytes.as_chunks::<4>().0.iter().map(|&word| u32::from_le_bytes(word));
+        let (lower, upper) =
+            words.fold((0, 0), |(lower, upper), word| (lower | word & word << 1, upper | word & !word << 1));
+        let style = match (lower & 0x4040_4040 != 0, upper & 0x4040_4040 != 0, has_hyphens) {
+            (true, true, _) => return None,
+            (_, false, true) => UuidStyle::Lowercase,
+            (_, true, true) => UuidStyle::Uppercase,
+            (_, false, false) => UuidStyle::LowercaseWithoutHyphens,
+            (_, true, false) => UuidStyle::UppercaseWithoutHyphens,
+        };
+        Some(Self { halves, style })
+    }
+
+    #[inline]
+    pub(crate) fn spell(self, buffer: &mut IdBuffer) -> &str {
+        let uuid = Uuid::from_u64_pair(self.halves[0], self.halves[1]);
+        match self.style {
+            UuidStyle::Lowercase => uuid.hyphenated().encode_lower(&mut buffer.0),
+            UuidStyle::Uppercase => uuid.hyphenated().encode_upper(&mut buffer.0),
+            UuidStyle::LowercaseWithoutHyphens => uuid.simple().encode_lower(&mut buffer.0),
+            UuidStyle::UppercaseWithoutHyphens => uuid.simple().encode_upper(&mut buffer.0),
+        }
+    }
+
+    /// Returns whether the letter case matters for this number.
+    #[inline]
+    pub(crate) fn has_letters(self) -> bool {
+        self.halves.iter().any(|half| half & (half << 1 | half << 2) & 0x8888_8888_8888_8888 != 0)
+    }
+
+    /// Returns whether `style` gives the same spelling.
+    #[inline]
+    pub(crate) fn has_style(self, style: UuidStyle) -> bool {
+        self.style == style || (self.style.has_hyphens() == style.has_hyphens() && !self.has_letters())
+    }
+}
+
+/// UUIDs of one style, in any order.
 #[derive(Debug, Deserialize, Serialize)]
 pub(super) struct UuidsDescriptor {
-    /// The high and the low 64 bits.
     halves: [ColumnDescriptor; 2],
-    is_uppercase: bool,
+    style: UuidStyle,
 }
 
 impl UuidsDescriptor {
-    /// Writes `ids`, or nothing unless there are some and each can be spelled exactly from its number.
-    pub fn write<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = Id<'a>>) -> Option<Self> {
-        let (mut numbers, mut has_lowercase, mut is_uppercase) = (Vec::new(), false, false);
-        for id in ids {
-            let Id::Text(text) = id else { return None };
-            let bytes: &[u8; Hyphenated::LENGTH] = text.as_bytes().try_into().ok()?;
-            numbers.push(<[u64; 2]>::from(Uuid::try_parse_ascii(bytes).ok()?.as_u64_pair()));
-            has_lowercase |= bytes.iter().fold(false, |any, byte| any | byte.is_ascii_lowercase());
-            is_uppercase |= bytes.iter().fold(false, |any, byte| any | byte.is_ascii_uppercase());
-        }
-        if numbers.is_empty() || (has_lowercase && is_uppercase) {
-            return None;
-        }
-        let halves = [0, 1].map(|half| writer.write_column(numbers.iter().map(|number| number[half] as i64)));
-        Some(Self { halves, is_uppercase })
+    /// Writes `uuids` with their high halves rotated, or nothing unless there are some and they have one style.
+    pub fn write(writer: &mut ContainerWriter, uuids: &[StyledUuid]) -> Option<Self> {
+        let style = uuids.iter().find(|uuid| uuid.has_letters()).or(uuids.first())?.style;
+        uuids.iter().all(|uuid| uuid.has_style(style)).then(|| {
+            let high =
+                writer.write_column(uuids.iter().map(|uuid| uuid.halves[0].rotate_left(VERSION_ROTATION) as i64));
+            Self { halves: [high, writer.write_column(uuids.iter().map(|uuid| uuid.halves[1] as i64))], style }
+        })
     }
 
-    /// Writes the UUIDs at the indexes in `range`.
+    /// Writes the UUIDs at the indexes in `range`, with their rotation unchanged.
     pub fn copy(writer: &mut ContainerWriter, uuids: Uuids, range: Range<usize>) -> Self {
-        Self {
-            halves: uuids.halves.map(|half| writer.copy_column(half, range.clone())),
-            is_uppercase: uuids.is_uppercase,
-        }
+        Self { halves: uuids.halves.map(|half| writer.copy_column(half, range.clone())), style: uuids.style }
     }
 
-    pub fn read<'a>(&self, container: &'a Container) -> Result<Uuids<'a>> {
+    #[inline]
+    pub fn read<'a>(&self, container: &'a Container, is_rotated: bool) -> Result<Uuids<'a>> {
         let [high, low] = self.halves.each_ref().map(|half| container.read_column(half));
-        Ok(Uuids { halves: [high?, low?], is_uppercase: self.is_uppercase })
+        Ok(Uuids { halves: [high?, low?], style: self.style, is_rotated })
     }
 }
 
 /// A column of UUIDs.
 #[derive(Clone, Copy, Debug)]
-pub struct Uuids<'a> {
-    halves: [PackedColumn<'a>; 2],
-    is_uppercase: bool,
+pub(crate) struct Uuids<'a> {
+    pub halves: [PackedColumn<'a>; 2],
+    style: UuidStyle,
+    pub is_rotated: bool,
 }
 
 impl Uuids<'_> {
-    pub(crate) fn has_len(&self, len: usize) -> bool {
-        self.halves.iter().all(|half| half.len() == len)
-    }
-
-    pub(super) fn get<'b>(&self, index: usize, buffer: &'b mut IdBuffer) -> &'b str {
+    #[inline]
+    pub fn get(&self, index: usize) -> StyledUuid {
         let [high, low] = self.halves.each_ref().map(|half| half.get(index) as u64);
-        let uuid = Uuid::from_u64_pair(high, low).hyphenated();
-        if self.is_uppercase { uuid.encode_upper(&mut buffer.0) } else { uuid.encode_lower(&mut buffer.0) }
+        let high = if self.is_rotated { high.rotate_right(VERSION_ROTATION) } else { high };
+        StyledUuid { halves: [high, low], style: self.style }
     }
 }

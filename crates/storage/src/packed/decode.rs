@@ -7,9 +7,15 @@ use super::PackedColumn;
 /// The values that are decoded before they are consumed. They stay in the first-level cache.
 const CHUNK_LEN: usize = 256;
 
-/// Indexes into columns.
+/// Ascending indexes into columns.
 pub(crate) trait Rows: Clone {
     fn iter_indexes(&self) -> impl ExactSizeIterator<Item = usize>;
+
+    /// Returns the range from the first index to the last.
+    fn get_bounds(&self) -> Range<usize>;
+
+    /// Counts the indexes below `end`, which is within the bounds. At least `min_count` of them are.
+    fn count_below(&self, end: usize, min_count: usize) -> usize;
 
     /// Appends the values of `column` at these indexes to `output`, each through `convert`.
     fn append_values<T>(&self, column: PackedColumn, output: &mut Vec<T>, mut convert: impl FnMut(i64) -> T) {
@@ -21,6 +27,15 @@ impl Rows for &[usize] {
     fn iter_indexes(&self) -> impl ExactSizeIterator<Item = usize> {
         self.iter().copied()
     }
+
+    fn get_bounds(&self) -> Range<usize> {
+        self.first().zip(self.last()).map_or(0..0, |(&first, &last)| first..last + 1)
+    }
+
+    #[inline]
+    fn count_below(&self, end: usize, min_count: usize) -> usize {
+        min_count + self[min_count..].iter().take_while(|&&index| index < end).count()
+    }
 }
 
 impl Rows for Range<usize> {
@@ -28,19 +43,21 @@ impl Rows for Range<usize> {
         self.clone()
     }
 
+    fn get_bounds(&self) -> Range<usize> {
+        self.clone()
+    }
+
+    #[inline]
+    fn count_below(&self, end: usize, _min_count: usize) -> usize {
+        end - self.start
+    }
+
     fn append_values<T>(&self, column: PackedColumn, output: &mut Vec<T>, mut convert: impl FnMut(i64) -> T) {
-        column.read_ahead(self.clone());
         column.visit_chunks(self.clone(), |values| output.extend(values.iter().map(|&value| convert(value))));
     }
 }
 
 impl PackedColumn<'_> {
-    /// Starts to read the indexes in `range`, and some that follow, from disk. Staged slices have no other read-ahead.
-    pub(crate) fn read_ahead(&self, range: Range<usize>) {
-        let get_offset = |index: usize| index.min(self.len) * self.width as usize / 8;
-        crate::disk::read_ahead(&self.bytes[..get_offset(self.len)], get_offset(range.start)..get_offset(range.end));
-    }
-
     /// Passes the values at the indexes in `range` to `visit`, a few hundred at a time.
     #[inline]
     pub(crate) fn visit_chunks(&self, range: Range<usize>, mut visit: impl FnMut(&[i64])) {

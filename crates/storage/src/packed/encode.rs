@@ -68,19 +68,24 @@ fn choose_packing(values: &[i64]) -> Packing {
 pub(crate) fn pack_values(values: &mut [i64], output: &mut Vec<u8>) -> Packing {
     // The dispatch lets the compiler vectorize the loops with the instructions of this CPU.
     let packing = dispatch!(Level::new(), _ => convert_to_raw(values));
-    let start = output.len();
-    output.resize(start + packing.byte_count() + 16, 0);
-    let bits = &mut output[start..];
-    match packing.width {
-        0 => {}
-        1..=7 => write_narrow_bits::<8>(values, packing.width, bits),
-        8..=14 => write_narrow_bits::<4>(values, packing.width, bits),
-        15..=28 => write_narrow_bits::<2>(values, packing.width, bits),
-        29..=56 => write_narrow_bits::<1>(values, packing.width, bits),
-        _ => write_wide_bits(values, packing.width, bits),
-    }
-    output.truncate(start + packing.byte_count());
+    pack_raw_values(values, packing.width, output);
     packing
+}
+
+/// Appends `raw_values`, which must fit `width` bits each, to `output`, without padding.
+pub(crate) fn pack_raw_values(raw_values: &[i64], width: u32, output: &mut Vec<u8>) {
+    let (start, byte_count) = (output.len(), (raw_values.len() * width as usize).div_ceil(8));
+    output.resize(start + byte_count + 16, 0);
+    let bits = &mut output[start..];
+    match width {
+        0 => {}
+        1..=7 => write_narrow_bits::<8>(raw_values, width, bits),
+        8..=14 => write_narrow_bits::<4>(raw_values, width, bits),
+        15..=28 => write_narrow_bits::<2>(raw_values, width, bits),
+        29..=56 => write_narrow_bits::<1>(raw_values, width, bits),
+        _ => write_wide_bits(raw_values, width, bits),
+    }
+    output.truncate(start + byte_count);
 }
 
 #[inline(always)]

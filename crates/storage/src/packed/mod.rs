@@ -5,6 +5,7 @@
 
 mod decode;
 mod encode;
+mod owned;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::HashRange;
 
 pub(crate) use decode::Rows;
-pub(crate) use encode::{copy_bits, pack_values};
+pub(crate) use encode::{copy_bits, pack_raw_values, pack_values};
+pub(crate) use owned::OwnedColumn;
 
 /// The number of readable bytes that follow every packed column.
 pub const PADDING_BYTES: usize = 64;

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use userseq_model::{HashRange, PropertyType};
+use userseq_model::HashRange;
 
 use super::{BlockDescriptor, BlockInfo, RunReader, SectionDescriptor};
-use crate::{EventIds, PackedColumn, PropertyView, Result, StoredIds};
+use crate::{PackedColumn, Result, StorageError, StoredId, StoredIds};
 
 /// The events of consecutive users.
 ///
@@ -97,6 +97,12 @@ impl<'a> Section<'a> {
         self.descriptor.rows.row_count()
     }
 
+    /// Returns the number of users that have rows here.
+    #[inline]
+    pub fn entry_count(&self) -> usize {
+        self.descriptor.user_indexes.packing.len
+    }
+
     /// Returns the earliest and the latest timestamp.
     #[inline]
     pub fn time_range(&self) -> (i64, i64) {
@@ -133,32 +139,13 @@ impl<'a> Section<'a> {
         self.run.container.read_column(&self.descriptor.rows.timestamps)
     }
 
-    /// Returns the values of a property. They are all null if the section lacks it.
+    /// Returns the event id of `row`.
     #[inline]
-    pub fn property(&self, property_index: usize) -> Result<PropertyView<'a>> {
-        match self.descriptor.rows.properties.iter().find(|property| property.index == property_index) {
-            Some(property) => property.read(&self.run.container),
-            None => {
-                let zeros = PackedColumn::constant(self.row_count(), 0);
-                Ok(PropertyView { values: zeros, validity: zeros })
-            }
-        }
-    }
-
-    /// Like [`Self::property`], for the dataset's `property_type`, which may be wider than the stored one.
-    #[inline]
-    pub fn property_as(&self, property_index: usize, property_type: PropertyType) -> Result<PropertyView<'a>> {
-        let view = self.property(property_index)?;
-        Ok(match (self.run.footer.dictionaries.get_stored_type(property_index), property_type) {
-            (PropertyType::Integer, PropertyType::Decimal) => view.widen_integers(),
-            _ => view,
-        })
-    }
-
-    /// Returns the event id of each row.
-    #[inline]
-    pub fn event_ids(&self) -> Result<EventIds<'a>> {
-        self.descriptor.rows.event_ids.read_event_ids(&self.run.container)
+    pub fn read_event_id(&self, row: usize) -> Result<StoredId<'a>> {
+        let (page, rows) = self.descriptor.rows.event_ids.find(row).ok_or_else(|| {
+            StorageError::corrupt(&self.run.container.name, format!("row {row} is past the end of its section"))
+        })?;
+        Ok(page.read(&self.run.container)?.get(row - rows.start))
     }
 
     /// Returns the entries whose block user index is in `users`.

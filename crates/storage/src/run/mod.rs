@@ -1,9 +1,12 @@
 //! The immutable run: events sorted by (user hash, user id), in blocks of whole users, in sections of one event type.
 
 mod block;
+mod dictionary;
+mod index;
 mod reader;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,11 +16,16 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
 
 pub use block::{Block, Section};
+pub use dictionary::Dictionary;
+use dictionary::LegacyOrder;
+pub use index::Candidates;
+pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
+pub use values::StoredValue;
 
 use crate::format::{ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, RowColumns, StoredContainer};
 use crate::probe::RecentFilters;
-use crate::{ColumnCache, DiskReader, Result};
+use crate::{CacheSlot, ColumnCache, DiskReader, Result};
 
 pub(crate) const RUN_MAGIC: Magic = *b"USQR";
 
@@ -26,6 +34,7 @@ pub(crate) struct RunFooter {
     pub dictionaries: Dictionaries,
     pub block_infos: Vec<BlockInfo>,
     pub blocks: Vec<BlockDescriptor>,
+    pub indexes: Vec<IndexDescriptor>,
 }
 
 /// The summary of a block.
@@ -68,6 +77,9 @@ impl BlockDescriptor {
 pub(crate) struct SectionDescriptor {
     pub type_code: u32,
     pub time_range: (i64, i64),
+    /// The number of entries in the earlier sections of the run. It is set when the run is opened.
+    #[serde(skip)]
+    pub first_entry: usize,
     pub user_indexes: ColumnDescriptor,
     pub user_offsets: ColumnDescriptor,
     pub first_timestamps: ColumnDescriptor,
@@ -83,6 +95,10 @@ pub struct Run {
     time_range: (i64, i64),
     event_count: usize,
     pub(crate) recent_filters: RecentFilters,
+    /// The number of entries of all sections.
+    entry_count: usize,
+    /// By property. Empty unless the run is of format 1 or 2.
+    legacy_orders: Vec<CacheSlot<LegacyOrder>>,
 }
 
 impl Run {
@@ -96,9 +112,17 @@ impl Run {
         Self::new(StoredContainer::open_file(file, cache, path, RUN_MAGIC)?)
     }
 
-    fn new((stored, footer): (StoredContainer, RunFooter)) -> Result<Self> {
+    fn new((stored, mut footer): (StoredContainer, RunFooter)) -> Result<Self> {
+        let mut entry_count = 0usize;
+        for section in footer.blocks.iter_mut().flat_map(|block| &mut block.sections) {
+            section.first_entry = entry_count;
+            entry_count = entry_count.saturating_add(section.user_indexes.packing.len);
+        }
         let sections = || footer.blocks.iter().flat_map(|block| &block.sections);
         let is_consistent = footer.block_infos.len() == footer.blocks.len()
+            && u32::try_from(entry_count).is_ok()
+            && footer.dictionaries.is_valid(stored.byte_count())
+            && footer.indexes.iter().all(|index| index.postings.is_valid())
             && footer.block_infos.iter().all(|info| info.first_hash <= info.last_hash)
             && sections().all(|section| {
                 (section.type_code as usize) < footer.dictionaries.event_types.len()
@@ -109,7 +133,17 @@ impl Run {
             (min.min(section.time_range.0), max.max(section.time_range.1))
         });
         let event_count = sections().map(|section| section.rows.row_count()).sum();
-        Ok(Self { stored: Arc::new(stored), footer, time_range, event_count, recent_filters: RecentFilters::default() })
+        let legacy_properties = footer.dictionaries.properties.iter().filter(|_| stored.trailer.is_legacy());
+        let legacy_orders = legacy_properties.map(|_| CacheSlot::default()).collect();
+        Ok(Self {
+            stored: Arc::new(stored),
+            footer,
+            time_range,
+            event_count,
+            entry_count,
+            legacy_orders,
+            recent_filters: RecentFilters::default(),
+        })
     }
 
     /// Returns the event types, indexed by type code.
@@ -132,6 +166,11 @@ impl Run {
     /// Returns whether the run has no file.
     pub(crate) fn is_in_memory(&self) -> bool {
         self.stored.get_memory_bytes().is_some()
+    }
+
+    /// Returns whether the run is of format 1 or 2, and so is larger and slower to query than a rewritten one.
+    pub(crate) fn is_legacy(&self) -> bool {
+        self.stored.trailer.is_legacy()
     }
 
     /// Returns the encoded size.

@@ -7,7 +7,7 @@ use userseq_model::HashRange;
 
 use super::{Block, Run};
 use crate::format::{Container, Retention};
-use crate::{CacheSlot, CacheValue, Dictionary, Result};
+use crate::{CacheSlot, CacheValue, Result};
 
 /// Reads the columns of a [`Run`], and keeps those that it has read in memory until it is dropped.
 ///
@@ -39,12 +39,6 @@ impl Deref for RunReader {
 }
 
 impl RunReader {
-    /// Returns the strings of a property: code `c` is entry `c - 1`. It is empty if the run has none.
-    #[inline]
-    pub fn dictionary(&self, property_index: usize) -> Result<Dictionary<'_>> {
-        self.footer.dictionaries.read_dictionary(&self.container, property_index)
-    }
-
     /// Returns the block at `index`, without reading any column.
     #[inline]
     pub fn read_block(&self, index: usize) -> Result<Block<'_>> {

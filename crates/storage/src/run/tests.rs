@@ -3,21 +3,21 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, Schema};
+use userseq_model::{EventBatch, HashRange, PropertyType, Schema};
 use userseq_testkit::mutation::mutate_bytes;
 use userseq_testkit::random::{Domain, Random, create_random};
 use userseq_testkit::scenario::{ScenarioSize, list_seeds};
 
 use super::{RUN_MAGIC, Run, RunFooter, RunReader};
 use crate::format::ContainerWriter;
-use crate::{IdBuffer, MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds};
+use crate::{MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds, StoredValue, TextBuffer};
 
 const MUTATIONS_PER_SEED: usize = 1_000;
 
 fn create_run(random: &mut Random) -> Result<(Arc<Run>, Schema)> {
     let domain = Domain::generate(random, ScenarioSize::SMALL.domain);
     let batch = EventBatch::from_events(&domain.schema, &domain.generate_rows(random, 60, &[]));
-    let options = StoreOptions { block_rows: 30, ..StoreOptions::default() };
+    let options = StoreOptions { block_rows: 30, indexes_all_properties: true, ..StoreOptions::default() };
     let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
     store.apply_live(1, &domain.schema, &[Slice::from_batches(&[batch])?])?;
     Ok((store.snapshot(1)?.runs()[0].run().clone(), domain.schema))
@@ -32,23 +32,34 @@ fn read_values(column: PackedColumn) {
     list_indexes(column.len()).for_each(|index| _ = black_box(column.get(index)));
 }
 
-fn read_ids(ids: StoredIds) {
-    list_indexes(ids.words.len()).for_each(|index| _ = black_box(ids.get(index)));
+fn read_ids(ids: StoredIds, user_count: usize) {
+    list_indexes(user_count).for_each(|index| _ = black_box(ids.get(index)));
 }
 
 fn read_every_column(run: &RunReader, property_count: usize) -> Result<()> {
+    let buffer = &mut TextBuffer::default();
     for index in 0..property_count {
         let dictionary = run.dictionary(index)?;
-        list_indexes(dictionary.len()).for_each(|code| _ = black_box(dictionary.get(code)));
+        list_indexes(dictionary.len()).try_for_each(|code| dictionary.get(code, buffer).map(drop))?;
+        dictionary.visit_containing(dictionary.find_prefix("")?, "a", |_, text| _ = black_box(text))?;
+        for property_type in [PropertyType::String, PropertyType::Integer] {
+            run.find_candidates(index, property_type, &[1..=1, 3..=4])?;
+        }
     }
     for block in run.find_blocks(HashRange::FULL) {
         read_values(block.user_hashes()?);
-        read_ids(block.user_ids()?);
+        read_ids(block.user_ids()?, block.info().user_count);
         let users = block.find_users(HashRange::new(1 << 62, 1 << 63))?;
         for section in block.sections() {
             section.find_entries(users.clone())?;
-            let ids = section.event_ids()?;
-            list_indexes(section.row_count()).for_each(|row| _ = black_box(ids.get(row, &mut IdBuffer::default())));
+            for row in list_indexes(section.row_count()) {
+                section.read_event_id(row)?;
+                for pair in section.iter_values(row) {
+                    if let (_, StoredValue::Text(text)) = pair? {
+                        black_box(text.spell(buffer));
+                    }
+                }
+            }
             let columns = [section.user_indexes()?, section.user_offsets()?, section.timestamps()?];
             columns.into_iter().chain([section.first_timestamps()?, section.last_timestamps()?]).for_each(read_values);
             for index in 0..property_count {

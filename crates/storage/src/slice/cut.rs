@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use userseq_model::HashRange;
 
-use super::{SLICE_MAGIC, Slice, SliceFooter};
-use crate::build::CodeMap;
+use super::{Slice, SliceFooter};
+use crate::Result;
 use crate::format::{
-    ColumnDescriptor, ContainerWriter, Dictionaries, IdsDescriptor, PropertyDescriptor, RowColumns, StoredProperty,
-    TextsDescriptor,
+    CodeSet, ColumnDescriptor, ContainerWriter, Dictionaries, IdsDescriptor, PropertyDescriptor, RowColumns,
+    StoredProperty, TextsDescriptor,
 };
-use crate::{Dictionary, PackedColumn, Result};
+use crate::packed::Rows;
 
 /// A dictionary of at most this many bytes per row of the cut is copied whole. A larger one loses its unused entries.
 const MAX_COPIED_DICTIONARY_BYTES_PER_ROW: usize = 2;
@@ -30,7 +30,7 @@ impl Slice {
         let copy_rows = |writer: &mut ContainerWriter, column: &ColumnDescriptor| {
             container.read_column(column).map(|column| writer.copy_column(column, rows.clone()))
         };
-        let (properties, dictionaries) = self.cut_properties(&mut writer, rows.clone())?;
+        let (properties, dictionaries) = self.cut_properties(&mut writer, users.clone(), rows.clone())?;
         let footer = SliceFooter {
             hash_range: range.intersect(self.hash_range()).unwrap_or(range),
             dictionaries,
@@ -44,62 +44,44 @@ impl Slice {
                 timestamps: copy_rows(&mut writer, &footer.rows.timestamps)?,
                 origins: copy_rows(&mut writer, &footer.rows.origins)?,
                 properties,
-                event_ids: IdsDescriptor::copy_event_ids(
-                    &mut writer,
-                    footer.rows.event_ids.read_event_ids(container)?,
-                    rows.clone(),
-                ),
+                event_ids: footer.rows.event_ids.copy(&mut writer, container, rows.clone())?,
             },
         };
-        Self::open(writer.finish(SLICE_MAGIC, &footer))
+        Self::finish(writer, &footer)
     }
 
     fn cut_properties(
         &self,
         writer: &mut ContainerWriter,
+        users: Range<usize>,
         rows: Range<usize>,
     ) -> Result<(Vec<PropertyDescriptor>, Dictionaries)> {
-        let source = &self.footer.dictionaries;
-        let properties =
-            source.list_properties().into_iter().map(|property| StoredProperty { property, dictionary: None });
-        let mut dictionaries =
-            Dictionaries { event_types: source.event_types.clone(), properties: properties.collect() };
+        let (container, source) = (&*self.container, &self.footer.dictionaries);
+        let create_property = |property| StoredProperty { property, dictionary: TextsDescriptor::EMPTY };
+        let mut properties = Vec::from_iter(source.list_properties().into_iter().map(create_property));
         let mut descriptors = Vec::new();
         for descriptor in &self.footer.rows.properties {
-            let (index, view) = (descriptor.index, descriptor.read(&self.container)?);
-            let dictionary = source.read_dictionary(&self.container, index)?;
-            let values = if dictionary.is_empty() {
-                writer.copy_column(view.values, rows.clone())
+            let stored = descriptor.read(container, &self.footer.user_offsets)?;
+            if stored.layout.find_slots(rows.clone()).is_empty() {
+                continue;
+            }
+            let (layout, slots) = stored.layout.copy(writer, rows.clone(), users.clone());
+            let (dictionary, codes) = (&source.properties[descriptor.index].dictionary, stored.slots.values);
+            let (texts, output) = (dictionary.bind(container), &mut properties[descriptor.index].dictionary);
+            let values = if dictionary.estimate_decoded_bytes() <= rows.len() * MAX_COPIED_DICTIONARY_BYTES_PER_ROW {
+                *output = TextsDescriptor::copy(writer, texts, 0..texts.len(), texts.len())?;
+                writer.copy_column(codes, slots.clone())
             } else {
-                let (codes, texts) = cut_strings(writer, view.values, dictionary, rows.clone());
-                dictionaries.properties[index].dictionary = Some(texts);
-                codes
+                let (mut used, mut decoded_codes) = (CodeSet::new(texts.len()), Vec::with_capacity(slots.len()));
+                slots.append_values(codes, &mut decoded_codes, |code| code as usize);
+                decoded_codes.iter().for_each(|&code| used.insert(code));
+                *output = TextsDescriptor::copy(writer, texts, used.iter_entries(), used.count_entries())?;
+                let code_map = used.into_compacting_map();
+                writer.write_column(decoded_codes.into_iter().map(|code| code_map.translate(code).into()))
             };
-            descriptors.push(PropertyDescriptor {
-                index,
-                values,
-                validity: writer.copy_column(view.validity, rows.clone()),
-            });
+            let validity = writer.copy_column(stored.slots.validity, slots);
+            descriptors.push(PropertyDescriptor::new(descriptor.index, layout, values, validity));
         }
-        Ok((descriptors, dictionaries))
+        Ok((descriptors, Dictionaries { event_types: source.event_types.clone(), properties }))
     }
-}
-
-fn cut_strings(
-    writer: &mut ContainerWriter,
-    codes: PackedColumn,
-    dictionary: Dictionary,
-    rows: Range<usize>,
-) -> (ColumnDescriptor, TextsDescriptor) {
-    if dictionary.byte_count() <= rows.len() * MAX_COPIED_DICTIONARY_BYTES_PER_ROW {
-        return (writer.copy_column(codes, rows), TextsDescriptor::copy(writer, dictionary, 0..dictionary.len()));
-    }
-    let (mut code_map, mut entries) = (CodeMap::new(dictionary.len(), rows.len()), Vec::new());
-    let mut add_entry = |index| {
-        entries.push(dictionary.get(index));
-        entries.len() as u32
-    };
-    let codes =
-        writer.write_column(codes.iter_range(rows).map(|code| code_map.translate(code as u32, &mut add_entry).into()));
-    (codes, TextsDescriptor::write(writer, entries.into_iter()))
 }

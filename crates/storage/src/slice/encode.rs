@@ -1,66 +1,54 @@
 //! Encodes batches as a slice.
 //!
-//! Each column is scattered from the batches straight into the buffer that is packed, so the only memory that is
-//! accessed at random is one column, which stays in the cache.
+//! The columns are scattered from the batches one at a time, so the only memory that is accessed at random is one
+//! column, which stays in the cache.
+
+use std::iter;
 
 use userseq_model::{
-    DictionaryBuilder, DictionaryColumn, EventBatch, HashRange, IdColumn, NumberColumn, Property, PropertyColumn,
-    PropertyType, Schema, TextColumn,
+    DictionaryColumn, EventBatch, HashRange, IdColumn, NumberColumn, Property, PropertyColumn, PropertyType, Schema,
 };
 
 use super::order::RowOrder;
-use super::{MAX_SLICE_ROWS, SLICE_MAGIC, Slice, SliceFooter};
-use crate::build::CodeMap;
+use super::{MAX_SLICE_ROWS, Slice, SliceFooter};
 use crate::format::{
-    ColumnDescriptor, ContainerWriter, Dictionaries, IdsDescriptor, PropertyDescriptor, RowColumns, StoredProperty,
+    Cell, Cells, CodeMap, CodeSet, ColumnDescriptor, ContainerWriter, Dictionaries, DictionaryMerger, IdPool,
+    IdsDescriptor, Pages, PropertyDescriptor, PropertyIndexes, RowColumns, SortedTexts, StoredProperty, TextOrder,
     TextsDescriptor,
 };
-use crate::{Result, StorageError};
+use crate::{Result, StorageError, StoredId};
 
 const TYPICAL_ROW_BYTES: usize = 20;
 
-/// The origins that the rows of a slice get.
-pub(super) enum Origins<'a> {
-    Zero,
-    BatchIndexes,
-    /// One for each row, in input order.
-    Given(&'a [u32]),
-}
+/// A column of a batch, with the positions of its rows in the slice.
+type Input<'a, T> = (&'a T, &'a [u32]);
 
-/// Encodes `batches`, whose users are all in `hash_range`.
-pub(super) fn encode_batches(batches: &[EventBatch], hash_range: HashRange, origins: Origins) -> Result<Slice> {
+/// Encodes `batches`. With `has_origins`, each row keeps the index of its batch.
+pub(super) fn encode_batches(batches: &[EventBatch], has_origins: bool) -> Result<Slice> {
     let schema = check_batches(batches)?;
     let user_ids = concatenate_ids(batches.iter().map(|batch| &batch.user_ids));
     let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&user_ids, |id| id.hash_user());
     let mut writer = ContainerWriter::with_capacity(positions.len() * TYPICAL_ROW_BYTES);
-    let user_offsets = writer.write_column(user_offsets.into_iter().map(i64::from));
-    let user_id_column = IdsDescriptor::write(&mut writer, user_words.into_iter(), &user_ids.texts);
+    let user_offset_column = writer.write_column(user_offsets.iter().map(|&offset| offset.into()));
+    let decode_user = |&word: &u64| IdColumn::decode_word(word, |index| user_ids.texts.get(index)).into();
+    let user_id_column = IdsDescriptor::write(&mut writer, user_words.iter().map(decode_user));
     drop(user_ids);
 
     let mut encoder = Encoder { writer, inputs: split_positions(batches, &positions), row_count: positions.len() };
-    let (type_codes, event_types) = encoder.write_strings(|batch| Some(&batch.event_types), -1);
+    let (type_codes, event_types) = encoder.write_event_types();
     let timestamps = encoder.write_values(|batch| batch.timestamps.iter().copied());
-    let (stored_properties, properties) = encoder.write_properties(schema.properties);
-    let origins = match origins {
-        Origins::Zero => ColumnDescriptor::constant(positions.len(), 0),
-        Origins::BatchIndexes => encoder.write_origins(),
-        Origins::Given(origins) => encoder.writer.fill_column(positions.len(), |output| {
-            scatter_values(origins.iter().map(|&origin| origin.into()), &positions, output)
-        }),
-    };
+    let (stored_properties, properties) = encoder.write_properties(&schema.properties, &user_offsets);
+    let origins = if has_origins { encoder.write_origins() } else { ColumnDescriptor::constant(positions.len(), 0) };
     let footer = SliceFooter {
-        hash_range,
-        dictionaries: Dictionaries {
-            event_types: event_types.iter().map(str::to_owned).collect(),
-            properties: stored_properties,
-        },
+        hash_range: HashRange::FULL,
+        dictionaries: Dictionaries { event_types, properties: stored_properties },
         user_hashes: ColumnDescriptor::constant(0, 0),
         user_ids: user_id_column,
-        user_offsets,
+        user_offsets: user_offset_column,
         type_codes,
-        rows: RowColumns { timestamps, origins, properties, event_ids: encoder.write_event_ids(&positions) },
+        rows: RowColumns { timestamps, origins, properties, event_ids: encoder.write_event_ids() },
     };
-    Slice::open(encoder.writer.finish(SLICE_MAGIC, &footer))
+    Slice::finish(encoder.writer, &footer)
 }
 
 /// Returns the properties of `batches`, if they can form a slice.
@@ -95,19 +83,18 @@ fn concatenate_ids<'a>(columns: impl Iterator<Item = &'a IdColumn> + Clone) -> I
     ids
 }
 
-fn split_positions<'a>(batches: &'a [EventBatch], mut positions: &'a [u32]) -> Vec<(&'a EventBatch, &'a [u32])> {
+fn split_positions<'a>(batches: &'a [EventBatch], mut positions: &'a [u32]) -> Vec<Input<'a, EventBatch>> {
     batches.iter().map(|batch| (batch, positions.split_off(..batch.len()).expect("each row has a position"))).collect()
 }
 
 #[inline]
-fn scatter_values(values: impl Iterator<Item = i64>, positions: &[u32], output: &mut [i64]) {
+fn scatter_values<T>(values: impl Iterator<Item = T>, positions: &[u32], output: &mut [T]) {
     values.zip(positions).for_each(|(value, &position)| output[position as usize] = value);
 }
 
 struct Encoder<'a> {
     writer: ContainerWriter,
-    /// Each batch, with the positions of its rows in the slice.
-    inputs: Vec<(&'a EventBatch, &'a [u32])>,
+    inputs: Vec<Input<'a, EventBatch>>,
     row_count: usize,
 }
 
@@ -123,104 +110,124 @@ impl<'a> Encoder<'a> {
 
     fn write_origins(&mut self) -> ColumnDescriptor {
         let mut batch_indexes = 0..;
-        self.write_values(|_| std::iter::repeat(batch_indexes.next().unwrap_or_default()))
+        self.write_values(|_| iter::repeat(batch_indexes.next().unwrap_or_default()))
     }
 
-    fn write_event_ids(&mut self, positions: &[u32]) -> IdsDescriptor {
-        if self.inputs.iter().all(|(batch, _)| batch.event_ids.texts.is_empty()) {
-            let words = self.write_values(|batch| batch.event_ids.words.iter().map(|&word| word as i64));
-            return IdsDescriptor::from_words(words);
+    fn write_event_types(&mut self) -> (ColumnDescriptor, Vec<String>) {
+        let inputs = Vec::from_iter(self.inputs.iter().map(|&(batch, positions)| (&batch.event_types, positions)));
+        let (mut cells, texts) = scatter_strings(&inputs, self.row_count);
+        cells.make_dense(self.row_count);
+        let codes = self.writer.write_column(cells.codes.iter().map(|&code| i64::from(code) - 1));
+        (codes, texts.to_column().iter().map(str::to_owned).collect())
+    }
+
+    fn write_event_ids(&mut self) -> Pages<IdsDescriptor> {
+        let (mut words, mut pool) = (vec![0; self.row_count], IdPool::default());
+        for &(EventBatch { event_ids: ids, .. }, positions) in &self.inputs {
+            if ids.texts.is_empty() {
+                scatter_values(ids.words.iter().copied(), positions, &mut words);
+            } else {
+                let ids = (0..ids.len()).map(|row| StoredId::from(ids.get(row)));
+                scatter_values(ids.map(|id| pool.add(id.to_uuid().map_or(id, StoredId::Uuid))), positions, &mut words);
+            }
         }
-        let ids = concatenate_ids(self.inputs.iter().map(|(batch, _)| &batch.event_ids));
-        let mut words = vec![0; self.row_count];
-        scatter_values(ids.words.iter().map(|&word| word as i64), positions, &mut words);
-        IdsDescriptor::write_event_ids(&mut self.writer, words.iter().map(|&word| word as u64), &ids.texts)
+        Pages::write_words(&mut self.writer, &words, &pool)
     }
 
     /// Returns all of `properties` with their dictionaries, and the columns of those that are not null in every row.
-    fn write_properties(&mut self, properties: Vec<Property>) -> (Vec<StoredProperty>, Vec<PropertyDescriptor>) {
-        let mut stored_properties =
-            Vec::from_iter(properties.into_iter().map(|property| StoredProperty { property, dictionary: None }));
-        let mut descriptors = Vec::new();
-        for (index, StoredProperty { property, dictionary }) in stored_properties.iter_mut().enumerate() {
-            if property.property_type == PropertyType::String {
-                let (values, entries) = self.write_strings(|batch| find_strings(batch, &property.name), 0);
-                if !entries.is_empty() {
-                    let validity = ColumnDescriptor::constant(self.row_count, 1);
-                    descriptors.push(PropertyDescriptor { index, values, validity });
-                    *dictionary = Some(TextsDescriptor::write_column(&mut self.writer, &entries));
-                }
-            } else if let Some((values, validity)) = self.write_numbers(property) {
-                descriptors.push(PropertyDescriptor { index, values, validity });
+    fn write_properties(
+        &mut self,
+        properties: &[Property],
+        user_offsets: &[u32],
+    ) -> (Vec<StoredProperty>, Vec<PropertyDescriptor>) {
+        let indexes = PropertyIndexes::new(properties);
+        let mut inputs = vec![Vec::new(); properties.len()];
+        for &(batch, positions) in &self.inputs {
+            for (name, column) in &batch.properties {
+                let index = indexes.get(name).expect("the schema has the properties of all batches");
+                inputs[index].push((column.widen(properties[index].property_type), positions));
             }
+        }
+        let (mut stored_properties, mut descriptors) = (Vec::new(), Vec::new());
+        for (index, property) in properties.iter().cloned().enumerate() {
+            let (mut strings, mut numbers) = (Vec::new(), Vec::new());
+            for (column, positions) in &inputs[index] {
+                match &**column {
+                    PropertyColumn::String(column) => strings.push((column, *positions)),
+                    PropertyColumn::Integer(column)
+                    | PropertyColumn::Decimal(column)
+                    | PropertyColumn::Boolean(column) => {
+                        numbers.push((column, *positions));
+                    }
+                }
+            }
+            let (mut cells, dictionary) = if property.property_type == PropertyType::String {
+                let (cells, texts) = scatter_strings(&strings, self.row_count);
+                (cells, TextsDescriptor::write(&mut self.writer, &texts, true))
+            } else {
+                (scatter_numbers(&numbers, self.row_count), TextsDescriptor::EMPTY)
+            };
+            descriptors.extend(PropertyDescriptor::write(&mut self.writer, index, &mut cells, user_offsets));
+            stored_properties.push(StoredProperty { property, dictionary });
         }
         descriptors.sort_by_key(|descriptor| &stored_properties[descriptor.index].property.name);
         (stored_properties, descriptors)
     }
+}
 
-    /// Writes the codes of one dictionary for all batches, each plus `code_offset`, and returns its entries.
-    fn write_strings(
-        &mut self,
-        find_column: impl Fn(&'a EventBatch) -> Option<&'a DictionaryColumn>,
-        code_offset: i64,
-    ) -> (ColumnDescriptor, TextColumn) {
-        let (mut dictionary, mut code_map, mut mapped_entries) =
-            (DictionaryBuilder::default(), CodeMap::new(0, 0), None);
-        let codes = self.writer.fill_column(self.row_count, |output| {
-            for (batch, positions) in &self.inputs {
-                let Some(column) = find_column(batch) else {
-                    scatter_values(std::iter::repeat(0), positions, output);
-                    continue;
-                };
-                // The batches of one Parquet row group share their entries.
-                if mapped_entries.replace(&column.dictionary) != Some(&column.dictionary) {
-                    code_map = CodeMap::new(column.dictionary.len(), column.codes.len());
-                }
-                let translate = |&code: &u32| {
-                    i64::from(code_map.translate(code, |index| dictionary.intern(column.dictionary.get(index))))
-                        + code_offset
-                };
-                scatter_values(column.codes.iter().map(translate), positions, output);
+/// Returns the codes of `inputs` in one dictionary, and that dictionary.
+fn scatter_strings(inputs: &[Input<DictionaryColumn>], row_count: usize) -> (Cells, SortedTexts) {
+    // The batches of one Parquet row group share their entries.
+    let groups = Vec::from_iter(inputs.chunk_by(|left, right| left.0.dictionary == right.0.dictionary));
+    let (mut merger, mut value_count) = (DictionaryMerger::default(), 0);
+    for group in &groups {
+        let mut used = CodeSet::new(group[0].0.dictionary.len());
+        for (DictionaryColumn { codes, .. }, _) in *group {
+            codes.iter().for_each(|&code| used.insert(code as usize));
+            value_count += codes.iter().filter(|&&code| code != 0).count();
+        }
+        merger.add_column(used, &group[0].0.dictionary);
+    }
+    let (texts, code_maps) = merger.finish(TextOrder::Arbitrary);
+    let columns = groups.iter().zip(&code_maps).flat_map(|(group, code_map): (_, &CodeMap)| {
+        let create_cell = move |&code: &u32| Cell { number: 0, code: code_map.translate(code as usize) };
+        group.iter().map(move |&(column, positions)| (column.codes.iter().map(create_cell), positions))
+    });
+    (scatter_cells(Cells::new(true, value_count, row_count), columns, row_count), texts)
+}
+
+fn scatter_numbers(inputs: &[Input<NumberColumn>], row_count: usize) -> Cells {
+    let value_count = inputs.iter().flat_map(|(column, _)| &column.validity).filter(|&&is_valid| is_valid).count();
+    let columns = inputs.iter().map(|&(column, positions)| {
+        ((0..positions.len()).map(|row| Cell::from_number(column.get_decimal(row))), positions)
+    });
+    scatter_cells(Cells::new(false, value_count, row_count), columns, row_count)
+}
+
+/// Fills the empty `output` with the cells of `columns`, each at its position.
+#[inline]
+fn scatter_cells<'a>(
+    mut output: Cells,
+    columns: impl Iterator<Item = (impl Iterator<Item = Cell>, &'a [u32])>,
+    row_count: usize,
+) -> Cells {
+    if output.rows.is_some() {
+        let mut values = Vec::new();
+        for (cells, positions) in columns {
+            values.extend(positions.iter().zip(cells).filter(|(_, cell)| cell.code != 0));
+        }
+        crate::build::sort_by_spread_key(&mut values, &mut Vec::new(), |&(&position, _)| position.into());
+        values.into_iter().for_each(|(&position, cell)| output.push(position as usize..position as usize + 1, cell));
+        return output;
+    }
+    output.resize(row_count, Cell::default());
+    for (cells, positions) in columns {
+        for (cell, &position) in cells.zip(positions) {
+            output.codes[position as usize] = cell.code;
+            if let Some(number) = output.numbers.get_mut(position as usize) {
+                *number = cell.number;
             }
-        });
-        (codes, dictionary.into_entries())
-    }
-
-    /// Writes the values and the validity of `property`, unless it is null in every row.
-    fn write_numbers(&mut self, property: &Property) -> Option<(ColumnDescriptor, ColumnDescriptor)> {
-        let mut numbers = Vec::new();
-        for (batch, positions) in &self.inputs {
-            let column = batch.find_property(&property.name).map(|column| column.widen(property.property_type));
-            let Some(column) = column.as_deref().and_then(get_numbers) else { continue };
-            let rows = positions.iter().enumerate();
-            numbers.extend(rows.filter_map(|(row, &position)| Some((position as usize, column.get_decimal(row)?))));
-        }
-        let (_, first_number) = *numbers.first()?;
-        let values = self.writer.fill_column(self.row_count, |output| {
-            // Null rows repeat a real value, so they widen neither the range nor the scale of the column.
-            output.fill(first_number.value);
-            numbers.iter().for_each(|&(position, number)| output[position] = number.value);
-        });
-        let validity = self.writer.fill_column(self.row_count, |output| {
-            output.fill(0);
-            numbers.iter().for_each(|&(position, number)| output[position] = 1 + i64::from(number.extension));
-        });
-        Some((values, validity))
-    }
-}
-
-fn find_strings<'a>(batch: &'a EventBatch, name: &str) -> Option<&'a DictionaryColumn> {
-    match batch.find_property(name)? {
-        PropertyColumn::String(column) => Some(column),
-        _ => None,
-    }
-}
-
-fn get_numbers(column: &PropertyColumn) -> Option<&NumberColumn> {
-    match column {
-        PropertyColumn::String(_) => None,
-        PropertyColumn::Integer(column) | PropertyColumn::Decimal(column) | PropertyColumn::Boolean(column) => {
-            Some(column)
         }
     }
+    output
 }

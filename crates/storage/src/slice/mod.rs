@@ -12,11 +12,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use userseq_model::{EventBatch, HashRange, Property};
 
-use self::encode::{Origins, encode_batches};
+use self::encode::encode_batches;
 use crate::Result;
-use crate::build::read_merged_rows;
 use crate::format::{
-    ColumnDescriptor, Container, Dictionaries, IdsDescriptor, Magic, Retention, RowColumns, StoredContainer,
+    ColumnDescriptor, Container, ContainerWriter, Dictionaries, IdsDescriptor, Magic, Retention, RowColumns,
+    StoredContainer,
 };
 
 /// The most rows of one slice.
@@ -44,26 +44,15 @@ pub struct Slice {
     pub(crate) footer: Arc<SliceFooter>,
 }
 
-/// An input of [`Slice::merge`].
-#[derive(Clone, Debug)]
-pub struct MergeInput {
-    /// The rows.
-    pub slice: Slice,
-    /// Replaces the origin of every row. `None` keeps the stored origins.
-    pub origin: Option<u32>,
-    /// The rows with one of these stored origins are left out.
-    pub excluded_origins: Vec<u32>,
-}
-
 impl Slice {
     /// Encodes `batches`. The rows of each user keep their order, and each row keeps the index of its batch.
     pub fn from_batches(batches: &[EventBatch]) -> Result<Self> {
-        encode_batches(batches, HashRange::FULL, Origins::BatchIndexes)
+        encode_batches(batches, true)
     }
 
     /// Encodes a part of a bulk load: like [`Self::from_batches`], but as if the rows were one batch.
     pub fn from_load_batches(batches: &[EventBatch]) -> Result<Self> {
-        encode_batches(batches, HashRange::FULL, Origins::Zero)
+        encode_batches(batches, false)
     }
 
     /// Opens encoded bytes without copying them, and verifies their checksums.
@@ -99,19 +88,16 @@ impl Slice {
         Ok(users.offsets.get_offset_range(users.find(range)).len())
     }
 
-    /// Returns the rows of `inputs` whose user hash is in `ranges`, which are sorted and disjoint. Each row keeps its new
-    /// origin, and those of one user are ordered by it, then by input.
-    pub fn merge(inputs: &[MergeInput], ranges: &[HashRange]) -> Result<Self> {
-        let bounds = ranges.first().zip(ranges.last());
-        let hash_range = bounds.map_or(HashRange::FULL, |(first, last)| HashRange::new(first.first, last.last));
-        let (batch, origins) = read_merged_rows(inputs, ranges)?;
-        encode_batches(&[batch], hash_range, Origins::Given(&origins))
+    /// Appends `footer` to the columns that it describes.
+    pub(crate) fn finish(writer: ContainerWriter, footer: &SliceFooter) -> Result<Self> {
+        Self::open(writer.finish(SLICE_MAGIC, footer))
     }
 
     fn open(bytes: Bytes) -> Result<Self> {
         let (stored, footer) = StoredContainer::open::<SliceFooter>(bytes, "a slice", SLICE_MAGIC)?;
         let container = Container::new(Arc::new(stored), Retention::Cached);
         let is_consistent = footer.rows.is_valid(&footer.dictionaries)
+            && footer.dictionaries.is_valid(container.byte_count())
             && footer.rows.row_count() <= MAX_SLICE_ROWS
             && footer.user_offsets.packing.len <= footer.rows.row_count() + 1
             && footer.hash_range.first <= footer.hash_range.last;

@@ -5,13 +5,14 @@ use std::ops::Range;
 use userseq_model::{HashRange, Id};
 
 use super::Slice;
-use crate::{PackedColumn, Result, StoredIds};
+use crate::{IdBuffer, PackedColumn, Result, StoredId, StoredIds};
 
 /// The users of a slice, in ascending order of (hash, id).
 #[derive(Clone, Copy)]
 pub(crate) struct SliceUsers<'a> {
     /// Empty except in format 1. Most users of a slice have one row, so stored hashes took a quarter of its bytes.
     stored_hashes: PackedColumn<'a>,
+    hash_range: HashRange,
     pub ids: StoredIds<'a>,
     /// The first row of each user, followed by the row count.
     pub offsets: PackedColumn<'a>,
@@ -21,6 +22,7 @@ impl Slice {
     pub(crate) fn read_users(&self) -> Result<SliceUsers<'_>> {
         Ok(SliceUsers {
             stored_hashes: self.container.read_column(&self.footer.user_hashes)?,
+            hash_range: self.hash_range(),
             ids: self.footer.user_ids.read(&self.container)?,
             offsets: self.container.read_column(&self.footer.user_offsets)?,
         })
@@ -34,28 +36,24 @@ impl<'a> SliceUsers<'a> {
 
     /// Returns the hash and the id of `user`.
     #[inline]
-    pub fn get(&self, user: usize) -> (u64, Id<'a>) {
+    pub fn get(&self, user: usize) -> (u64, StoredId<'a>) {
         match self.ids.get(user) {
             id if !self.stored_hashes.is_empty() => (self.stored_hashes.get(user) as u64, id),
             // Only a malformed slice has such a user.
-            id @ Id::Derived(_) => (0, id),
-            id => (id.hash_user(), id),
+            id @ StoredId::Plain(Id::Derived(_)) => (0, id),
+            id => (id.spell(&mut IdBuffer::default()).hash_user(), id),
         }
     }
 
     /// Returns the users whose hash is in `range`.
     pub fn find(&self, range: HashRange) -> Range<usize> {
-        let start = self.find_first(0, |hash| hash >= range.first);
-        start..self.find_first(start, |hash| hash > range.last)
-    }
-
-    /// Like [`Self::find`], and starts to read those users from disk.
-    pub fn read_ahead(&self, range: HashRange) -> Range<usize> {
-        let users = self.find(range);
-        self.ids.words.read_ahead(users.clone());
-        self.ids.texts.read_ahead(users.clone());
-        self.offsets.read_ahead(users.clone());
-        users
+        let start =
+            if range.first <= self.hash_range.first { 0 } else { self.find_first(0, |hash| hash >= range.first) };
+        start..if range.last >= self.hash_range.last {
+            self.count()
+        } else {
+            self.find_first(start, |hash| hash > range.last)
+        }
     }
 
     fn find_first(&self, mut start: usize, is_reached: impl Fn(u64) -> bool) -> usize {

@@ -117,7 +117,9 @@ fn find_user_rows(view: &RunView, users: &[(u64, Id)]) -> Result<Mask> {
             let range = HashRange::new(hash, hash);
             let stored_ids = block.user_ids()?;
             // Another user may have the same hash.
-            let Some(user) = block.find_users(range)?.find(|&user| stored_ids.get(user) == user_id) else { continue };
+            let Some(user) = block.find_users(range)?.find(|&user| stored_ids.get(user) == user_id.into()) else {
+                continue;
+            };
             for section in block.sections() {
                 let rows = section.user_offsets()?.get_offset_range(section.find_entries(user..user + 1)?);
                 mask.hide_rows(block.index(), section, rows);

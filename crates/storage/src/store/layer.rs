@@ -100,6 +100,11 @@ impl Layer {
         !self.backing_layers.is_empty()
     }
 
+    /// Returns whether a file of the layer is of an earlier format.
+    pub fn has_legacy_runs(&self) -> bool {
+        self.list_durable_layers().iter().flat_map(|layer| &layer.runs).any(|run| run.run.is_legacy())
+    }
+
     /// Returns whether the layer's rows are in files, its own or those of its backing layers.
     pub fn is_flushed(&self) -> bool {
         self.is_cached() || self.runs.iter().all(|run| run.file.is_some())

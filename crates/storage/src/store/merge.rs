@@ -100,7 +100,12 @@ impl<'a> Merge<'a> {
             |run: &LayerRun| run.masks.is_empty() && run.run.estimate_rows(run.hash_range) == run.run.event_count();
         match &self.inputs[..] {
             [] => true,
-            [layer] => self.purge_sequence.is_none() && !layer.is_cached() && layer.runs.iter().all(is_compact),
+            [layer] => {
+                self.purge_sequence.is_none()
+                    && !layer.is_cached()
+                    && !layer.has_legacy_runs()
+                    && layer.runs.iter().all(is_compact)
+            }
             _ => false,
         }
     }

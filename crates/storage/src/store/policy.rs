@@ -97,13 +97,13 @@ pub(super) fn choose_memory_merge(state: &State, options: &StoreOptions) -> Opti
     Some(MergeChoice::new(&inputs, if fits_memory(&inputs) { Destination::Memory } else { Destination::Disk }))
 }
 
-/// Returns the base swap, the trimming or the merge of flushed layers that is due.
+/// Returns the base swap, the trimming, the format upgrade or the merge of flushed layers that is due.
 pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option<MergeChoice> {
     let (layers, store_rows) = (list_candidates(state, true), count_rows(state.iter_current_layers()));
     if layers.iter().map(|layer| layer.estimate_hidden_rows()).sum::<usize>() * SWAP_HIDDEN_DIVISOR > store_rows {
         return Some(MergeChoice::new(&layers, Destination::Disk));
     }
-    if let Some(layer) = layers.iter().find(|layer| needs_trimming(layer)) {
+    if let Some(layer) = layers.iter().find(|layer| needs_trimming(layer) || layer.has_legacy_runs()) {
         return Some(MergeChoice::new(&[layer], Destination::Disk));
     }
     let floor = state.sequences.floor();

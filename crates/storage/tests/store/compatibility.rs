@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::EventBatch;
+use userseq_model::{EventBatch, HashRange};
 use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store};
 
 use crate::corruption::recompute_checksums;
@@ -17,6 +17,7 @@ use crate::scan::scan_snapshot;
 use crate::slices::create_tied_events;
 
 const NEWEST_VERSION: u32 = 2;
+const CURRENT_VERSION: u8 = 3;
 const SLICE_SEQUENCE: u64 = 10;
 
 fn get_sample_directory(version: u32) -> PathBuf {
@@ -62,7 +63,16 @@ fn check_sample(version: u32) -> Result<()> {
     store.scrub()?;
     let slice = Slice::decode(fs::read(sample.join("slice"))?.into())?;
     slice.validate(&create_full_schema())?;
-    assert_eq!(describe_store(&store, slice)?, fs::read_to_string(sample.join("expected.txt"))?);
+    let expected = fs::read_to_string(sample.join("expected.txt"))?;
+    assert_eq!(describe_store(&store, slice.cut(HashRange::new(1, u64::MAX))?)?, expected);
+
+    while store.merge_deltas()? {}
+    assert_eq!(describe_store(&store, slice)?, expected);
+    store.set_floor(u64::MAX);
+    for (name, file) in store.export()?.files {
+        let bytes = disk.read(&format!("{DIRECTORY}/{name}"))?;
+        assert_eq!(bytes[file.byte_count() - 12], CURRENT_VERSION, "format {version}: {name} was not rewritten");
+    }
     Ok(())
 }
 

@@ -11,3 +11,4 @@ mod maintenance;
 mod model;
 mod scan;
 mod slices;
+mod wide;

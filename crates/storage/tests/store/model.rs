@@ -38,6 +38,8 @@ pub fn create_rng(seed: u64) -> ChaCha8Rng {
 pub fn create_small_options() -> StoreOptions {
     StoreOptions {
         parallelism: 1,
+        indexes_all_properties: true,
+        max_dictionary_bytes: 1 << 20,
         block_rows: 12,
         run_rows: 50,
         max_memory_layer_rows: 100,

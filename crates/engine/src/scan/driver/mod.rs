@@ -7,7 +7,8 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_model::{HashRange, Id};
+use userseq_model::HashRange;
+use userseq_storage::StoredId;
 
 use self::unit::{Unit, plan_units};
 use crate::memory::MemoryAccount;
@@ -125,7 +126,7 @@ pub(crate) struct OpenUnit<'a> {
 /// A user with their id.
 pub(crate) struct IdentifiedUser<'a> {
     pub hash: u64,
-    pub id: Id<'a>,
+    pub id: StoredId<'a>,
     pub events: User<'a>,
 }
 

@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::ops::Range;
 
 use userseq_model::{Id, Timestamp};
-use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
+use userseq_storage::{Block, PackedColumn, RunReader, StorageError, StoredId};
 
 use self::numbering::UserNumbering;
 use crate::scan::driver::unit::Unit;
@@ -120,8 +120,8 @@ impl<'a> UnitSources<'a> {
     }
 
     /// Returns the hash and id of each user, by number.
-    pub fn list_user_ids(&self) -> Result<Vec<(u64, Id<'a>)>, StorageError> {
-        let mut users = vec![(0, Id::Integer(0)); self.user_count];
+    pub fn list_user_ids(&self) -> Result<Vec<(u64, StoredId<'a>)>, StorageError> {
+        let mut users = vec![(0, Id::Integer(0).into()); self.user_count];
         for BlockUsers { block, indexes, user_numbers } in &self.blocks {
             let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
             for (index, number) in indexes.clone().zip(user_numbers) {

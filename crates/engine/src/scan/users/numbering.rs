@@ -3,15 +3,14 @@
 use std::ops::Range;
 
 use hashbrown::HashTable;
-use userseq_model::Id;
-use userseq_storage::{Block, StorageError};
+use userseq_storage::{Block, StorageError, StoredId};
 
 /// The first block is the densest and holds most users, so the others are merged against it. Only the users that it
 /// lacks enter a hash table.
 #[derive(Default)]
 pub(crate) struct UserNumbering<'a> {
     first_block: Option<(Block<'a>, Range<usize>)>,
-    other_users: HashTable<(u64, Id<'a>, u32)>,
+    other_users: HashTable<(u64, StoredId<'a>, u32)>,
     pub user_count: u32,
 }
 
@@ -48,7 +47,7 @@ impl<'a> UserNumbering<'a> {
         Ok(numbers.collect())
     }
 
-    fn get_other_number(&mut self, hash: u64, id: Id<'a>) -> u32 {
+    fn get_other_number(&mut self, hash: u64, id: StoredId<'a>) -> u32 {
         // The hashes of a unit share their high bits, which the table relies on.
         let spread = |hash: u64| hash.rotate_right(7);
         let entry = self.other_users.entry(spread(hash), |user| user.0 == hash && user.1 == id, |user| spread(user.0));

@@ -1,0 +1,89 @@
+//! Merges hash ranges of several slices into one slice.
+
+use userseq_model::{HashRange, Schema};
+
+use super::ordered_rows::OrderedRows;
+use super::source::Source;
+use super::survey::span_ranges;
+use super::users::UserGroups;
+use super::{BuildPlan, DuplicatePolicy};
+use crate::format::{ColumnDescriptor, ContainerWriter, Dictionaries, StoredProperty, TextOrder, TextsDescriptor};
+use crate::slice::SliceFooter;
+use crate::{MAX_SLICE_ROWS, Result, Slice, StorageError};
+
+/// An input of [`Slice::merge`].
+#[derive(Clone, Debug)]
+pub struct MergeInput {
+    /// The rows.
+    pub slice: Slice,
+    /// Replaces the origin of every row. Without one, they keep their stored origins.
+    pub origin: Option<u32>,
+    /// The rows that have one of these stored origins are left out.
+    pub excluded_origins: Vec<u32>,
+}
+
+impl Slice {
+    /// Returns the rows of `inputs` whose user hash is in `ranges`, which must ascend and be disjoint.
+    ///
+    /// The rows of a user are ordered by their new origin, then by input, then as in that input. The result's hash
+    /// range spans all of `ranges`.
+    pub fn merge(inputs: &[MergeInput], ranges: &[HashRange]) -> Result<Self> {
+        let mut schema = Schema::default();
+        for MergeInput { slice, .. } in inputs {
+            let properties = slice.footer.dictionaries.properties.iter().map(|stored| &stored.property);
+            if !properties.clone().eq(&schema.properties) {
+                for property in properties {
+                    let outcome = schema.add_property(&property.name, property.property_type);
+                    outcome.map_err(|error| StorageError::Invalid(error.message))?;
+                }
+            }
+        }
+        let sources = inputs.iter().map(|MergeInput { slice, origin, excluded_origins }| Source::Slice {
+            slice,
+            origin: *origin,
+            excluded_origins,
+        });
+        let plan = BuildPlan {
+            sources: sources.collect(),
+            properties: schema.properties,
+            duplicate_policy: DuplicatePolicy::KeepFirst,
+        };
+        plan.build_slice(ranges)
+    }
+}
+
+impl BuildPlan<'_> {
+    fn build_slice(&self, ranges: &[HashRange]) -> Result<Slice> {
+        let (mut writer, mut dictionaries) = (ContainerWriter::default(), Vec::new());
+        let (mut table, mut readers) = self.open_readers(ranges, TextOrder::Arbitrary, |texts| {
+            dictionaries.push(TextsDescriptor::write(&mut writer, &texts, false));
+            Ok(())
+        })?;
+        if table.total_row_count > MAX_SLICE_ROWS {
+            let row_count = table.total_row_count;
+            return Err(StorageError::Invalid(format!("a slice of {row_count} rows exceeds {MAX_SLICE_ROWS} rows")));
+        }
+        table.reserve_rows(table.total_row_count);
+        for reader in &mut readers {
+            ranges.iter().try_for_each(|&range| reader.read_range(range, &mut table))?;
+        }
+        let UserGroups { users, offsets, mut rows } = table.take_user_groups();
+        for bounds in offsets.windows(2).filter(|bounds| bounds[1] - bounds[0] > 1) {
+            rows[bounds[0] as usize..bounds[1] as usize].sort_by_key(|&row| table.get_origin(row));
+        }
+        let create_property = |(property, dictionary)| StoredProperty { property, dictionary };
+        let footer = SliceFooter {
+            hash_range: span_ranges(ranges),
+            dictionaries: Dictionaries {
+                event_types: table.event_types.entries().iter().map(str::to_owned).collect(),
+                properties: self.properties.iter().cloned().zip(dictionaries).map(create_property).collect(),
+            },
+            user_hashes: ColumnDescriptor::constant(0, 0),
+            user_ids: table.users.write_ids(&mut writer, &users),
+            user_offsets: writer.write_column(offsets.iter().map(|&offset| offset.into())),
+            type_codes: writer.write_column(rows.iter().map(|&row| table.type_codes[row as usize].into())),
+            rows: OrderedRows::new(&table, rows).write(&table, &mut writer, 0, &offsets, |_, _| {}),
+        };
+        Slice::finish(writer, &footer)
+    }
+}

@@ -1,0 +1,220 @@
+//! Decodes a hash range of a slice or a run into a [`Table`].
+
+use std::convert::identity;
+use std::ops::Range;
+
+use userseq_model::{DictionaryBuilder, HashRange, IdColumn};
+
+use super::large_user::UserRows;
+use super::source::{RowGroup, Source};
+use super::table::{Table, TableProperty};
+use super::users::User;
+use crate::format::{CodeMap, Container, IdColumns};
+use crate::packed::Rows;
+use crate::{Block, PackedColumn, Result, RunView, Slice};
+
+/// Reads one source into one table, chunk by chunk.
+pub(super) struct SourceReader<'a> {
+    pub source: &'a Source<'a>,
+    /// The table's code of each event type of the source, or 0 until its first use.
+    type_codes: Vec<u32>,
+    /// The table's index of each property of the source.
+    table_indexes: Vec<usize>,
+    /// For each property of the source.
+    pub code_maps: Vec<CodeMap>,
+    /// Keeps the columns of the last read in memory. The next one mostly starts in the same block.
+    pub last_container: Option<Container>,
+}
+
+impl<'a> SourceReader<'a> {
+    pub fn new(source: &'a Source<'a>, table_indexes: Vec<usize>) -> Self {
+        Self {
+            source,
+            type_codes: vec![0; source.dictionaries().event_types.len().max(1)],
+            code_maps: table_indexes.iter().map(|_| CodeMap::default()).collect(),
+            table_indexes,
+            last_container: None,
+        }
+    }
+
+    /// Appends the rows of the users in `range`.
+    pub fn read_range(&mut self, range: HashRange, table: &mut Table) -> Result<()> {
+        let Some(range) = range.intersect(self.source.hash_range()) else { return Ok(()) };
+        match *self.source {
+            Source::Slice { slice, excluded_origins, .. } => self.read_slice(slice, range, excluded_origins, table),
+            Source::Run { view, .. } => {
+                let reader = view.run.open_transient_reader();
+                reader.find_blocks(range).try_for_each(|block| self.read_block(view, block, range, table))?;
+                self.last_container = Some(reader.container);
+                Ok(())
+            }
+        }
+    }
+
+    fn read_slice(
+        &mut self,
+        slice: &Slice,
+        range: HashRange,
+        excluded_origins: &[u32],
+        table: &mut Table,
+    ) -> Result<()> {
+        let (group, users) = (RowGroup::from_slice(slice), slice.read_users()?);
+        let origins = slice.container.read_column(&group.columns.origins)?;
+        let is_excluded = |row: usize| excluded_origins.contains(&(origins.get(row) as u32));
+        let create_user = |entry, table: &mut Table| {
+            let (hash, id) = users.get(entry);
+            Some(table.users.create_user(hash, id))
+        };
+        let (type_codes, entries) = (slice.container.read_column(&slice.footer.type_codes)?, users.find(range));
+        let is_excluded = (!excluded_origins.is_empty()).then_some(is_excluded);
+        self.read_entries(group, entries, type_codes, is_excluded, create_user, table)
+    }
+
+    fn read_block(&mut self, view: &RunView, block: Block, range: HashRange, table: &mut Table) -> Result<()> {
+        let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
+        let users = hashes.find_hashes(range);
+        let table_users: Vec<User> =
+            users.clone().map(|user| table.users.create_user(hashes.get(user) as u64, ids.get(user))).collect();
+        for section in block.sections() {
+            let (user_indexes, entries) = (section.user_indexes()?, section.find_entries(users.clone())?);
+            let find_user = |entry, _: &mut Table| {
+                table_users.get((user_indexes.get(entry) as usize).wrapping_sub(users.start)).copied()
+            };
+            let hidden = view.hidden_rows(block.index(), section.type_code());
+            let is_hidden = hidden.map(|hidden| move |row: usize| hidden.get_raw(row) != 0);
+            let type_codes = PackedColumn::constant(section.row_count(), section.type_code().into());
+            self.read_entries(RowGroup::from_section(section), entries, type_codes, is_hidden, find_user, table)?;
+        }
+        Ok(())
+    }
+
+    /// Appends the rows of `entries`, except those that satisfy `is_excluded`.
+    fn read_entries(
+        &mut self,
+        group: RowGroup,
+        entries: Range<usize>,
+        type_codes: PackedColumn,
+        is_excluded: Option<impl Fn(usize) -> bool>,
+        get_user: impl Fn(usize, &mut Table) -> Option<User>,
+        table: &mut Table,
+    ) -> Result<()> {
+        let (offsets, all_rows) =
+            (group.container.read_column(group.entry_offsets)?, group.find_rows(entries.clone())?);
+        let (mut start, mut table_start, mut selected_rows) = (all_rows.start, table.timestamps.len(), Vec::new());
+        for entry in entries {
+            let rows = start..(offsets.get(entry + 1) as usize).clamp(start, all_rows.end);
+            let table_end = match &is_excluded {
+                None => table_start + rows.len(),
+                Some(is_excluded) => {
+                    selected_rows.extend(rows.clone().filter(|&row| !is_excluded(row)));
+                    table.timestamps.len() + selected_rows.len()
+                }
+            };
+            get_user(entry, table).inspect(|&user| table.users.push(user, table_start..table_end));
+            (start, table_start) = (rows.end, table_end);
+        }
+        match is_excluded {
+            None => self.read_rows(group, type_codes, all_rows.start..start, table),
+            Some(_) => self.read_rows(group, type_codes, &selected_rows[..], table),
+        }
+    }
+
+    /// Appends `rows`, which are some of those of `part`.
+    pub fn read_user_rows(&mut self, part: &UserRows, rows: &[usize], table: &mut Table) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let (user, first_row) = (table.users.create_user(part.hash, part.id), table.timestamps.len());
+        table.users.push(user, first_row..first_row + rows.len());
+        let container = self.source.open_container();
+        self.read_rows(RowGroup { container: &container, ..part.group }, part.type_codes, rows, table)?;
+        self.last_container = Some(container);
+        Ok(())
+    }
+
+    #[inline]
+    fn translate_type(&mut self, type_code: usize, event_types: &mut DictionaryBuilder) -> u32 {
+        let type_code = type_code.min(self.type_codes.len() - 1);
+        if self.type_codes[type_code] == 0 {
+            let name = self.source.dictionaries().event_types.get(type_code);
+            self.type_codes[type_code] = event_types.intern(name.map_or("", String::as_str));
+        }
+        self.type_codes[type_code] - 1
+    }
+
+    fn read_rows(
+        &mut self,
+        group: RowGroup,
+        type_codes: PackedColumn,
+        rows: impl Rows,
+        table: &mut Table,
+    ) -> Result<()> {
+        let (RowGroup { container, columns, entry_offsets }, first_row) = (group, table.timestamps.len());
+        let end_row = first_row + rows.iter_indexes().len();
+        if end_row == first_row {
+            return Ok(());
+        }
+        if type_codes.width() == 0 {
+            let type_code = self.translate_type(type_codes.base() as usize, &mut table.event_types);
+            table.type_codes.resize(end_row, type_code);
+        } else {
+            let translate = |type_code| self.translate_type(type_code as usize, &mut table.event_types);
+            rows.append_values(type_codes, &mut table.type_codes, translate);
+        }
+        rows.append_values(container.read_column(&columns.timestamps)?, &mut table.timestamps, identity);
+        self.read_origins(group, &rows, first_row..end_row, &mut table.origins)?;
+        read_event_ids(group, &rows, table)?;
+        for descriptor in &columns.properties {
+            let TableProperty { property, cells, .. } = &mut table.properties[self.table_indexes[descriptor.index]];
+            let first_index = cells.codes.len();
+            let stored = descriptor.read(container, entry_offsets)?;
+            stored.append_cells(rows.clone(), first_row, &self.code_maps[descriptor.index], cells);
+            if self.source.dictionaries().get_stored_type(descriptor.index) != property.property_type {
+                cells.widen_integers(first_index);
+            }
+        }
+        Ok(())
+    }
+
+    fn read_origins(
+        &self,
+        group: RowGroup,
+        rows: &impl Rows,
+        table_rows: Range<usize>,
+        output: &mut Vec<u32>,
+    ) -> Result<()> {
+        if matches!(self.source, Source::Slice { origin: Some(0), .. } | Source::Run { origins: [], .. }) {
+            return Ok(());
+        }
+        output.resize(table_rows.start, 0);
+        let stored = group.container.read_column(&group.columns.origins)?;
+        match *self.source {
+            Source::Slice { origin: Some(origin), .. } => output.resize(table_rows.end, origin),
+            Source::Slice { origin: None, .. } => rows.append_values(stored, output, |origin| origin as u32),
+            Source::Run { origins, .. } => {
+                rows.append_values(stored, output, |origin| origins.get(origin as usize).copied().unwrap_or(0));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_event_ids(group: RowGroup, rows: &impl Rows, table: &mut Table) -> Result<()> {
+    let Table { event_ids: output, event_id_pool: pool, .. } = table;
+    let mut end = 0;
+    for (page, first_row, indexes) in group.columns.event_ids.iter_range(rows.get_bounds()) {
+        let start = end;
+        end = rows.count_below(first_row + indexes.end, start);
+        let ids = page.read(group.container)?;
+        match ids.0 {
+            IdColumns::Words(words) if end - start == indexes.len() => {
+                // A malformed column may refer to a text that does not exist.
+                let drop_text_tag =
+                    |word: u64| if word & IdColumn::DERIVED_TAG == IdColumn::TEXT_TAG { 0 } else { word };
+                indexes.append_values(words, output, |word| drop_text_tag(word as u64));
+            }
+            _ => output.extend(rows.iter_indexes().take(end).skip(start).map(|row| pool.add(ids.get(row - first_row)))),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! Sets of dictionary codes, and the maps that translate several dictionaries into one.
+
+use std::iter;
+
+use userseq_model::TextColumn;
+
+use super::texts::{SortedTexts, TextOrder, TextSorter, Texts};
+use crate::Result;
+
+/// A [`CodeMap`] is indexed directly by code unless its dictionary has this many entries for each used one.
+const MAX_DIRECT_ENTRIES_PER_CODE: usize = 8;
+
+/// The codes of one dictionary that some rows use. It always has code 0, which is null.
+pub(crate) struct CodeSet {
+    words: Vec<u64>,
+    max_code: usize,
+}
+
+impl CodeSet {
+    pub fn new(entry_count: usize) -> Self {
+        let mut words = vec![0; entry_count / 64 + 1];
+        words[0] = 1;
+        Self { words, max_code: entry_count }
+    }
+
+    /// Adds `code`, unless it is past the end of the dictionary.
+    #[inline]
+    pub fn insert(&mut self, code: usize) {
+        if code <= self.max_code {
+            self.words[code / 64] |= 1 << (code % 64);
+        }
+    }
+
+    /// Counts the codes other than null.
+    pub fn count_entries(&self) -> usize {
+        self.words.iter().map(|word| word.count_ones() as usize).sum::<usize>() - 1
+    }
+
+    /// Returns the ascending dictionary indexes of the codes other than null.
+    pub fn iter_entries(&self) -> impl Iterator<Item = usize> {
+        let (mut word_index, mut word) = (0, self.words[0] & !1);
+        iter::from_fn(move || {
+            while word == 0 {
+                word_index += 1;
+                word = *self.words.get(word_index)?;
+            }
+            let code = word_index * 64 + word.trailing_zeros() as usize;
+            word &= word - 1;
+            Some(code - 1)
+        })
+    }
+
+    /// Returns the map to the codes of a dictionary that has only the used entries.
+    pub fn into_compacting_map(self) -> CodeMap {
+        let codes = (0..=self.count_entries() as u32).collect();
+        self.into_map(codes)
+    }
+
+    /// Returns the map from the codes of the set, in ascending order, to `codes`.
+    fn into_map(self, codes: Vec<u32>) -> CodeMap {
+        if codes.len() > self.max_code {
+            return CodeMap { ranked_words: Vec::new(), codes };
+        }
+        if codes.len() * MAX_DIRECT_ENTRIES_PER_CODE > self.max_code {
+            let mut direct_codes = vec![0; self.max_code + 1];
+            self.iter_entries().zip(&codes[1..]).for_each(|(index, &code)| direct_codes[index + 1] = code);
+            return CodeMap { ranked_words: Vec::new(), codes: direct_codes };
+        }
+        let ranked_words = self.words.iter().scan(0, |rank, &word| {
+            *rank += word.count_ones();
+            Some((word, *rank - word.count_ones()))
+        });
+        CodeMap { ranked_words: ranked_words.collect(), codes }
+    }
+}
+
+/// Translates the codes of a [`CodeSet`]. Other codes give an arbitrary valid code.
+#[derive(Default)]
+pub(crate) struct CodeMap {
+    /// Each word of the set, with the number of codes before it. Empty if `codes` is indexed directly.
+    ranked_words: Vec<(u64, u32)>,
+    codes: Vec<u32>,
+}
+
+impl CodeMap {
+    #[inline]
+    pub fn translate(&self, code: usize) -> u32 {
+        let index = match self.ranked_words.get(code / 64) {
+            Some(&(word, rank)) => (rank + (word & !(u64::MAX << (code % 64))).count_ones()) as usize,
+            None => code,
+        };
+        self.codes.get(index).copied().unwrap_or(0)
+    }
+}
+
+/// Merges the used entries of several dictionaries into one.
+#[derive(Default)]
+pub(crate) struct DictionaryMerger {
+    sorter: TextSorter,
+    /// Their codes are tokens of `sorter` until it is finished.
+    maps: Vec<CodeMap>,
+}
+
+impl DictionaryMerger {
+    /// Adds the entries of `texts` that are `used`.
+    pub fn add_column(&mut self, used: CodeSet, texts: &TextColumn) {
+        let mut tokens = Self::create_tokens(&used);
+        tokens.extend(used.iter_entries().map(|index| self.sorter.add(texts.get(index).into())));
+        self.maps.push(used.into_map(tokens));
+    }
+
+    /// Adds the entries of `used` from a stored dictionary.
+    pub fn add_stored(&mut self, used: CodeSet, texts: Texts) -> Result<()> {
+        let mut tokens = Self::create_tokens(&used);
+        texts.visit(used.iter_entries(), |text| tokens.push(self.sorter.add(text)))?;
+        self.maps.push(used.into_map(tokens));
+        Ok(())
+    }
+
+    fn create_tokens(used: &CodeSet) -> Vec<u32> {
+        let mut tokens = Vec::with_capacity(used.count_entries() + 1);
+        tokens.push(0);
+        tokens
+    }
+
+    /// Returns the merged dictionary, and the map into it from each dictionary that was added.
+    pub fn finish(mut self, order: TextOrder) -> (SortedTexts, Vec<CodeMap>) {
+        let (texts, codes) = self.sorter.finish(order);
+        self.maps.iter_mut().flat_map(|map| &mut map.codes).for_each(|token| *token = codes.get(*token));
+        (texts, self.maps)
+    }
+}

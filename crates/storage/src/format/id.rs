@@ -1,0 +1,131 @@
+//! Ids in the form in which they are stored: a UUID stays a number until its text is needed.
+
+use std::cmp::Ordering;
+
+use userseq_model::{Id, IdColumn, OwnedId, TextColumn};
+
+use super::{IdBuffer, StyledUuid};
+
+/// A user id or an event id. It compares like its [`Id`], whichever variant holds it.
+#[derive(Clone, Copy, Debug)]
+pub enum StoredId<'a> {
+    /// Any id.
+    Plain(Id<'a>),
+    /// An id whose text spells a UUID.
+    Uuid(StyledUuid),
+}
+
+impl<'a> StoredId<'a> {
+    /// Returns the id, whose text may be in `buffer`.
+    #[inline]
+    pub fn spell(self, buffer: &'a mut IdBuffer) -> Id<'a> {
+        match self {
+            Self::Plain(id) => id,
+            Self::Uuid(uuid) => Id::Text(uuid.spell(buffer)),
+        }
+    }
+
+    /// Returns the id as a UUID, if it is one in either variant.
+    #[inline]
+    pub(crate) fn to_uuid(self) -> Option<StyledUuid> {
+        match self {
+            Self::Plain(Id::Text(text)) => StyledUuid::parse(text),
+            Self::Plain(_) => None,
+            Self::Uuid(uuid) => Some(uuid),
+        }
+    }
+
+    #[cold]
+    fn compare_spellings(self, other: StoredId) -> Ordering {
+        self.spell(&mut IdBuffer::default()).cmp(&other.spell(&mut IdBuffer::default()))
+    }
+}
+
+impl<'a> From<Id<'a>> for StoredId<'a> {
+    #[inline]
+    fn from(id: Id<'a>) -> Self {
+        Self::Plain(id)
+    }
+}
+
+impl From<StoredId<'_>> for OwnedId {
+    fn from(id: StoredId<'_>) -> Self {
+        id.spell(&mut IdBuffer::default()).into()
+    }
+}
+
+impl PartialEq for StoredId<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Plain(left), Self::Plain(right)) => left == right,
+            _ => self.cmp(other).is_eq(),
+        }
+    }
+}
+
+impl Eq for StoredId<'_> {}
+
+impl Ord for StoredId<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Plain(left), Self::Plain(right)) => left.cmp(right),
+            (Self::Uuid(left), Self::Uuid(right)) if left.style == right.style => left.halves.cmp(&right.halves),
+            _ => self.compare_spellings(*other),
+        }
+    }
+}
+
+impl PartialOrd for StoredId<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// Holds the ids that do not fit a word. Words are tagged as in [`IdColumn`], with one more flag for UUIDs.
+#[derive(Default)]
+pub(crate) struct IdPool {
+    texts: TextColumn,
+    uuids: Vec<StyledUuid>,
+}
+
+impl IdPool {
+    const UUID_TAG: u64 = IdColumn::TEXT_TAG | 1 << 61;
+
+    pub fn is_empty(&self) -> bool {
+        self.texts.is_empty() && self.uuids.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.texts = TextColumn::default();
+        self.uuids.clear();
+    }
+
+    /// Returns a word for `id`.
+    #[inline]
+    pub fn add(&mut self, id: StoredId) -> u64 {
+        match id {
+            StoredId::Plain(Id::Integer(value)) => value,
+            StoredId::Plain(Id::Derived(occurrence)) => IdColumn::DERIVED_TAG | u64::from(occurrence),
+            StoredId::Plain(Id::Text(text)) => {
+                self.texts.push(text);
+                IdColumn::TEXT_TAG | (self.texts.len() - 1) as u64
+            }
+            StoredId::Uuid(uuid) => {
+                self.uuids.push(uuid);
+                Self::UUID_TAG | (self.uuids.len() - 1) as u64
+            }
+        }
+    }
+
+    /// Returns the id of a word from [`Self::add`].
+    #[inline]
+    pub fn get(&self, word: u64) -> StoredId<'_> {
+        match word {
+            Self::UUID_TAG..IdColumn::DERIVED_TAG => StoredId::Uuid(self.uuids[(word - Self::UUID_TAG) as usize]),
+            _ => StoredId::Plain(IdColumn::decode_word(word, |index| self.texts.get(index))),
+        }
+    }
+}

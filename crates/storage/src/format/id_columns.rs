@@ -1,0 +1,127 @@
+//! Columns of user ids and event ids.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::IdColumn;
+
+use super::texts::{PlainTexts, PlainTextsDescriptor};
+use super::uuids::{Uuids, UuidsDescriptor};
+use super::{ColumnDescriptor, Container, ContainerWriter, IdBuffer, IdPool, Pages, StoredId};
+use crate::{PackedColumn, Result};
+
+/// Event ids are read only for ties and duplicates, so a page is the unit that those read from disk.
+const PAGE_LEN: usize = 1 << 14;
+
+/// A list of ids as the tagged words of [`IdColumn`]. If all are text, the words are constant and id `i` is text `i`.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct IdsDescriptor {
+    words: ColumnDescriptor,
+    texts: IdTexts,
+}
+
+/// The ids that are not integers. Format 1 stored an `Option`, whose encoding equals that of the first two variants.
+#[derive(Debug, Deserialize, Serialize)]
+enum IdTexts {
+    None,
+    Strings(PlainTextsDescriptor),
+    /// Written by format 2.
+    UnrotatedUuids(UuidsDescriptor),
+    Uuids(UuidsDescriptor),
+}
+
+impl IdsDescriptor {
+    /// Writes the ids of `words`, which refer to `pool`.
+    pub fn write_words(writer: &mut ContainerWriter, words: impl Iterator<Item = u64> + Clone, pool: &IdPool) -> Self {
+        if pool.is_empty() {
+            return Self { words: writer.write_column(words.map(|word| word as i64)), texts: IdTexts::None };
+        }
+        Self::write(writer, words.map(|word| pool.get(word)))
+    }
+
+    pub fn write<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = StoredId<'a>> + Clone) -> Self {
+        let uuids: Option<Vec<_>> = ids.clone().map(StoredId::to_uuid).collect();
+        if let Some(uuids) = uuids.and_then(|uuids| UuidsDescriptor::write(writer, &uuids)) {
+            return Self { words: ColumnDescriptor::constant(0, 0), texts: IdTexts::Uuids(uuids) };
+        }
+        let mut column = IdColumn::default();
+        ids.for_each(|id| column.push(id.spell(&mut IdBuffer::default())));
+        let words = if column.texts.len() == column.len() {
+            ColumnDescriptor::constant(column.len(), IdColumn::TEXT_TAG as i64)
+        } else {
+            writer.write_column(column.words.iter().map(|&word| word as i64))
+        };
+        let texts = (!column.texts.is_empty()).then(|| PlainTextsDescriptor::write(writer, &column.texts));
+        Self { words, texts: texts.map_or(IdTexts::None, IdTexts::Strings) }
+    }
+
+    /// Writes the ids at the indexes in `range`.
+    pub fn copy(writer: &mut ContainerWriter, ids: StoredIds, range: Range<usize>) -> Self {
+        match ids.0 {
+            IdColumns::Words(words) => Self { words: writer.copy_column(words, range), texts: IdTexts::None },
+            IdColumns::Texts(..) => Self::write(writer, range.map(|index| ids.get(index))),
+            IdColumns::Uuids(uuids) => {
+                let create_texts = if uuids.is_rotated { IdTexts::Uuids } else { IdTexts::UnrotatedUuids };
+                let texts = create_texts(UuidsDescriptor::copy(writer, uuids, range));
+                Self { words: ColumnDescriptor::constant(0, 0), texts }
+            }
+        }
+    }
+
+    #[inline]
+    pub fn read<'a>(&self, container: &'a Container) -> Result<StoredIds<'a>> {
+        Ok(StoredIds(match &self.texts {
+            IdTexts::None => IdColumns::Words(container.read_column(&self.words)?),
+            IdTexts::Strings(texts) => IdColumns::Texts(container.read_column(&self.words)?, texts.read(container)?),
+            IdTexts::UnrotatedUuids(uuids) => IdColumns::Uuids(uuids.read(container, false)?),
+            IdTexts::Uuids(uuids) => IdColumns::Uuids(uuids.read(container, true)?),
+        }))
+    }
+}
+
+impl Pages<IdsDescriptor> {
+    /// Writes the ids of `words`, which refer to `pool`.
+    pub fn write_words(writer: &mut ContainerWriter, words: &[u64], pool: &IdPool) -> Self {
+        let mut pages = Self::new();
+        for words in words.chunks(PAGE_LEN) {
+            pages.push(IdsDescriptor::write_words(writer, words.iter().copied(), pool), words.len());
+        }
+        pages
+    }
+
+    /// Writes the ids at the indexes in `range`, which are in `container`.
+    pub fn copy(&self, writer: &mut ContainerWriter, container: &Container, range: Range<usize>) -> Result<Self> {
+        let mut pages = Self::new();
+        for (page, _, indexes) in self.iter_range(range) {
+            pages.push(IdsDescriptor::copy(writer, page.read(container)?, indexes.clone()), indexes.len());
+        }
+        Ok(pages)
+    }
+}
+
+/// A column of ids.
+#[derive(Clone, Copy, Debug)]
+pub struct StoredIds<'a>(pub(crate) IdColumns<'a>);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum IdColumns<'a> {
+    Words(PackedColumn<'a>),
+    Texts(PackedColumn<'a>, PlainTexts<'a>),
+    Uuids(Uuids<'a>),
+}
+
+impl<'a> StoredIds<'a> {
+    /// Returns the id at `index`.
+    #[inline]
+    pub fn get(&self, index: usize) -> StoredId<'a> {
+        match &self.0 {
+            IdColumns::Words(words) => IdColumn::decode_word(words.get(index) as u64, |_| "").into(),
+            IdColumns::Texts(words, texts) => {
+                let get_text = |text_index| texts.get(if texts.len() == words.len() { index } else { text_index });
+                IdColumn::decode_word(words.get(index) as u64, |text_index| get_text(text_index).unwrap_or_default())
+                    .into()
+            }
+            IdColumns::Uuids(uuids) => StoredId::Uuid(uuids.get(index)),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::format::ContainerWriter;
+use crate::format::tests::open_columns;
+
+fn generate_text(rng: &mut ChaCha8Rng, kind: usize) -> String {
+    let uuid = uuid::Uuid::from_u128(rng.random());
+    match kind {
+        0 => uuid.to_string(),
+        1 => uuid.simple().to_string().to_uppercase(),
+        2 => format!("https://shop-{}.example/größe/{}", rng.random::<u8>(), rng.random::<u16>()),
+        3 => format!("00000000-0000-0000-0000-{:012x}", rng.random::<u16>()),
+        _ => String::from_iter((0..rng.random_range(0..20)).map(|_| ['\0', 'a', 'a', 'a'].choose(rng).unwrap())),
+    }
+}
+
+fn list_texts(texts: Texts) -> Result<Vec<String>> {
+    let mut listed = Vec::new();
+    texts.visit_range(0..texts.len(), |_, text| listed.push(text.to_owned())).map(|()| listed)
+}
+
+#[test]
+fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Result<()> {
+    let (rng, buffer) = (&mut ChaCha8Rng::seed_from_u64(1), &mut TextBuffer::default());
+    let mut page_kinds = [false; 3];
+    for kinds in [&[0][..], &[1], &[2], &[3], &[4], &[0, 2], &[0, 1, 2, 3, 4]] {
+        let inputs = Vec::from_iter((0..12_000).map(|index| generate_text(rng, kinds[index % kinds.len()])));
+        let mut sorter = TextSorter::default();
+        let repeated_inputs = || inputs.iter().chain(&inputs[..100]);
+        let tokens = Vec::from_iter(repeated_inputs().map(|text| sorter.add(text.as_str().into())));
+        let ((sorted, codes), mut expected) = (sorter.finish(TextOrder::Sorted), inputs.clone());
+        expected.sort();
+        expected.dedup();
+
+        let mut writer = ContainerWriter::default();
+        let descriptor = TextsDescriptor::write(&mut writer, &sorted, true);
+        for (page, _) in descriptor.pages.iter() {
+            page_kinds[match page {
+                PageDescriptor::Plain(_) => 0,
+                PageDescriptor::Compressed { .. } => 1,
+                PageDescriptor::Uuids { .. } => 2,
+            }] = true;
+        }
+        let container = open_columns(writer)?;
+        let texts = descriptor.bind(&container);
+        assert_eq!(list_texts(texts)?, expected);
+        for (text, token) in repeated_inputs().zip(tokens) {
+            assert_eq!(texts.get(codes.get(token) as usize - 1)?.spell(buffer), text);
+        }
+        for needle in ["", "a", "\0", "ö", "1h", "-12", "e/1"] {
+            let (range, mut found) = (expected.len() / 7..expected.len() - 1, Vec::new());
+            texts.visit_containing(range.clone(), needle, |index, text| found.push((index, text.to_owned())))?;
+            let matches = range.filter(|&index| expected[index].contains(needle));
+            assert_eq!(found, Vec::from_iter(matches.map(|index| (index, expected[index].clone()))), "{needle:?}");
+        }
+        for step in [3, 500] {
+            let (indexes, mut writer) = ((0..expected.len()).step_by(step), ContainerWriter::default());
+            let copy = TextsDescriptor::copy(&mut writer, texts, indexes.clone(), indexes.len())?;
+            let expected_copy = Vec::from_iter(indexes.map(|index| expected[index].clone()));
+            assert_eq!(list_texts(copy.bind(&open_columns(writer)?))?, expected_copy);
+        }
+    }
+    assert_eq!(page_kinds, [true; 3]);
+    Ok(())
+}

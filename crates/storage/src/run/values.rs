@@ -1,0 +1,135 @@
+//! The property values of a section.
+
+use userseq_model::{Property, PropertyType, StoredDecimal};
+
+use super::Section;
+use crate::format::{Cell, ExpandedProperty, LayoutDescriptor, PropertyDescriptor};
+use crate::packed::{OwnedColumn, Packing, Rows};
+use crate::{PackedColumn, PropertyView, Result, StoredText};
+
+/// A value that is not null.
+#[derive(Clone, Copy, Debug)]
+pub enum StoredValue<'a> {
+    /// A string.
+    Text(StoredText<'a>),
+    /// An integer, or a boolean as 0 or 1.
+    Integer(i64),
+    /// A decimal.
+    Decimal(StoredDecimal),
+}
+
+fn create_null_view<'a>(len: usize) -> PropertyView<'a> {
+    PropertyView { values: PackedColumn::constant(len, 0), validity: PackedColumn::constant(len, 0) }
+}
+
+impl<'a> Section<'a> {
+    /// Returns the value of a property in each row. They are all null if the section lacks it.
+    ///
+    /// Values that are stored in a more compact layout are expanded on their first use, and cached like a column.
+    #[inline]
+    pub fn property(&self, property_index: usize) -> Result<PropertyView<'a>> {
+        let Some(descriptor) = self.find_descriptor(property_index) else {
+            return Ok(create_null_view(self.row_count()));
+        };
+        let (container, order) = (&self.run.container, self.run.read_legacy_order(property_index)?);
+        if order.is_none() && matches!(descriptor.layout, LayoutDescriptor::PerRow) {
+            return descriptor.read_slots(container);
+        }
+        let expanded = container.get_or_compute(&descriptor.expanded, |container| {
+            let stored = descriptor.read(container, &self.descriptor.user_offsets)?;
+            Ok(match order {
+                Some(order) => translate_codes(stored.slots.values, &order.codes, self.row_count()),
+                None => stored.expand(self.row_count(), self.is_string(property_index)),
+            })
+        });
+        Ok(expanded?.as_view())
+    }
+
+    /// Like [`Self::property`], for the dataset's `property_type`, which may be wider than the stored one.
+    #[inline]
+    pub fn property_as(&self, property_index: usize, property_type: PropertyType) -> Result<PropertyView<'a>> {
+        Ok(self.widen(self.property(property_index)?, property_index, property_type))
+    }
+
+    /// Like [`Self::property_as`], with one value for each *entry*, if the property is stored that way or is the same
+    /// in all rows. Otherwise the rows of an entry may differ.
+    #[inline]
+    pub fn read_entry_property(
+        &self,
+        property_index: usize,
+        property_type: PropertyType,
+    ) -> Result<Option<PropertyView<'a>>> {
+        Ok(self.read_entry_values(property_index)?.map(|view| self.widen(view, property_index, property_type)))
+    }
+
+    #[inline]
+    fn widen(&self, view: PropertyView<'a>, property_index: usize, property_type: PropertyType) -> PropertyView<'a> {
+        match (self.run.footer.dictionaries.get_stored_type(property_index), property_type) {
+            (PropertyType::Integer, PropertyType::Decimal) => view.widen_integers(),
+            _ => view,
+        }
+    }
+
+    #[inline]
+    fn read_entry_values(&self, property_index: usize) -> Result<Option<PropertyView<'a>>> {
+        let Some(descriptor) = self.find_descriptor(property_index) else {
+            return Ok(Some(create_null_view(self.entry_count())));
+        };
+        let [values, validity] = [&descriptor.values, &descriptor.validity].map(|column| column.packing);
+        match descriptor.layout {
+            LayoutDescriptor::PerEntry => descriptor.read_slots(&self.run.container).map(Some),
+            LayoutDescriptor::PerRow if values.width == 0 && validity.width == 0 => {
+                let view = self.property(property_index)?;
+                let repeat = |column: PackedColumn| PackedColumn::constant(self.entry_count(), column.base());
+                Ok(Some(PropertyView { values: repeat(view.values), validity: repeat(view.validity) }))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the index and the value of each property that is not null in `row`, in the order of their names.
+    /// It expands no column.
+    pub fn iter_values(self, row: usize) -> impl Iterator<Item = Result<(usize, StoredValue<'a>)>> {
+        self.descriptor.rows.properties.iter().filter_map(move |descriptor| {
+            Some(self.read_value(descriptor, row).transpose()?.map(|value| (descriptor.index, value)))
+        })
+    }
+
+    /// Returns the name and the stored type of a property that the section has.
+    pub(crate) fn get_property(&self, property_index: usize) -> &'a Property {
+        &self.run.footer.dictionaries.properties[property_index].property
+    }
+
+    fn is_string(&self, property_index: usize) -> bool {
+        self.get_property(property_index).property_type == PropertyType::String
+    }
+
+    #[inline]
+    fn find_descriptor(&self, property_index: usize) -> Option<&'a PropertyDescriptor> {
+        self.descriptor.rows.properties.iter().find(|property| property.index == property_index)
+    }
+
+    fn read_value(&self, descriptor: &'a PropertyDescriptor, row: usize) -> Result<Option<StoredValue<'a>>> {
+        let container = &self.run.container;
+        let layout = descriptor.layout.read(container, &self.descriptor.user_offsets)?;
+        let Some(slot) = layout.find_slots(row..row + 1).next() else { return Ok(None) };
+        let value = container.read_value(&descriptor.values, slot)?;
+        if self.is_string(descriptor.index) {
+            let texts = self.run.get_stored_texts(descriptor.index);
+            return (value as usize).checked_sub(1).map(|index| texts.get(index).map(StoredValue::Text)).transpose();
+        }
+        let number = Cell { number: value, code: container.read_value(&descriptor.validity, slot)? as u32 }.to_number();
+        let is_decimal = self.get_property(descriptor.index).property_type == PropertyType::Decimal;
+        Ok(number.map(|number| if is_decimal { StoredValue::Decimal(number) } else { StoredValue::Integer(value) }))
+    }
+}
+
+fn translate_codes(stored_codes: PackedColumn, codes: &[u32], row_count: usize) -> ExpandedProperty {
+    let mut values = Vec::with_capacity(row_count);
+    (0..row_count)
+        .append_values(stored_codes, &mut values, |code| codes.get(code as usize).map_or(0, |&code| code.into()));
+    ExpandedProperty {
+        values: OwnedColumn::pack(&mut values),
+        validity: OwnedColumn::zeroed(Packing::constant(row_count, 1)),
+    }
+}
