@@ -22,11 +22,13 @@ def analyze_campaigns(client: Client, dataset: str) -> None:
             value="revenue",
             models=["first_touch", "last_touch", "time_decay"],
             breakdown=["campaign"],
+            rank_by="value",
+            limit=CAMPAIGN_COUNT,
             user_filters=WITHOUT_BOTS,
         ),
     )
     revenue = credit.to_pandas().pivot(index="campaign", columns="model", values="value")
-    revenue = revenue.nlargest(CAMPAIGN_COUNT, "time_decay")
+    revenue = revenue.fillna(0).sort_values("time_decay", ascending=False)
 
     # Reading the first answer's snapshot keeps the numbers consistent while live events arrive.
     funnel = Funnel(
@@ -45,7 +47,12 @@ def analyze_campaigns(client: Client, dataset: str) -> None:
     retention = Retention(
         best_click, Event("page_view"), interval="week", periods=3, user_filters=WITHOUT_BOTS, snapshot=credit.snapshot
     )
-    shares = client.query(dataset, retention).to_pandas().pivot(index="cohort", columns="period", values="share")
+    shares = (
+        client.query(dataset, retention)
+        .to_pandas()
+        .query("is_complete")
+        .pivot(index="cohort", columns="period", values="share")
+    )
     print(f"\nWeekly return after a click on {revenue.index[0]}:\n{shares.round(2)}")
 
     paths = Paths(

@@ -31,6 +31,7 @@ from userseq import (
     Retention,
     Step,
     Touch,
+    TruncatedResultError,
     UserFilter,
 )
 
@@ -121,7 +122,7 @@ def test_time_to_convert(client: Client) -> None:
 
 def test_frequency(client: Client) -> None:
     query = Frequency(conversion=Event("purchase"), max_frequency=2)
-    assert get_columns(client, query, "frequency", "users", "conversion_rate") == [(1, 2, 0.5), (2, 1, 1.0)]
+    assert get_columns(client, query, "frequency", "users", "conversion_rate") == [(1, 2, 1 / 3), (2, 1, 1.0)]
     assert get_columns(client, Frequency(max_frequency=1), "reach", "events", "share") == [(3, 6, 1.0)]
 
 
@@ -151,7 +152,7 @@ def test_attribution_options(client: Client) -> None:
 
 def test_retention(client: Client) -> None:
     query = Retention(Event("click"), Event("purchase"), periods=1, to="2024-03-02")
-    expected = [(date(2024, 3, 1), period, 0.5, True) for period in (0, 1)]
+    expected = [(date(2024, 3, 1), period, 0.5, period == 0) for period in (0, 1)]
     assert get_columns(client, query, "cohort", "period", "share", "is_complete") == expected
 
 
@@ -173,6 +174,52 @@ def test_tables_carry_the_snapshot(client: Client) -> None:
     assert frame.attrs["snapshot"] == frame["snapshot"][0] == result.to_polars()["snapshot"][0] == result.snapshot
     assert frame["sum"].dtype == "float64"
     assert datetime.fromisoformat(result.to_arrow().schema.metadata[b"watermark"].decode()) == result.watermark
+
+
+def load_clicks(client: Client, dataset: str, values: list[Any]) -> None:
+    columns = {"user_id": range(len(values)), "timestamp": [START] * len(values), "event_type": ["click"] * len(values)}
+    client.load(dataset, pa.table({**columns, "ad": values}))
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_type"),
+    [
+        ([120210000000000001, 120210000000000002], "Int64"),
+        ([False, True], "boolean"),
+        ([Decimal("9007199254740.000001"), Decimal("9007199254740.000002")], "object"),
+        ([0.1, 19.99], "float64"),
+    ],
+)
+def test_pandas_keeps_groups_exact(client: Client, dataset: str, values: list[Any], expected_type: str) -> None:
+    load_clicks(client, dataset, [None, *values])
+    groups = client.query(dataset, Count(breakdown=["ad"])).to_pandas()["ad"]
+    assert (groups.isna().tolist(), groups.dropna().tolist()) == ([True, False, False], values)
+    assert groups.dtype == expected_type
+
+
+def test_tables_refuse_groups_that_the_default_limit_cut(client: Client, dataset: str) -> None:
+    load_clicks(client, dataset, list(range(10_001)))
+    result = client.query(dataset, Count(breakdown=["ad"]))
+    for convert in (result.to_arrow, result.to_pandas, result.to_polars):
+        with pytest.raises(TruncatedResultError):
+            convert()
+        assert len(convert(allow_truncated=True)) == 10_000
+    assert client.query(dataset, Count(breakdown=["ad"], limit=5)).to_pandas().attrs["truncated"]
+    paths = client.query(dataset, Paths(Event(), label="ad", flows=2))
+    assert len(paths.to_pandas()) == 100
+    assert [node["users"] for node in paths.response["flows"]["nodes"]] == [1, 1, 9_999, 10_001]
+
+
+def test_tables_mark_open_rows_and_cut_periods(client: Client) -> None:
+    assert client.query("ads", Count()).complete_until == START + timedelta(hours=30)
+    click, purchase, marks = Event("click"), Event("purchase"), ("is_complete", "is_partial")
+    count = Count(interval="day", from_=START + timedelta(hours=1))
+    assert get_columns(client, count, *marks) == [(True, True), (False, False)]
+    for window, is_complete in [("6h", True), ("7h", False)]:
+        funnel = Funnel([click, purchase], window=window, to="2024-03-02")
+        assert get_columns(client, funnel, "is_complete") == [(is_complete,)] * 2
+    retention = Retention(click, purchase, periods=0, mode="on_or_after", to="2024-03-02")
+    assert get_columns(client, retention, *marks) == [(False, False)]
 
 
 def test_an_empty_result_keeps_its_columns_and_warns(client: Client) -> None:

@@ -7,10 +7,10 @@ use userseq_client::sources::OffsetsBySource;
 use userseq_client::wire::{Commit, DatasetDefinition};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
-use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate, Schema};
+use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use crate::manifest::verify_sha256;
-use crate::snapshot::count_events;
+use crate::snapshot::{count_events, read_parquet_metadata};
 use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result};
 
 /// One slice of a part is sent while the next is decoded.
@@ -93,12 +93,22 @@ async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySour
     Ok(())
 }
 
+/// Returns the properties that were added while a release before 0.3.0 wrote the backup. The snapshot has no value of them.
+fn list_later_columns(file_name: &str, content: &Bytes, schema: &Schema) -> Result<Vec<String>> {
+    let metadata = read_parquet_metadata(file_name, content)?;
+    let names = metadata.file_metadata().schema_descr().columns().iter().map(|column| column.name());
+    let is_later = |name: &&str| !RESERVED_COLUMNS.contains(name) && schema.find_property(name).is_none();
+    Ok(names.filter(is_later).map(str::to_owned).collect())
+}
+
 async fn restore_part(loader: &Loader<'_>, location: &Location, schema: &Schema, file: &PartFile) -> Result<()> {
     let (name, sha256, schema) = (file.format_name(), file.sha256.clone(), schema.clone());
     let content = location.read_file(&name).await?;
     let open_batches = move || -> Result<_> {
         verify_sha256(&name, &content, &sha256)?;
-        Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &ReadOptions::default())?.read_batches(&schema)?)
+        let renames = list_later_columns(&name, &content, &schema)?.into_iter().map(|name| (name, String::new()));
+        let options = ReadOptions { renames: renames.collect(), ..ReadOptions::default() };
+        Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_batches(&schema)?)
     };
     let batches = tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)??;
     let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
 use userseq_client::sources::OffsetsBySource;
@@ -52,6 +52,10 @@ pub(crate) async fn count_events(client: &Client, dataset: &str, snapshot: Optio
     snapshot.inspect(|&snapshot| query["snapshot"] = snapshot.into());
     let response = QueryResponse::from_json(QueryType::Count, &client.query(dataset, &query.to_string()).await?);
     response.map_err(|error| BackupError::corrupt("the response to a count", error))
+}
+
+pub(crate) fn read_parquet_metadata(name: &str, content: &Bytes) -> Result<ParquetMetaData> {
+    ParquetMetaDataReader::new().parse_and_finish(content).map_err(|error| BackupError::corrupt(name, error))
 }
 
 impl SnapshotPlan {
@@ -101,9 +105,8 @@ impl Downloader<'_> {
     ) -> Result<Vec<T>> {
         let SnapshotPlan { dataset, snapshot, part_count, .. } = self.plan;
         let download_part = async |part| {
-            let content = self.client.export_part(&dataset.name, *snapshot, part, *part_count).await?;
-            let metadata = ParquetMetaDataReader::new().parse_and_finish(&content);
-            let metadata = metadata.map_err(|error| BackupError::corrupt(&format!("part {part}"), error))?;
+            let content = self.client.export_part(dataset, *snapshot, part, *part_count).await?;
+            let metadata = read_parquet_metadata(&format!("part {part}"), &content)?;
             save(part, metadata.file_metadata().num_rows().unsigned_abs(), content).await
         };
         let mut finished_count = u64::from(*part_count) - parts.len() as u64;

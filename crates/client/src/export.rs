@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::connection::{Connection, parse_header};
-use crate::wire::SNAPSHOT_HEADER;
+use crate::wire::{Dataset, SNAPSHOT_HEADER};
 use crate::{Client, ClientError};
 
 /// Keeps a snapshot readable by exports of its parts.
@@ -65,17 +65,25 @@ impl Client {
     }
 
     /// Downloads one of `part_count` disjoint sets of users of a pinned snapshot as a Parquet file. Consecutive parts
-    /// go to different URLs, and a download that fails midway is repeated.
+    /// go to different URLs, and a download that fails midway is repeated. The file omits the properties that were
+    /// added after `dataset` was read.
     pub async fn export_part(
         &self,
-        dataset: &str,
+        dataset: &Dataset,
         snapshot: u64,
         part: u32,
         part_count: u32,
     ) -> Result<Bytes, ClientError> {
-        let parameters = [("snapshot", snapshot), ("part", part.into()), ("part_count", part_count.into())];
+        let parameters = [
+            ("snapshot", snapshot),
+            ("part", part.into()),
+            ("part_count", part_count.into()),
+            ("property_count", dataset.properties.len() as u64),
+        ];
         let connection = self.connection.prefer_url(part as usize);
-        connection.send((Method::GET, &["datasets", dataset, "export"]), |request| request.query(&parameters)).await
+        connection
+            .send((Method::GET, &["datasets", &dataset.name, "export"]), |request| request.query(&parameters))
+            .await
     }
 
     /// Keeps `snapshot`, or the newest one, readable by [`Self::export_part`] for `duration`. `pin_id` is random.

@@ -76,7 +76,7 @@ impl Engine {
             let byte_count = output.memory_bytes();
             Ok(((output, summary), byte_count))
         })?;
-        if matches!(&request.round, Round::Paths(round) if round.is_usually_last()) {
+        if matches!(&request.round, Round::Paths(round) if round.is_usually_last(request.query())) {
             self.outputs.mark_finished(&key);
         }
         let (output, summary) = &*entry;

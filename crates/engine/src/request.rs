@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Query, QueryResult, Result, Schema, Timestamp, catch_panic};
 
 use crate::Partial;
-use crate::analyses::paths::{PathRound, PathSearch};
+use crate::analyses::paths::{self, PathRound};
 use crate::analysis::{Conclusion, get_analysis};
 use crate::completeness::mark_rows;
 use crate::group_slices::{GroupSlice, select_result_groups};
@@ -24,7 +24,7 @@ pub struct ScanRequest {
     pub(crate) timestamp_bound: Option<Timestamp>,
     /// Known to the coordinator alone.
     #[serde(skip)]
-    pub(crate) path_search: Option<Arc<PathSearch>>,
+    pub(crate) path_search: Option<Arc<paths::Search>>,
     #[serde(skip)]
     parsed_query: Arc<OnceLock<Result<Query>>>,
 }

@@ -34,8 +34,8 @@ pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use query::Query;
 pub use result::{
-    AttributionRow, CountRow, Credit, DurationBucket, FrequencyRow, FunnelRow, PathRow, QueryResponse, QueryResult,
-    QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,
+    AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,
+    PathRow, QueryResponse, QueryResult, QueryStats, RetentionRow, TimeToConvert, TimelineRow, UserRow,
 };
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use time::{MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
 
 use crate::CriticalPath;
-use crate::query::{AttributionModel, QueryType};
+use crate::query::{AttributionModel, CreditMeasure, QueryType};
 use crate::{Amount, Error, ErrorCode, MIN_TIMESTAMP, Result, Timestamp, Value, format_timestamp, parse_timestamp};
 
 /// One group and period of a count.
@@ -96,6 +96,21 @@ pub struct FrequencyRow {
     pub converters: Option<Vec<u64>>,
 }
 
+impl FrequencyRow {
+    /// Returns, for each frequency, the number of events after which its converters could have converted: those that
+    /// were a user's n-th, and in the last bucket all later ones too.
+    pub fn count_exposures(&self) -> Vec<u64> {
+        let (mut user_count, mut event_count) = (self.reach, self.events);
+        let count_bucket = |(index, bucket_user_count): (usize, &u64)| {
+            let exposure_count = if index + 1 == self.users.len() { event_count } else { user_count };
+            user_count = user_count.saturating_sub(*bucket_user_count);
+            event_count = event_count.saturating_sub(exposure_count);
+            exposure_count
+        };
+        self.users.iter().enumerate().map(count_bucket).collect()
+    }
+}
+
 /// One group and cohort of a retention analysis.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -126,6 +141,56 @@ pub struct PathRow {
     /// The labels, starting with the anchor's.
     pub path: Vec<String>,
     /// The number of users whose path it is.
+    pub users: u64,
+}
+
+/// All paths, summed by step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Flows {
+    /// Ordered by step, then by kind, then by users (most first, ties by label).
+    pub nodes: Vec<FlowNode>,
+    /// Ordered by source, then by target.
+    pub links: Vec<FlowLink>,
+}
+
+/// Some of the users at one step of their paths.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct FlowNode {
+    /// The index in a path; the anchor is step 0.
+    pub step: usize,
+    /// Which users.
+    pub kind: FlowNodeKind,
+    /// The label, if `kind` is `label`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
+    /// The number of users.
+    pub users: u64,
+}
+
+/// Which users a [`FlowNode`] holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum FlowNodeKind {
+    /// Those with one of the step's most common labels.
+    Label,
+    /// Those with any other label.
+    Other,
+    /// Those whose last label is at the previous step.
+    End,
+}
+
+/// The users who are in two nodes of consecutive steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct FlowLink {
+    /// The index of the node of the lower step.
+    pub source: usize,
+    /// The index of the other node.
+    pub target: usize,
+    /// The number of users.
     pub users: u64,
 }
 
@@ -163,6 +228,16 @@ pub struct Credit {
     pub value: Amount,
 }
 
+impl Credit {
+    /// Returns the field that `measure` names.
+    pub fn get_measure(self, measure: CreditMeasure) -> Amount {
+        match measure {
+            CreditMeasure::Conversions => self.conversions,
+            CreditMeasure::Value => self.value,
+        }
+    }
+}
+
 /// One of the heaviest users, or of a sample.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -196,14 +271,44 @@ pub struct TimelineRow {
 #[serde(untagged)]
 #[expect(missing_docs, reason = "`truncated` is whether `limit` removed rows; the other fields are named in full")]
 pub enum QueryResult {
-    Count { rows: Vec<CountRow>, truncated: bool },
-    Funnel { rows: Vec<FunnelRow>, truncated: bool },
-    Retention { rows: Vec<RetentionRow>, truncated: bool },
-    Paths { rows: Vec<PathRow>, truncated: bool, total_users: u64 },
-    Attribution { rows: Vec<AttributionRow>, truncated: bool, total: Credit, unattributed: Credit },
-    Frequency { rows: Vec<FrequencyRow>, truncated: bool },
-    Users { rows: Vec<UserRow>, truncated: bool },
-    Timeline { rows: Vec<TimelineRow>, truncated: bool, total_events: u64 },
+    Count {
+        rows: Vec<CountRow>,
+        truncated: bool,
+    },
+    Funnel {
+        rows: Vec<FunnelRow>,
+        truncated: bool,
+    },
+    Retention {
+        rows: Vec<RetentionRow>,
+        truncated: bool,
+    },
+    Paths {
+        rows: Vec<PathRow>,
+        truncated: bool,
+        total_users: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        flows: Option<Flows>,
+    },
+    Attribution {
+        rows: Vec<AttributionRow>,
+        truncated: bool,
+        total: Credit,
+        unattributed: Credit,
+    },
+    Frequency {
+        rows: Vec<FrequencyRow>,
+        truncated: bool,
+    },
+    Users {
+        rows: Vec<UserRow>,
+        truncated: bool,
+    },
+    Timeline {
+        rows: Vec<TimelineRow>,
+        truncated: bool,
+        total_events: u64,
+    },
 }
 
 /// What a query cost.
@@ -275,6 +380,7 @@ struct ResultFields<'a> {
     truncated: bool,
     #[serde(default)]
     total_users: u64,
+    flows: Option<Flows>,
     #[serde(default)]
     total_events: u64,
     #[serde(default)]
@@ -300,14 +406,15 @@ fn decode_json<'a, T: Deserialize<'a>>(json: &'a str) -> Result<T> {
 impl QueryResult {
     /// Parses the JSON of a result or a response. JSON rows do not name their type, so the caller does.
     pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
-        let ResultFields { rows, truncated, total_users, total_events, total, unattributed } = decode_json(json)?;
+        let ResultFields { rows, truncated, total_users, flows, total_events, total, unattributed } =
+            decode_json(json)?;
         let rows = rows.get();
         Ok(match query_type {
             QueryType::Count => Self::Count { rows: decode_json(rows)?, truncated },
             QueryType::Funnel => Self::Funnel { rows: decode_json(rows)?, truncated },
             QueryType::Retention => Self::Retention { rows: decode_json(rows)?, truncated },
             QueryType::Frequency => Self::Frequency { rows: decode_json(rows)?, truncated },
-            QueryType::Paths => Self::Paths { rows: decode_json(rows)?, truncated, total_users },
+            QueryType::Paths => Self::Paths { rows: decode_json(rows)?, truncated, total_users, flows },
             QueryType::Attribution => Self::Attribution { rows: decode_json(rows)?, truncated, total, unattributed },
             QueryType::Users => Self::Users { rows: decode_json(rows)?, truncated },
             QueryType::Timeline => Self::Timeline { rows: decode_json(rows)?, truncated, total_events },

@@ -51,5 +51,5 @@ pub fn finish(query: &Query, table: Table) -> QueryResult {
     let total_users = rows.iter().map(|row| row.users).sum();
     let truncated = rows.len() > query.limit;
     rows.truncate(query.limit);
-    QueryResult::Paths { rows, truncated, total_users }
+    QueryResult::Paths { rows, truncated, total_users, flows: None }
 }

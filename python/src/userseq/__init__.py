@@ -1,7 +1,7 @@
 """Client for userseq: exact funnels, retention, paths and attribution over per-user event sequences."""
 
 from userseq.client import Client, Commit, Dataset
-from userseq.errors import DeliveryError, RequestError, UnavailableError, UserseqError
+from userseq.errors import DeliveryError, RequestError, TruncatedResultError, UnavailableError, UserseqError
 from userseq.matchers import Condition, Event, Exclusion, Property, Step, Touch, UserFilter
 from userseq.producer import Producer
 from userseq.queries import (
@@ -40,6 +40,7 @@ __all__ = [
     "Retention",
     "Step",
     "Touch",
+    "TruncatedResultError",
     "UnavailableError",
     "UserFilter",
     "UserseqError",

@@ -21,6 +21,10 @@ class UnavailableError(UserseqError):
     """No node served the request within `retry_timeout`. A write may or may not have been committed."""
 
 
+class TruncatedResultError(UserseqError):
+    """The default `limit` removed groups from a result, so sums over its table would be too low."""
+
+
 class DeliveryError(UserseqError):
     """A producer could not commit `events`. They carry their ids, so sending them again adds no duplicates."""
 

@@ -106,6 +106,7 @@ class Paths(Query):
     collapse_repeats: bool | None = None
     end: Event | None = None
     idle_gap: Duration | None = None
+    flows: int | None = None
 
 
 @dataclass(frozen=True)
@@ -131,6 +132,7 @@ class Attribution(Query):
     reset_on_conversion: bool | None = None
     match_property: str | None = None
     position_weights: PositionWeights | None = None
+    rank_by: Literal["conversions", "value"] | None = None
     interval: Interval | None = None
 
 

@@ -33,6 +33,19 @@ pub struct Attribution {
     pub position_weights: [i64; 2],
     /// Splits the rows by the period of the conversion.
     pub interval: Option<Interval>,
+    /// If set, all models list the same groups, ranked by this measure summed over the models.
+    pub rank_by: Option<CreditMeasure>,
+}
+
+/// A part of a group's credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum CreditMeasure {
+    /// Its share of the conversions.
+    Conversions,
+    /// Its share of their value.
+    Value,
 }
 
 /// A kind of touch.
@@ -85,6 +98,7 @@ pub(super) fn read_attribution(fields: &mut Fields, breakdown: &[Field]) -> Resu
             .take_object("position_weights", read_position_weights)?
             .unwrap_or([DEFAULT_POSITION_WEIGHT; 2]),
         interval: fields.take("interval")?,
+        rank_by: fields.take("rank_by")?,
         conversion: fields.require("conversion", take_matcher)?,
         touches: fields.take_objects("touches", 1..=MAX_MATCHER_LIST_LENGTH, |fields| {
             Ok(Touch {
@@ -100,6 +114,9 @@ pub(super) fn read_attribution(fields: &mut Fields, breakdown: &[Field]) -> Resu
     }
     if attribution.half_life == 0 {
         return Err(fields.reject("half_life", "expected a duration above zero"));
+    }
+    if attribution.rank_by == Some(CreditMeasure::Value) && attribution.value.is_none() {
+        return Err(fields.reject("rank_by", "\"value\" requires the field value"));
     }
     let unsupported = [
         ("an empty breakdown", breakdown.is_empty()),

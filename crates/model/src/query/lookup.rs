@@ -6,7 +6,7 @@ use serde_json::value::RawValue;
 
 use super::fields::Fields;
 use super::matcher::read_matcher;
-use super::{Analysis, AttributionModel, Matcher};
+use super::{Analysis, AttributionModel, MAX_PATH_DEPTH, Matcher};
 use crate::{Error, OwnedId, QueryResult, Result, Value};
 
 pub(super) const DEFAULT_LOOKUP_LIMIT: usize = 100;
@@ -54,6 +54,23 @@ struct RowKey {
     cohort: Option<Date>,
     path: Option<Vec<String>>,
     model: Option<AttributionModel>,
+    /// Only a selector has these.
+    #[serde(skip)]
+    steps: Vec<StepCondition>,
+}
+
+/// A condition on the label at one step of a path, which is `None` after its end.
+#[derive(Clone, Debug)]
+struct StepCondition {
+    step: usize,
+    labels: Vec<Option<String>>,
+    is_negated: bool,
+}
+
+impl StepCondition {
+    fn accepts_path(&self, path: &[String]) -> bool {
+        self.labels.iter().any(|label| label.as_ref() == path.get(self.step)) != self.is_negated
+    }
 }
 
 impl RowKey {
@@ -62,6 +79,7 @@ impl RowKey {
             expected.is_none() || expected == actual
         }
         accepts(&self.path, &row.path)
+            && self.steps.iter().all(|condition| row.path.as_ref().is_some_and(|path| condition.accepts_path(path)))
             && accepts(&self.group, &row.group)
             && accepts(&self.period, &row.period)
             && accepts(&self.cohort, &row.cohort)
@@ -133,8 +151,10 @@ pub(super) fn take_sample(fields: &mut Fields, analysis: &mut Analysis) -> Resul
     }
     fields.take_object("sample", |fields| {
         let rows = fields.take_objects("rows", 0..=MAX_ROW_KEYS, read_row_key)?;
-        if let Analysis::Attribution(attribution) = analysis {
-            remove_markov_model(fields, &rows, &mut attribution.models)?;
+        match analysis {
+            Analysis::Attribution(attribution) => remove_markov_model(fields, &rows, &mut attribution.models)?,
+            Analysis::Paths(paths) => paths.flow_label_count = None,
+            _ => {}
         }
         Ok(Sample {
             limit: fields.take_integer("limit", 1..=MAX_SAMPLE_LIMIT)?.unwrap_or(DEFAULT_SAMPLE_LIMIT),
@@ -169,7 +189,17 @@ fn read_row_key(fields: &mut Fields) -> Result<RowKey> {
         cohort: fields.take("cohort")?,
         path: fields.take("path")?,
         model: fields.take("model")?,
+        steps: fields.take_objects("steps", 0..=MAX_PATH_DEPTH + 1, read_step_condition)?,
     })
+}
+
+fn read_step_condition(fields: &mut Fields) -> Result<StepCondition> {
+    let step = fields.require("step", |fields, name| fields.take_integer(name, 0..=MAX_PATH_DEPTH))?;
+    match (fields.take("in")?, fields.take("not_in")?) {
+        (Some(labels), None) => Ok(StepCondition { step, labels, is_negated: false }),
+        (None, Some(labels)) => Ok(StepCondition { step, labels, is_negated: true }),
+        _ => Err(fields.reject("in", "expected exactly one of in and not_in")),
+    }
 }
 
 /// Amounts can be negative, so one user's could hide another's in the sum over a set of users. Durations are no sums.

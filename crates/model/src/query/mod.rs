@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use attribution::{Attribution, AttributionModel, MAX_MARKOV_GROUPS, Touch};
+pub use attribution::{Attribution, AttributionModel, CreditMeasure, MAX_MARKOV_GROUPS, Touch};
 pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};
 pub use lookup::{Sample, Timeline, Users};
 pub use matcher::{Condition, Matcher, Operator, Predicate};
@@ -192,6 +192,8 @@ pub struct Paths {
     pub end: Option<Matcher>,
     /// The longest time between consecutive events of a path.
     pub idle_gap: Option<i64>,
+    /// If the flows are asked for: the most labels that they name at each step.
+    pub flow_label_count: Option<usize>,
 }
 
 /// The direction of a path in time.

@@ -17,6 +17,7 @@ pub(super) const DEFAULT_WINDOW: &str = "30d";
 const DEFAULT_GROUP_LIMIT: usize = 10_000;
 const DEFAULT_PATH_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000_000;
+const MAX_FLOW_LABEL_COUNT: usize = 100;
 const MAX_FREQUENCY_BUCKETS: usize = 1_000;
 pub(super) const MAX_MATCHER_LIST_LENGTH: usize = 32;
 const MAX_RETENTION_PERIODS: usize = 4_000;
@@ -144,6 +145,7 @@ fn read_paths(fields: &mut Fields) -> Result<Paths> {
         collapse_repeats: fields.take("collapse_repeats")?.unwrap_or(true),
         end: take_matcher(fields, "end")?,
         idle_gap: fields.take_optional_duration("idle_gap")?,
+        flow_label_count: fields.take_integer("flows", 1..=MAX_FLOW_LABEL_COUNT)?,
         anchor: fields.require("anchor", take_matcher)?,
     })
 }

@@ -108,7 +108,7 @@ fn run_paths(query: &Query, paths: &Paths, users: &[Vec<Event>]) -> QueryResult 
         ((path.iter().map(|label| label.as_str().into()).collect(), None), users.into(), PathRow { path, users })
     });
     let (rows, truncated) = apply_limit(query, rows);
-    QueryResult::Paths { rows, truncated, total_users }
+    QueryResult::Paths { rows, truncated, total_users, flows: None }
 }
 
 fn run_frequency(query: &Query, frequency: &Frequency, users: &[Vec<Event>]) -> QueryResult {

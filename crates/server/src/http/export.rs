@@ -40,6 +40,8 @@ pub(super) struct ExportParameters {
     part: Option<u32>,
     /// See `part`.
     part_count: Option<u32>,
+    /// Keeps only the first properties, so that all parts have the same columns although properties are added meanwhile.
+    property_count: Option<usize>,
 }
 
 /// The bytes that the writer has produced and the response has not yet taken.
@@ -83,7 +85,7 @@ impl Download {
 pub(super) async fn export_dataset(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(ExportParameters { snapshot, format, part, part_count }): QueryString<ExportParameters>,
+    QueryString(ExportParameters { snapshot, format, part, part_count, property_count }): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?;
     let format = format.map_or(Ok(Format::Parquet), |name| name.parse()).map_err(Error::invalid_request)?;
@@ -94,9 +96,10 @@ pub(super) async fn export_dataset(
         }
         _ => return Err(Error::invalid_request("part requires snapshot and a greater part_count").into()),
     };
+    let mut schema = export.schema().clone();
+    schema.properties.truncate(property_count.unwrap_or(usize::MAX));
     let output = PendingOutput::default();
-    let writer =
-        EventWriter::new(output.clone(), format, export.schema(), WriteOptions::default()).map_err(Error::from)?;
+    let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions::default()).map_err(Error::from)?;
     let headers =
         [(CONTENT_TYPE.as_str(), format.content_type().to_owned()), (SNAPSHOT_HEADER, export.snapshot().to_string())];
     let download = Download { environment: api.environment.clone(), export, writer: Some(writer), output };

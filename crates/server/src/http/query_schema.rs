@@ -7,7 +7,9 @@
 use serde::Deserialize;
 use userseq_client::deletions::UserId;
 use userseq_model::Value;
-use userseq_model::query::{Attempts, AttributionModel, Direction, Interval, Operator, RetentionMode, StepOrder};
+use userseq_model::query::{
+    Attempts, AttributionModel, CreditMeasure, Direction, Interval, Operator, RetentionMode, StepOrder,
+};
 use utoipa::ToSchema;
 
 /// A query. `docs/queries.md` defines each type, and `docs/limits.md` the limits.
@@ -203,6 +205,8 @@ pub(super) struct PathsQuery {
     end: Option<Matcher>,
     /// The longest time between consecutive events of a path.
     idle_gap: Option<Duration>,
+    /// Adds `flows` to the response, which name this many labels at each step.
+    flows: Option<u32>,
     sample: Option<Sample>,
 }
 
@@ -223,6 +227,8 @@ pub(super) struct AttributionQuery {
     reset_on_conversion: Option<bool>,
     /// A property whose non-null value a touch and its conversion must share.
     match_property: Option<String>,
+    /// Makes all models list the same groups, ranked by this measure summed over the models.
+    rank_by: Option<CreditMeasure>,
     interval: Option<Interval>,
 }
 
@@ -303,4 +309,14 @@ pub(super) struct RowSelector {
     cohort: Option<String>,
     path: Option<Vec<String>>,
     model: Option<AttributionModel>,
+    steps: Option<Vec<StepCondition>>,
+}
+
+/// A condition on the label at one step of a path, which is null after its end.
+#[derive(Deserialize, ToSchema)]
+pub(super) struct StepCondition {
+    /// The anchor is step 0.
+    step: u32,
+    r#in: Option<Vec<Option<String>>>,
+    not_in: Option<Vec<Option<String>>>,
 }

@@ -1,9 +1,9 @@
 //! The tables of counts, funnels, paths and attribution.
 
-use jiff::civil::Date;
-use userseq_model::query::{Attribution, AttributionModel, Count, Direction, Funnel, Paths, StepOrder};
-use userseq_model::{AttributionRow, CountRow, Credit, FunnelRow, PathRow, Query, Value};
+use userseq_model::query::{Attribution, AttributionModel, Count, CreditMeasure, Direction, Funnel, Paths, StepOrder};
+use userseq_model::{AttributionRow, CountRow, Credit, FlowNodeKind, Flows, FunnelRow, PathRow, Query, Value};
 
+use super::marks::{format_period, mark_open};
 use super::matcher::describe_matcher;
 use super::table::Table;
 use super::text::{escape_text, format_amount, format_bar, format_count, format_percentage, group_digits};
@@ -17,12 +17,12 @@ pub fn create_group_table(query: &Query, period_header: Option<&str>) -> Table {
 }
 
 /// Returns the cells for the columns of [`create_group_table`].
-pub fn format_group(group: &[Value], period: Option<Date>) -> Vec<String> {
+pub fn format_group(group: &[Value], period: Option<String>) -> Vec<String> {
     let values = group.iter().map(|value| match value {
         Value::Null => "(null)".to_owned(),
         value => escape_text(&value.to_string()),
     });
-    values.chain(period.map(|date| date.to_string())).collect()
+    values.chain(period).collect()
 }
 
 /// One row for each group and period, with its share of the listed events.
@@ -37,7 +37,7 @@ pub fn build_count_table(query: &Query, count: &Count, rows: &[CountRow]) -> Tab
     let total = rows.iter().map(|row| row.events).sum::<u64>() as f64;
     let largest = rows.iter().map(|row| row.events).max().unwrap_or(0) as f64;
     for row in rows {
-        let mut cells = format_group(&row.group, row.period);
+        let mut cells = format_group(&row.group, format_period(row.period, row.open, row.partial));
         cells.extend([row.events, row.users].map(format_count));
         cells.extend(row.sum.map(|sum| group_digits(&sum.to_string())));
         if rows.len() > 1 {
@@ -55,16 +55,17 @@ pub fn build_funnel_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow]) ->
     table.add_number_columns(["users", "of previous", "of first"]);
     table.add_text_columns([""]);
     for row in rows {
-        let mut group_cells = format_group(&row.group, row.period);
+        let mut group_cells = format_group(&row.group, format_period(row.period, false, row.partial));
         let first_count = row.users.first().copied().unwrap_or(0) as f64;
         let mut previous_count = None;
         for (index, (step, &user_count)) in funnel.steps.iter().zip(&row.users).enumerate() {
             let reached = user_count as f64;
+            let name = match funnel.order {
+                StepOrder::Any => format!("any {} of {}", index + 1, funnel.steps.len()),
+                _ => format!("{}. {}", index + 1, describe_matcher(step)),
+            };
             let step_cells = [
-                match funnel.order {
-                    StepOrder::Any => format!("any {} of {}", index + 1, funnel.steps.len()),
-                    _ => format!("{}. {}", index + 1, describe_matcher(step)),
-                },
+                mark_open(name, row.open && index > 0),
                 format_count(user_count),
                 previous_count
                     .replace(reached)
@@ -98,31 +99,55 @@ pub fn build_paths_table(paths: &Paths, rows: &[PathRow], total_users: u64) -> T
     table
 }
 
-/// One table for each model, with each group's share of all conversions.
+/// One row for each node of each step.
+pub fn build_flows_table(flows: &Flows, total_users: u64) -> Table {
+    let mut table = Table::default();
+    table.add_number_columns(["step", "users", "share"]);
+    table.add_text_columns(["", "label"]);
+    for node in &flows.nodes {
+        let unlabeled_name = if node.kind == FlowNodeKind::End { "(end)" } else { "(other)" };
+        table.add_row([
+            node.step.to_string(),
+            format_count(node.users),
+            format_percentage(node.users as f64, total_users as f64),
+            format_bar(node.users as f64, total_users as f64),
+            escape_text(node.label.as_deref().unwrap_or(unlabeled_name)),
+        ]);
+    }
+    table
+}
+
+/// One table for each model, with each group's share of the total of the measure that ranks the groups.
 pub fn build_attribution_tables(
     query: &Query,
     attribution: &Attribution,
     rows: &[AttributionRow],
     total: &Credit,
 ) -> Vec<Table> {
+    let measure = attribution.rank_by.unwrap_or(CreditMeasure::Conversions);
+    let get_size =
+        |row: &AttributionRow| Credit { conversions: row.conversions, value: row.value }.get_measure(measure);
     let build_table = |rows: &[AttributionRow]| {
         let mut table = Table::default();
         table.add_text_columns(["model"]);
         table.add_text_columns(query.breakdown.iter().map(|field| escape_text(&field.name)));
         table.add_text_columns(attribution.interval.map(|_| "period"));
         table.add_number_columns(attribution.value.iter().map(|field| escape_text(&field.name)));
-        table.add_number_columns(["conversions", "share"]);
+        table.add_number_columns([
+            "conversions",
+            if measure == CreditMeasure::Value { "share of value" } else { "share" },
+        ]);
         table.add_text_columns([""]);
-        let largest = rows.iter().map(|row| row.conversions).max().unwrap_or_default();
+        let largest = rows.iter().map(get_size).max().unwrap_or_default();
         for row in rows {
-            let conversions = row.conversions.to_f64();
+            let size = get_size(row).to_f64();
             let mut cells = vec![get_model_name(row.model)];
-            cells.extend(format_group(&row.group, row.period));
+            cells.extend(format_group(&row.group, format_period(row.period, row.open, row.partial)));
             cells.extend(attribution.value.iter().map(|_| format_amount(row.value.to_f64())));
             cells.extend([
-                format_amount(conversions),
-                format_percentage(conversions, total.conversions.to_f64()),
-                format_bar(conversions, largest.to_f64()),
+                format_amount(row.conversions.to_f64()),
+                format_percentage(size, total.get_measure(measure).to_f64()),
+                format_bar(size, largest.to_f64()),
             ]);
             table.add_row(cells);
         }

@@ -4,6 +4,7 @@ use userseq_model::query::{Frequency, Funnel};
 use userseq_model::{Amount, FrequencyRow, FunnelRow, Query};
 
 use super::analyses::{create_group_table, format_group};
+use super::marks::format_period;
 use super::table::Table;
 use super::text::{format_amount, format_bar, format_count, format_percentage};
 
@@ -17,12 +18,15 @@ pub fn build_time_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow]) -> T
     for row in rows {
         let Some(times) = &row.time_to_convert else { continue };
         let Some(mean_seconds) = times.mean_seconds else { continue };
-        let mut group_cells = format_group(&row.group, row.period);
+        let mut group_cells = format_group(&row.group, format_period(row.period, row.open, row.partial));
         group_cells.push(format_seconds(mean_seconds));
         let user_counts: Vec<u64> = times.buckets.iter().map(|bucket| bucket.users).collect();
         let mut lower_bound = Amount::default();
         for bucket in &times.buckets {
             let label = match bucket.below_seconds {
+                Some(bound) if lower_bound.0 > 0 => {
+                    format!("{} to {}", format_seconds(lower_bound), format_seconds(bound))
+                }
                 Some(bound) => format!("< {}", format_seconds(bound)),
                 None => format!(">= {}", format_seconds(lower_bound)),
             };
@@ -39,20 +43,22 @@ pub fn build_frequency_tables(query: &Query, frequency: &Frequency, rows: &[Freq
     let [mut totals, mut buckets] = [(); 2].map(|()| create_group_table(query, None));
     totals.add_number_columns(["reach", "events", "mean frequency"]);
     buckets.add_number_columns(["frequency"]);
-    buckets.add_number_columns(frequency.conversion.iter().flat_map(|_| ["converters", "conversion rate"]));
+    buckets
+        .add_number_columns(frequency.conversion.iter().flat_map(|_| ["exposures", "converters", "conversion rate"]));
     buckets.add_number_columns(["users", "share"]);
     buckets.add_text_columns([""]);
     for row in rows {
         let mut group_cells = format_group(&row.group, None);
         let mean = format_amount(row.events as f64 / row.reach.max(1) as f64);
         totals.add_row(group_cells.iter().cloned().chain([format_count(row.reach), format_count(row.events), mean]));
-        for (index, &user_count) in row.users.iter().enumerate() {
+        for (index, (&user_count, exposure_count)) in row.users.iter().zip(row.count_exposures()).enumerate() {
             let mut cells: Vec<String> = group_cells.iter_mut().map(std::mem::take).collect();
             cells.push(format!("{}{}", index + 1, if index + 1 == row.users.len() { "+" } else { "" }));
             if let Some(&converter_count) = row.converters.as_ref().and_then(|converters| converters.get(index)) {
                 cells.extend([
+                    format_count(exposure_count),
                     format_count(converter_count),
-                    format_percentage(converter_count as f64, user_count as f64),
+                    format_percentage(converter_count as f64, exposure_count as f64),
                 ]);
             }
             buckets.add_row(cells.into_iter().chain(format_bucket(user_count, &row.users)));

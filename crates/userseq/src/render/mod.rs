@@ -4,6 +4,7 @@ mod analyses;
 mod bench;
 mod histograms;
 mod lookups;
+mod marks;
 mod matcher;
 mod retention;
 mod table;
@@ -13,7 +14,7 @@ mod text;
 
 use console::style;
 use userseq_model::query::Analysis;
-use userseq_model::{MICROS_PER_SECOND, Query, QueryResponse, QueryResult, format_timestamp};
+use userseq_model::{MICROS_PER_SECOND, Query, QueryResponse, QueryResult, Timestamp, format_timestamp};
 
 pub use bench::{render_load, render_report, render_verification};
 pub use table::Table;
@@ -40,9 +41,11 @@ pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> Stri
             let (table, notes) = retention::build_retention_table(query, retention, rows, is_full);
             (vec![table], notes, truncated)
         }
-        (Analysis::Paths(paths), QueryResult::Paths { rows, truncated, total_users }) => {
+        (Analysis::Paths(paths), QueryResult::Paths { rows, truncated, total_users, flows }) => {
             let note = format!("{} users have a path.", format_count(*total_users));
-            (vec![analyses::build_paths_table(paths, rows, *total_users)], vec![note], truncated)
+            let mut tables = vec![analyses::build_paths_table(paths, rows, *total_users)];
+            tables.extend(flows.iter().map(|flows| analyses::build_flows_table(flows, *total_users)));
+            (tables, vec![note], truncated)
         }
         (Analysis::Attribution(attribution), QueryResult::Attribution { rows, truncated, total, unattributed }) => {
             let tables = analyses::build_attribution_tables(query, attribution, rows, total);
@@ -57,10 +60,14 @@ pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> Stri
     };
     let row_limit = if is_full { usize::MAX } else { SUMMARY_ROW_COUNT };
     let mut text = tables.into_iter().map(|table| render_table(table, row_limit)).collect::<Vec<_>>().join("\n");
-    text.extend(notes.into_iter().map(|note| note + "\n"));
+    text.extend(marks::describe_marks(result).into_iter().chain(notes).map(|note| note + "\n"));
     if *is_truncated {
         let limit = query.sample.as_ref().map_or(query.limit, |sample| sample.limit);
         text += &format!("Only the top {limit} are included; raise \"limit\" for more.\n");
+        if matches!(&query.analysis, Analysis::Attribution(attribution) if attribution.rank_by.is_none() && query.sample.is_none())
+        {
+            text += "Each model has its own top by conversions; \"rank_by\" ranks by value, or lists the same groups for all.\n";
+        }
     }
     text
 }
@@ -72,16 +79,18 @@ fn render_table(mut table: Table, row_limit: usize) -> String {
     }
 }
 
-/// Renders the result of `response`, followed by its warnings, snapshot, watermark and cost.
+/// Renders the result of `response`, followed by its warnings, snapshot, completeness and cost.
 pub fn render_response(query: &Query, response: &QueryResponse, is_full: bool) -> String {
     let mut text = render_result(query, &response.result, is_full);
     for warning in &response.warnings {
         text += &format!("{} {}\n", style("warning:").yellow(), escape_text(warning));
     }
+    let format_second = |timestamp: Timestamp| format_timestamp(timestamp - timestamp.rem_euclid(MICROS_PER_SECOND));
     let footer = format!(
-        "snapshot {}, watermark {} (lag {:.1} s), {} events, {:.0} ms",
+        "snapshot {}, complete until {}, watermark {} (lag {:.1} s), {} events, {:.0} ms",
         response.snapshot,
-        format_timestamp(response.watermark - response.watermark.rem_euclid(MICROS_PER_SECOND)),
+        response.complete_until.map_or("(no events)".to_owned(), format_second),
+        format_second(response.watermark),
         response.lag_seconds,
         format_count(response.stats.event_count),
         response.stats.elapsed_seconds * 1e3,

@@ -4,13 +4,13 @@ use userseq_model::query::{Interval, Retention};
 use userseq_model::{Query, RetentionRow};
 
 use super::analyses::{create_group_table, format_group};
+use super::marks::{OPEN_MARK, format_period};
 use super::table::Table;
 use super::text::{format_count, format_percentage};
 
 /// Without `--full`, a table shows this many consecutive periods, then up to `SAMPLED_PERIOD_COUNT` later ones.
 const LEADING_PERIOD_COUNT: usize = 8;
 const SAMPLED_PERIOD_COUNT: usize = 4;
-const INCOMPLETE_MARK: char = '*';
 
 /// Returns one row for each group and cohort, and the notes that explain the table.
 pub fn build_retention_table(
@@ -30,15 +30,15 @@ pub fn build_retention_table(
     table.add_number_columns(periods.iter().map(|period| format!("{unit} {period} ")));
     let mut has_incomplete_period = false;
     for row in rows {
-        let mut cells = format_group(&row.group, Some(row.cohort));
+        let mut cells = format_group(&row.group, format_period(Some(row.cohort), false, row.partial));
         cells.push(format_count(row.cohort_size));
-        let period_cells: Vec<String> = periods.iter().map(|&period| format_period(row, period)).collect();
-        has_incomplete_period |= period_cells.iter().any(|cell| cell.ends_with(INCOMPLETE_MARK));
+        let period_cells: Vec<String> = periods.iter().map(|&period| format_share(row, period)).collect();
+        has_incomplete_period |= !row.open && period_cells.iter().any(|cell| cell.ends_with(OPEN_MARK));
         table.add_row(cells.into_iter().chain(period_cells));
     }
     let mut notes = Vec::new();
     if has_incomplete_period {
-        notes.push(format!("{INCOMPLETE_MARK} The {unit} had not ended at the watermark."));
+        notes.push(format!("{OPEN_MARK} The data ends before this {unit} does, so it can still grow."));
     }
     if periods.len() <= retention.periods {
         notes.push(format!("--full shows every {unit}."));
@@ -62,12 +62,12 @@ fn select_periods(last_period: usize) -> Vec<usize> {
     (0..=last_period).filter(is_shown).collect()
 }
 
-/// A period that begins after the watermark is blank, unless it has events with timestamps in the future.
-fn format_period(row: &RetentionRow, period: usize) -> String {
+/// A period that begins after `complete_until` is blank, unless it has events with timestamps in the future.
+fn format_share(row: &RetentionRow, period: usize) -> String {
     let user_count = row.users.get(period).copied().unwrap_or(0);
     if period > row.complete_periods && user_count == 0 {
         return String::new();
     }
-    let mark = if period < row.complete_periods { ' ' } else { INCOMPLETE_MARK };
+    let mark = if period < row.complete_periods && !row.open { ' ' } else { OPEN_MARK };
     format!("{}{mark}", format_percentage(user_count as f64, row.cohort_size as f64))
 }

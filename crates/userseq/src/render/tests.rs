@@ -54,7 +54,7 @@ fn retention_marks_the_running_period_and_leaves_later_ones_blank() {
     let expected = "\
 cohort      users  day 0   day 1   day 2
 2026-11-01      4  50.0%   25.0%*
-* The day had not ended at the watermark.
+* The data ends before this day does, so it can still grow.
 ";
     assert_eq!(text, expected);
 }
@@ -124,9 +124,9 @@ fn frequency_shows_the_reach_and_the_conversion_rate_of_each_bucket() {
 campaign  reach  events  mean frequency
 x             6       9            1.50
 
-campaign  frequency  converters  conversion rate  users  share
-x                 1           1            25.0%      4  66.7%  ████████████████████████
-                 2+           1            50.0%      2  33.3%  ████████████
+campaign  frequency  exposures  converters  conversion rate  users  share
+x                 1          6           1            16.7%      4  66.7%  ████████████████████████
+                 2+          3           1            33.3%      2  33.3%  ████████████
 ";
     assert_eq!(text, expected);
 }

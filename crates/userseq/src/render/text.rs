@@ -26,9 +26,14 @@ pub fn format_count(count: u64) -> String {
     HumanCount(count).to_string()
 }
 
-/// Formats `amount` with thousands separators and two decimal places.
+/// Formats `amount` with thousands separators and two decimal places, or two significant digits if it is small.
 pub fn format_amount(amount: f64) -> String {
-    group_digits(&format!("{amount:.2}"))
+    group_digits(&format!("{amount:.*}", count_decimal_places(amount, 2)))
+}
+
+/// Returns the decimal places, at least `min_count`, that show two significant digits of `number`.
+fn count_decimal_places(number: f64, min_count: usize) -> usize {
+    if number == 0.0 { min_count } else { ((1.0 - number.abs().log10().floor()) as usize).max(min_count) }
 }
 
 /// Inserts thousands separators into the decimal spelling `number`, keeping every digit.
@@ -47,9 +52,8 @@ pub fn group_digits(number: &str) -> String {
 pub fn format_percentage(part: f64, whole: f64) -> String {
     match part / whole * 100.0 {
         percent if !percent.is_finite() => "-".to_owned(),
-        percent if percent > 0.0 && percent < 0.05 => "<0.1%".to_owned(),
         percent if (99.95..100.0).contains(&percent) => ">99.9%".to_owned(),
-        percent => format!("{percent:.1}%"),
+        percent => format!("{percent:.*}%", count_decimal_places(percent, 1)),
     }
 }
 
@@ -79,9 +83,14 @@ mod tests {
     }
 
     #[test]
+    fn small_amounts_keep_two_significant_digits() {
+        assert_eq!([0.0, 0.0000128, -0.5, 1234.567].map(format_amount), ["0.00", "0.000013", "-0.50", "1,234.57"]);
+    }
+
+    #[test]
     fn percentages_never_round_to_none_or_all() {
         let percentages = [0.0, 1.0, 5_000.0, 9_999.0, 10_000.0].map(|part| format_percentage(part, 10_000.0));
-        assert_eq!(percentages, ["0.0%", "<0.1%", "50.0%", ">99.9%", "100.0%"]);
+        assert_eq!(percentages, ["0.0%", "0.010%", "50.0%", ">99.9%", "100.0%"]);
         assert_eq!(format_percentage(0.0, 0.0), "-");
     }
 

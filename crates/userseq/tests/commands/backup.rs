@@ -86,6 +86,29 @@ fn killed_backup_resumes_at_its_snapshot() {
 }
 
 #[test]
+fn backup_restores_although_the_schema_changed_meanwhile() {
+    let shell = Shell::start_cluster(1);
+    let rows: String = (0..2_000).map(|user| format!("{user},2026-11-01,click,{user},\n")).collect();
+    shell.write_file("first.csv", format!("user_id,timestamp,event_type,cost,coupon\n{rows}"));
+    shell.run("load ads first.csv");
+    let mut process = shell.spawn("backup ads backup --file-events 5 --threads 1");
+    wait_until("a part is saved", || Ok(!list_parts(&shell, "backup").is_empty())).unwrap();
+    process.kill().unwrap();
+    process.wait().unwrap();
+
+    shell.run("dataset put ads campaign=string");
+    shell.write_file("later.csv", "user_id,timestamp,event_type,cost,coupon,campaign\na,2026-11-02,click,0.5,x,y\n");
+    shell.run("load ads later.csv");
+    shell.run("backup ads backup");
+    let sequence = shell.run_json("restore copy backup")["sequence"].take();
+    let query = json!({"type": "count", "sum": "cost", "breakdown": ["coupon"], "min_snapshot": sequence});
+    assert_eq!(
+        shell.query_rows("copy", query),
+        json!([{"group": [null], "events": 2_000, "users": 2_000, "sum": 1_999_000}])
+    );
+}
+
+#[test]
 fn damaged_backup_restores_nothing_until_it_is_repaired() {
     let shell = start_with_events(1);
     assert_contains(&shell.run_failing("backup ads ."), &["other files"]);

@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod cluster;
+mod completeness;
 #[cfg(feature = "kafka")]
 mod consume;
 mod deletion;

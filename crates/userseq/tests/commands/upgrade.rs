@@ -1,18 +1,21 @@
-//! Opens what release 0.1.0 wrote. Never regenerate `samples/release-0.1.0.tar.gz`.
+//! Opens what earlier releases wrote. Never regenerate the archives in `samples`.
 //!
-//! Its directory `node` is that of a single node that was killed after these steps on the dataset `ads`:
-//!
-//! 1. A bulk load of four events, and a compaction.
-//! 2. The erasure of one user, which left three events with a revenue of 30.5. The directory `backup` is this snapshot.
-//! 3. The uncommitted load `correction`, with one part that raises one revenue by 100.
-//! 4. An unflushed live batch of two identical events worth 0.25 each, with offset 2 of the source `topic`.
+//! The directory `node` of each is that of a single node that was killed after the steps that its test lists.
 
 use serde_json::{Value, json};
 use userseq_testkit::cluster::wait_until;
 
-use crate::shell::{Shell, wait_for_success};
+use crate::shell::{Background, Shell, wait_for_success};
 
-const SAMPLE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/release-0.1.0.tar.gz");
+/// Unpacks the sample of `release`, and starts its node.
+fn start_sample(shell: &mut Shell, release: &str) -> Vec<Background> {
+    let path = format!("{}/tests/samples/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    shell.variables.push(("SAMPLE_PATH", path));
+    wait_for_success(shell.spawn_script(r#"tar -xzf "$SAMPLE_PATH" && mv node node-0"#));
+    let nodes = shell.start_nodes(1, "");
+    wait_until("the node answers", || Ok(shell.run_to_exit(r#"query ads {"type":"count"}"#).status.success())).unwrap();
+    nodes
+}
 
 fn summarize_dataset(shell: &Shell, dataset: &str, min_snapshot: impl Into<Value>) -> Value {
     let rows =
@@ -20,13 +23,14 @@ fn summarize_dataset(shell: &Shell, dataset: &str, min_snapshot: impl Into<Value
     json!([rows[0]["events"], rows[0]["users"], rows[0]["sum"]])
 }
 
+/// 1. A bulk load of four events into `ads`, and a compaction.
+/// 2. The erasure of one user, which left three events with a revenue of 30.5. The directory `backup` is this snapshot.
+/// 3. The uncommitted load `correction`, with one part that raises one revenue by 100.
+/// 4. An unflushed live batch of two identical events worth 0.25 each, with offset 2 of the source `topic`.
 #[test]
 fn a_data_directory_and_a_backup_of_the_first_release_open() {
     let mut shell = Shell::create_offline();
-    shell.variables.push(("SAMPLE_PATH", SAMPLE_PATH.to_owned()));
-    wait_for_success(shell.spawn_script(r#"tar -xzf "$SAMPLE_PATH" && mv node node-0"#));
-    let _nodes = shell.start_nodes(1, "");
-    wait_until("the node answers", || Ok(shell.run_to_exit(r#"query ads {"type":"count"}"#).status.success())).unwrap();
+    let _nodes = start_sample(&mut shell, "0.1.0");
     assert_eq!(summarize_dataset(&shell, "ads", 3), json!([5, 3, 31]));
     let offsets = wait_for_success(shell.spawn_script("curl --silent $USERSEQ_URL/v1/datasets/ads/offsets/topic"));
     assert_eq!(offsets, r#"{"offsets":{"0":2}}"#);
@@ -42,4 +46,28 @@ fn a_data_directory_and_a_backup_of_the_first_release_open() {
 
     let sequence = shell.run_json("restore copy backup")["sequence"].take();
     assert_eq!(summarize_dataset(&shell, "copy", sequence), json!([3, 2, 30.5]));
+}
+
+/// 1. A bulk load into `ads` and an erasure, which left four events with a revenue of 15: three up to 2026-11-02, and one
+///    in 2099. The directory `backup` is this snapshot. The property `campaign` was added between its two parts.
+/// 2. A live event on 2026-11-03 worth 32, and a checkpoint of the catalog.
+/// 3. An event on 2026-11-04 worth 64, as a live batch for `ads` and as a bulk load that creates `logged`.
+#[test]
+fn a_data_directory_and_a_backup_of_the_second_release_open() {
+    let mut shell = Shell::create_offline();
+    let _nodes = start_sample(&mut shell, "0.2.0");
+    let get_complete_until = |dataset: &str, min_snapshot: &Value| {
+        let query = json!({"type": "count", "min_snapshot": min_snapshot});
+        shell.run_json(&format!("query {dataset} {query}"))["complete_until"].take()
+    };
+    let sequence = shell.run_json("restore copy backup")["sequence"].take();
+    assert_eq!(summarize_dataset(&shell, "copy", sequence.clone()), json!([4, 2, 15]));
+    assert_eq!(summarize_dataset(&shell, "ads", sequence.clone()), json!([6, 2, 111]));
+    assert_eq!(get_complete_until("copy", &sequence), "2026-11-02T10:00:00Z");
+    assert_eq!(get_complete_until("logged", &sequence), "2026-11-04T10:00:00Z");
+
+    for (date, expected) in [("2026-11-01", "2026-11-04T10:00:00Z"), ("2026-11-05", "2026-11-05T00:00:00Z")] {
+        shell.write_file("live.csv", format!("user_id,timestamp,event_type\ndan,{date},click\n"));
+        assert_eq!(get_complete_until("ads", &shell.run_json("ingest ads live.csv")["sequence"]), expected);
+    }
 }

@@ -27,16 +27,20 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
         table.merge(rows.collect());
     }
     let (mut rows, mut truncated) = (Vec::new(), false);
+    let find_credit = |counters: &[i128], index: usize| {
+        let credit = round(FixedCredit::from_counters(&counters[2 * index..]));
+        (credit != Credit::default() || has_total_row).then_some(credit)
+    };
     for (index, &model) in models.iter().enumerate() {
-        let get_credit = |counters: &[i128]| round(FixedCredit::from_counters(&counters[2 * index..]));
         let (ranked_rows, is_truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| {
-            let credit = get_credit(counters);
-            (credit != Credit::default() || has_total_row).then_some(credit.conversions.0)
+            let Some(measure) = attribution.rank_by else { return Some(find_credit(counters, index)?.conversions.0) };
+            let credits = (0..models.len()).filter_map(|index| find_credit(counters, index));
+            credits.map(|credit| credit.get_measure(measure).0).reduce(i128::wrapping_add)
         });
         truncated |= is_truncated;
-        rows.extend(ranked_rows.into_iter().map(|row| {
-            let Credit { conversions, value } = get_credit(row.counters);
-            AttributionRow {
+        rows.extend(ranked_rows.into_iter().filter_map(|row| {
+            let Credit { conversions, value } = find_credit(row.counters, index)?;
+            Some(AttributionRow {
                 model,
                 group: row.group,
                 period: name_period(attribution.interval, row.period),
@@ -44,7 +48,7 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
                 value,
                 open: false,
                 partial: false,
-            }
+            })
         }));
     }
     let mut unattributed = all;

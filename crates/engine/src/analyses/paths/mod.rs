@@ -1,8 +1,10 @@
 //! Paths: [`walk`] follows each user's path, [`counts`] counts them on a node, and [`rounds`] finds the exact top
-//! paths of the cluster without sending them all. [`replies`] is a node's side of those rounds.
+//! paths of the cluster without sending them all. [`replies`] is a node's side of those rounds. [`flows`] uses them
+//! to count the users of each step.
 
 mod buckets;
 mod counts;
+mod flows;
 mod heads;
 mod partial;
 mod plain;
@@ -17,9 +19,11 @@ use std::sync::Arc;
 use userseq_model::query::{Direction, Paths};
 use userseq_model::{Query, Result, Timestamp};
 
+use self::flows::FlowSearch;
 pub(crate) use self::partial::PathPartial;
 pub(crate) use self::replies::HashedPaths;
-pub(crate) use self::rounds::{PathRound, PathSearch};
+pub(crate) use self::rounds::PathRound;
+use self::rounds::PathSearch;
 use self::walk::PathScanner;
 use crate::analysis::{Analysis, Conclusion, Scan};
 use crate::lookups::sample::sample_users;
@@ -32,6 +36,13 @@ use crate::{ScanError, ScanRequest};
 const ANCHOR: usize = 0;
 const EVENTS: usize = 1;
 const END: usize = 2;
+
+/// The coordinator's state between two rounds.
+#[derive(Clone, Debug)]
+pub(crate) enum Search {
+    TopPaths(PathSearch),
+    Flows(Box<FlowSearch>),
+}
 
 impl Analysis for Paths {
     fn describe_reads(&self, query: &Query) -> Reads {
@@ -58,16 +69,33 @@ impl Analysis for Paths {
     }
 
     fn conclude_round(&self, request: &ScanRequest, aggregate: Aggregate, _: Timestamp) -> Result<Conclusion> {
+        let create_search = |limit| PathSearch::new(limit, request.max_partial_bytes);
         let search = request.path_search.as_deref().cloned();
-        let search = search.unwrap_or_else(|| PathSearch::new(request.query().limit, request.max_partial_bytes));
         let round = if let Round::Paths(round) = &request.round { Some(round) } else { None };
-        Ok(match search.conclude_round(round, aggregate.into_paths()) {
-            rounds::Conclusion::Done(result) => Conclusion::Done(result),
-            rounds::Conclusion::NextRound(round, search) => {
-                let mut request = request.with_round(Round::Paths(round));
-                request.path_search = Some(Arc::new(search));
-                Conclusion::NextRound(request)
+        let request_round = |round, search| {
+            let mut request = request.with_round(Round::Paths(round));
+            request.path_search = Some(Arc::new(search));
+            Ok(Conclusion::NextRound(request))
+        };
+        let conclusion = match search.unwrap_or_else(|| Search::TopPaths(create_search(request.query().limit))) {
+            Search::Flows(search) => {
+                search.conclude_round(round.expect("flows follow the first round"), aggregate.into_paths())
             }
-        })
+            Search::TopPaths(search) => {
+                match (search.conclude_round(round, aggregate.into_paths()), self.flow_label_count) {
+                    (rounds::Conclusion::NextRound(round, search), _) => {
+                        return request_round(round, Search::TopPaths(search));
+                    }
+                    (rounds::Conclusion::Done(result), None) => return Ok(Conclusion::Done(result)),
+                    (rounds::Conclusion::Done(result), Some(limit)) => {
+                        FlowSearch::start(result, self.depth, create_search(limit))
+                    }
+                }
+            }
+        };
+        match conclusion {
+            rounds::Conclusion::Done(result) => Ok(Conclusion::Done(result)),
+            rounds::Conclusion::NextRound(round, search) => request_round(round, Search::Flows(Box::new(search))),
+        }
     }
 }

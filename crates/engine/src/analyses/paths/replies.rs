@@ -4,6 +4,7 @@ use userseq_model::TextColumn;
 
 use super::buckets::{BucketCounts, BucketList, get_bucket, hash_path};
 use super::counts::{PathCounts, ScannedPaths};
+use super::flows::count_links;
 use super::partial::{FIRST_ROUND_BITS, ListLimit, MAX_FIRST_ROUND_PATHS, PathPartial, encode_path};
 use super::rounds::PathRound;
 use crate::control::get_heap_bytes;
@@ -78,7 +79,27 @@ impl HashedPaths {
                 }
                 partial
             }
+            PathRound::Step { step, round: None } => self.project_step(*step).answer_first_round(),
+            PathRound::Step { step, round: Some(round) } => self.project_step(*step).answer_later_round(round),
+            PathRound::Links(labels_by_step) => {
+                let dictionary = self.labels.read();
+                let paths = self
+                    .iter_paths()
+                    .map(|(_, (path, user_count))| (iter_labels(dictionary.entries(), path), user_count));
+                PathPartial { listed_paths: count_links(paths, labels_by_step), ..self.create_partial() }
+            }
         }
+    }
+
+    /// Returns the paths that reach `step`, each cut down to its label there.
+    fn project_step(&self, step: usize) -> Self {
+        let mut table = PathCounts::new(self.labels.clone());
+        for (_, (path, user_count)) in self.iter_paths() {
+            if let Some(label) = path.get(step..=step) {
+                table.add_path(label, user_count);
+            }
+        }
+        Self::new(ScannedPaths(vec![table]))
     }
 
     fn create_partial(&self) -> PathPartial {

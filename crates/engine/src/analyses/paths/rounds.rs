@@ -8,7 +8,8 @@
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{PathRow, QueryResult};
+use userseq_model::query::{Analysis, Paths};
+use userseq_model::{PathRow, Query, QueryResult};
 
 use super::buckets::{BucketCount, BucketList};
 use super::partial::{FIRST_ROUND_BITS, PathPartial, get_user_count};
@@ -33,17 +34,24 @@ pub(crate) enum PathRound {
     Split { buckets: BucketList, bits: u32, child_bits: u32 },
     /// List this many paths, in the order of their labels.
     ListFirst(usize),
+    /// Answer `round`, or else the first one, as if each path were only its label at `step`.
+    Step { step: usize, round: Option<Box<PathRound>> },
+    /// Count the links between consecutive steps, each of which names these labels.
+    Links(Vec<Vec<String>>),
 }
 
 impl PathRound {
-    pub fn is_usually_last(&self) -> bool {
-        matches!(self, Self::List { bits: FIRST_ROUND_BITS, .. } | Self::ListFirst(_))
+    pub fn is_usually_last(&self, query: &Query) -> bool {
+        match query.analysis {
+            Analysis::Paths(Paths { flow_label_count: Some(_), .. }) => matches!(self, Self::Links(_)),
+            _ => matches!(self, Self::List { bits: FIRST_ROUND_BITS, .. } | Self::ListFirst(_)),
+        }
     }
 }
 
-pub(crate) enum Conclusion {
+pub(crate) enum Conclusion<Search> {
     Done(QueryResult),
-    NextRound(PathRound, PathSearch),
+    NextRound(PathRound, Search),
 }
 
 /// The coordinator's state between two rounds.
@@ -115,7 +123,7 @@ impl PathSearch {
     }
 
     /// Takes the aggregate of `round`, which is `None` for the first. Returns the result or the next round.
-    pub fn conclude_round(mut self, round: Option<&PathRound>, partial: PathPartial) -> Conclusion {
+    pub fn conclude_round(mut self, round: Option<&PathRound>, partial: PathPartial) -> Conclusion<Self> {
         let PathPartial { total_users, mut listed_paths, bucket_counts, .. } = partial;
         let is_last_round = match round {
             None => bucket_counts.0.is_empty(),
@@ -179,6 +187,6 @@ impl PathSearch {
         let mut rows: Vec<PathRow> = self.top_paths.iter().map(create_row).collect();
         rows.sort_by_key(|row| Reverse(row.users));
         let truncated = rows.iter().map(|row| row.users).sum::<u64>() < total_users;
-        QueryResult::Paths { rows, truncated, total_users }
+        QueryResult::Paths { rows, truncated, total_users, flows: None }
     }
 }

@@ -79,8 +79,12 @@ fn rounds_find_the_exact_top_paths() {
             [(1, 1 << 24), (100, 1 << 24), (100, 1 << 16), (3_000, 1 << 16), (40_000, 1 << 20)]
         {
             let rows = all_rows.iter().take(limit).cloned().collect();
-            let expected =
-                QueryResult::Paths { rows, truncated: all_rows.len() > limit, total_users: user_count as u64 };
+            let expected = QueryResult::Paths {
+                rows,
+                truncated: all_rows.len() > limit,
+                total_users: user_count as u64,
+                flows: None,
+            };
             let is_equal = run_rounds(&nodes, limit, max_partial_bytes).0 == expected;
             assert!(is_equal, "user_count {user_count}, label_count {label_count}, limit {limit}");
         }
