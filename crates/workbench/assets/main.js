@@ -58,19 +58,17 @@ function createNavigation(currentPage, datasets, datasetName) {
   );
 }
 
-function createMissingDatasetPage(name) {
-  const emptyState = name
-    ? createEmptyState(
-        `No dataset named “${name}”`,
-        "It does not exist, or your token does not cover it. Choose another.",
-      )
-    : createEmptyState(
-        "No datasets yet",
-        "Load files with ",
-        html.code({}, "userseq load NAME FILE..."),
-        ", then reload this page.",
-      );
-  return html.div({ class: "page-body" }, createCard({}, emptyState));
+function describeMissingDataset(name) {
+  if (name)
+    return [`No dataset named “${name}”`, "It does not exist, or your token does not cover it. Choose another."];
+  if (getToken())
+    return ["No datasets for this token", "None exists yet, or the token covers none. Ask an administrator."];
+  return [
+    "No datasets yet",
+    "Load files with ",
+    html.code({}, "userseq load NAME FILE..."),
+    ", then reload this page.",
+  ];
 }
 
 async function openRoute() {
@@ -85,11 +83,11 @@ async function openRoute() {
     content =
       dataset || !needsDataset
         ? await create({ page, dataset, parameters: route.parameters, signal })
-        : createMissingDatasetPage(datasetName);
+        : html.div({ class: "page-body" }, createCard({}, createEmptyState(...describeMissingDataset(datasetName))));
   } catch (error) {
     if (error.code === "unauthorized") return setChildren(document.body, createSignInPage(error, openRoute));
     const message = error.code ? error.message : `This link is incomplete or invalid: ${error.message}`;
-    content = html.div({ class: "page-body" }, createErrorNotice({ code: error.code, message }));
+    content = html.div({ class: "page-body" }, createErrorNotice({ code: error.code, message }, openRoute));
   }
   if (signal.aborted) return;
   hideTooltip();

@@ -54,8 +54,8 @@ class Workbench:
         self.page.goto("about:blank")
         self.page.goto(f"{self.url}/#/{name}?{urlencode({'dataset': dataset, **parameters})}")
 
-    def open_query(self, query: dict[str, Any], dataset: str = "ads") -> None:
-        self.open_page(query["type"], dataset, query=json.dumps(query))
+    def open_query(self, query: dict[str, Any], dataset: str = "ads", **parameters: str) -> None:
+        self.open_page(query["type"], dataset, query=json.dumps(query), **parameters)
         self.wait_for_result()
 
     def wait_for_result(self) -> None:

@@ -1,12 +1,12 @@
 """Each builder produces the intended query, and each chart shows its answer and the users behind it."""
 
 from collections import Counter
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import pytest
 from playwright.sync_api import expect
 
-from events import create_event
+from events import START, create_event
 from harness import Workbench
 
 IMPRESSION, CLICK, PURCHASE = ({"event": name} for name in ["impression", "click", "purchase"])
@@ -59,7 +59,7 @@ def test_funnel_options_reach_the_query(workbench: Workbench) -> None:
     workbench.open_query(FUNNEL)
     page.get_by_label("Measure the time to convert").check()
     expect(page.locator(".tile", has_text="Time to convert").locator("strong")).to_have_text("1 d")
-    assert workbench.list_sample(page.get_by_role("button", name="Converted in < 3 d")) == name_users(*range(4))
+    assert workbench.list_sample(page.get_by_role("button", name="Converted in 1 d to 3 d")) == name_users(*range(4))
     page.get_by_text("Step rules").click()
     workbench.select_option("Attempts", "First only")
     workbench.fill_field("Step 3 within", "1")
@@ -86,7 +86,7 @@ def test_funnel_columns_list_who_reached_a_step_and_who_dropped_off(workbench: W
 
 
 def test_a_point_of_a_trend_lists_its_users(workbench: Workbench) -> None:
-    workbench.open_query({**FUNNEL, "interval": "day"})
+    workbench.open_query({**FUNNEL, "interval": "day", "to": "2025-06-02"})
     workbench.page.locator(".pointer-layer").hover()
     expect(workbench.page.get_by_role("tooltip")).to_contain_text("20.0%")
     workbench.page.locator(".pointer-layer").click()
@@ -94,24 +94,25 @@ def test_a_point_of_a_trend_lists_its_users(workbench: Workbench) -> None:
 
 
 def test_the_heat_map_marks_incomplete_periods(workbench: Workbench) -> None:
-    page, now = workbench.page, datetime.now(UTC)
-    times = [("a", now - timedelta(days=2)), ("b", now - timedelta(days=2)), ("a", now - timedelta(days=1))]
+    page, now = workbench.page, START
+    times = [("a", now - timedelta(days=2)), ("b", now - timedelta(days=2)), ("a", now - timedelta(days=1)), ("c", now)]
     workbench.commit_events("recent", {}, [create_event(user_id, "visit", time) for user_id, time in times])
-    with page.expect_response("**/query") as response:
-        workbench.open_query({"type": "retention", "start": {}, "return": {}, "periods": 6}, "recent")
-    complete_count = response.value.json()["rows"][0]["complete_periods"]
-    expect(page.locator("td.heat")).to_have_text(["0%", "50.0%", *["0%"] * (complete_count - 2), "0%*"])
+    query = {"type": "retention", "start": {}, "return": {}, "periods": 6, "to": now.date().isoformat()}
+    workbench.open_query({**query, "mode": "on_or_after"}, "recent")
+    expect(page.locator("td.incomplete")).to_have_text(["50.0%*", "50.0%*", "0%*"])
+    workbench.open_query(query, "recent")
+    expect(page.locator("td.heat")).to_have_text(["0%", "50.0%", "0%*"])
     expect(page.locator("td.incomplete")).to_have_text(["0%*"])
     assert workbench.list_sample(workbench.find_button("50.0%")) == {"a"}
 
 
-@pytest.mark.parametrize(("limit", "kinds"), [(100, {"other", "end"}), (2, {"end", "unlisted"})])
-def test_sankey_flows_add_up(workbench: Workbench, limit: int, kinds: set[str]) -> None:
+@pytest.mark.parametrize("limit", [100, 2])
+def test_sankey_flows_add_up(workbench: Workbench, limit: int) -> None:
     workbench.open_query({"type": "paths", "anchor": IMPRESSION, "depth": 3, "limit": limit})
     expect(workbench.page.locator(".node").first).to_be_visible()
     read_data = "elements => elements.map(element => ({...element.dataset}))"
     nodes, links = (workbench.page.locator(name).evaluate_all(read_data) for name in [".node", ".ribbon"])
-    assert {node["kind"] for node in nodes} == {"label", *kinds}
+    assert {node["kind"] for node in nodes} == {"label", "other", "end"}
     entering, leaving = Counter[int](), Counter[int]()
     for node in nodes:
         entering[int(node["column"])] += int(node["users"])
@@ -120,6 +121,8 @@ def test_sankey_flows_add_up(workbench: Workbench, limit: int, kinds: set[str]) 
     assert sum(int(link["users"]) for link in links) == entering.total() - 20
     end_node = workbench.page.locator(".node[data-kind=end][data-column='1']")
     assert workbench.list_sample(end_node) == name_users(*range(12, 20))
+    other_node = workbench.page.locator(".node[data-kind=other][data-column='2']")
+    assert workbench.list_sample(other_node) == name_users(*range(6, 10))
 
 
 def test_attribution_models_stand_side_by_side(workbench: Workbench) -> None:

@@ -42,7 +42,7 @@ def test_an_error_names_and_marks_its_field(workbench: Workbench) -> None:
     page = workbench.page
     workbench.open_query(FUNNEL)
     workbench.fill_field("Window", "1.5")
-    expect(page.get_by_role("alert")).to_contain_text("window:")
+    expect(page.get_by_role("alert")).to_contain_text("Window:")
     expect(page.locator(".invalid")).to_contain_text("Window")
     expect(workbench.find_button("CSV")).to_be_disabled()
     workbench.fill_field("Window", "2")
@@ -142,3 +142,31 @@ def test_a_secured_cluster_asks_for_a_token_only_over_tls(page: Page, tmp_path: 
         expect(page.get_by_role("link", name="u0")).to_be_visible()
         workbench.find_button("Sign out").click()
         expect(page.get_by_label("Token")).to_be_visible()
+
+
+def test_the_cluster_page_shows_failures_and_keeps_its_order(workbench: Workbench) -> None:
+    page = workbench.page
+    status = page.request.get(f"{workbench.url}/v1/cluster").json()
+    status["nodes"] += [{**status["nodes"][0], "url": url, "state": "down", "event_count": 0} for url in "yz"]
+    status["losses"] = [{"dataset": "ads", "sequence": 1, "range": "0-1", "user_share": 0.25}]
+    page.route("**/v1/cluster", lambda route: route.fulfill(json=status))
+    workbench.open_page("cluster")
+    expect(page.locator(".tile strong")).to_contain_text(["1 of 3", "No quorum"])
+    expect(page.locator(".notice.warning")).to_contain_text("up to 25.0% of its users")
+    workbench.find_button("Node").dblclick()
+    status["nodes"][2]["zone"] = "moved"
+    expect(page.locator("tbody tr").first.locator("td")).to_contain_text(["z", "down", "moved", "\N{EN DASH}"])
+    expect(workbench.find_button("Node")).to_be_focused()
+
+    page.route("**/v1/cluster", lambda _: None)
+    expect(page.get_by_role("alert")).to_contain_text("did not answer within 10 s")
+    expect(page.locator(".tile")).to_have_count(0)
+
+
+def test_a_failed_page_can_be_retried_and_an_empty_dataset_says_so(workbench: Workbench) -> None:
+    page = workbench.page
+    assert page.request.put(f"{workbench.url}/v1/datasets/empty", data={}).ok
+    page.route("**/v1/datasets", lambda route: route.abort(), times=1)
+    workbench.open_page("funnel", "empty")
+    workbench.find_button("Retry").click()
+    expect(page.get_by_text("The dataset has no events")).to_be_visible()

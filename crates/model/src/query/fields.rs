@@ -69,7 +69,12 @@ impl<'a> Fields<'a> {
         serde_json::from_str(raw.get()).map_err(|error| {
             // The position is relative to the field's text and would mislead.
             let position = format!(" at line {} column {}", error.line(), error.column());
-            self.reject(name, error.to_string().trim_end_matches(&position))
+            let message = error.to_string();
+            let message = message.trim_end_matches(&position);
+            match ["usize", "u64", "i32"].into_iter().find_map(|rust_type| message.strip_suffix(rust_type)) {
+                Some(prefix) => self.reject(name, format!("{prefix}a whole number")),
+                None => self.reject(name, message),
+            }
         })
     }
 

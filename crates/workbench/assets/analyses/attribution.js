@@ -32,6 +32,11 @@ export function createQuery(dataset, eventTypes) {
   };
 }
 
+/** The engine ranks the groups by the measure on screen, so that no limit hides a large one. */
+export function extendQuery(query, view) {
+  return { rank_by: query.value ? (view.metric ?? query.rank_by ?? "value") : "conversions" };
+}
+
 /** Markov credit is not a sum over users, so it has no sample. */
 function createCreditAction(report, { model, group, period, conversions }) {
   const target = {
@@ -43,15 +48,15 @@ function createCreditAction(report, { model, group, period, conversions }) {
   return model === "markov" ? undefined : report.createSampleAction(target);
 }
 
-/** Returns each group with `credits`, a map from a model to the group's credit in all periods, largest first. */
-function pivotGroups(report) {
+/** Returns each group with `credits`, a map from a model to the group's credit in all periods, largest `metric` first. */
+function pivotGroups(report, metric) {
   const addRows = (rows) => {
     const [conversions, value] = ["conversions", "value"].map((name) => sumBy(rows, (row) => row[name]));
     return { ...rows[0], ...(rows.length > 1 && { conversions, value }), period: undefined };
   };
   const groups = report.listGroups().map((group) => {
     const credits = [...Map.groupBy(group.rows, (row) => row.model)].map(([model, rows]) => [model, addRows(rows)]);
-    return { ...group, credits: new Map(credits), size: sumBy(group.rows, (row) => row.conversions) };
+    return { ...group, credits: new Map(credits), size: sumBy(group.rows, (row) => row[metric]) };
   });
   return groups.sort((left, right) => right.size - left.size);
 }
@@ -99,7 +104,7 @@ function createModelChart(report, groups, metric) {
 
 function createTrendCard(report, metric) {
   const options = listModels(report.query).map((model) => [model, formatIdentifier(model)]);
-  const [model, actions] = report.createChoice("model", options, createSelect.bind(null, "Model"));
+  const [model, actions] = report.createChoice("model", options, { createControl: createSelect.bind(null, "Model") });
   const label = `${formatIdentifier(model)} credit by ${report.query.interval}`;
   const rows = report.rows.filter((row) => row.model === model);
   const [getValue, getAction] = [(row) => row[metric], (row) => createCreditAction(report, row)];
@@ -111,14 +116,17 @@ function createTrendCard(report, metric) {
     formatValue: formatAmount,
     formatTick: formatCompact,
   });
-  return createCard({ title: label, actions }, chart);
+  return createCard(
+    { title: label, actions, note: rows.some((row) => row.open || row.partial) && "A dashed period is incomplete." },
+    chart,
+  );
 }
 
 function createModelTable(report, groups, metric) {
   const modelColumns = listModels(report.query).map((model, index) =>
-    createNumberColumn(formatIdentifier(model), ({ credits }) => credits.get(model)?.[metric], {
+    createNumberColumn(formatIdentifier(model), ({ credits }) => credits.get(model)?.[metric] ?? 0, {
       format: metric === "conversions" && model.endsWith("_touch") ? formatNumber : formatAmount,
-      getAction: ({ credits }) => createCreditAction(report, credits.get(model)),
+      getAction: ({ credits }) => credits.has(model) && createCreditAction(report, credits.get(model)),
       barRows: groups,
       getBarScale: ({ credits }) => findMax([...credits.values()].map((credit) => credit[metric])),
       barColor: getColor(index),
@@ -132,8 +140,8 @@ function createModelTable(report, groups, metric) {
 export function createResult(report) {
   const { query } = report;
   const metrics = Object.entries({ conversions: "Conversions", ...(query.value && { value: "Value" }) });
-  const [metric, actions] = report.createChoice("metric", metrics);
-  const groups = pivotGroups(report);
+  const [metric, actions] = report.createChoice("metric", metrics, { defaultValue: query.rank_by });
+  const groups = pivotGroups(report, metric);
   return [
     createSummary(report),
     groups.length > 0 && [

@@ -4,8 +4,13 @@ import { createNumberColumn, createTable } from "../charts/table.js";
 import { createSection } from "../controls/form.js";
 import { createMatcherField } from "../controls/matcher.js";
 import { NUMERIC_TYPES, createBreakdownSection, createIntervalRow } from "../controls/sections.js";
+import { loadInto } from "../controls/status.js";
 import { createCard, createTiles } from "../controls/widgets.js";
+import { runQueryAt } from "../lib/api.js";
+import { html } from "../lib/dom.js";
 import { describeMatcher, formatAmount, formatCompact, formatNumber } from "../lib/format.js";
+
+const MAX_FILLED_ROW_COUNT = 100_000;
 
 export const title = "Trends";
 export const summary = "How many events and users, over time or by group";
@@ -27,8 +32,27 @@ export function createBuilder(form, query) {
   ];
 }
 
+/** Returns the rows, with zeros for the periods in which a group has no event, unless those are too many. */
+function listFilledRows(report) {
+  if (!report.query.interval) return report.rows;
+  const groups = report.listGroups();
+  const maxPeriodCount = MAX_FILLED_ROW_COUNT / groups.length;
+  const periods = report.listAllPeriods(maxPeriodCount);
+  if (periods.length >= maxPeriodCount) return report.rows;
+  return groups.flatMap(({ group, rows }) => {
+    const rowsByPeriod = new Map(rows.map((row) => [row.period, row]));
+    return periods.map((marks) => rowsByPeriod.get(marks.period) ?? { group, ...marks, events: 0, users: 0, sum: 0 });
+  });
+}
+
+/** Users do not add up over rows and the limit removes some, so the totals take a query of their own. */
+async function fetchTotalRow({ dataset, query, response, signal }) {
+  const totalQuery = { ...query, breakdown: undefined, interval: undefined };
+  return (await runQueryAt(dataset, totalQuery, response.snapshot, signal)).rows[0];
+}
+
 export function createResult(report) {
-  const { query, rows } = report;
+  const [{ query }, rows] = [report, listFilledRows(report)];
   const metrics = Object.entries({
     events: "Events",
     users: "Users",
@@ -43,18 +67,19 @@ export function createResult(report) {
     cell: "/events",
   });
   const getAction = (row) => report.createSampleAction(describeTarget(row));
-  if (!query.interval && report.breakdown.length === 0) {
+  const createTotals = (row) => {
     const createValue = (name) =>
-      name === "sum"
-        ? getFormat(name)(rows[0].sum)
-        : report.createSampleLink({ ...describeTarget(rows[0]), count: rows[0][name] });
+      name === "sum" ? getFormat(name)(row.sum) : report.createSampleLink({ ...describeTarget({}), count: row[name] });
     return createTiles(metrics.map(([name, label]) => ({ label, value: createValue(name) })));
-  }
+  };
+  if (!query.interval && report.breakdown.length === 0) return createTotals(rows[0]);
+  const totals = html.div({ class: "totals" });
+  loadInto(totals, report.signal, () => fetchTotalRow(report).then(createTotals));
   const columns = metrics.map(([name, label]) =>
     createNumberColumn(label, (row) => row[name], { format: getFormat(name), getAction, barRows: rows }),
   );
-  const table = createCard({}, createTable([report.createKeyColumns(), columns], rows));
-  if (!query.interval) return table;
+  const table = createCard({ note: report.describeMarks() }, createTable([report.createKeyColumns(), columns], rows));
+  if (!query.interval) return [totals, table];
   const [metric, actions] = report.createChoice("metric", metrics);
   const label = `${describeMatcher(query.events)} by ${query.interval}`;
   const getValue = (row) => row[metric];
@@ -65,10 +90,14 @@ export function createResult(report) {
     formatValue: getFormat(metric),
     formatTick: formatCompact,
   });
-  return [createCard({ title: label, actions, note: report.describeChartLimit(report.listGroups()) }, chart), table];
+  return [
+    totals,
+    createCard({ title: label, actions, note: report.describeChartLimit(report.listGroups()) }, chart),
+    table,
+  ];
 }
 
 export function buildCsv(report) {
   const names = ["events", "users", ...(report.query.sum ? ["sum"] : [])];
-  return report.buildCsv(names, (row) => [names.map((name) => row[name])]);
+  return report.buildCsv(names, (row) => [names.map((name) => row[name])], listFilledRows(report));
 }

@@ -3,7 +3,7 @@
 import { createColumnChart } from "../charts/columns.js";
 import { MAX_SERIES, formatPercentageTick } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
-import { createNumberColumn, createTable } from "../charts/table.js";
+import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
 import { createSection } from "../controls/form.js";
 import { createMatcherField, createOptionalMatcher } from "../controls/matcher.js";
 import { createBreakdownSection } from "../controls/sections.js";
@@ -39,6 +39,21 @@ function getConversionRate(row) {
   return sumBy(row.converters, Number) / row.reach;
 }
 
+/**
+ * Returns one object per frequency of `row`. A converter stops counting, so the rate divides by `exposures`: the events
+ * that were a user's n-th, and in the last bucket all later ones too.
+ */
+function listBuckets(row, labels) {
+  let [userCount, eventCount] = [row.reach, row.events];
+  return row.users.map((users, index) => {
+    const exposures = index === labels.length - 1 ? eventCount : userCount;
+    [userCount, eventCount] = [userCount - users, eventCount - exposures];
+    const converters = row.converters?.[index];
+    const rate = converters !== undefined && exposures > 0 ? converters / exposures : null;
+    return { group: row.group, label: labels[index], users, share: users / row.reach, exposures, converters, rate };
+  });
+}
+
 function describeReach(row) {
   return { title: "Reached", count: row.reach, rows: [row], cell: "/reach" };
 }
@@ -66,7 +81,7 @@ function createHistogram(report, rows, labels) {
 function createRateChart(report, rows, labels) {
   const series = rows.map((row) => ({
     name: formatGroup(row.group),
-    values: row.users.map((count, index) => (count > 0 ? row.converters[index] / count : null)),
+    values: listBuckets(row, labels).map(({ rate }) => rate),
     onSelect: (index) =>
       report.createSampleAction({
         title: `Converted at frequency ${labels[index]}`,
@@ -83,7 +98,10 @@ function createRateChart(report, rows, labels) {
     formatValue: formatPercentage,
     formatTick: formatPercentageTick,
   });
-  return createCard({ title: label, note: "A user's count stops at their conversion." }, chart);
+  return createCard(
+    { title: label, note: "The share of the exposures at each frequency that a first conversion followed." },
+    chart,
+  );
 }
 
 function createSummary(report, row) {
@@ -118,6 +136,26 @@ function createGroupTable(report) {
   return createCard({}, createTable(columns, rows));
 }
 
+function createBucketTable(report, labels) {
+  const columns = [
+    report.createGroupColumns(),
+    createTextColumn("Frequency", (bucket) => bucket.label),
+    createNumberColumn("Users", (bucket) => bucket.users, { getDetail: (bucket) => formatPercentage(bucket.share) }),
+    report.rows[0].converters && [
+      createNumberColumn("Exposures", (bucket) => bucket.exposures),
+      createNumberColumn("Converters", (bucket) => bucket.converters),
+      createNumberColumn("Rate per exposure", (bucket) => bucket.rate, { format: formatPercentage }),
+    ],
+  ];
+  return createCard(
+    {},
+    createTable(
+      columns,
+      report.rows.flatMap((row) => listBuckets(row, labels)),
+    ),
+  );
+}
+
 export function createResult(report) {
   const [rows, labels] = [report.rows.slice(0, MAX_SERIES), listFrequencies(report)];
   const isGrouped = report.breakdown.length > 0;
@@ -126,11 +164,14 @@ export function createResult(report) {
     createHistogram(report, rows, labels),
     rows[0].converters && createRateChart(report, rows, labels),
     isGrouped && createGroupTable(report),
+    createBucketTable(report, labels),
   ];
 }
 
 export function buildCsv(report) {
   const labels = listFrequencies(report);
-  const listCells = (row) => labels.map((label, index) => [label, row.users[index], row.converters?.[index]]);
-  return report.buildCsv(["frequency", "users", "converters"], listCells);
+  const names = ["label", "users", "share", "exposures", "converters", "rate"];
+  const listCells = (row) =>
+    listBuckets(row, labels).map((bucket) => [row.reach, ...names.map((name) => bucket[name])]);
+  return report.buildCsv(["reach", "frequency", ...names.slice(1, -1), "conversion_rate"], listCells);
 }

@@ -15,6 +15,7 @@ import {
 } from "../lib/format.js";
 
 export { createBuilder } from "./funnel_builder.js";
+export { loadWarnings } from "./funnel_rules.js";
 export const title = "Funnel";
 export const summary = "Who goes through a sequence of steps, and where the others drop off";
 
@@ -22,6 +23,8 @@ export function createQuery(_, eventTypes) {
   const steps = eventTypes.map((event) => ({ event }));
   return { type: "funnel", steps: [...steps, {}, {}].slice(0, Math.max(steps.length, 2)), window: "7d" };
 }
+
+const OPEN_NOTE = "The data ends before the window of the last attempts does, so later steps can still grow.";
 
 /** In any order, entry `index` counts the users who did that many steps, whichever they are. */
 function describeStep({ order, steps }, index) {
@@ -62,7 +65,7 @@ function createStepColumn(report, row, index) {
   return {
     ...createMark(describeReached(report.query, row, index)),
     value: getShare(index),
-    caption: formatPercentage(getShare(index)),
+    caption: formatPercentage(getShare(index)) + (row.open && index > 0 ? "*" : ""),
     remainder: index > 0 && { ...createMark(describeDropped(report.query, row, index)), top: getShare(index - 1) },
   };
 }
@@ -79,7 +82,7 @@ function createStepChart(report) {
   }));
   const chart = createColumnChart({ label: "Users by step", categories, series, formatTick: formatPercentageTick });
   const scope = query.breakdown_step > 1 && `Each group holds only users who reached step ${query.breakdown_step}.`;
-  const note = [scope, report.describeChartLimit(rows)].filter(Boolean).join(" ");
+  const note = [scope, report.describeChartLimit(rows), ...report.describeMarks(OPEN_NOTE)];
   return createCard({ title: "Users by step", note }, chart);
 }
 
@@ -93,13 +96,22 @@ function createRateChart(report) {
     formatValue: formatPercentage,
     formatTick: formatPercentageTick,
   });
-  return createCard({ title: label, note: report.describeChartLimit(report.listGroups()) }, chart);
+  return createCard(
+    {
+      title: label,
+      note: [
+        report.rows.some((row) => row.open || row.partial) && "A dashed rate is not final.",
+        report.describeChartLimit(report.listGroups()),
+      ],
+    },
+    chart,
+  );
 }
 
 function describeBucket(buckets, index) {
   const [lower, upper] = [buckets[index - 1]?.below_seconds, buckets[index].below_seconds];
   if (upper == null) return `≥ ${formatSeconds(lower ?? 0)}`;
-  return `< ${formatSeconds(upper)}`;
+  return lower == null ? `< ${formatSeconds(upper)}` : `${formatSeconds(lower)} to ${formatSeconds(upper)}`;
 }
 
 function createDurationChart(report) {
@@ -122,10 +134,10 @@ function createDurationChart(report) {
     name: formatGroup(row.group),
     columns: categories.map((_, index) => createColumn(row, index)),
   }));
-  const card = { title: "Time to convert", note: "Each column starts at the bound of the one before it." };
+  const label = "Time to convert";
   return (
     bucketCount > 0 &&
-    createCard(card, createColumnChart({ label: card.title, categories, series, formatTick: formatCompact }))
+    createCard({ title: label }, createColumnChart({ label, categories, series, formatTick: formatCompact }))
   );
 }
 
@@ -139,7 +151,7 @@ function createSummary(report, row) {
   return createTiles([
     {
       label: "Conversion rate",
-      value: formatPercentage(getConversionRate(row)),
+      value: formatPercentage(getConversionRate(row)) + (row.open ? "*" : ""),
       detail: `within ${report.query.window ?? "30d"}`,
     },
     createTile("Entered", 0),
@@ -186,7 +198,8 @@ function createGroupTable(report) {
 
 export function createResult(report) {
   const { query, rows } = report;
-  if (query.interval) return [createRateChart(report), createCard({}, createGroupTable(report))];
+  if (query.interval)
+    return [createRateChart(report), createCard({ note: report.describeMarks(OPEN_NOTE) }, createGroupTable(report))];
   const isGrouped = report.breakdown.length > 0;
   return [
     !isGrouped && createSummary(report, rows[0]),
@@ -201,7 +214,7 @@ export function buildCsv(report) {
   const stepHeaders = report.query.steps.map((_, index) => describeStep(report.query, index));
   const timeHeaders = buckets ? ["mean_seconds", ...buckets.map((_, index) => describeBucket(buckets, index))] : [];
   const listTimes = (time) => (time ? [time.mean_seconds, ...time.buckets.map((bucket) => bucket.users)] : []);
-  return report.buildCsv([...stepHeaders, ...timeHeaders], (row) => [
-    [...row.users, ...listTimes(row.time_to_convert)],
+  return report.buildCsv([...stepHeaders, ...timeHeaders, "conversion_rate"], (row) => [
+    [...row.users, ...listTimes(row.time_to_convert), getConversionRate(row)],
   ]);
 }

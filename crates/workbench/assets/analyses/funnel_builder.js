@@ -3,8 +3,9 @@
 import { createCollapsibleSection, createRow, createSection } from "../controls/form.js";
 import { createMatcherList } from "../controls/matcher.js";
 import { createBreakdownSection, createIntervalRow } from "../controls/sections.js";
-import { createSelect } from "../controls/widgets.js";
+import { createButton, createSelect, showToast } from "../controls/widgets.js";
 import { toList } from "../lib/format.js";
+import { replaceSteps } from "./funnel_rules.js";
 
 const ORDER_OPTIONS = [
   ["sequential", "In this order"],
@@ -53,12 +54,17 @@ function createExclusions(form, query) {
     );
   };
   return [
-    createMatcherList(form, query, "exclude", { createRows }),
+    createMatcherList(form, query, "exclude", { badge: "Exclude", createRows }),
     form.createAddButton("Exclude an event", query, "exclude", () => ({ after_step: 1 })),
   ];
 }
 
 export function createBuilder(form, query) {
+  const setSteps = (steps) => {
+    const removedRules = replaceSteps(query, steps);
+    if (removedRules.length > 0) showToast(`Also removed ${removedRules.join(" and ")}`);
+    form.onChange(true);
+  };
   const limitRows = query.steps.map(
     (step, index) => (index > 0 || step.within) && form.createDurationRow(`Step ${index + 1} within`, step, "within"),
   );
@@ -69,8 +75,8 @@ export function createBuilder(form, query) {
     createSection(
       "Steps",
       "steps",
-      createMatcherList(form, query, "steps", { minLength: 2, isOrdered: true }),
-      form.createAddButton("Add step", query, "steps", () => ({})),
+      createMatcherList(form, query, "steps", { minLength: 2, isOrdered: true, setMatchers: setSteps }),
+      createButton("Add step", () => setSteps([...query.steps, {}]), { icon: "add", variant: "quiet" }),
       form.createDurationRow("Window", query, "window", "30d"),
       createIntervalRow(form, query),
       form.createCheckboxRow("Measure the time to convert", query, "time_to_convert"),

@@ -3,7 +3,9 @@
 // - `title` and `summary`;
 // - `createQuery(dataset, eventTypes)`, a first query that suits the data;
 // - `createBuilder(form, query)`, the controls of its own fields;
-// - `createResult(report)` and `buildCsv(report)`, for a response that has rows.
+// - `createResult(report)` and `buildCsv(report)`, for a response that has rows;
+// - optionally `extendQuery(query, view)`, the fields that the display choices add to the request;
+// - optionally `loadWarnings(report)`, for what only further queries reveal.
 
 import * as attribution from "./attribution.js";
 import * as count from "./count.js";

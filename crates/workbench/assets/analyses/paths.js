@@ -20,7 +20,11 @@ export const title = "Paths";
 export const summary = "What users do after or before an event";
 
 export function createQuery(_, eventTypes) {
-  return { type: "paths", anchor: { event: eventTypes[1] ?? eventTypes[0] }, events: {}, depth: 3, limit: 5000 };
+  return { type: "paths", anchor: { event: eventTypes[1] ?? eventTypes[0] }, events: {}, depth: 3 };
+}
+
+export function extendQuery(query, view) {
+  return { flows: view.labels ?? query.flows ?? LABEL_COUNT_OPTIONS[0][0] };
 }
 
 export function createBuilder(form, query) {
@@ -52,17 +56,17 @@ export function createBuilder(form, query) {
 export function createResult(report) {
   const { query, response, rows } = report;
   const isBackward = query.direction === "backward";
-  const getAction = (paths, title) =>
-    report.createSampleAction({ title, count: paths.length, rows: paths, cell: "/users" });
-  const [labelCount, actions] = report.createChoice("labels", LABEL_COUNT_OPTIONS);
-  const sankey = createSankey(buildFlows(response, query.depth ?? DEFAULT_DEPTH, labelCount), {
+  const getAction = (selector, title) =>
+    report.createSampleAction({ title, count: 1, rows: [selector], cell: "/users" });
+  const [, actions] = report.createChoice("labels", LABEL_COUNT_OPTIONS, { defaultValue: query.flows });
+  const sankey = createSankey(buildFlows(response.flows), {
     isBackward,
-    getAction,
+    getAction: (steps, title) => getAction({ steps }, title),
   });
   const unlistedCount = response.total_users - sumBy(rows, (row) => row.users);
   const note =
     unlistedCount > 0 &&
-    `“Rarer paths” holds the ${formatCount(unlistedCount, "user")} outside the ${formatCount(rows.length, "path")} listed. No other node counts them.`;
+    `The paths of ${formatCount(unlistedCount, "user")} are rarer than these. The diagram counts them too.`;
   const heading = `${formatCount(response.total_users, "user")} ${isBackward ? "before" : "after"} ${describeMatcher(query.anchor)}`;
 
   const orderByTime = (path) => (isBackward ? path.toReversed() : path);
@@ -73,23 +77,25 @@ export function createResult(report) {
         {},
         html.div(
           { class: "path" },
-          orderByTime(row.path).map((label) => html.span({ title: label }, label)),
+          orderByTime(row.path).map((label) => html.span({}, label)),
         ),
       ),
   };
   const userColumn = createNumberColumn("Users", (row) => row.users, {
-    getAction: (row) => getAction([row], orderByTime(row.path).join(" → ")),
+    getAction: (row) => getAction(row, orderByTime(row.path).join(" → ")),
     getDetail: (row) => formatPercentage(row.users / response.total_users),
     barRows: rows,
   });
   return [
-    createCard({ title: heading, actions, note }, sankey),
-    createCard({}, createTable([pathColumn, userColumn], rows)),
+    createCard({ title: heading, actions }, sankey),
+    createCard({ note }, createTable([pathColumn, userColumn], rows)),
   ];
 }
 
 export function buildCsv(report) {
   const length = findMax(report.rows.map((row) => row.path.length));
   const headers = Array.from({ length }, (_, index) => (index === 0 ? "anchor" : `step_${index}`));
-  return report.buildCsv(["users", ...headers], (row) => [[row.users, ...headers.map((_, index) => row.path[index])]]);
+  return report.buildCsv(["users", "share", ...headers], (row) => [
+    [row.users, row.users / report.response.total_users, ...headers.map((_, index) => row.path[index])],
+  ]);
 }

@@ -4,7 +4,7 @@ import { MAX_SERIES } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
 import { createSegments } from "../controls/widgets.js";
-import { addPeriods, formatPeriod, getLocalTime, listPeriods } from "../lib/dates.js";
+import { addPeriods, formatPeriod, getLocalTime, getPeriodStart, isDate, listPeriods } from "../lib/dates.js";
 import {
   formatCompact,
   formatGroup,
@@ -19,17 +19,29 @@ import { openSample } from "../users/sample.js";
 const MAX_CHARTED_PERIODS = 1000;
 /** The most row selectors that a query's `sample` takes. */
 const MAX_SAMPLED_ROWS = 256;
+const PARTIAL_NOTE = "~ The date range covers only part of the period.";
+
+/** Returns at most `count` of `items`, evenly spaced. */
+function selectEvenly(items, count) {
+  const length = Math.min(items.length, count);
+  return Array.from({ length }, (_, index) => items[Math.floor((index * items.length) / length)]);
+}
+
+/** Appends `*` to the name of a period that can still grow, and `~` to that of one which the range cuts. */
+export function markPeriod(name, { open, partial }) {
+  return name + (open ? "*" : "") + (partial ? "~" : "");
+}
 
 export class Report {
-  /** `view` holds the display choices that need no new query; `onViewChange` follows each change to it. */
-  constructor(dataset, query, response, view, onViewChange) {
-    Object.assign(this, { dataset, query, response, rows: response.rows, view, onViewChange });
+  /** `view` holds the display choices, and `onViewChange` follows each change to it. `signal` ends with the report. */
+  constructor({ dataset, query, response, view, onViewChange, signal }) {
+    Object.assign(this, { dataset, query, response, rows: response.rows, view, onViewChange, signal });
     this.breakdown = toList(query.breakdown);
   }
 
   /** Returns the chosen value among `options`, which are `[value, label]` pairs, and a control that changes it. */
-  createChoice(name, options, createControl = createSegments) {
-    const [value] = options.find(([option]) => option === this.view[name]) ?? options[0];
+  createChoice(name, options, { createControl = createSegments, defaultValue } = {}) {
+    const [value] = options.find(([option]) => option === (this.view[name] ?? defaultValue)) ?? options[0];
     const onChange = (option) => {
       this.view[name] = option;
       this.onViewChange();
@@ -44,9 +56,16 @@ export class Report {
   createSampleAction({ title, count, rows, cell, minus }) {
     if (!(count > 0)) return undefined;
     return () => {
-      const selectors = rows
-        ?.slice(0, MAX_SAMPLED_ROWS)
-        .map(({ group, period, cohort, path, model }) => ({ group, period, cohort, path, model }));
+      const selectors =
+        rows &&
+        selectEvenly(rows, MAX_SAMPLED_ROWS).map(({ group, period, cohort, path, steps, model }) => ({
+          group,
+          period,
+          cohort,
+          path,
+          steps,
+          model,
+        }));
       const context = rows?.length === 1 ? this.describeRow(rows[0]) : "";
       const description = [title, context].filter(Boolean).join(" · ");
       openSample(
@@ -76,10 +95,11 @@ export class Report {
     return [group.length > 0 && formatGroup(group), period ?? cohort].filter(Boolean).join(" · ");
   }
 
-  /** Returns `{group, name, rows}` for each group of `rows`, in their order. */
+  /** Returns `{key, group, name, rows}` for each group of `rows`, in their order. */
   listGroups(rows = this.rows) {
-    const groups = Map.groupBy(rows, (row) => JSON.stringify(row.group)).values();
-    return [...groups].map((members) => ({
+    const groups = Map.groupBy(rows, (row) => JSON.stringify(row.group));
+    return [...groups].map(([key, members]) => ({
+      key,
       group: members[0].group,
       name: formatGroup(members[0].group),
       rows: members,
@@ -94,6 +114,30 @@ export class Report {
     );
   }
 
+  /** Returns the notes that explain the marks of the rows. */
+  describeMarks(openNote = "The data ends before the period does, so it can still grow.") {
+    return [this.rows.some((row) => row.open) && `* ${openNote}`, this.rows.some((row) => row.partial) && PARTIAL_NOTE];
+  }
+
+  /**
+   * Returns `{period, open, partial}` for the last `limit` periods from the start of the range to its end or that of the
+   * data, those without rows included.
+   */
+  listAllPeriods(limit = MAX_CHARTED_PERIODS) {
+    const { from, to, interval, timezone } = this.query;
+    const rowsByPeriod = new Map(this.rows.map((row) => [row.period, row]));
+    const lastDataDate = this.response.complete_until && getLocalTime(this.response.complete_until, timezone).date;
+    const lastDate = isDate(to) && lastDataDate ? [addPeriods(to, -1), lastDataDate].sort()[0] : lastDataDate;
+    const bounds = [from, (!to || isDate(to)) && lastDate].filter((date) => isDate(date) && !(date < from));
+    const dates = [...rowsByPeriod.keys(), ...bounds.map((date) => getPeriodStart(date, interval))];
+    let open = false;
+    return listPeriods(dates, interval, limit).map((period) => {
+      const row = rowsByPeriod.get(period);
+      open = row ? row.open : open || !(addPeriods(period, 1, interval) <= lastDataDate);
+      return { period, open, partial: row?.partial };
+    });
+  }
+
   createGroupColumns() {
     return this.breakdown.map((name, index) => createTextColumn(name, (row) => row.group[index], formatValue));
   }
@@ -103,36 +147,44 @@ export class Report {
     const { interval } = this.query;
     return [
       ...this.createGroupColumns(),
-      interval && createTextColumn(formatIdentifier(interval), (row) => row.period),
+      interval && createTextColumn(formatIdentifier(interval), (row) => markPeriod(row.period, row)),
     ];
   }
 
   /** One line per group of `rows` over the query's periods. A period without a row has `emptyValue`. */
   createTrendChart({ label, rows = this.rows, getValue, getAction, emptyValue = 0, formatValue, formatTick }) {
-    const { interval, timezone } = this.query;
-    const groups = this.listGroups(rows).slice(0, MAX_SERIES);
-    const periods = listPeriods(
-      groups.flatMap((group) => group.rows.map((row) => row.period)),
-      interval,
-      MAX_CHARTED_PERIODS,
-    );
+    const [groups, periods] = [this.listGroups(rows).slice(0, MAX_SERIES), this.listAllPeriods()];
     const series = groups.map((group) => {
       const rowsByPeriod = new Map(group.rows.map((row) => [row.period, row]));
-      const points = periods.map((period) => rowsByPeriod.get(period));
+      const points = periods.map(({ period }) => rowsByPeriod.get(period));
       const onSelect = (index) => points[index] && getAction(points[index])?.();
       return { name: group.name, values: points.map((row) => (row ? getValue(row) : emptyValue)), onSelect };
     });
-    const today = getLocalTime(this.response.watermark, timezone).date;
-    const completeCount = periods.filter((period) => addPeriods(period, 1, interval) <= today).length;
-    const labels = periods.map((period) => formatPeriod(period, interval));
-    return createLineChart({ label, labels, series, formatValue, formatTick, completeCount });
+    const labels = periods.map(({ period }) => formatPeriod(period, this.query.interval));
+    const caveats = periods.map(({ open, partial }) => (open ? "incomplete" : partial && "cut by the date range"));
+    return createLineChart({ label, labels, series, formatValue, formatTick, caveats });
   }
 
-  /** Returns CSV rows: the group and period of each row, then `headers` from each list that `listCells(row)` returns. */
-  buildCsv(headers, listCells) {
-    const hasPeriod = this.rows[0]?.period !== undefined;
-    const listKeys = (row) => [...(row.group ?? []), ...(hasPeriod ? [row.period] : [])];
-    const records = this.rows.flatMap((row) => listCells(row).map((cells) => [...listKeys(row), ...cells]));
-    return [[...this.breakdown, ...(hasPeriod ? ["period"] : []), ...headers], ...records];
+  /**
+   * Returns CSV records: the group and period of each of `rows`, then `headers` from each list that `listCells(row)`
+   * returns, then the marks.
+   */
+  buildCsv(headers, listCells, rows = this.rows) {
+    const hasPeriod = rows[0]?.period !== undefined;
+    const keyColumns = Object.entries(hasPeriod ? { period: (row) => row.period } : {});
+    const markColumns = Object.entries({
+      ...((hasPeriod || this.query.type === "funnel") && { is_complete: (row) => !row.open }),
+      ...((hasPeriod || this.query.type === "retention") && { is_partial: (row) => Boolean(row.partial) }),
+    });
+    const listNames = (columns) => columns.map(([name]) => name);
+    const listValues = (columns, row) => columns.map(([, getValue]) => getValue(row));
+    const createRecord = (row, cells) => [
+      ...(row.group ?? []),
+      ...listValues(keyColumns, row),
+      ...cells,
+      ...listValues(markColumns, row),
+    ];
+    const records = rows.flatMap((row) => listCells(row).map((cells) => createRecord(row, cells)));
+    return [[...this.breakdown, ...listNames(keyColumns), ...headers, ...listNames(markColumns)], ...records];
   }
 }

@@ -9,8 +9,10 @@ import { INTERVAL_OPTIONS, createBreakdownSection } from "../controls/sections.j
 import { createCard, createSelect } from "../controls/widgets.js";
 import { html } from "../lib/dom.js";
 import { findMax, formatIdentifier, formatNumber, formatPercentage, sumBy } from "../lib/format.js";
+import { markPeriod } from "./report.js";
 
 const MAX_HEAT_MAP_PERIODS = 120;
+const OPEN_NOTE = "Each number is a lower bound: any later return raises every earlier period.";
 const MODE_OPTIONS = [
   ["on", "In that period"],
   ["on_or_after", "In it or later"],
@@ -25,7 +27,12 @@ export function createQuery(_, [event]) {
 
 export function createBuilder(form, query) {
   return [
-    createSection("Users who first did", "start", createMatcherField(form, query, "start")),
+    createSection(
+      "Users who did",
+      "start",
+      createMatcherField(form, query, "start"),
+      html.p({}, html.small({}, "The first time within the date range gives the cohort.")),
+    ),
     createSection("And came back to do", "return", createMatcherField(form, query, "return")),
     createSection(
       "Periods",
@@ -33,7 +40,7 @@ export function createBuilder(form, query) {
       form.createSelectRow("Length", query, "interval", INTERVAL_OPTIONS),
       form.createNumberRow("Last period", query, "periods", "30"),
       form.createSelectRow("Count a return", query, "mode", MODE_OPTIONS),
-      form.createCheckboxRow("Start at each user's own first event", query, "rolling"),
+      form.createCheckboxRow("Start periods at each user's own event", query, "rolling"),
     ),
     createBreakdownSection(form, query),
   ];
@@ -55,7 +62,7 @@ function createReturnAction(report, rows, period) {
 
 /** A period that can still grow would pull the average down, so each point covers only complete ones. */
 function createCurves(report, groups) {
-  const labels = listPeriodNames(report);
+  const [labels, isOpen] = [listPeriodNames(report), report.rows[0].open];
   const series = groups.slice(0, MAX_SERIES).map(({ name, rows }) => {
     const listComplete = (period) => rows.filter((row) => period < row.complete_periods);
     const getAverage = (complete, period) =>
@@ -71,16 +78,19 @@ function createCurves(report, groups) {
     series,
     formatValue: formatPercentage,
     formatTick: formatPercentageTick,
+    caveats: labels.map(() => isOpen && "lower bound"),
   });
-  const note = ["Weighted by cohort size, over complete periods only.", report.describeChartLimit(groups)]
-    .filter(Boolean)
-    .join(" ");
+  const note = [
+    "Weighted by cohort size, over complete periods only.",
+    isOpen && OPEN_NOTE,
+    report.describeChartLimit(groups),
+  ];
   return createCard({ title: "Average retention", note }, chart);
 }
 
 function createHeatColumn(report, header, period, maxRate, unit) {
   const createCell = (row) => {
-    const [count, isComplete] = [row.users[period], period < row.complete_periods];
+    const [count, isComplete] = [row.users[period], period < row.complete_periods && !row.open];
     if (period > row.complete_periods && count === 0) return html.td({ class: "future" });
     const rate = count / row.cohort_size;
     const heat = Math.min(rate / maxRate, 1);
@@ -94,26 +104,29 @@ function createHeatColumn(report, header, period, maxRate, unit) {
 }
 
 function createHeatMap(report, groups) {
-  const groupOptions = groups.map(({ name }, index) => [index, name]);
-  const [groupIndex, groupControl] = report.createChoice("group", groupOptions, createSelect.bind(null, "Group"));
+  const groupOptions = groups.map(({ key, name }) => [key, name]);
+  const [groupKey, groupControl] = report.createChoice("group", groupOptions, {
+    createControl: createSelect.bind(null, "Group"),
+  });
   const [unit, unitControl] = report.createChoice("unit", Object.entries({ rate: "Percent", count: "Users" }));
-  const { rows } = groups[groupIndex];
+  const { rows } = groups.find(({ key }) => key === groupKey);
   const names = listPeriodNames(report);
   // Period 0 is often near 100%, and would leave little contrast for the others.
   const maxRate = findMax(rows.map((row) => findMax(row.users.slice(1)) / row.cohort_size)) || 1;
   const getAction = (row) =>
     report.createSampleAction({ title: "Cohort", count: row.cohort_size, rows: [row], cell: "/cohort_size" });
   const columns = [
-    createTextColumn("Cohort", (row) => row.cohort),
+    createTextColumn("Cohort", (row) => markPeriod(row.cohort, { partial: row.partial })),
     createNumberColumn("Users", (row) => row.cohort_size, { getAction }),
     names.slice(0, MAX_HEAT_MAP_PERIODS).map((name, period) => createHeatColumn(report, name, period, maxRate, unit)),
   ];
   const note = [
-    rows.some((row) => row.complete_periods < names.length) &&
-      "* The period had not ended at the watermark, so its count can still grow.",
-    names.length > MAX_HEAT_MAP_PERIODS && ` The CSV has the periods after the first ${MAX_HEAT_MAP_PERIODS}.`,
+    rows.some((row) => !row.open && row.complete_periods < names.length) &&
+      "* The data ends before the period does, so it can still grow.",
+    ...report.describeMarks(OPEN_NOTE),
+    names.length > MAX_HEAT_MAP_PERIODS && `The CSV has the periods after the first ${MAX_HEAT_MAP_PERIODS}.`,
   ];
-  const card = { title: "Cohorts", actions: [groupControl, unitControl], note: note.filter(Boolean).join("") };
+  const card = { title: "Cohorts", actions: [groupControl, unitControl], note };
   return createCard(card, createTable(columns, rows, { className: "heat-map", pageSize: 40 }));
 }
 
@@ -123,6 +136,10 @@ export function createResult(report) {
 }
 
 export function buildCsv(report) {
-  const headers = ["cohort", "cohort_size", "complete_periods", ...listPeriodNames(report)];
-  return report.buildCsv(headers, (row) => [[row.cohort, row.cohort_size, row.complete_periods, ...row.users]]);
+  const names = listPeriodNames(report);
+  const headers = ["cohort", "cohort_size", "complete_periods", ...names, ...names.map((name) => `${name} rate`)];
+  const listRates = (row) => row.users.map((count) => count / row.cohort_size);
+  return report.buildCsv(headers, (row) => [
+    [row.cohort, row.cohort_size, row.open ? 0 : row.complete_periods, ...row.users, ...listRates(row)],
+  ]);
 }

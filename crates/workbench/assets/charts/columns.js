@@ -32,6 +32,7 @@ function drawColumn(column, color, x, width, getY) {
  * and is a pale column from the value up to `remainder.top`.
  */
 export function createColumnChart({ label, categories, series, formatTick }) {
+  const names = categories.map(({ name }) => name);
   const draw = (width) => {
     const plot = { left: 52, right: width - 8, top: 24, bottom: HEIGHT - (categories[0].detail ? 48 : 30) };
     const values = series.flatMap(({ columns }) => columns.map((column) => Number(column?.value ?? 0)));
@@ -49,7 +50,7 @@ export function createColumnChart({ label, categories, series, formatTick }) {
             columns[index] &&
             drawColumn(columns[index], getColor(seriesIndex), getLeft(seriesIndex), pitch - gap, getY),
         ),
-        createLabel({ class: "category", ...position, y: plot.bottom + 21 }, name, categoryWidth - 4),
+        createLabel({ class: "category", ...position, y: plot.bottom + 21 }, name, categoryWidth - 4, names),
         detail && createLabel({ class: "tick", ...position, y: plot.bottom + 39 }, detail, categoryWidth),
       ];
     };

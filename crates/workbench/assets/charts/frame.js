@@ -49,11 +49,28 @@ export function formatPercentageTick(ratio) {
   return `${Number((ratio * 100).toPrecision(3))}%`;
 }
 
-/** Text that is cut to about `maxWidth` pixels, with all of it in a title. */
-export function createLabel(attributes, text, maxWidth) {
-  const [characters, maxLength] = [[...text], Math.max(2, Math.floor(maxWidth / AVERAGE_CHARACTER_WIDTH))];
+function countCommonCharacters(characters, otherText) {
+  const otherCharacters = [...otherText];
+  const index = characters.findIndex((character, index) => character !== otherCharacters[index]);
+  return index >= 0 ? index : characters.length;
+}
+
+/** Text that is cut to about `maxWidth` pixels, with all of it in a title. It keeps what tells it from `allTexts`. */
+export function createLabel(attributes, text, maxWidth, allTexts = []) {
+  const [characters, maxLength] = [[...text], Math.max(3, Math.floor(maxWidth / AVERAGE_CHARACTER_WIDTH))];
   if (characters.length <= maxLength) return svg.text(attributes, text);
-  return svg.text(attributes, `${characters.slice(0, maxLength - 1).join("")}…`, svg.title({}, text));
+  const commonLength = Math.max(
+    0,
+    ...allTexts.filter((other) => other !== text).map((other) => countCommonCharacters(characters, other)),
+  );
+  const latestStart = characters.length - maxLength + 1;
+  const start =
+    commonLength < maxLength - 1 ? 0 : Math.min(commonLength - Math.floor((maxLength - 2) / 2), latestStart);
+  const end = start === latestStart ? characters.length : start + maxLength - (start > 0 ? 2 : 1);
+  const shownText = [start > 0 ? "…" : "", ...characters.slice(start, end), end < characters.length ? "…" : ""].join(
+    "",
+  );
+  return svg.text(attributes, shownText, svg.title({}, text));
 }
 
 export function createSwatch(color) {

@@ -12,20 +12,26 @@ function tracePoints(points) {
   return points.map((point, index) => (point ? `${points[index - 1] ? "L" : "M"}${point}` : "")).join("");
 }
 
-function drawSeries(points, color, completeCount) {
+/** A segment is dashed if either of its ends has a caveat. */
+function drawSeries(points, color, caveats) {
   const isMarked = (index) => points.length <= MAX_MARKED_POINTS || !(points[index - 1] || points[index + 1]);
+  const traceSegment = (point, index) =>
+    point && points[index - 1] && (caveats[index] || caveats[index - 1]) ? `M${points[index - 1]}L${point}` : "";
   return svg.g(
     { style: { color } },
-    svg.path({ class: "line", d: tracePoints(points.slice(0, completeCount)) }),
-    svg.path({ class: "line incomplete", d: tracePoints(points.slice(Math.max(completeCount - 1, 0))) }),
+    svg.path({ class: "line", d: tracePoints(points.map((point, index) => (caveats[index] ? null : point))) }),
+    svg.path({ class: "line incomplete", d: points.map(traceSegment).join("") }),
     points.map(
-      (point, index) => point && isMarked(index) && svg.circle({ class: "point", cx: point[0], cy: point[1], r: 2.5 }),
+      (point, index) =>
+        point &&
+        isMarked(index) &&
+        svg.circle({ class: ["point", caveats[index] && "incomplete"], cx: point[0], cy: point[1], r: 2.5 }),
     ),
   );
 }
 
 /** Returns a transparent layer that follows the pointer with a rule and a tooltip. */
-function drawPointerLayer({ labels, series, formatValue, completeCount }, plot, getX, getY) {
+function drawPointerLayer({ labels, series, formatValue, caveats }, plot, getX, getY) {
   const rule = svg.line({ class: "rule", y1: plot.top, y2: plot.bottom });
   const findPoint = ({ offsetX, offsetY }) => {
     const index = Math.min(
@@ -42,7 +48,7 @@ function drawPointerLayer({ labels, series, formatValue, completeCount }, plot, 
     const { index, nearest } = findPoint(event);
     ["x1", "x2"].forEach((name) => rule.setAttribute(name, getX(index)));
     showTooltip(event, {
-      title: labels[index] + (index < completeCount ? "" : " (incomplete)"),
+      title: labels[index] + (caveats[index] ? ` (${caveats[index]})` : ""),
       lines: series.map(({ name, values }, seriesIndex) => [
         name,
         values[index] == null ? "–" : formatValue(values[index]),
@@ -60,10 +66,10 @@ function drawPointerLayer({ labels, series, formatValue, completeCount }, plot, 
 }
 
 /**
- * Each of `series` is `{name, values, onSelect(index)}`, with a number or null for each of `labels`. Lines are dashed
- * after the first `completeCount` positions.
+ * Each of `series` is `{name, values, onSelect(index)}`, with a number or null for each of `labels`. `caveats` has a
+ * text for each position whose values are not final.
  */
-export function createLineChart({ label, labels, series, formatValue, formatTick, completeCount = labels.length }) {
+export function createLineChart({ label, labels, series, formatValue, formatTick, caveats = [] }) {
   const draw = (width) => {
     const plot = { left: 52, right: width - 8, top: 10, bottom: HEIGHT - 28 };
     const { gridlines, getY } = createValueAxis(series.flatMap(({ values }) => values).map(Number), plot, formatTick);
@@ -76,9 +82,9 @@ export function createLineChart({ label, labels, series, formatValue, formatTick
       svg.text({ class: "tick", x: getX(index), y: HEIGHT - 8, "text-anchor": "middle" }, text);
     const lines = series.map(({ values }, seriesIndex) => {
       const points = values.map((value, index) => (value == null ? null : [getX(index), getY(value)]));
-      return drawSeries(points, getColor(seriesIndex), completeCount);
+      return drawSeries(points, getColor(seriesIndex), caveats);
     });
-    const pointerLayer = drawPointerLayer({ labels, series, formatValue, completeCount }, plot, getX, getY);
+    const pointerLayer = drawPointerLayer({ labels, series, formatValue, caveats }, plot, getX, getY);
     return [gridlines, labels.map(drawTick), lines.toReversed(), pointerLayer];
   };
   return [createLegend(series), createChart({ label, height: HEIGHT }, draw)];

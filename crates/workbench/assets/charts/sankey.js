@@ -56,7 +56,7 @@ function traceRibbon(startX, startY, endX, endY, height) {
   return `${upperEdge}v${height}C${middle},${endY + height} ${middle},${startY + height} ${startX},${startY + height}z`;
 }
 
-/** `getAction(rows, title)` returns what a click does. With `isBackward` the anchor is on the right. */
+/** `getAction(steps, title)` returns what a click does. With `isBackward` the anchor is on the right. */
 export function createSankey({ columns, links }, { isBackward, getAction }) {
   const totalUsers = sumBy(columns[0], (node) => node.users);
   const scale = FLOW_HEIGHT / totalUsers;
@@ -65,14 +65,13 @@ export function createSankey({ columns, links }, { isBackward, getAction }) {
     stackLinks(links, boxes, scale, "source", "target"),
     stackLinks(links, boxes, scale, "target", "source"),
   ];
-  const getName = (node) =>
-    node.label ?? { other: "Other", end: isBackward ? "Start" : "End", unlisted: "Rarer paths" }[node.kind];
-  const describeItem = ({ users, rows }, title, ...lines) => ({
+  const getName = (node) => node.label ?? { other: "Other", end: isBackward ? "Start" : "End" }[node.kind];
+  const describeItem = ({ users, steps }, title, ...lines) => ({
     "data-users": users,
     ...describeMark({
       title,
       lines: [["Users", formatNumber(users)], ["Of all", formatPercentage(users / totalUsers)], ...lines],
-      onSelect: getAction(rows, title),
+      onSelect: getAction(steps, title),
     }),
   });
 
@@ -88,9 +87,9 @@ export function createSankey({ columns, links }, { isBackward, getAction }) {
     const drawLink = (link) => {
       const { source, target, users } = link;
       const d = traceRibbon(
-        getX(source.column, NODE_WIDTH),
+        getX(source.step, NODE_WIDTH),
         startTops.get(link),
-        getX(target.column, 0),
+        getX(target.step, 0),
         endTops.get(link),
         users * scale,
       );
@@ -99,11 +98,11 @@ export function createSankey({ columns, links }, { isBackward, getAction }) {
       return svg.path({ class: "ribbon", d, style: { color: boxes.get(target).color }, ...mark });
     };
     const drawNode = ([node, { top, height, color }]) => {
-      const [x, y] = [getX(node.column, NODE_WIDTH + 6), top + height / 2];
-      const labelWidth = node.column === columns.length - 1 ? LAST_LABEL_WIDTH : pitch - 2 * NODE_WIDTH;
+      const [x, y] = [getX(node.step, NODE_WIDTH + 6), top + height / 2];
+      const labelWidth = node.step === columns.length - 1 ? LAST_LABEL_WIDTH : pitch - 2 * NODE_WIDTH;
       const count = `${formatPercentage(node.users / totalUsers)} · ${formatCompact(node.users)}`;
       const bounds = {
-        x: getX(node.column, isBackward ? NODE_WIDTH : 0),
+        x: getX(node.step, isBackward ? NODE_WIDTH : 0),
         y: top,
         width: NODE_WIDTH,
         height: Math.max(height, 2),
@@ -111,13 +110,18 @@ export function createSankey({ columns, links }, { isBackward, getAction }) {
       return svg.g(
         {
           class: "node",
-          "data-column": node.column,
+          "data-column": node.step,
           "data-kind": node.kind,
           style: { color },
           ...describeItem(node, getName(node)),
         },
         svg.rect({ ...bounds, rx: 2 }),
-        createLabel({ class: "category", ...textAnchor, x, y: y - 2 }, getName(node), labelWidth - 6),
+        createLabel(
+          { class: "category", ...textAnchor, x, y: y - 2 },
+          getName(node),
+          labelWidth - 6,
+          columns[node.step].map(getName),
+        ),
         svg.text({ class: "tick", ...textAnchor, x, y: y + 12 }, count),
       );
     };

@@ -1,7 +1,7 @@
 // Sortable tables that show their rows a page at a time.
 
 import { createButton } from "../controls/widgets.js";
-import { html, setChildren } from "../lib/dom.js";
+import { html, updateChildren } from "../lib/dom.js";
 import { findMax, formatNumber } from "../lib/format.js";
 import { isNumber } from "../lib/json.js";
 
@@ -17,7 +17,7 @@ export function createNumberLink(text, onSelect) {
 }
 
 export function createTextColumn(header, getValue, format = String) {
-  const createCell = (row) => html.td({ class: "text", title: format(getValue(row)) }, format(getValue(row)));
+  const createCell = (row) => html.td({ class: "text" }, format(getValue(row)));
   return { header, getValue, createCell };
 }
 
@@ -47,23 +47,30 @@ export function createNumberColumn(
   return { header, getValue, createCell, isNumeric: true };
 }
 
-/** Each of `columns` is `{header, createCell(row), getValue(row), isNumeric}`. One without `getValue` does not sort. */
-export function createTable(columns, rows, { className, pageSize = 25 } = {}) {
+/**
+ * Each of `columns` is `{header, createCell(row), getValue(row), isNumeric}`. One without `getValue` does not sort.
+ * A table that receives the `state` of an earlier one has its order and its number of rows.
+ */
+export function createTable(columns, rows, { className, pageSize = 25, state = {} } = {}) {
   const container = html.div({ class: ["table", className] });
   const shownColumns = columns.flat().filter(Boolean);
-  let [sortedRows, sortColumn, direction, rowCount] = [rows, null, 1, pageSize];
+  state.rowCount ??= pageSize;
 
   function sortRows(column) {
-    direction = column === sortColumn ? -direction : column.isNumeric ? -1 : 1;
-    sortColumn = column;
-    sortedRows = rows.toSorted(
-      (left, right) => direction * compareValues(column.getValue(left), column.getValue(right)),
-    );
+    const index = shownColumns.indexOf(column);
+    state.direction = index === state.sortIndex ? -state.direction : column.isNumeric ? -1 : 1;
+    state.sortIndex = index;
     renderTable();
   }
 
+  function listShownRows() {
+    const getValue = shownColumns[state.sortIndex]?.getValue;
+    const compareRows = (left, right) => state.direction * compareValues(getValue(left), getValue(right));
+    return (getValue ? rows.toSorted(compareRows) : rows).slice(0, state.rowCount);
+  }
+
   function createHeader(column) {
-    const order = column === sortColumn && (direction > 0 ? "ascending" : "descending");
+    const order = column === shownColumns[state.sortIndex] && (state.direction > 0 ? "ascending" : "descending");
     const { header } = column;
     const content = column.getValue
       ? html.button({ type: "button", title: header, onclick: () => sortRows(column) }, header)
@@ -72,12 +79,12 @@ export function createTable(columns, rows, { className, pageSize = 25 } = {}) {
   }
 
   function showMoreRows() {
-    rowCount *= 4;
+    state.rowCount *= 4;
     renderTable();
   }
 
   function renderTable() {
-    const body = sortedRows.slice(0, rowCount).map((row) =>
+    const body = listShownRows().map((row) =>
       html.tr(
         {},
         shownColumns.map((column) => column.createCell(row)),
@@ -85,13 +92,13 @@ export function createTable(columns, rows, { className, pageSize = 25 } = {}) {
     );
     const table = html.table({}, html.thead({}, html.tr({}, shownColumns.map(createHeader))), html.tbody({}, body));
     const footer =
-      rows.length > rowCount &&
+      rows.length > state.rowCount &&
       html.footer(
         {},
-        `${formatNumber(rowCount)} of ${formatNumber(rows.length)} rows`,
+        `${formatNumber(state.rowCount)} of ${formatNumber(rows.length)} rows`,
         createButton("Show more", showMoreRows, { variant: "quiet" }),
       );
-    setChildren(container, html.div({ class: "scroller" }, table), footer);
+    updateChildren(container, html.div({ class: "scroller" }, table), footer);
   }
 
   renderTable();

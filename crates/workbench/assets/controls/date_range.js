@@ -7,6 +7,17 @@ import { createPickerButton } from "./picker.js";
 import { createSegments } from "./widgets.js";
 
 const PRESET_DAY_COUNTS = [7, 30, 90];
+/** Browsers list these cities under their former names. */
+const CURRENT_CITY_NAMES = {
+  Asmera: "Asmara",
+  Calcutta: "Kolkata",
+  Faeroe: "Faroe",
+  Godthab: "Nuuk",
+  Katmandu: "Kathmandu",
+  Kiev: "Kyiv",
+  Rangoon: "Yangon",
+  Saigon: "Ho_Chi_Minh",
+};
 
 /** `to` is exclusive, but people name the last day, so that control shows the date shifted by `dayOffset`. */
 function createDateRow(form, query, name, label, dayOffset) {
@@ -19,18 +30,20 @@ function createDateRow(form, query, name, label, dayOffset) {
 
 /** A preset sets fixed dates, so a link to the query means the same range on any later day. */
 function createPresets(form, query) {
-  const getStart = (dayCount) => addPeriods(getLocalTime(Date.now(), query.timezone).date, 1 - dayCount);
+  const tomorrow = addPeriods(getLocalTime(Date.now(), query.timezone).date, 1);
+  const getStart = (dayCount) => addPeriods(tomorrow, -dayCount);
   const options = [[undefined, "All time"], ...PRESET_DAY_COUNTS.map((count) => [getStart(count), `${count} days`])];
   const setStart = (from) => {
-    delete query.to;
+    form.setField(query, "to", from && tomorrow, false);
     form.setField(query, "from", from);
   };
-  return createSegments(options, query.to ? null : query.from, setStart);
+  return createSegments(options, query.to === (query.from && tomorrow) ? query.from : null, setStart);
 }
 
 function createTimeZonePicker(form, query) {
-  const localZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-  const zones = new Set(["UTC", localZone, ...Intl.supportedValuesOf("timeZone")]);
+  const renameZone = (zone) => zone.replace(/\w+$/, (city) => CURRENT_CITY_NAMES[city] ?? city);
+  const localZone = renameZone(Intl.DateTimeFormat().resolvedOptions().timeZone);
+  const zones = new Set(["UTC", localZone, ...Intl.supportedValuesOf("timeZone").map(renameZone)]);
   return createPickerButton(query.timezone ?? "UTC", {
     label: "Search time zones",
     listChoices: () => [...zones].map((zone) => ({ value: zone, label: zone, detail: zone === localZone && "local" })),

@@ -1,7 +1,9 @@
 // Controls that edit the fields of a query in place. Each takes the object that holds the field, and the field's name.
 
+import { splitDuration } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import { parseNumber } from "../lib/json.js";
+import { bindField } from "./fields.js";
 import { createPickerButton } from "./picker.js";
 import { createButton, createSelect } from "./widgets.js";
 
@@ -21,8 +23,13 @@ export function createCollapsibleSection(title, isUsed, ...content) {
   return html.details(attributes, html.summary({}, html.h2({}, title)), content);
 }
 
+/** `fieldName` is the field of the query itself that the row edits, if any. */
 export function createRow(label, fieldName, ...controls) {
   return html.div({ class: "form-row", "data-field": fieldName }, html.span({}, label), html.div({}, controls));
+}
+
+function createFieldRow(label, object, name, ...controls) {
+  return bindField(createRow(label, null, controls), object, name, label);
 }
 
 export class Form {
@@ -52,14 +59,14 @@ export class Form {
   /** The first of `options`, which are `[value, label]` pairs, is the field's default. */
   createSelectRow(label, object, name, options) {
     const onChange = (value) => this.setField(object, name, value === options[0][0] ? undefined : value);
-    return createRow(label, name, createSelect(label, options, object[name] ?? options[0][0], onChange));
+    return createFieldRow(label, object, name, createSelect(label, options, object[name] ?? options[0][0], onChange));
   }
 
   createCheckboxRow(label, object, name, defaultValue = false) {
     const onchange = ({ target }) =>
       this.setField(object, name, target.checked === defaultValue ? undefined : target.checked);
     const checkbox = html.input({ type: "checkbox", checked: Boolean(object[name] ?? defaultValue), onchange });
-    return html.label({ class: "form-checkbox", "data-field": name }, checkbox, label);
+    return bindField(html.label({ class: "form-checkbox" }, checkbox, label), object, name, label);
   }
 
   /** Text that is not a number is sent as it is, so that the server's error names it. */
@@ -67,16 +74,15 @@ export class Form {
     const onchange = ({ target }) =>
       this.setField(object, name, target.value.trim() ? (parseNumber(target.value) ?? target.value) : undefined, false);
     const attributes = { class: "number-input", inputmode: "decimal", "aria-label": label, placeholder };
-    return html.input({ ...attributes, value: object[name], onchange });
+    return bindField(html.input({ ...attributes, value: object[name], onchange }), object, name, label);
   }
 
   createNumberRow(label, object, name, placeholder) {
-    return createRow(label, name, this.createNumberInput(label, object, name, placeholder));
+    return createRow(label, null, this.createNumberInput(label, object, name, placeholder));
   }
 
   /** Without `defaultDuration`, an empty field means no limit. */
   createDurationRow(label, object, name, defaultDuration) {
-    const splitDuration = (text) => /^(.*?)(us|ms|[smhd]|)$/s.exec(text).slice(1);
     const [defaultAmount, defaultUnit] = splitDuration(defaultDuration ?? "h");
     let [amount, unit] = object[name] == null ? ["", defaultUnit] : splitDuration(object[name]);
     const setDuration = (newAmount, newUnit) => {
@@ -84,18 +90,24 @@ export class Form {
       const text = (amount || defaultAmount) + unit;
       this.setField(object, name, text === unit || text === defaultDuration ? undefined : text, false);
     };
+    const readInput = () => {
+      const [typedAmount, typedUnit] = splitDuration(input.value.trim().toLowerCase());
+      setDuration(String(parseNumber(typedAmount) ?? typedAmount), typedUnit || unit);
+      input.value = amount;
+      if (typedUnit) select.replaceWith((select = createUnitSelect()));
+    };
+    const createUnitSelect = () =>
+      createSelect(`${label} unit`, Object.entries(DURATION_UNITS), unit, (name) => setDuration(amount, name));
     const input = html.input({
       class: "number-input",
       inputmode: "numeric",
       "aria-label": label,
       placeholder: defaultAmount || "any",
       value: amount,
-      onchange: ({ target }) => setDuration(target.value.trim(), unit),
+      onchange: readInput,
     });
-    const select = createSelect(`${label} unit`, Object.entries(DURATION_UNITS), unit, (name) =>
-      setDuration(amount, name),
-    );
-    return createRow(label, name, input, select);
+    let select = createUnitSelect();
+    return createFieldRow(label, object, name, input, select);
   }
 
   /** Returns picker choices for the properties that have one of `types`, or for all and `event_type`. */
@@ -114,6 +126,6 @@ export class Form {
 
   createPropertyRow(label, object, name, options = {}) {
     const onPick = (property) => this.setField(object, name, property);
-    return createRow(label, name, this.createPropertyPicker(object[name], options, onPick));
+    return createFieldRow(label, object, name, this.createPropertyPicker(object[name], options, onPick));
   }
 }

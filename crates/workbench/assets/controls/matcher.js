@@ -4,6 +4,7 @@ import { html } from "../lib/dom.js";
 import { OPERATOR_LABELS, describeEvents, formatCompact, formatValue, toList } from "../lib/format.js";
 import { parseNumber } from "../lib/json.js";
 import { getPropertyType, suggestValues } from "../lib/suggestions.js";
+import { bindField } from "./fields.js";
 import { createPickerButton, openPicker } from "./picker.js";
 import { createButton, createIconButton, createSelect } from "./widgets.js";
 
@@ -89,7 +90,7 @@ function createValueControl(form, matcher, condition, type) {
 
 function createCondition(form, matcher, condition, index) {
   const type = getPropertyType(form.dataset, condition.property);
-  return html.div(
+  const element = html.div(
     { class: "condition" },
     html.span({ class: "property", title: condition.property }, condition.property),
     createOperatorSelect(form, condition, type),
@@ -98,17 +99,19 @@ function createCondition(form, matcher, condition, index) {
       form.setList(matcher, "where", matcher.where.toSpliced(index, 1)),
     ),
   );
+  return bindField(element, condition, undefined, `The condition on ${condition.property}`);
 }
 
 /** `badge` precedes the event types, `actions` follow them, and `rows` come after the conditions. */
 function createMatcherEditor(form, matcher, { badge, actions, rows } = {}) {
   const addButton = createIconButton("filter", "Add condition", () => addCondition(form, matcher, addButton));
-  return html.div(
+  const element = html.div(
     { class: "matcher" },
     html.div({}, badge && html.span({ class: "badge" }, badge), createEventPicker(form, matcher), addButton, actions),
     toList(matcher.where).map((condition, index) => createCondition(form, matcher, condition, index)),
     rows,
   );
+  return bindField(element, matcher, undefined, describeEvents(matcher));
 }
 
 /** Edits the matcher `query[name]`, in which an absent matcher accepts any event. */
@@ -124,17 +127,30 @@ export function createOptionalMatcher(form, query, name, addLabel) {
   return createMatcherEditor(form, query[name], { actions });
 }
 
-/** Edits the list of matchers `query[name]`. `createRows(matcher)` returns further controls for each. */
-export function createMatcherList(form, query, name, { minLength = 0, isOrdered = false, createRows }) {
+/**
+ * Edits the list of matchers `query[name]`. `createRows(matcher)` returns further controls for each, and `badge` marks
+ * those of an unordered list. `setMatchers(matchers)` applies a move or a removal.
+ */
+export function createMatcherList(form, query, name, options) {
+  const {
+    minLength = 0,
+    isOrdered = false,
+    badge,
+    createRows,
+    setMatchers = (items) => form.setList(query, name, items),
+  } = options;
   const matchers = query[name] ?? [];
   return matchers.map((matcher, index) => {
     const others = matchers.toSpliced(index, 1);
-    const moveUp = () => form.setList(query, name, others.toSpliced(index - 1, 0, matcher));
+    const moveUp = () => setMatchers(others.toSpliced(index - 1, 0, matcher));
     const actions = [
       isOrdered && createIconButton("up", "Move up", index > 0 && moveUp),
-      matchers.length > minLength && createIconButton("remove", "Remove", () => form.setList(query, name, others)),
+      matchers.length > minLength && createIconButton("remove", "Remove", () => setMatchers(others)),
     ];
-    const badge = isOrdered && String(index + 1);
-    return createMatcherEditor(form, matcher, { badge, actions, rows: createRows?.(matcher) });
+    return createMatcherEditor(form, matcher, {
+      badge: isOrdered ? String(index + 1) : badge,
+      actions,
+      rows: createRows?.(matcher),
+    });
   });
 }

@@ -6,6 +6,10 @@ import { createIcon } from "./icons.js";
 const SEARCH_DELAY_MILLISECONDS = 120;
 const MARGIN = 8;
 
+function normalizeText(text) {
+  return text.toLowerCase().replaceAll("_", " ");
+}
+
 function positionPopover(popover, anchor) {
   const { maxHeight, width } = getComputedStyle(popover);
   const fitsBelow = anchor.bottom + parseFloat(maxHeight) + MARGIN < innerHeight || anchor.top < innerHeight / 2;
@@ -66,7 +70,7 @@ export function openPicker(anchor, { label, listChoices, parseCustom, onPick, on
       errorMessage = `No suggestions: ${error.message}`;
     }
     if (text !== input.value) return;
-    const matches = listed.filter((choice) => choice.label.toLowerCase().includes(text.toLowerCase()));
+    const matches = listed.filter((choice) => normalizeText(choice.label).includes(normalizeText(text)));
     choices = matches.toSorted((left, right) => (right.label === text) - (left.label === text));
     const value = text === "" || choices[0]?.label === text ? undefined : parseCustom?.(text);
     if (value !== undefined) choices.push({ value, label: text, detail: "as typed" });

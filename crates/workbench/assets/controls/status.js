@@ -1,10 +1,11 @@
 // What accompanies a response: its snapshot and cost, its warnings, or the error in its stead.
 
-import { html, setChildren } from "../lib/dom.js";
+import { html, updateChildren } from "../lib/dom.js";
 import { formatCompact, formatCount, formatSeconds } from "../lib/format.js";
+import { createButton } from "./widgets.js";
 
 const REMEDIES = {
-  invalid_request: "Correct the field that the message names.",
+  invalid_request: "Correct what the message names.",
   unauthorized: "Sign out, then sign in with a valid token.",
   forbidden: "Ask for a token that has this role and dataset.",
   too_large: "Use fewer breakdown properties, a shorter date range or more filters.",
@@ -16,21 +17,30 @@ const REMEDIES = {
   unreachable: "Check that the node is running, or open the workbench on another node.",
 };
 
-export function createErrorNotice(error) {
-  const remedy = REMEDIES[error.code];
-  return html.div({ class: "notice error", role: "alert" }, html.strong({}, error.message), html.span({}, remedy));
+/** With `onRetry`, the notice has a button that calls it. */
+export function createErrorNotice({ code, message }, onRetry) {
+  // The message of a node whose cluster was never founded has its own remedy.
+  const remedy = !message.includes("cluster init") && REMEDIES[code];
+  const retryButton = onRetry && code && code !== "invalid_request" && createButton("Retry", () => onRetry());
+  return html.div(
+    { class: "notice error", role: "alert" },
+    html.strong({}, message),
+    html.span({}, remedy),
+    retryButton,
+  );
 }
 
 export function createWarning(message) {
   return html.div({ class: "notice warning" }, message);
 }
 
-export function createStatusLine({ snapshot, watermark, lag_seconds, stats }, hint) {
+export function createStatusLine({ snapshot, watermark, complete_until, lag_seconds, stats }, hint) {
   const createItem = (label, value, title) => html.span({ title }, `${label} `, html.b({}, value));
   const cost = `${formatSeconds(stats.cpu_seconds)} of CPU on ${formatCount(stats.node_count, "node")}`;
   return html.div(
     { class: "status-line" },
     createItem("Snapshot", String(snapshot), "The result covers exactly the commits up to this sequence."),
+    complete_until && createItem("Complete until", formatInstant(complete_until), "The time of the newest event."),
     createItem("Watermark", formatInstant(watermark), "Every commit acknowledged before this time is counted."),
     createItem("Lag", formatSeconds(lag_seconds), "The time of the response minus the watermark."),
     createItem(
@@ -50,8 +60,8 @@ export function formatInstant(timestamp) {
 /** Fills `container` with what `load` resolves to, or with its error. Does nothing once `signal` is aborted. */
 export async function loadInto(container, signal, load) {
   container.setAttribute("aria-busy", "true");
-  const content = await load().catch(createErrorNotice);
+  const content = await load().catch((error) => createErrorNotice(error, () => loadInto(container, signal, load)));
   if (signal.aborted) return;
   container.removeAttribute("aria-busy");
-  setChildren(container, content);
+  updateChildren(container, content);
 }

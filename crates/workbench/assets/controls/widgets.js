@@ -42,12 +42,14 @@ export function createSegments(options, value, onChange) {
   return html.div({ class: "segments", role: "group" }, options.map(createSegment));
 }
 
+/** `note` is a sentence or a list of them, in which false values are skipped. */
 export function createCard({ title, actions, note }, ...content) {
+  const noteText = [note].flat().filter(Boolean).join(" ");
   return html.section(
     { class: "card" },
     title && html.header({}, html.h2({}, title), html.div({ class: "actions" }, actions)),
     content,
-    Boolean(note) && html.p({ class: "note" }, note),
+    noteText !== "" && html.p({ class: "note" }, noteText),
   );
 }
 
@@ -71,6 +73,18 @@ export function showToast(message) {
   const toast = html.div({ class: "toast", role: "status" }, message);
   appendOverlay(toast);
   setTimeout(() => toast.remove(), TOAST_MILLISECONDS);
+}
+
+/** Copies `link`, or shows it where the browser offers no clipboard, as it does without TLS. */
+export async function copyLink(link) {
+  try {
+    await navigator.clipboard.writeText(link);
+    showToast("Link copied");
+  } catch {
+    const input = html.input({ "aria-label": "Link", readonly: true, value: link });
+    openDialog("modal", html.div({ class: "prompt" }, html.h2({}, "Copy this link"), input));
+    input.select();
+  }
 }
 
 /** Opens a modal dialog, and returns it with a signal that is aborted when it closes. */

@@ -1,8 +1,12 @@
 // Calls the HTTP interface of the node that served the page.
 
+import { parseDuration } from "./dates.js";
 import { parseJson } from "./json.js";
 
 const TOKEN_KEY = "userseq.token";
+/** How long a node may take to answer, on top of the timeout of a query. */
+const RESPONSE_TIMEOUT_SECONDS = 10;
+const DEFAULT_QUERY_TIMEOUT_SECONDS = 60;
 
 /** An error response, or with the code `unreachable` the lack of a response. */
 class ApiError extends Error {
@@ -23,22 +27,41 @@ export function setToken(token) {
 }
 
 /** Aborting `signal` closes the request, which stops a query on every node. */
-export async function callApi(path, { method = "GET", body, signal } = {}) {
+export async function callApi(path, { method = "GET", body, signal, extraSeconds = 0 } = {}) {
+  const timeoutSeconds = RESPONSE_TIMEOUT_SECONDS + Math.ceil(extraSeconds);
+  const timeout = AbortSignal.timeout(timeoutSeconds * 1000);
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   let response, content;
   try {
-    response = await fetch(`v1/${path}`, { method, headers, signal, body: JSON.stringify(body) });
+    response = await fetch(`v1/${path}`, {
+      method,
+      headers,
+      signal: AbortSignal.any([timeout, signal ?? timeout]),
+      body: JSON.stringify(body),
+    });
     content = parseJson(await response.text());
   } catch (error) {
     signal?.throwIfAborted();
-    throw new ApiError("unreachable", `${location.host} sent no valid response: ${error.message}`);
+    const problem = timeout.aborted
+      ? `did not answer within ${timeoutSeconds} s`
+      : `sent no valid response: ${error.message}`;
+    throw new ApiError("unreachable", `${location.host} ${problem}`);
   }
   if (!response.ok) throw new ApiError(content.error?.code, content.error?.message ?? `status ${response.status}`);
   return content;
 }
 
 export function runQuery(dataset, query, signal) {
-  return callApi(`datasets/${dataset.name}/query`, { method: "POST", body: query, signal });
+  const extraSeconds = parseDuration(query.timeout) ?? DEFAULT_QUERY_TIMEOUT_SECONDS;
+  return callApi(`datasets/${dataset.name}/query`, { method: "POST", body: query, signal, extraSeconds });
+}
+
+/** Runs `query` on `snapshot` while the cluster keeps that, and on the newest one afterwards. */
+export function runQueryAt(dataset, query, snapshot, signal) {
+  const runAt = (sequence) => runQuery(dataset, { ...query, snapshot: sequence, min_snapshot: undefined }, signal);
+  return runAt(snapshot).catch((error) =>
+    error.code === "snapshot_expired" ? runAt(undefined) : Promise.reject(error),
+  );
 }
 
 /** Runs one request at a time: starting one aborts the previous, as does aborting `parentSignal`. */

@@ -8,6 +8,7 @@ const FORMULA_START = /^(?:[\t\r\n]|\s*[=+\-@＝＋－＠])/;
 const BYTE_ORDER_MARK = "\ufeff";
 
 function encodeCell(value) {
+  if (Number.isNaN(value)) return "";
   if (typeof value !== "string") return String(value ?? "");
   return `"${FORMULA_START.test(value) ? "'" : ""}${value.replaceAll('"', '""')}"`;
 }

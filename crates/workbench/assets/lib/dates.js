@@ -1,5 +1,6 @@
-// Calendar dates, as `YYYY-MM-DD` strings.
+// Calendar dates, as `YYYY-MM-DD` strings, and durations.
 
+const UNIT_SECONDS = { us: 1e-6, ms: 1e-3, s: 1, m: 60, h: 3600, d: 86400 };
 const dayFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", day: "numeric" });
 const monthFormat = new Intl.DateTimeFormat("en-US", { timeZone: "UTC", month: "short", year: "numeric" });
 
@@ -12,6 +13,23 @@ export function addPeriods(date, count, interval = "day") {
   if (interval === "month") time.setUTCMonth(time.getUTCMonth() + count);
   else time.setUTCDate(time.getUTCDate() + count * (interval === "week" ? 7 : 1));
   return time.toISOString().split("T")[0];
+}
+
+/** Returns the first date of the period that contains `date`. */
+export function getPeriodStart(date, interval) {
+  if (interval === "month") return `${date.slice(0, 8)}01`;
+  return interval === "week" ? addPeriods(date, -((new Date(date).getUTCDay() + 6) % 7)) : date;
+}
+
+/** Returns the amount and the unit of a duration such as `30d`. Either may be empty. */
+export function splitDuration(text) {
+  return /^(.*?)\s*(us|ms|[smhd]|)$/s.exec(text).slice(1);
+}
+
+/** Returns the seconds of a duration, or undefined if it is none. */
+export function parseDuration(text) {
+  const [amount, unit] = splitDuration(text);
+  return /^\d+$/.test(amount) && unit ? amount * UNIT_SECONDS[unit] : undefined;
 }
 
 /** Returns the date and the time of day of `instant` in `timeZone`. */

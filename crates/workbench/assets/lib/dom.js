@@ -33,6 +33,17 @@ export function setChildren(element, ...children) {
   element.replaceChildren(...children.flat(Infinity).filter((child) => child != null && child !== false));
 }
 
+/** Like `setChildren`, for content of the same shape: it keeps the focus and the positions of scrolled tables. */
+export function updateChildren(element, ...children) {
+  const listControls = () => [...element.querySelectorAll("a, button, input, select, summary")];
+  const listScrollers = () => [...element.querySelectorAll(".scroller")];
+  const focusIndex = listControls().indexOf(document.activeElement);
+  const positions = listScrollers().map(({ scrollLeft, scrollTop }) => [scrollLeft, scrollTop]);
+  setChildren(element, children);
+  listControls()[focusIndex]?.focus({ preventScroll: true });
+  listScrollers().forEach((scroller, index) => scroller.scrollTo(...(positions[index] ?? [])));
+}
+
 /** Appends `element` to the body, or to the open dialog, outside which nothing receives input. */
 export function appendOverlay(element) {
   (document.querySelector("dialog[open]") ?? document.body).append(element);

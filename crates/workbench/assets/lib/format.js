@@ -3,6 +3,7 @@
 const LOCALE = "en-US";
 const decimalFormat = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 2 });
 const moneyFormat = new Intl.NumberFormat(LOCALE, { minimumFractionDigits: 2, maximumFractionDigits: 2 });
+const fractionFormat = new Intl.NumberFormat(LOCALE, { minimumSignificantDigits: 2, maximumSignificantDigits: 3 });
 const compactFormat = new Intl.NumberFormat(LOCALE, { notation: "compact", maximumSignificantDigits: 3 });
 const DURATION_UNITS = [
   [86400, "d"],
@@ -27,24 +28,28 @@ export const OPERATOR_LABELS = {
   is_null: "is not set",
 };
 
-/** Intl formats a string exactly, whatever its number of digits. */
-export function formatNumber(value) {
-  return decimalFormat.format(String(value));
+function formatDecimal(value, format) {
+  // Intl formats a string exactly, whatever its number of digits.
+  return (Math.abs(value) > 0 && Math.abs(value) < 1 ? fractionFormat : format).format(String(value));
 }
 
-/** Formats with two decimal places, so that a column of amounts lines up. */
+export function formatNumber(value) {
+  return formatDecimal(value, decimalFormat);
+}
+
+/** Formats with two decimal places, so that a column of amounts lines up, unless `value` is below 1. */
 export function formatAmount(value) {
-  return moneyFormat.format(String(value));
+  return formatDecimal(value, moneyFormat);
 }
 
 export function formatCompact(value) {
   return compactFormat.format(Number(value));
 }
 
-/** Never rounds to 0% or 100% unless the ratio is exactly that. */
+/** Keeps two significant digits, and never rounds to 100% unless the ratio is exactly that. */
 export function formatPercentage(ratio) {
   if (!Number.isFinite(ratio)) return "–";
-  if (ratio > 0 && ratio < 0.0005) return "<0.1%";
+  if (ratio > 0 && ratio < 0.01) return `${(ratio * 100).toPrecision(2)}%`;
   if (ratio < 1 && ratio >= 0.9995) return ">99.9%";
   return ratio === 0 || ratio === 1 ? `${ratio * 100}%` : `${(ratio * 100).toFixed(1)}%`;
 }

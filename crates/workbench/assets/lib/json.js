@@ -30,8 +30,10 @@ export function isNumber(value) {
   return typeof value === "number" || value instanceof Number;
 }
 
-/** Returns the number that `text` spells in plain decimal notation, or undefined. */
+/** Returns the number that `text` spells in decimal notation, with or without thousands separators, or undefined. */
 export function parseNumber(text) {
-  const [, sign, digits] = /^(-?)0*(\d+(?:\.\d+)?)$/.exec(text.trim()) ?? [];
-  return digits && parseJson(sign + digits);
+  const match = /^(?:\+|(-))?(?=\.?\d)([1-9]\d{0,2}(?:,\d{3})+|\d*)(?:\.(\d*))?$/.exec(text.trim());
+  if (!match) return undefined;
+  const [, sign = "", whole, fraction] = match;
+  return parseJson(sign + BigInt(whole.replaceAll(",", "")) + (fraction ? `.${fraction}` : ""));
 }

@@ -13,3 +13,8 @@ export function formatRoute(page, parameters) {
 export function replaceRoute(page, parameters) {
   history.replaceState(null, "", formatRoute(page, parameters));
 }
+
+/** Like `replaceRoute`, but the browser's Back button returns to the previous URL. */
+export function pushRoute(page, parameters) {
+  if (formatRoute(page, parameters) !== location.hash) history.pushState(null, "", formatRoute(page, parameters));
+}

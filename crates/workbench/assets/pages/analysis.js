@@ -4,12 +4,19 @@ import { ANALYSES } from "../analyses/index.js";
 import { Report } from "../analyses/report.js";
 import { hideTooltip } from "../charts/frame.js";
 import { createErrorNotice, createStatusLine, createWarning } from "../controls/status.js";
-import { createButton, createCard, createEmptyState, createPageHeader, showToast } from "../controls/widgets.js";
+import {
+  copyLink,
+  createButton,
+  createCard,
+  createEmptyState,
+  createPageHeader,
+  showToast,
+} from "../controls/widgets.js";
 import { RequestSlot, runQuery } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
 import { html, setChildren } from "../lib/dom.js";
 import { cloneJson, parseJson } from "../lib/json.js";
-import { formatRoute, replaceRoute } from "../lib/route.js";
+import { formatRoute, pushRoute, replaceRoute } from "../lib/route.js";
 import { listMainEventTypes } from "../lib/suggestions.js";
 import { QueryEditor, parseQuery } from "./query_editor.js";
 import { openSaveDialog } from "./saved.js";
@@ -23,8 +30,12 @@ const drafts = new Map();
 class AnalysisPage {
   #title = html.span({});
   #csvButton = createButton("CSV", () => this.#downloadCsv(), { icon: "download" });
-  #runButton = createButton("Run", () => this.#run(), { icon: "run", variant: "run primary" });
-  #cancelButton = createButton("Cancel", () => this.#cancel(), { icon: "stop", variant: "run" });
+  #runButton = createButton("Run", () => this.#runShownQuery(), { icon: "run", variant: "run primary" });
+  /** It replaces Run, so it ignores the second click of a double click. */
+  #cancelButton = createButton("Cancel", (event) => event.detail < 2 && this.#cancel(), {
+    icon: "stop",
+    variant: "run",
+  });
   #status = html.div({});
   #results = html.div({ class: "page-body results" });
   #report = null;
@@ -39,8 +50,15 @@ class AnalysisPage {
       analysis: ANALYSES.get(query.type),
       slot: new RequestSlot(signal),
     });
-    const [onChange, onReplace] = [() => this.#scheduleRun(), (text) => this.#replaceQuery(text)];
-    this.editor = new QueryEditor({ dataset, analysis: this.analysis, query, onChange, onReplace });
+    const [onChange, onReplace] = [() => this.#scheduleRun(), (newQuery) => this.#replaceQuery(newQuery)];
+    this.editor = new QueryEditor({
+      dataset,
+      analysis: this.analysis,
+      types: [...ANALYSES.keys()],
+      query,
+      onChange,
+      onReplace,
+    });
     const main = html.div({ class: "page" }, this.#createHeader(), this.#results, this.#status);
     this.element = html.div({ class: "analysis" }, this.editor.element, main);
     signal.addEventListener("abort", () => clearTimeout(this.#runTimer));
@@ -48,55 +66,76 @@ class AnalysisPage {
     this.#run();
   }
 
-  #getParameters() {
-    const view = Object.keys(this.view).length > 0 ? JSON.stringify(this.view) : undefined;
-    return { dataset: this.dataset.name, name: this.name, query: JSON.stringify(this.query), view };
+  #getParameters(query = this.query) {
+    const hasView = query.type === this.query.type && Object.keys(this.view).length > 0;
+    const view = hasView ? JSON.stringify(this.view) : undefined;
+    return { dataset: this.dataset.name, name: this.name, query: JSON.stringify(query), view };
   }
 
-  #updateRoute() {
+  #updateRoute(setRoute = replaceRoute) {
     drafts.set(`${this.query.type}/${this.dataset.name}`, this.#getParameters());
-    replaceRoute(this.query.type, this.#getParameters());
+    setRoute(this.query.type, this.#getParameters());
     setChildren(this.#title, this.name ?? this.analysis.title);
   }
 
-  #replaceQuery(text) {
-    const query = parseQuery(text, [...ANALYSES.keys()]);
+  #replaceQuery(query) {
     if (query.type !== this.query.type) {
-      location.hash = formatRoute(query.type, { dataset: this.dataset.name, query: text });
+      location.hash = formatRoute(query.type, this.#getParameters(query));
       return;
     }
     this.query = this.editor.query = query;
     this.#scheduleRun();
   }
 
+  #runShownQuery() {
+    const query = this.editor.readQuery();
+    if (query === this.query) this.#run();
+    else if (query) this.#replaceQuery(query);
+  }
+
+  /** The edits of one burst are one entry of the browser's history. */
   #scheduleRun() {
-    this.#updateRoute();
+    this.#updateRoute(this.#runTimer ? replaceRoute : pushRoute);
     this.slot.abort();
     this.#setRunning(true);
     clearTimeout(this.#runTimer);
     this.#runTimer = setTimeout(() => this.#run(), RUN_DELAY_MILLISECONDS);
   }
 
+  #buildRequest() {
+    return cloneJson({ ...this.query, ...this.analysis.extendQuery?.(this.query, this.view) });
+  }
+
+  #stopTimer() {
+    clearTimeout(this.#runTimer);
+    this.#runTimer = 0;
+  }
+
   async #run() {
-    const [signal, query] = [this.slot.start(), cloneJson(this.query)];
+    const [{ dataset, view }, signal, query] = [this, this.slot.start(), this.#buildRequest()];
+    this.#stopTimer();
     this.#setRunning(true);
     try {
-      const response = await runQuery(this.dataset, query, signal);
-      this.#showReport(new Report(this.dataset, query, response, this.view, () => this.#changeView()));
+      const response = await runQuery(dataset, query, signal);
+      this.#showReport(new Report({ dataset, query, response, view, signal, onViewChange: () => this.#changeView() }));
     } catch (error) {
-      if (!signal.aborted) this.#showFailure(createErrorNotice(error), error.message);
+      if (signal.aborted) return;
+      const message = this.editor.markInvalidField(error.message);
+      this.#showFailure(createErrorNotice({ code: error.code, message }, () => this.#run()));
     }
   }
 
   #cancel() {
-    clearTimeout(this.#runTimer);
+    this.#stopTimer();
+    this.editor.markInvalidField();
     this.slot.abort();
     this.#showFailure(createCard({}, createEmptyState("Query cancelled", "Press Run, or change the query.")));
   }
 
   #changeView() {
     this.#updateRoute();
-    this.#renderReport();
+    if (JSON.stringify(this.#buildRequest()) === JSON.stringify(this.#report.query)) this.#renderReport();
+    else this.#run();
   }
 
   #showReport(report) {
@@ -107,27 +146,37 @@ class AnalysisPage {
     this.#setRunning(false);
   }
 
-  #showFailure(content, message) {
+  #showFailure(content) {
     this.#report = null;
     setChildren(this.#results, content);
     setChildren(this.#status);
-    this.editor.markInvalidField(message);
     this.#setRunning(false);
   }
 
   #renderReport() {
-    const { rows, warnings, truncated, total } = this.#report.response;
+    const { rows, warnings, truncated, total, stats } = this.#report.response;
+    const loadedWarnings = html.div({ class: "stack" });
+    this.analysis.loadWarnings?.(this.#report).then((notices) => setChildren(loadedWarnings, notices));
+    const emptyState =
+      stats.event_count === 0
+        ? createEmptyState(
+            "The dataset has no events",
+            "Load files with ",
+            html.code({}, `userseq load ${this.dataset.name} FILE...`),
+            ".",
+          )
+        : createEmptyState("No matching events", "Widen the date range, or remove a condition or a user filter.");
     hideTooltip();
     setChildren(
       this.#results,
       warnings.map(createWarning),
-      truncated && createWarning("The result has more rows than its limit. Raise it under Limits to get the rest."),
-      rows.length > 0 || total?.conversions > 0
+      loadedWarnings,
+      truncated &&
+        this.query.type !== "paths" &&
+        createWarning("The result has more groups than its limit. Raise it under Limits to get the rest."),
+      stats.event_count > 0 && (rows.length > 0 || total?.conversions > 0)
         ? this.analysis.createResult(this.#report)
-        : createCard(
-            {},
-            createEmptyState("No matching events", "Widen the date range, or remove a condition or a user filter."),
-          ),
+        : createCard({}, emptyState),
     );
   }
 
@@ -139,14 +188,9 @@ class AnalysisPage {
   }
 
   #createHeader() {
-    const copyLink = () =>
-      navigator.clipboard.writeText(location.href).then(
-        () => showToast("Link copied"),
-        () => showToast("Copy the link from the address bar"),
-      );
     const actions = [
       createButton("Save", () => this.#save(), { icon: "saved" }),
-      createButton("Copy link", copyLink, { icon: "link" }),
+      createButton("Copy link", () => this.#copyLink(), { icon: "link" }),
     ];
     return createPageHeader(
       this.#title,
@@ -162,10 +206,18 @@ class AnalysisPage {
     downloadCsv(`${this.dataset.name}-${this.query.type}.csv`, this.analysis.buildCsv(this.#report));
   }
 
+  #copyLink() {
+    const query = this.editor.readQuery();
+    if (query) copyLink(new URL(formatRoute(query.type, this.#getParameters(query)), location.href).href);
+  }
+
   #save() {
-    openSaveDialog({ page: this.query.type, ...this.#getParameters() }, (name) => {
+    const query = this.editor.readQuery();
+    if (!query) return;
+    openSaveDialog({ page: query.type, ...this.#getParameters(query) }, (name) => {
       this.name = name;
-      this.#updateRoute();
+      if (query === this.query) this.#updateRoute();
+      else this.#replaceQuery(query);
       showToast("Query saved");
     });
   }

@@ -1,7 +1,7 @@
 // The state of the cluster. Each part loads by itself, since a token may cover only some of them.
 
 import { createNumberColumn, createTable, createTextColumn } from "../charts/table.js";
-import { formatInstant, loadInto } from "../controls/status.js";
+import { createWarning, formatInstant, loadInto } from "../controls/status.js";
 import { createButton, createCard, createPageHeader, createTiles, showToast } from "../controls/widgets.js";
 import { callApi, runQuery } from "../lib/api.js";
 import { html } from "../lib/dom.js";
@@ -11,6 +11,9 @@ import { formatRoute } from "../lib/route.js";
 const REFRESH_MILLISECONDS = 5000;
 const STATE_TONES = { up: "good", committed: "good", down: "bad" };
 
+/** The order of each table, by title, which outlasts a refresh. */
+const tableStates = new Map();
+
 function createStateColumn() {
   const createCell = ({ state }) =>
     html.td({}, html.span({ class: ["state", STATE_TONES[state] ?? "warning"] }, state));
@@ -18,9 +21,10 @@ function createStateColumn() {
 }
 
 function createTableCard(title, columns, rows, emptyText) {
+  if (!tableStates.has(title)) tableStates.set(title, {});
   return createCard(
     { title, note: rows.length === 0 && emptyText },
-    rows.length > 0 && createTable(columns, rows, { pageSize: 100 }),
+    rows.length > 0 && createTable(columns, rows, { pageSize: 100, state: tableStates.get(title) }),
   );
 }
 
@@ -39,6 +43,21 @@ function describeReplication({ partition_count, under_replicated_partitions, una
   };
 }
 
+function describeQuorum(nodes) {
+  const voters = nodes.filter((node) => node.voter);
+  const upCount = voters.filter((node) => node.state !== "down").length;
+  const [value, tone] = 2 * upCount > voters.length ? ["Accepted", "good"] : ["No quorum", "bad"];
+  return { label: "Writes", value, tone, detail: `${upCount} of ${formatCount(voters.length, "voter")} up` };
+}
+
+function describeLosses(losses = []) {
+  return [...Map.groupBy(losses, (loss) => loss.dataset)].map(([dataset, members]) => {
+    const ranges = new Map(members.map((loss) => [loss.range, loss.user_share]));
+    const share = formatPercentage(Math.min(sumBy([...ranges.values()], Number), 1));
+    return createWarning(`Data of ${dataset} was abandoned: up to ${share} of its users lack events.`);
+  });
+}
+
 async function loadNodes(signal) {
   const status = await callApi("cluster", { signal });
   const { nodes } = status;
@@ -51,20 +70,26 @@ async function loadNodes(signal) {
       tone: upCount < nodes.length && "warning",
     },
     describeReplication(status),
+    describeQuorum(nodes),
     { label: "Watermark lag", value: formatSeconds(status.lag_seconds), detail: formatInstant(status.watermark) },
     { label: "Snapshot", value: formatNumber(status.snapshot), detail: "newest visible sequence" },
-    { label: "Stored", value: formatBytes(sumBy(nodes, (node) => node.disk_bytes)), detail: "in all replicas" },
+    {
+      label: "Stored",
+      value: formatBytes(sumBy(nodes, (node) => node.disk_bytes)),
+      detail: "on the nodes that are up",
+    },
   ]);
+  const readIfUp = (name) => (node) => (node.state === "down" ? null : node[name]);
   const columns = [
     createTextColumn("Node", (node) => node.url),
     createStateColumn(),
     createTextColumn("Zone", (node) => node.zone),
     createTextColumn("Catalog role", (node) => (node.leader ? "leader" : node.voter ? "voter" : "–")),
     createNumberColumn("Partitions", (node) => node.partition_count),
-    createNumberColumn("Events", (node) => node.event_count, { barRows: nodes }),
-    createNumberColumn("Disk", (node) => node.disk_bytes, { format: formatBytes }),
+    createNumberColumn("Events", readIfUp("event_count"), { barRows: nodes }),
+    createNumberColumn("Disk", readIfUp("disk_bytes"), { format: formatBytes }),
   ];
-  return [tiles, createTableCard("Nodes", columns, nodes)];
+  return [describeLosses(status.losses), tiles, createTableCard("Nodes", columns, nodes)];
 }
 
 async function loadBulkLoads(dataset, signal) {
@@ -93,18 +118,18 @@ async function loadRunningQueries(signal) {
       (error) => showToast(error.message),
     );
   const columns = [
-    createTextColumn("Caller", (query) => query.caller),
-    createTextColumn("Dataset", (query) => query.dataset),
-    createTextColumn("Query", (query) => query.query),
-    createNumberColumn("Elapsed", (query) => query.elapsed_seconds, { format: formatSeconds }),
     {
       header: "",
       createCell: (query) =>
         html.td(
-          { class: "number" },
+          {},
           createButton("Cancel", () => cancelQuery(query)),
         ),
     },
+    createNumberColumn("Elapsed", (query) => query.elapsed_seconds, { format: formatSeconds }),
+    createTextColumn("Caller", (query) => query.caller),
+    createTextColumn("Dataset", (query) => query.dataset),
+    createTextColumn("Query", (query) => query.query),
   ];
   return createTableCard("Slow queries on this node", columns, slowQueries, "None has been running for over a second.");
 }

@@ -1,14 +1,14 @@
 // The panel that edits a query, with a builder or as JSON.
 
+import { markInvalidField } from "../controls/fields.js";
 import { Form } from "../controls/form.js";
 import { createCommonSections } from "../controls/sections.js";
 import { createErrorNotice } from "../controls/status.js";
 import { createButton, createSegments } from "../controls/widgets.js";
-import { html, setChildren } from "../lib/dom.js";
+import { html, setChildren, updateChildren } from "../lib/dom.js";
 import { parseJson } from "../lib/json.js";
 
 const TABS = Object.entries({ builder: "Builder", json: "JSON" });
-const FOCUSABLE = "button, input, select, summary";
 
 /** Parses the query of an analysis page. */
 export function parseQuery(text, types) {
@@ -22,10 +22,12 @@ export function parseQuery(text, types) {
 export class QueryEditor {
   element = html.aside({ class: "builder", "aria-label": "Query" });
   #tab = "builder";
+  /** The text area and the notice of the JSON editor, while it is shown. */
+  #json = null;
 
-  /** The builder changes `query` in place and calls `onChange()`. The JSON tab calls `onReplace(text)`, which may throw. */
-  constructor({ dataset, analysis, query, onChange, onReplace }) {
-    Object.assign(this, { analysis, query, onReplace });
+  /** The builder changes `query` in place and calls `onChange()`. The JSON tab calls `onReplace(query)`. */
+  constructor({ dataset, analysis, types, query, onChange, onReplace }) {
+    Object.assign(this, { analysis, types, query, onReplace });
     this.form = new Form(dataset, (needsRebuild) => {
       if (needsRebuild) this.render();
       onChange();
@@ -34,27 +36,42 @@ export class QueryEditor {
   }
 
   render() {
-    const listControls = () => [...this.element.querySelectorAll(FOCUSABLE)];
-    const focusIndex = listControls().indexOf(document.activeElement);
     const tabs = createSegments(TABS, this.#tab, (tab) => {
+      if (!this.#applyText()) return;
       this.#tab = tab;
       this.render();
     });
-    setChildren(
+    this.#json = null;
+    updateChildren(
       this.element,
       html.header({}, tabs),
       this.#tab === "json" ? this.#createJsonEditor() : this.#createBuilder(),
     );
-    listControls()[focusIndex]?.focus({ preventScroll: true });
   }
 
-  /** Highlights the controls of the field that an error `message` starts with, and no others. */
-  markInvalidField(message = "") {
-    const [name] = /^\w+(?=[:.[])/.exec(message) ?? [];
-    for (const control of this.element.querySelectorAll("[data-field]")) {
-      control.classList.toggle("invalid", control.dataset.field === name);
-      if (control.dataset.field === name) control.closest("details")?.setAttribute("open", "");
+  /** Returns the query on screen, which may be text that was not applied yet. If that is invalid, says so and returns null. */
+  readQuery() {
+    if (!this.#json) return this.query;
+    try {
+      const query = parseQuery(this.#json.textarea.value, this.types);
+      setChildren(this.#json.notice);
+      return JSON.stringify(query) === JSON.stringify(this.query) ? this.query : query;
+    } catch (error) {
+      setChildren(this.#json.notice, createErrorNotice(error));
+      return null;
     }
+  }
+
+  /** Highlights the control that an error `message` is about, and returns the message in the builder's terms. */
+  markInvalidField(message) {
+    return markInvalidField(this.element, this.query, message);
+  }
+
+  /** Passes an edited text to `onReplace`. Returns whether the query on screen is valid. */
+  #applyText() {
+    const query = this.readQuery();
+    if (query && query !== this.query) this.onReplace(query);
+    return query !== null;
   }
 
   /** A query from a link or the JSON tab can have any shape. */
@@ -72,19 +89,12 @@ export class QueryEditor {
       { "aria-label": "Query JSON", spellcheck: "false" },
       JSON.stringify(this.query, null, 2),
     );
-    const applyText = () => {
-      try {
-        this.onReplace(textarea.value);
-        setChildren(notice);
-      } catch (error) {
-        setChildren(notice, createErrorNotice(error));
-      }
-    };
+    this.#json = { textarea, notice };
     return html.div(
       { class: "json-editor" },
       textarea,
       notice,
-      createButton("Apply", applyText, { variant: "primary" }),
+      createButton("Apply", () => this.#applyText(), { variant: "primary" }),
     );
   }
 }

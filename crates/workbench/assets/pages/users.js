@@ -7,11 +7,23 @@ import { html } from "../lib/dom.js";
 import { formatRoute, replaceRoute } from "../lib/route.js";
 import { createUserBrowser } from "../users/browser.js";
 
+/** Spaces around a pasted id are dropped, unless a user has exactly that id. */
+async function findUserId(dataset, text, signal) {
+  if (text === text.trim()) return text;
+  const response = await runQuery(dataset, { type: "timeline", user_id: text, limit: 1 }, signal).catch(() => null);
+  return response?.total_events > 0 ? text : text.trim();
+}
+
 export function createUsersPage({ dataset, parameters, signal }) {
   const input = html.input({ type: "search", placeholder: "User id", "aria-label": "User id", required: true });
-  const onsubmit = (event) => {
+  const { timezone } = parameters;
+  const onsubmit = async (event) => {
     event.preventDefault();
-    location.hash = formatRoute("users", { dataset: dataset.name, user: input.value });
+    location.hash = formatRoute("users", {
+      dataset: dataset.name,
+      user: await findUserId(dataset, input.value, signal),
+      timezone,
+    });
   };
   const search = html.form(
     { class: "actions", onsubmit },
@@ -22,8 +34,14 @@ export function createUsersPage({ dataset, parameters, signal }) {
   loadInto(body, signal, async () => {
     const { rows } = await runQuery(dataset, { type: "users", limit: 50 }, signal);
     if (rows.length === 0) return createEmptyState("No users", "The dataset has no events yet.");
-    const onSelect = (user) => replaceRoute("users", { dataset: dataset.name, user });
-    return createUserBrowser(dataset, rows, { heading: "Heaviest users", signal, userId: parameters.user, onSelect });
+    const onSelect = (user) => replaceRoute("users", { dataset: dataset.name, user, timezone });
+    return createUserBrowser(dataset, rows, {
+      heading: "Heaviest users",
+      timezone,
+      signal,
+      userId: parameters.user,
+      onSelect,
+    });
   });
   return html.div({ class: "page" }, createPageHeader("Users", "Every event of one user, in order", search), body);
 }

@@ -3,7 +3,7 @@
 import { createStatusLine, createWarning, loadInto } from "../controls/status.js";
 import { createButton, createEmptyState, createIconButton, createPageHeader, openDialog } from "../controls/widgets.js";
 import { hideTooltip } from "../charts/frame.js";
-import { runQuery } from "../lib/api.js";
+import { runQueryAt } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
 import { html } from "../lib/dom.js";
 import { formatCount } from "../lib/format.js";
@@ -11,21 +11,16 @@ import { createUserBrowser } from "./browser.js";
 
 const SAMPLE_SIZE = 50;
 
-/** Reads the report's own snapshot while the cluster keeps it, and the newest after that. */
-async function fetchSample({ dataset, query, response }, sample, signal) {
-  const sampleAt = (snapshot) =>
-    runQuery(
-      dataset,
-      { ...query, snapshot, min_snapshot: undefined, sample: { ...sample, limit: SAMPLE_SIZE } },
-      signal,
-    );
-  return sampleAt(response.snapshot).catch((error) =>
-    error.code === "snapshot_expired" ? sampleAt(undefined) : Promise.reject(error),
-  );
+/** Returns the fields of a timeline query whose first event starts the analysis, within the period of `selectors`. */
+function describeFocus({ steps, start, anchor, conversion, events, type, from, to }, selectors = []) {
+  const period = selectors.length === 1 ? (selectors[0].period ?? selectors[0].cohort) : undefined;
+  const matcher = type === "frequency" ? events : (steps?.[0] ?? start ?? anchor ?? conversion ?? events);
+  return { events: matcher, from: from > period || !period ? from : period, to };
 }
 
 /** `sample` is the query field that selects a number of `report`, and `description` names it. */
 export function openSample(report, sample, { description, coversAllRows }) {
+  const { dataset, query } = report;
   hideTooltip();
   const body = html.div({ class: "drawer-body" });
   const header = createPageHeader(
@@ -35,10 +30,15 @@ export function openSample(report, sample, { description, coversAllRows }) {
   );
   const { dialog, signal } = openDialog("drawer", html.div({}, header, body));
   loadInto(body, signal, async () => {
-    const response = await fetchSample(report, sample, signal);
+    const response = await runQueryAt(
+      dataset,
+      { ...query, sample: { ...sample, limit: SAMPLE_SIZE } },
+      report.response.snapshot,
+      signal,
+    );
     const { rows, snapshot, truncated } = response;
     const downloadUsers = () =>
-      downloadCsv(`${report.dataset.name}-users.csv`, [["user_id"], ...rows.map((row) => [row.user_id])]);
+      downloadCsv(`${dataset.name}-users.csv`, [["user_id"], ...rows.map((row) => [row.user_id])]);
     const heading = [
       `${truncated || !coversAllRows ? "Sample of" : "Complete:"} ${formatCount(rows.length, "user")}`,
       createButton("CSV", downloadUsers, { icon: "download", variant: "quiet" }),
@@ -50,7 +50,12 @@ export function openSample(report, sample, { description, coversAllRows }) {
         ),
       rows.length === 0
         ? createEmptyState("No users", "Nobody contributes to this number in this snapshot.")
-        : createUserBrowser(report.dataset, rows, { heading, timezone: report.query.timezone, signal }),
+        : createUserBrowser(dataset, rows, {
+            heading,
+            timezone: query.timezone,
+            focus: describeFocus(query, sample.rows),
+            signal,
+          }),
       createStatusLine(response),
     ];
   });
