@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::OffsetUpdate;
 use utoipa::ToSchema;
 
-use crate::wire::{Commit, DatasetDefinition, FinishedPart, IDEMPOTENCY_KEY_HEADER};
+use crate::wire::{Commit, DatasetDefinition, FinishedPart, IDEMPOTENCY_KEY_HEADER, ReadReport};
 use crate::{Client, ClientError, generate_idempotency_key};
 
 /// The request header of a live batch that holds an [`OffsetUpdate`] as JSON.
@@ -115,6 +115,10 @@ pub struct ReadSettings {
     pub date_order: Option<String>,
     /// `point` or `comma`.
     pub decimal_separator: Option<String>,
+    /// `standard`, `backslash`, `escaped` or `none`.
+    pub quoting: Option<String>,
+    /// `integer` or `text`.
+    pub float_labels: Option<String>,
     /// The IANA time zone of timestamps that have no offset.
     pub timezone: Option<String>,
 }
@@ -138,7 +142,7 @@ impl Client {
         load_id: u64,
         part: u32,
         input: &ObjectInput,
-    ) -> Result<FinishedPart, ClientError> {
+    ) -> Result<ReadReport<FinishedPart>, ClientError> {
         let path = ["datasets", dataset, "loads", &load_id.to_string(), "parts", &part.to_string(), "object"];
         self.fetch((Method::PUT, &path), |request| request.json(input)).await
     }

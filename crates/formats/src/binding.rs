@@ -1,7 +1,8 @@
 //! Binds the columns of one input to a dataset's schema.
 
-use userseq_model::{PropertyType, Schema};
+use userseq_model::{DictionaryColumn, EventBatch, Property, PropertyColumn, PropertyType, Respelling, Schema};
 
+use crate::builder::NumberBuilder;
 use crate::error::{RowProblem, shorten_text};
 use crate::evidence::Evidence;
 use crate::infer::LazySchema;
@@ -75,9 +76,54 @@ impl Binding {
         )
     }
 
-    /// The type of every event, if the options give one.
+    /// The type of every event, if the options or the path give one.
     pub(crate) fn get_constant_event_type(&self) -> Cell<'_> {
-        self.conventions.options.event_type.as_deref().map_or(Cell::Null, Cell::String)
+        let options = &self.conventions.options;
+        options
+            .event_type
+            .as_deref()
+            .or_else(|| self.names.find_partition_event_type(options))
+            .map_or(Cell::Null, Cell::String)
+    }
+
+    /// Adds the values in the input's path to `batch`, for the properties that the dataset has and the batch lacks.
+    pub(crate) fn add_partition_values(&self, batch: &mut EventBatch) -> Result<()> {
+        for (column, value) in &self.conventions.options.partition_values {
+            let (Ok(Target::Property(index)), Some(value)) = (self.find_target(column), value) else { continue };
+            let (Property { name, property_type }, cell) = (&self.schema.properties[index], Cell::Quoted(value));
+            if batch.find_property(name).is_some() {
+                continue;
+            }
+            let property_type =
+                if *property_type == PropertyType::Unknown { self.infer_type(index, cell) } else { *property_type };
+            if property_type == PropertyType::String {
+                let strings =
+                    DictionaryColumn { codes: vec![1; batch.len()], dictionary: [value].into_iter().collect() };
+                batch.properties.push((name.clone(), PropertyColumn::String(strings)));
+            } else {
+                let describe =
+                    |problem| Error::from_input(&self.input, format!("directory {column}={value}: {problem}"));
+                let Some(number) =
+                    Cell::Number(value).to_number(property_type, column, &self.conventions).map_err(describe)?
+                else {
+                    continue;
+                };
+                let mut numbers = NumberBuilder::new(property_type, batch.len());
+                (0..batch.len()).for_each(|row| numbers.set(row, number));
+                numbers.add_to_batch(name, batch);
+            }
+            batch.respellings.push(Respelling { row: 0, column: name.clone(), old_text: None });
+        }
+        Ok(())
+    }
+
+    /// Returns the name by which the dataset knows `target`.
+    pub(crate) fn get_name(&self, target: Target) -> &str {
+        match target {
+            Target::Reserved(reserved) => reserved.name(),
+            Target::Property(index) => &self.schema.properties[index].name,
+            Target::Dropped => "",
+        }
     }
 
     /// Fails with `problem`, unless the options collect rejected rows.
@@ -104,7 +150,7 @@ impl Binding {
 
 /// Returns the index of the property that is called `spelling` or `name`, or else of the only one with a similar name.
 fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
-    let exact = schema.find_property(spelling).or_else(|| schema.find_property(name));
+    let exact = [spelling, name, &name.replace('.', "_")].into_iter().find_map(|name| schema.find_property(name));
     exact.map(|(index, _)| index).or_else(|| {
         let mut similar =
             (0..schema.properties.len()).filter(|&index| is_same_name(&schema.properties[index].name, name));
@@ -118,5 +164,8 @@ pub(crate) fn check_header(input: &str, header: &[String], options: &ReadOptions
         let message = format!("{} columns exceed the limit of {MAX_COLUMN_COUNT}", header.len());
         return Err(Error::TooLarge { input: input.to_owned(), message });
     }
-    describe_missing_columns(header, options).map_or(Ok(()), |message| Err(Error::from_input(input, message)))
+    // A Parquet part without rows may have no columns either.
+    describe_missing_columns(header, options)
+        .filter(|_| !header.is_empty())
+        .map_or(Ok(()), |message| Err(Error::from_input(input, message)))
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use userseq_model::{EventBatch, PropertyColumn, Schema};
 
-use crate::arrow::{ParquetFile, count_decompressed_stream_bytes};
+use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::source::{Content, Source};
@@ -58,7 +58,7 @@ fn count_decoded_bytes(bytes: &Bytes) -> u64 {
     let decoded_byte_count = match Format::from_magic(bytes) {
         Some(Format::Parquet) => ParquetFile::open(BODY_NAME, Source::Memory(bytes.clone()))
             .map_or(0, |file| file.count_decompressed_bytes()),
-        Some(Format::Arrow) => count_decompressed_stream_bytes(bytes),
+        Some(Format::Arrow) => count_decompressed_ipc_bytes(bytes),
         _ => 0,
     };
     decoded_byte_count.max(bytes.len() as u64)

@@ -6,6 +6,7 @@ use crate::binding::{Binding, Target};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
 use crate::parse::{Cell, IdValue, Number, Problem};
+use crate::respellings::{RespellingSampler, format_old_decimal};
 
 /// The numbers of one property. A column of integers becomes one of decimals at its first fraction.
 pub(crate) struct NumberBuilder {
@@ -77,6 +78,9 @@ pub(crate) struct BatchBuilder<'a> {
     /// The current row's non-null properties: index, and dictionary code or number.
     pending_values: Vec<(usize, Number)>,
     attempt_count: u64,
+    respellings: RespellingSampler,
+    /// The number of properties that have had a value.
+    used_property_count: usize,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -94,12 +98,26 @@ impl<'a> BatchBuilder<'a> {
                 .collect(),
             pending_values: Vec::new(),
             attempt_count: 0,
+            respellings: RespellingSampler::default(),
+            used_property_count: 0,
         }
     }
 
     /// Returns whether the input has the reserved column, as far as its rows have been pushed.
     pub(crate) fn has_column(&self, reserved: Reserved) -> bool {
         self.targets.contains(&Ok(Target::Reserved(reserved)))
+    }
+
+    /// Returns the number of values, null or not, that the batch has so far.
+    pub(crate) fn count_cells(&self) -> usize {
+        self.batch.len() * self.used_property_count
+    }
+
+    /// Notes that release 0.2.0 read `old_text` for the column at `column_index` of the last row.
+    pub(crate) fn add_respelling(&mut self, column_index: usize, old_text: &str) {
+        if let Ok(target @ (Target::Reserved(_) | Target::Property(_))) = self.targets[column_index] {
+            self.respellings.add(self.binding, target, self.batch.len() - 1, || Some(old_text.to_owned()));
+        }
     }
 
     /// Appends a row given as (index in `header`, value) pairs. Between calls `header` may only grow.
@@ -122,6 +140,8 @@ impl<'a> BatchBuilder<'a> {
                 },
                 Ok(Target::Property(index)) => self.convert_property(index, column, cell),
                 Ok(Target::Dropped) => Ok(()),
+                // In JSON, an object whose members are properties may itself be null.
+                Err(_) if matches!(cell, Cell::Null) => Ok(()),
                 Err(ref problem) => Err(problem.clone()),
             };
             result.map_err(|problem| describe_cell(column, cell, problem))?;
@@ -132,6 +152,9 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub(crate) fn finish(mut self) -> EventBatch {
+        // A rejected row has left its samples to the next one, or past the end.
+        self.batch.respellings = self.respellings.samples;
+        self.batch.respellings.retain(|sample| sample.row < self.batch.timestamps.len());
         self.batch.event_types.dictionary = self.event_types.into_entries();
         for (mut builder, property) in self.properties.into_iter().zip(&self.binding.schema.properties) {
             if !builder.codes.is_empty() {
@@ -148,17 +171,25 @@ impl<'a> BatchBuilder<'a> {
     #[inline]
     fn convert_property(&mut self, index: usize, column: &str, cell: Cell<'_>) -> Result<(), Problem> {
         let builder = &mut self.properties[index];
+        self.used_property_count += usize::from(builder.last_attempt == 0);
         if std::mem::replace(&mut builder.last_attempt, self.attempt_count) == self.attempt_count {
             return Err(Problem::RepeatedColumn);
         }
         if builder.numbers.property_type == PropertyType::Unknown {
             builder.numbers.property_type = self.binding.infer_type(index, cell);
         }
-        let value = match builder.numbers.property_type {
-            PropertyType::String => {
-                cell.to_text()?.map(|text| Number::from_integer(builder.dictionary.intern(&text).into()))
+        let (binding, target, row) = (self.binding, Target::Property(index), self.batch.len());
+        let value = if builder.numbers.property_type == PropertyType::String {
+            let respelled = cell.respell_label(column, &binding.conventions)?;
+            respelled.inspect(|_| self.respellings.add(binding, target, row, || cell.format_old_text()));
+            let text = respelled.unwrap_or(cell).to_text()?;
+            text.map(|text| Number::from_integer(builder.dictionary.intern(&text).into()))
+        } else {
+            let number = cell.to_number(builder.numbers.property_type, column, &binding.conventions)?;
+            if number.is_some_and(Number::is_rounded_to_tie) {
+                self.respellings.add(binding, target, row, || format_old_decimal(cell));
             }
-            number_type => cell.to_number(number_type, column, &self.binding.conventions)?,
+            number
         };
         self.pending_values.extend(value.map(|value| (index, value)));
         Ok(())
@@ -185,12 +216,19 @@ impl<'a> BatchBuilder<'a> {
                 }
             }
         };
-        let user_id = get_cell(Reserved::UserId).to_id().and_then(|id| id.ok_or(Problem::Missing));
+        let mut get_key = |reserved: Reserved| {
+            let cell = get_cell(reserved);
+            let respelled = cell.respell_key(reserved, &binding.conventions).map_err(describe(reserved))?;
+            let target = Target::Reserved(reserved);
+            respelled.inspect(|_| self.respellings.add(binding, target, self.batch.len(), || cell.format_old_text()));
+            Ok::<_, Box<RowProblem>>(respelled.unwrap_or(cell))
+        };
+        let user_id = get_key(Reserved::UserId)?.to_id().and_then(|id| id.ok_or(Problem::Missing));
         let user_id = user_id.map_err(describe(Reserved::UserId))?;
         let timestamp = get_cell(Reserved::Timestamp).to_timestamp(&binding.conventions);
         let timestamp = timestamp.map_err(describe(Reserved::Timestamp))?;
-        let event_type = get_cell(Reserved::EventType).to_event_type().map_err(describe(Reserved::EventType))?;
-        let event_id = get_cell(Reserved::EventId).to_id().map_err(describe(Reserved::EventId))?;
+        let event_type = get_key(Reserved::EventType)?.to_event_type().map_err(describe(Reserved::EventType))?;
+        let event_id = get_key(Reserved::EventId)?.to_id().map_err(describe(Reserved::EventId))?;
         let occurrence = get_cell(Reserved::Occurrence).to_occurrence().map_err(describe(Reserved::Occurrence))?;
 
         user_id.append_to(&mut self.batch.user_ids);

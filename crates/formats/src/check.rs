@@ -1,16 +1,16 @@
 //! A dry run: reads inputs as a load would, and reports instead of loading.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use userseq_model::{EventBatch, PropertyType, Schema, Timestamp, format_timestamp};
+use userseq_model::{EventBatch, Property, PropertyType, Schema, Timestamp, format_timestamp};
 
 use crate::infer::infer_schema_with_notes;
 use crate::parallel::map_in_parallel;
-use crate::{Input, RejectedRows, Result};
+use crate::{Error, Input, RejectedRows, Result};
 
 /// The number of event types that the text form of a report lists.
 const MAX_LISTED_TYPE_COUNT: usize = 20;
@@ -18,10 +18,12 @@ const MAX_LISTED_TYPE_COUNT: usize = 20;
 /// What a load of some inputs would do.
 #[derive(Debug, Serialize)]
 pub struct CheckReport {
-    /// The dataset's properties, given or inferred.
+    /// The dataset's properties, as the load would leave them.
     pub properties: BTreeMap<String, PropertyType>,
     /// The number of valid rows.
     pub event_count: u64,
+    /// The number of decimals that have more than 12 places.
+    pub rounded_value_count: u64,
     /// The number of valid rows of each event type.
     pub event_types: BTreeMap<String, u64>,
     /// The earliest and the latest timestamp, in RFC 3339.
@@ -37,7 +39,7 @@ pub struct CheckReport {
 /// Reads `inputs` under `schema`, or under the one inferred from them, and goes on past invalid rows.
 /// It fails only if no schema can be inferred.
 pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckReport> {
-    let (schema, mut notes) = match schema {
+    let (mut schema, mut notes) = match schema {
         Some(schema) => (schema.clone(), Vec::new()),
         None => infer_schema_with_notes(inputs)?,
     };
@@ -55,12 +57,15 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckRe
         problems.extend(rejected_rows.get_examples().iter().map(ToString::to_string));
         problems.extend(outcome.err().map(|error| error.to_string()));
     }
-    let Totals { event_types, time_range } = totals.into_inner();
+    let Totals { event_types, time_range, rounded_value_count, properties } = totals.into_inner();
+    schema.widen(properties).map_err(|error| Error::from_input("the files", error))?;
+    notes.extend((rounded_value_count > 0).then(|| format!("{rounded_value_count} decimals are rounded to 12 places")));
     notes.extend(describe_similar_event_types(event_types.keys()));
     Ok(CheckReport {
         properties: schema.properties.into_iter().map(|property| (property.name, property.property_type)).collect(),
         event_count: event_types.values().sum(),
         event_types,
+        rounded_value_count,
         time_range: time_range.map(|range| range.map(format_timestamp)),
         notes,
         problem_count,
@@ -84,10 +89,14 @@ fn describe_similar_event_types<'a>(names: impl Iterator<Item = &'a String>) -> 
 struct Totals {
     event_types: BTreeMap<String, u64>,
     time_range: Option<[Timestamp; 2]>,
+    rounded_value_count: u64,
+    properties: HashSet<Property>,
 }
 
 impl Totals {
     fn add(&mut self, batch: &EventBatch) {
+        self.rounded_value_count += batch.rounded_value_count;
+        self.properties.extend(batch.iter_properties());
         let mut counts = vec![0; batch.event_types.dictionary.len()];
         batch.event_types.codes.iter().for_each(|&code| counts[code as usize - 1] += 1);
         for (name, count) in batch.event_types.dictionary.iter().zip(counts).filter(|(_, count)| *count > 0) {

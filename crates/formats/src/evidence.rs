@@ -16,6 +16,9 @@ impl Evidence {
     const TEXT: Self = Self(1);
     const BOOLEAN: Self = Self(1 << 1);
     const NUMBER: Self = Self(1 << 2);
+    /// A word such as `NA`, which is null beside numbers and text beside text.
+    const NULL_MARKER: Self = Self(1 << 3);
+    const QUOTED_NULL_MARKER: Self = Self(1 << 9);
     /// A number that is valid under one separator only.
     const POINT_ONLY: Self = Self(1 << 4);
     const COMMA_ONLY: Self = Self(1 << 5);
@@ -40,14 +43,16 @@ impl Evidence {
         match cell {
             Cell::Null => Self::default(),
             Cell::Bare(text) => Self::observe_text(text.trim_ascii(), is_semicolon_delimited),
+            Cell::Quoted(text) if is_null_marker(text) => Self::QUOTED_NULL_MARKER,
             Cell::Quoted(text) => Self::observe_text(text, is_semicolon_delimited),
             Cell::String(text) => Self::TEXT | Self::observe_text(text.trim_ascii(), is_semicolon_delimited),
             Cell::Number(text) if is_null_marker(text) => Self::default(),
+            Cell::Number("Infinity" | "-Infinity") => Self::from_type(PropertyType::Decimal),
             Cell::Number(text) => Self::observe_reading(text, Self::from_type(PropertyType::Decimal)),
             Cell::Integer(value) => Self::observe_reading(itoa::Buffer::new().format(value), Self::default()),
             Cell::Float(_) | Cell::Decimal(_) => Self::from_type(PropertyType::Decimal),
             Cell::Boolean(_) => Self::BOOLEAN,
-            Cell::Timestamp(_) | Cell::LocalTimestamp(_) | Cell::Nested(_) => Self::TEXT,
+            Cell::Timestamp(_) | Cell::LocalTimestamp(_) | Cell::Date(_) | Cell::Nested(_) => Self::TEXT,
         }
     }
 
@@ -56,7 +61,7 @@ impl Evidence {
         let NumberReadings { point, comma } = NumberReadings::parse(text);
         let has_comma = || text.contains(',');
         let evidence = match (&point, &comma) {
-            (None, None) if is_null_marker(text) => return Self::default(),
+            (None, None) if is_null_marker(text) => return Self::NULL_MARKER,
             (None, None) if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) => {
                 return Self::BOOLEAN;
             }
@@ -98,6 +103,10 @@ impl Evidence {
         self.has(Self::TEXT)
     }
 
+    pub(crate) fn has_null_marker(self) -> bool {
+        self.has(Self::NULL_MARKER)
+    }
+
     pub(crate) fn has_number(self) -> bool {
         self.has(Self::NUMBER)
     }
@@ -126,7 +135,8 @@ impl Evidence {
                 (Self::POINT_FRACTION | Self::COMMA_FRACTION, self.has(Self::POINT_ONLY) && self.has(Self::COMMA_ONLY))
             }
         };
-        let kept = Self(self.0 & (Self::TEXT | Self::BOOLEAN | Self::NUMBER).0);
+        let kept =
+            Self(self.0 & (Self::TEXT | Self::BOOLEAN | Self::NUMBER | Self::NULL_MARKER | Self::QUOTED_NULL_MARKER).0);
         match (conflict, self.has(fraction)) {
             (true, _) => kept | Self::TEXT,
             (false, true) => kept | Self::from_type(PropertyType::Decimal),
@@ -140,7 +150,7 @@ impl Evidence {
             (false, true, false) => PropertyType::Boolean,
             (false, false, true) if !self.has(Self::POINT_FRACTION) => PropertyType::Integer,
             (false, false, true) => PropertyType::Decimal,
-            (false, false, false) => PropertyType::Unknown,
+            (false, false, false) if !self.has(Self::QUOTED_NULL_MARKER) => PropertyType::Unknown,
             _ => PropertyType::String,
         }
     }

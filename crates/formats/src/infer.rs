@@ -8,10 +8,11 @@ use userseq_model::{PropertyType, Schema};
 use crate::arrow::{EVENT_ORDER_KEY, infer_property_type};
 use crate::binding::check_header;
 use crate::evidence::Evidence;
-use crate::names::{ColumnNames, Role, is_same_name};
+use crate::names::{ColumnNames, Role, is_same_name, is_within};
+use crate::parse::Cell;
 use crate::reader::Layout;
 use crate::survey::Survey;
-use crate::{Error, Input, Result};
+use crate::{DecimalSeparator, Error, Input, Result};
 
 /// A schema that is inferred on first use.
 pub(crate) type LazySchema = Arc<LazyLock<Result<Schema>, Box<dyn FnOnce() -> Result<Schema> + Send>>>;
@@ -39,7 +40,8 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
                 |cause| Error::from_input(input.name(), format!("invalid metadata {EVENT_ORDER_KEY}: {cause}"));
             schema.event_order = serde_json::from_str(json).map_err(describe)?;
         }
-        let candidates = list_candidates(input, &layout)?;
+        let mut candidates = list_candidates(input, &layout)?;
+        add_partition_candidates(input, &layout, &mut candidates);
         let names: Vec<String> = candidates.iter().map(|candidate| candidate.name.clone()).collect();
         for candidate in candidates {
             // Another file's spelling of a name is the same property, unless this file uses both.
@@ -52,9 +54,19 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
             }
         }
     }
+    // An object that is null in some rows is no property beside its members.
+    let names: Vec<String> = properties.iter().map(|candidate| candidate.name.clone()).collect();
+    properties.retain(|candidate| {
+        candidate.evidence != Evidence::default() || !names.iter().any(|name| is_within(name, &candidate.name))
+    });
     let mut notes = Vec::new();
     for Candidate { name, input, evidence, first_text } in properties {
         let property_type = evidence.get_property_type();
+        if property_type == PropertyType::Unknown && evidence.has_null_marker() {
+            notes.push(format!(
+                "column {name:?} has only words such as NA, which are read as null; declare it a string to keep them"
+            ));
+        }
         schema.add_property(&name, property_type).map_err(|error| Error::from_input(&input, error))?;
         if let Some(first_text) = first_text.filter(|_| evidence.has_number()) {
             notes.push(format!("column {name:?} has numbers but is a string, because of {first_text}"));
@@ -88,8 +100,7 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
     let Layout::Arrow(schema) = layout else { return list_surveyed_candidates(input) };
     let names = ColumnNames::new(&header, options);
     // An export declares the types of its dataset. Other writers give an empty column an arbitrary type.
-    let is_export = schema.metadata().contains_key(EVENT_ORDER_KEY);
-    let empty_columns = if is_export { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
+    let empty_columns = if layout.is_export() { Vec::new() } else { input.open_reader()?.list_empty_columns()? };
     let mut candidates = Vec::new();
     for field in schema.fields().iter().filter(|field| !field.name().is_empty()) {
         let Role::Property { name, .. } = names.get_role(field.name()) else { continue };
@@ -109,6 +120,19 @@ fn list_candidates(input: &Input, layout: &Layout) -> Result<Vec<Candidate>> {
         candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
     }
     Ok(candidates)
+}
+
+fn add_partition_candidates(input: &Input, layout: &Layout, candidates: &mut Vec<Candidate>) {
+    let names = ColumnNames::new(&layout.get_header(), &input.descriptor.options);
+    for (column, value) in &input.descriptor.options.partition_values {
+        if let Role::Property { name, .. } = names.get_role(column)
+            && !candidates.iter().any(|candidate| is_same_name(&candidate.name, &name))
+        {
+            let evidence = Evidence::observe(value.as_deref().map_or(Cell::Null, Cell::Quoted), false);
+            let evidence = evidence.resolve(Some(DecimalSeparator::Point));
+            candidates.push(Candidate { name, input: input.name().to_owned(), evidence, first_text: None });
+        }
+    }
 }
 
 fn list_surveyed_candidates(input: &Input) -> Result<Vec<Candidate>> {

@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use userseq_model::Schema;
 
+use crate::directory::parse_partition_values;
 use crate::infer::{LazySchema, infer_lazily};
 use crate::reader::{BlockReader, Descriptor};
 use crate::source::Source;
@@ -33,17 +34,18 @@ impl Input {
     /// Opens the file at `path`, or standard input for `-`. Standard input and pipes are copied to a temporary file.
     /// The format and compression are recognised by content; the extension only tells CSV from NDJSON.
     pub fn open(path: impl AsRef<Path>, options: &ReadOptions) -> Result<Self> {
-        let path = path.as_ref();
+        let input = Self::open_part(path.as_ref(), options)?;
+        if input.byte_count == 0 { Err(Error::from_input(input.name(), "the file is empty")) } else { Ok(input) }
+    }
+
+    /// Like [`Self::open`], but the file may be empty.
+    pub(crate) fn open_part(path: &Path, options: &ReadOptions) -> Result<Self> {
         let (name, source) = match path.to_str() {
             Some("-") => ("standard input".to_owned(), Source::spool(io::stdin().lock())),
             _ => (path.display().to_string(), open_path(path)),
         };
         let source = source.map_err(|cause| Error::from_read(&name, cause))?;
-        let input = Self::new(name, source, find_format_by_extension(path), options)?;
-        if input.byte_count == 0 {
-            return Err(Error::from_input(input.name(), "the file is empty"));
-        }
-        Ok(input)
+        Self::new(name, source, find_format_by_extension(path), options)
     }
 
     /// Wraps `bytes`, which errors call `name`. Without a `format`, the content decides.
@@ -58,7 +60,8 @@ impl Input {
 
     fn new(name: String, source: Source, format: Option<Format>, options: &ReadOptions) -> Result<Self> {
         let byte_count = source.get_byte_count().map_err(|cause| Error::from_read(&name, cause))?;
-        let descriptor = Descriptor { name, format, options: options.clone(), min_chunk_bytes: CHUNK_BYTES };
+        let options = ReadOptions { partition_values: parse_partition_values(&name), ..options.clone() };
+        let descriptor = Descriptor { name, format, options, min_chunk_bytes: CHUNK_BYTES };
         let (survey_descriptor, survey_source) = (descriptor.clone(), source.clone());
         let survey: LazySurvey =
             Arc::new(LazyLock::new(Box::new(move || Survey::run(&survey_descriptor, &survey_source))));
@@ -86,7 +89,7 @@ impl Input {
     }
 
     /// Declares `inputs` one load, so that the values of them all decide the type of a property that has none yet.
-    pub fn join_load(inputs: &mut [Self]) {
+    pub(crate) fn join_load(inputs: &mut [Self]) {
         let schema = infer_lazily(inputs.to_vec());
         inputs.iter_mut().for_each(|input| input.load_schema = Some(schema.clone()));
     }

@@ -30,7 +30,7 @@ impl Reserved {
         }
     }
 
-    fn find_exact(name: &str) -> Option<Self> {
+    pub(crate) fn find_exact(name: &str) -> Option<Self> {
         Self::ALL.into_iter().find(|reserved| reserved.name() == name)
     }
 
@@ -78,8 +78,9 @@ impl ColumnNames {
         if (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
             return Role::Dropped;
         }
-        let restyled = (self.is_restyled && !is_renamed).then(|| spelling.to_snake_case());
-        let name = restyled.filter(|name| !name.is_empty()).unwrap_or_else(|| spelling.to_owned());
+        let restyled = (self.is_restyled && !is_renamed)
+            .then(|| Vec::from_iter(spelling.split('.').map(str::to_snake_case)).join("."));
+        let name = restyled.filter(|name| !name.split('.').any(str::is_empty)).unwrap_or_else(|| spelling.to_owned());
         Role::Property { name, spelling: spelling.to_owned() }
     }
 
@@ -89,7 +90,27 @@ impl ColumnNames {
 
     fn rename<'a>(&'a self, column: &'a str) -> &'a str {
         let find = |is_match: fn(&str, &str) -> bool| self.renames.iter().find(|(from, _)| is_match(from, column));
-        find(|from, column| from == column).or_else(|| find(is_same_name)).map_or(column, |(_, to)| to)
+        find(|from, column| from == column)
+            .or_else(|| find(is_same_name))
+            .map_or_else(|| self.drop_if_nested(column), |(_, to)| to)
+    }
+
+    /// Returns an empty name if `column` is within an object that is dropped.
+    fn drop_if_nested<'a>(&self, column: &'a str) -> &'a str {
+        if self.renames.iter().any(|(from, to)| to.is_empty() && is_within(column, from)) { "" } else { column }
+    }
+
+    /// Returns whether no value within the object `column` is read.
+    pub(crate) fn is_object_dropped(&self, column: &str) -> bool {
+        !self.renames.is_empty()
+            && self.rename(column).is_empty()
+            && !self.renames.iter().any(|(from, _)| is_within(from, column))
+    }
+
+    /// Returns the value that the input's path gives for `event_type`.
+    pub(crate) fn find_partition_event_type<'a>(&self, options: &'a ReadOptions) -> Option<&'a str> {
+        let mut values = options.partition_values.iter();
+        values.find(|(name, _)| self.get_role(name) == Role::Reserved(Reserved::EventType))?.1.as_deref()
     }
 
     fn find_restyled(&self, name: &str) -> Option<Reserved> {
@@ -100,9 +121,10 @@ impl ColumnNames {
 /// Returns the required columns that `header` lacks.
 pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> Vec<Reserved> {
     let names = ColumnNames::new(header, options);
+    let has_constant_type = options.event_type.is_some() || names.find_partition_event_type(options).is_some();
     [Reserved::UserId, Reserved::Timestamp, Reserved::EventType]
         .into_iter()
-        .filter(|&reserved| reserved != Reserved::EventType || options.event_type.is_none())
+        .filter(|&reserved| reserved != Reserved::EventType || !has_constant_type)
         .filter(|&reserved| !names.has_column(header, reserved))
         .collect()
 }
@@ -117,6 +139,11 @@ pub(crate) fn describe_missing_columns(header: &[String], options: &ReadOptions)
     let missing: Vec<_> = missing.into_iter().map(Reserved::name).collect();
     let found: Vec<_> = header.iter().take(40).map(|name| crate::error::shorten_text(name)).collect();
     Some(format!("no column {}; the columns are {found:?}; {fix}", missing.join(" or ")))
+}
+
+/// Returns whether `column` is a flattened member of `object`, at any depth.
+pub(crate) fn is_within(column: &str, object: &str) -> bool {
+    column.match_indices('.').any(|(index, _)| is_same_name(&column[..index], object))
 }
 
 /// Compares names without regard to letter case and word separators.

@@ -83,28 +83,6 @@ pub enum DateOrder {
     MonthFirst,
 }
 
-impl DateOrder {
-    /// The text that parses to this value.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::DayFirst => "dmy",
-            Self::MonthFirst => "mdy",
-        }
-    }
-}
-
-impl FromStr for DateOrder {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        match name.to_ascii_lowercase().as_str() {
-            "dmy" => Ok(Self::DayFirst),
-            "mdy" => Ok(Self::MonthFirst),
-            _ => Err(format!("unknown date order {name:?}: expected dmy or mdy")),
-        }
-    }
-}
-
 /// The character before the fraction of a number written as text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DecimalSeparator {
@@ -114,27 +92,57 @@ pub enum DecimalSeparator {
     Comma,
 }
 
-impl DecimalSeparator {
-    /// The text that parses to this value.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Point => "point",
-            Self::Comma => "comma",
-        }
-    }
+/// How a CSV file writes values that contain its delimiter, a line end or a quote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quoting {
+    /// `standard`: in quotes, with each quote doubled, as in RFC 4180.
+    Standard,
+    /// `backslash`: in quotes, with `\"` and `\\`, as Spark and MySQL do.
+    Backslash,
+    /// `escaped`: without quotes, with `\t`, `\n` and `\\`, as in the text formats of ClickHouse, PostgreSQL and MySQL.
+    Escaped,
+    /// `none`: quotes and backslashes are ordinary characters.
+    None,
 }
 
-impl FromStr for DecimalSeparator {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        match name.to_ascii_lowercase().as_str() {
-            "point" | "." => Ok(Self::Point),
-            "comma" | "," => Ok(Self::Comma),
-            _ => Err(format!("unknown decimal separator {name:?}: expected point or comma")),
-        }
-    }
+/// What an unquoted CSV field such as `7.0` is in a `string` property.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FloatLabels {
+    /// `integer`: the label `7`, which has passed through a float.
+    Integer,
+    /// `text`: the text `7.0`, such as a version.
+    Text,
 }
+
+/// Gives the variants of an option their names, in both directions.
+macro_rules! name_variants {
+    ($option:ident, $description:literal, $($variant:ident => $name:literal $(| $alias:literal)?),+) => {
+        impl $option {
+            /// The text that parses to this value.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)+
+                }
+            }
+        }
+
+        impl FromStr for $option {
+            type Err = String;
+
+            fn from_str(name: &str) -> Result<Self, String> {
+                match name.to_ascii_lowercase().as_str() {
+                    $($name $(| $alias)? => Ok(Self::$variant),)+
+                    _ => Err(format!("unknown {} {name:?}: expected {}", $description, [$($name),+].join(" or "))),
+                }
+            }
+        }
+    };
+}
+
+name_variants!(DateOrder, "date order", DayFirst => "dmy", MonthFirst => "mdy");
+name_variants!(DecimalSeparator, "decimal separator", Point => "point" | ".", Comma => "comma" | ",");
+name_variants!(Quoting, "quoting", Standard => "standard", Backslash => "backslash", Escaped => "escaped", None => "none");
+name_variants!(FloatLabels, "reading of float labels", Integer => "integer", Text => "text");
 
 /// How to read an input. The default suits any file that is not ambiguous.
 #[derive(Clone, Debug, Default)]
@@ -149,6 +157,12 @@ pub struct ReadOptions {
     pub date_order: Option<DateOrder>,
     /// The decimal separator; by default the one that the file's other numbers prove.
     pub decimal_separator: Option<DecimalSeparator>,
+    /// The quoting of a CSV file; by default the only one under which its rows are well-formed.
+    pub quoting: Option<Quoting>,
+    /// The reading of labels such as `7.0`; by default the one that the other values of the column prove.
+    pub float_labels: Option<FloatLabels>,
+    /// The columns that the input's path gives as `name=value`. An [`Input`](crate::Input) sets them itself.
+    pub partition_values: Vec<(String, Option<String>)>,
     /// The time zone of timestamps that have no offset; by default UTC.
     pub timezone: Option<TimeZone>,
     /// Where invalid rows go. By default the first one is an error.

@@ -6,15 +6,15 @@ use std::sync::atomic::Ordering;
 use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::SchemaRef;
 
-use crate::arrow::{IpcReader, ParquetFile, get_header};
+use crate::arrow::{EVENT_ORDER_KEY, FILE_MAGIC, IpcReader, ParquetFile, get_header};
 use crate::source::{self, Content, Source};
 use crate::text::{Chunk, Syntax, TextReader};
 use crate::{Error, Format, ReadOptions, Result};
 
 /// The most rows of a batch decoded from Parquet or Arrow: enough to make copying its dictionaries cheap.
 const MAX_BATCH_ROW_COUNT: usize = 64 << 10;
-/// The most rows times columns of such a batch.
-const MAX_BATCH_CELL_COUNT: usize = 4 << 20;
+/// The most rows times columns of any batch.
+pub(crate) const MAX_BATCH_CELL_COUNT: usize = 4 << 20;
 
 /// Consecutive rows that can be decoded independently of the others.
 pub(crate) enum Block {
@@ -49,6 +49,11 @@ impl Layout {
     /// Returns whether every row has the header's columns, which is not so in NDJSON.
     pub(crate) fn is_fixed(&self) -> bool {
         !matches!(self, Self::Text(syntax) if syntax.delimiter().is_none())
+    }
+
+    /// Returns whether this crate wrote the input.
+    pub(crate) fn is_export(&self) -> bool {
+        matches!(self, Self::Arrow(schema) if schema.metadata().contains_key(EVENT_ORDER_KEY))
     }
 
     pub(crate) fn is_semicolon_delimited(&self) -> bool {
@@ -91,8 +96,16 @@ impl BlockReader {
         match detect_format(descriptor, &content.magic)? {
             Some(Format::Parquet) => Self::open_parquet(name, content, source),
             Some(Format::Arrow) => {
-                let reader = IpcReader::open(name, content.reader)?;
-                let layout = Layout::Arrow(reader.schema());
+                let reader = if content.magic.starts_with(FILE_MAGIC) {
+                    let position = content.position.clone();
+                    let (source, byte_count) =
+                        content.into_source(source).map_err(|cause| Error::from_read(name, cause))?;
+                    position.store(byte_count, Ordering::Relaxed);
+                    IpcReader::open_file(name, &source)?
+                } else {
+                    IpcReader::open_stream(name, content.reader)?
+                };
+                let layout = Layout::Arrow(reader.schema.clone());
                 Ok(Self {
                     layout,
                     blocks: Box::new(split_record_batches(reader).map(add_byte_count)),
@@ -103,7 +116,7 @@ impl BlockReader {
                 let reader = TextReader::open(name, content.reader, text_format, &descriptor.options)?;
                 let syntax = Arc::new(reader.syntax.clone());
                 let layout = Layout::Text(syntax.clone());
-                let chunks = reader.into_chunks(name, descriptor.min_chunk_bytes);
+                let chunks = reader.into_chunks(descriptor, source);
                 let blocks = chunks.map(move |chunk| Ok(Block::Text { syntax: syntax.clone(), chunk: chunk? }));
                 Ok(Self { layout, blocks: Box::new(blocks.map(add_byte_count)), parquet_file: None })
             }
@@ -111,15 +124,7 @@ impl BlockReader {
     }
 
     fn open_parquet(name: &str, content: Content, source: Option<&Source>) -> Result<Self> {
-        let source = match source {
-            Some(source) if !content.is_compressed => Ok(source.clone()),
-            _ => Source::spool(content.reader),
-        };
-        let source = source.map_err(|cause| Error::from_read(name, cause))?;
-        let byte_count = match content.is_compressed {
-            true => content.position.load(Ordering::Relaxed),
-            false => source.get_byte_count().map_err(|cause| Error::from_read(name, cause))?,
-        };
+        let (source, byte_count) = content.into_source(source).map_err(|cause| Error::from_read(name, cause))?;
         let file = ParquetFile::open(name, source)?;
         let (layout, batch_row_count) = (Layout::Arrow(file.schema()), get_batch_row_count(&file.schema()));
         let parquet_file = Some(file.clone());
@@ -176,7 +181,7 @@ fn get_batch_row_count(schema: &arrow_schema::Schema) -> usize {
 
 /// Makes one block of each record batch, however large its writer made it, and slices that into bounded batches.
 fn split_record_batches(reader: IpcReader) -> impl Iterator<Item = Result<Block>> {
-    let (batch_row_count, mut next_row) = (get_batch_row_count(&reader.schema()), 1_u64);
+    let (batch_row_count, mut next_row) = (get_batch_row_count(&reader.schema), 1_u64);
     reader.map(move |batch| {
         let (batch, first_row) = (batch?, next_row);
         next_row = next_row.saturating_add(batch.num_rows() as u64);

@@ -1,7 +1,7 @@
 //! Where an input's bytes come from, and their decompression.
 
 use std::fs::File;
-use std::io::{self, Cursor, Read};
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -37,6 +37,18 @@ impl Source {
         })
     }
 
+    pub(crate) fn ends_with(&self, suffix: &[u8]) -> io::Result<bool> {
+        Ok(match self {
+            Self::File(path) => {
+                let (mut file, mut end) = (File::open(&**path)?, Vec::new());
+                file.seek(SeekFrom::Start(self.get_byte_count()?.saturating_sub(suffix.len() as u64)))?;
+                file.read_to_end(&mut end)?;
+                end == suffix
+            }
+            Self::Memory(bytes) => bytes.ends_with(suffix),
+        })
+    }
+
     pub(crate) fn get_byte_count(&self) -> io::Result<u64> {
         Ok(match self {
             Self::File(path) => std::fs::metadata(&**path)?.len(),
@@ -56,6 +68,15 @@ pub(crate) struct Content {
 }
 
 impl Content {
+    /// Returns the bytes in a form that allows random access, and the size of the input. `source` is where they come
+    /// from, unless that is a stream.
+    pub(crate) fn into_source(self, source: Option<&Source>) -> io::Result<(Source, u64)> {
+        match source {
+            Some(source) if !self.is_compressed => Ok((source.clone(), source.get_byte_count()?)),
+            _ => Ok((Source::spool(self.reader)?, self.position.load(Ordering::Relaxed))),
+        }
+    }
+
     /// Wraps `reader` in the gzip or zstd decoder that its first bytes call for.
     pub(crate) fn open(reader: Reader) -> io::Result<Self> {
         let position = Arc::new(AtomicU64::new(0));

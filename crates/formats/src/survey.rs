@@ -10,7 +10,7 @@ use crate::evidence::Evidence;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role};
 use crate::parallel::map_in_parallel;
-use crate::parse::{Cell, DateReadings};
+use crate::parse::{Cell, DateReadings, LabelEvidence, parse_numeric_date};
 use crate::reader::{Block, BlockReader, Descriptor};
 use crate::source::Source;
 use crate::unit::stop_after_error;
@@ -24,17 +24,18 @@ pub(crate) struct ColumnSurvey {
     pub name: String,
     pub role: Role,
     pub evidence: Evidence,
+    pub label_evidence: LabelEvidence,
     /// The row number and the start of the first value that only a `string` can hold.
     pub first_text: Option<(u64, String)>,
+    /// Whether some date is valid only in this order.
+    has_day_first_date: bool,
+    has_month_first_date: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Survey {
     /// In order of first appearance.
     pub columns: Vec<ColumnSurvey>,
-    /// Whether some date is valid only in this order.
-    has_day_first_date: bool,
-    has_month_first_date: bool,
     is_semicolon_delimited: bool,
 }
 
@@ -62,8 +63,13 @@ impl Survey {
         Ok(survey)
     }
 
+    /// Returns the order that the timestamps prove, or else the one that the dates in properties do.
     pub(crate) fn get_date_order(&self) -> Option<DateOrder> {
-        match (self.has_day_first_date, self.has_month_first_date) {
+        let get_proofs = |column: &ColumnSurvey| (column.has_day_first_date, column.has_month_first_date);
+        let timestamps = self.columns.iter().find(|column| column.role == Role::Reserved(Reserved::Timestamp));
+        let all_proofs =
+            self.columns.iter().map(get_proofs).fold((false, false), |all, next| (all.0 | next.0, all.1 | next.1));
+        match timestamps.map(get_proofs).filter(|proofs| proofs.0 | proofs.1).unwrap_or(all_proofs) {
             (true, false) => Some(DateOrder::DayFirst),
             (false, true) => Some(DateOrder::MonthFirst),
             _ => None,
@@ -109,7 +115,15 @@ impl Survey {
     fn add_columns(&mut self, names: &ColumnNames, header: &[String]) {
         for name in &header[self.columns.len()..] {
             let (role, evidence) = (names.get_role(name), Evidence::default());
-            self.columns.push(ColumnSurvey { name: name.clone(), role, evidence, first_text: None });
+            self.columns.push(ColumnSurvey {
+                name: name.clone(),
+                role,
+                evidence,
+                label_evidence: LabelEvidence::default(),
+                first_text: None,
+                has_day_first_date: false,
+                has_month_first_date: false,
+            });
         }
     }
 
@@ -123,25 +137,34 @@ impl Survey {
                     column.first_text = cell.format_value().map(|text| (row, shorten_text(&text)));
                 }
                 column.evidence |= evidence;
+                column.label_evidence.observe(cell);
+                if let Cell::Bare(text) = cell {
+                    self.add_date(parse_numeric_date(text.trim_ascii()), column_index);
+                }
             }
             (Role::Reserved(Reserved::Timestamp), Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text)) => {
-                if let Some(readings) = DateReadings::parse(text.trim_ascii()) {
-                    self.has_day_first_date |= readings.month_first.is_none();
-                    self.has_month_first_date |= readings.day_first.is_none();
-                }
+                self.add_date(DateReadings::parse(text.trim_ascii()), column_index);
             }
             _ => {}
         }
     }
 
+    #[inline]
+    fn add_date(&mut self, readings: Option<DateReadings>, column_index: usize) {
+        let column = &mut self.columns[column_index];
+        column.has_day_first_date |= readings.is_some_and(|readings| readings.month_first.is_none());
+        column.has_month_first_date |= readings.is_some_and(|readings| readings.day_first.is_none());
+    }
+
     /// Adds the survey of later rows.
     fn merge(&mut self, later: Self) {
-        self.has_day_first_date |= later.has_day_first_date;
-        self.has_month_first_date |= later.has_month_first_date;
         for later_column in later.columns {
             match self.columns.iter_mut().find(|column| column.name == later_column.name) {
                 Some(column) => {
                     column.evidence |= later_column.evidence;
+                    column.label_evidence.merge(later_column.label_evidence);
+                    column.has_day_first_date |= later_column.has_day_first_date;
+                    column.has_month_first_date |= later_column.has_month_first_date;
                     column.first_text = column.first_text.take().or(later_column.first_text);
                 }
                 None => self.columns.push(later_column),

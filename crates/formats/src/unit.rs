@@ -10,7 +10,7 @@ use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
 use crate::names::{ColumnNames, Reserved};
 use crate::parse::Conventions;
-use crate::reader::{Block, BlockReader, Blocks, Descriptor};
+use crate::reader::{Block, BlockReader, Blocks, Descriptor, Layout, MAX_BATCH_CELL_COUNT};
 use crate::text::{Chunk, Syntax};
 use crate::{Input, Result};
 
@@ -43,8 +43,12 @@ impl Units {
         let (header, options) = (reader.layout.get_header(), descriptor.options.clone());
         let names = ColumnNames::new(&header, &options);
         let has_occurrence_column = names.has_column(&header, Reserved::Occurrence).into();
-        let conventions =
-            Conventions { options, survey, is_semicolon_delimited: reader.layout.is_semicolon_delimited() };
+        let conventions = Conventions {
+            options,
+            survey,
+            is_semicolon_delimited: reader.layout.is_semicolon_delimited(),
+            may_spell_null: matches!(reader.layout, Layout::Arrow(_)) && !reader.layout.is_export(),
+        };
         let binding =
             Binding { input: descriptor.name.clone(), schema: schema.clone(), names, conventions, inferred_schema };
         let targets = if reader.layout.is_fixed() { binding.bind_header(&header)? } else { Vec::new() };
@@ -89,10 +93,10 @@ impl Unit {
 
     /// Decodes and validates the rows. No batch is empty.
     pub fn read_batches(self) -> Batches {
-        let shared = self.shared;
+        let (shared, outer_shared) = (self.shared.clone(), self.shared);
         let batches: Batches = match self.block {
             Block::Text { syntax, chunk } => {
-                Box::new(std::iter::once_with(move || convert_chunk(&shared, &syntax, &chunk)))
+                Box::new(std::iter::once_with(move || convert_chunk(&shared, &syntax, &chunk)).flatten())
             }
             Block::Arrow { batches, mut first_row } => Box::new(batches.map(move |batch| {
                 let batch = batch?;
@@ -101,20 +105,35 @@ impl Unit {
                 events
             })),
         };
-        Box::new(stop_after_error(batches).filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)))
+        let batches = batches.filter(|batch| !batch.as_ref().is_ok_and(EventBatch::is_empty)).map(move |batch| {
+            let mut batch = batch?;
+            outer_shared.binding.add_partition_values(&mut batch).map(|()| batch)
+        });
+        Box::new(stop_after_error(batches))
     }
 }
 
-fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Result<EventBatch> {
-    let mut builder = BatchBuilder::new(&shared.binding);
-    syntax.visit_records(chunk, |record| {
-        match record.row.and_then(|row| builder.push_row(row.header, row.cells())) {
-            Ok(()) => Ok(()),
+/// Returns one batch, or several if the rows are so sparse that one would hold mostly nulls.
+fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<EventBatch>> {
+    let (mut builder, mut batches) = (BatchBuilder::new(&shared.binding), Vec::new());
+    let mut finish_batch = |builder: BatchBuilder| {
+        shared.has_occurrence_column.fetch_or(builder.has_column(Reserved::Occurrence), Ordering::Relaxed);
+        batches.push(Ok(builder.finish()));
+    };
+    let outcome = syntax.visit_records(chunk, |record| {
+        if builder.count_cells() >= MAX_BATCH_CELL_COUNT {
+            finish_batch(std::mem::replace(&mut builder, BatchBuilder::new(&shared.binding)));
+        }
+        match record.row.and_then(|row| builder.push_row(row.header, row.cells()).map(|()| row.get_respelled_field())) {
+            Ok(field) => {
+                field.inspect(|(column_index, old_text)| builder.add_respelling(*column_index, old_text));
+                Ok(())
+            }
             Err(problem) => shared.binding.reject_row(*problem, record.line, &String::from_utf8_lossy(record.bytes)),
         }
-    })?;
-    shared.has_occurrence_column.fetch_or(builder.has_column(Reserved::Occurrence), Ordering::Relaxed);
-    Ok(builder.finish())
+    });
+    finish_batch(builder);
+    outcome.map_or_else(|error| vec![Err(error)], |()| batches)
 }
 
 /// Ends `results` after the first error, without advancing it again.

@@ -36,6 +36,7 @@ impl Generator {
             event_types: build_dictionary(events.iter().map(|event| Some(get_type_rank(event.action))), format_type),
             event_ids,
             rounded_value_count: 0,
+            respellings: Vec::new(),
             properties: properties
                 .map(|(name, values)| (name.to_string(), self.build_column(values, events)))
                 .collect(),

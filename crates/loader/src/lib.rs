@@ -11,10 +11,11 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
 use userseq_client::wire::{Commit, FinishedPart, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
+use userseq_formats::list_reload_checks;
 use userseq_model::EventBatch;
 use userseq_storage::{Slice, StorageError};
 
-pub use grouping::{group_into_slices, take_batches, take_slice_batches};
+pub use grouping::{BatchGroup, group_into_slices, take_slice_batches};
 
 /// The reason that a part was not staged. The load stays open, and the part can be sent again.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +26,9 @@ pub enum LoadError {
     /// The cluster refused a slice or did not answer.
     #[error(transparent)]
     Request(#[from] ClientError),
+    /// The dataset has some of the events in the spelling of an earlier release.
+    #[error(transparent)]
+    Reload(#[from] userseq_model::Error),
     /// A background task panicked.
     #[error(transparent)]
     Task(#[from] JoinError),
@@ -38,6 +42,14 @@ pub fn draw_attempt(fingerprint: Option<u32>) -> u64 {
 /// Returns the fingerprint that [`draw_attempt`] recorded in `attempt`.
 pub fn get_fingerprint(attempt: u64) -> u32 {
     (attempt >> u32::BITS) as u32
+}
+
+/// Fails if writing `batches` would duplicate events that `dataset` has in the spelling of an earlier release.
+pub async fn check_reload(client: &Client, dataset: &str, batches: &[EventBatch]) -> Result<(), LoadError> {
+    for check in list_reload_checks(batches) {
+        check.verify(&client.query(dataset, &check.format_query()).await?)?;
+    }
+    Ok(())
 }
 
 /// A bulk load that has been begun.
@@ -85,6 +97,7 @@ impl Loader<'_> {
         address: SliceAddress,
         batches: Vec<EventBatch>,
     ) -> Result<u64, LoadError> {
+        check_reload(client, self.dataset, &batches).await?;
         let body = tokio::task::spawn_blocking(move || Slice::from_load_batches(&batches)).await??.as_bytes().clone();
         Ok(client.add_load_slice(self.dataset, self.load_id, address, SLICE_CONTENT_TYPE, body).await?.event_count)
     }

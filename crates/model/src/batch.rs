@@ -20,6 +20,19 @@ pub struct EventBatch {
     pub properties: Vec<(String, PropertyColumn)>,
     /// The number of decimals that had more than 12 places in the input.
     pub rounded_value_count: u64,
+    /// A sample of the values that release 0.2.0 read otherwise.
+    pub respellings: Vec<Respelling>,
+}
+
+/// A value that release 0.2.0 stored in another spelling, and so perhaps as another event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Respelling {
+    /// The row in its batch.
+    pub row: usize,
+    /// The name of a reserved column or a property.
+    pub column: String,
+    /// How the stored value starts; `None` for null.
+    pub old_text: Option<String>,
 }
 
 impl EventBatch {
@@ -58,6 +71,11 @@ impl EventBatch {
         bound: Timestamp,
     ) -> Option<Timestamp> {
         batches.into_iter().flat_map(|batch| &batch.timestamps).copied().filter(|timestamp| *timestamp <= bound).max()
+    }
+
+    /// Returns the number of decimals that were rounded in `batches`.
+    pub fn count_rounded_values(batches: &[Self]) -> u64 {
+        batches.iter().map(|batch| batch.rounded_value_count).sum()
     }
 
     /// Iterates over the names and types of the property columns.

@@ -19,7 +19,7 @@ mod schema;
 mod time;
 mod value;
 
-pub use batch::EventBatch;
+pub use batch::{EventBatch, Respelling};
 pub use column::{DictionaryBuilder, DictionaryColumn, NumberColumn, PropertyColumn, TextColumn};
 pub use comparison::compare_results;
 pub use critical_path::CriticalPath;

@@ -137,29 +137,26 @@ fn resolve_user<'a>(
     rows.sort_by(|left, right| left.event.compare(right.event, schema));
     let mut versions = Vec::with_capacity(rows.len());
     for copies in rows.chunk_by(|left, right| left.event.compare(right.event, schema).is_eq()) {
-        let first_index = versions.len();
+        // For each occurrence, its versions in commit order. An event that has an id occurs once.
+        let mut occurrences: Vec<Vec<Version>> = Vec::new();
         for copies_in_commit in copies.chunk_by(|left, right| left.commit.sequence == right.commit.sequence) {
             let CommittedRow { event, commit } = copies_in_commit[0];
             let mut later_deletions = deletions.iter().filter(|(sequence, _)| *sequence > commit.sequence);
             let deletion = later_deletions.find(|(_, filter)| filter.matches(&event.to_event()));
             let removed_at = deletion.map(|(sequence, _)| *sequence);
-            let create_version = |event| Version { event, committed_at: commit.sequence, removed_at };
-            let earlier_versions: &mut [Version] = &mut versions[first_index..];
-            let removed_count = earlier_versions.partition_point(|version| !version.is_visible(commit.sequence));
-            let earlier_versions = &mut earlier_versions[removed_count..];
-            if event.event_id().is_none() {
-                // Identical rows are distinct occurrences, and those of earlier commits are already present.
-                let new_occurrences = copies_in_commit.iter().skip(earlier_versions.len());
-                versions.extend(new_occurrences.map(|row| create_version(row.event)));
-                continue;
+            let occurrence_count = if event.event_id().is_none() { copies_in_commit.len() } else { 1 };
+            occurrences.resize_with(occurrences.len().max(occurrence_count), Vec::new);
+            for (row, earlier_versions) in copies_in_commit[..occurrence_count].iter().zip(&mut occurrences) {
+                match (earlier_versions.last_mut().filter(|version| version.is_visible(commit.sequence)), &commit.kind)
+                {
+                    (Some(earlier), CommitKind::Bulk) => earlier.removed_at = Some(commit.sequence),
+                    (Some(_), _) => continue,
+                    (None, _) => {}
+                }
+                earlier_versions.push(Version { event: row.event, committed_at: commit.sequence, removed_at });
             }
-            match (earlier_versions.last_mut(), &commit.kind) {
-                (Some(earlier), CommitKind::Bulk) => earlier.removed_at = Some(commit.sequence),
-                (Some(_), _) => continue,
-                (None, _) => {}
-            }
-            versions.push(create_version(event));
         }
+        versions.extend(occurrences.into_iter().flatten());
     }
     versions
 }

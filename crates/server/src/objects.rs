@@ -9,12 +9,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use userseq_client::sources::StoredObject;
+use userseq_formats::{TABLE_LOGS, describe_table_format, is_hidden_name};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_s3::{S3Error, S3Url};
 
 const MAX_OBJECT_COUNT: usize = 100_000;
+/// The first page of a listing.
+const MAX_LOG_ENTRY_COUNT: usize = 1_000;
 const RANGE_BYTES: u64 = 8 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 4;
 
@@ -47,6 +50,7 @@ impl ObjectReader {
             byte_count: object.size,
             etag: object.e_tag,
         };
+        self.check_table_format(&url, bucket).await?;
         if !text.ends_with('/') && !url.path.as_ref().is_empty() {
             match bucket.head(&url.path).await {
                 Ok(object) if object.size > 0 => return Ok(vec![describe(object)]),
@@ -56,11 +60,12 @@ impl ObjectReader {
         }
         let is_data = |object: &ObjectMeta| {
             let mut segments = object.location.prefix_match(&url.path).into_iter().flatten();
-            object.size > 0 && !segments.any(|segment| segment.as_ref().starts_with(['.', '_']))
+            object.size > 0 && !segments.any(|segment| is_hidden_name(segment.as_ref()))
         };
-        let listing = bucket.list(Some(&url.path)).try_filter(|object| std::future::ready(is_data(object)));
-        let listing = listing.take(MAX_OBJECT_COUNT + 1).map_ok(describe).try_collect();
-        let mut objects: Vec<StoredObject> = listing.await.map_err(|error| convert_error(&url, error))?;
+        let listing = bucket.list(Some(&url.path)).map_err(|error| convert_error(&url, error));
+        let listing = listing
+            .try_filter_map(async |object| check_object(&url, &object).map(|()| is_data(&object).then_some(object)));
+        let mut objects: Vec<StoredObject> = listing.take(MAX_OBJECT_COUNT + 1).map_ok(describe).try_collect().await?;
         objects.sort_by(|left, right| left.url.cmp(&right.url));
         match objects.len() {
             0 => Err(Error::new(ErrorCode::NotFound, format!("{url} has no objects"))),
@@ -69,9 +74,26 @@ impl ObjectReader {
         }
     }
 
+    /// Fails if `url` is within a table whose log this node may list.
+    async fn check_table_format(&self, url: &S3Url, bucket: &AmazonS3) -> Result<()> {
+        let segments = Vec::from_iter(url.path.parts());
+        for (length, (log_name, _)) in (0..segments.len()).flat_map(|length| TABLE_LOGS.map(|log| (length, log))) {
+            let log = url.with_path(segments[..length].iter().cloned().chain([log_name.into()]).collect());
+            if self.authorize_url(&log.to_string()).is_ok() {
+                // Credentials that may list only `url` must suffice, so a failure counts as no log.
+                let mut entries = bucket.list(Some(&log.path)).take(MAX_LOG_ENTRY_COUNT);
+                while let Some(Ok(object)) = entries.next().await {
+                    check_object(url, &object)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Copies `object` to a file without a name, which not even a crash leaves behind, and maps that file.
     /// Fails if the object has changed since it was listed, or would take more than half of `available_bytes`.
-    pub async fn download_object(&self, object: &StoredObject, available_bytes: u64) -> Result<Bytes> {
+    /// A `first_byte` above 0 is for the footer of a Parquet file: all before it is zero, but for the magic number.
+    pub async fn download_object(&self, object: &StoredObject, first_byte: u64, available_bytes: u64) -> Result<Bytes> {
         let (url, bucket) = self.authorize_url(&object.url)?;
         let StoredObject { byte_count, etag, .. } = object;
         if *byte_count > available_bytes / 2 {
@@ -87,10 +109,12 @@ impl ObjectReader {
             }
             response.bytes().await.map_err(|error| convert_error(&url, error))
         };
-        let starts = (0..*byte_count).step_by(RANGE_BYTES as usize);
+        let starts = (first_byte..*byte_count).step_by(RANGE_BYTES as usize);
         let mut ranges = stream::iter(starts).map(read_range).buffered(CONCURRENT_RANGE_COUNT);
         let report = |error: io::Error| Error::new(ErrorCode::Internal, format!("cannot store {url}: {error}"));
         let mut file = tokio::fs::File::from_std(tempfile::tempfile_in(&self.download_directory).map_err(report)?);
+        file.write_all(if first_byte > 0 { b"PAR1" } else { b"" }).await.map_err(report)?;
+        file.seek(io::SeekFrom::Start(first_byte)).await.map_err(report)?;
         while let Some(bytes) = ranges.try_next().await? {
             file.write_all(&bytes).await.map_err(report)?;
         }
@@ -98,6 +122,12 @@ impl ObjectReader {
         // SAFETY: the file has no name and its only descriptor closes here, so nothing can change it.
         Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }.map_err(report)?))
     }
+}
+
+/// Fails if `object`, which is in the bucket of `url`, is part of the log of a table.
+fn check_object(url: &S3Url, object: &ObjectMeta) -> Result<()> {
+    let message = describe_table_format(&url.with_path(object.location.clone()).to_string());
+    message.map_or(Ok(()), |message| Err(Error::invalid_request(message)))
 }
 
 fn create_change_error(url: &S3Url) -> Error {

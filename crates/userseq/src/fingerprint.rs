@@ -7,14 +7,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::Serialize;
+use userseq_formats::list_files;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::inputs::{InputArguments, list_files};
+use crate::inputs::InputArguments;
 
 /// Returns a fingerprint of the bytes of the files at `paths` and of the options that they are read with. There is none
 /// if a file is a stream, which can be read only once.
 pub fn fingerprint_files(paths: &[PathBuf], input: &InputArguments) -> Result<Option<u32>> {
-    let files = paths.iter().map(|path| list_files(path)).collect::<Result<Vec<_>>>()?.concat();
+    let files = paths.iter().map(|path| list_files(path)).collect::<Result<Vec<_>, _>>()?.concat();
     if !files.iter().all(|path| path.is_file()) {
         return Ok(None);
     }

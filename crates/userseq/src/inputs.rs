@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::{fs, io, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::ProgressBar;
 use jiff::tz::TimeZone;
 use rayon::iter::Either;
 use userseq_client::sources::ReadSettings;
-use userseq_formats::{DateOrder, DecimalSeparator, Input, ReadOptions, RejectedRows, Unit};
+use userseq_formats::{DateOrder, DecimalSeparator, FloatLabels, Input, Quoting, ReadOptions, RejectedRows, Unit};
 use userseq_model::{EventBatch, Schema};
 
 use crate::progress::{start_bar, start_spinner};
@@ -38,6 +38,12 @@ pub struct InputArguments {
     /// The decimal separator of numbers such as 1,500
     #[arg(long, value_name = "point|comma")]
     decimal_separator: Option<DecimalSeparator>,
+    /// How a CSV file quotes or escapes its values
+    #[arg(long, value_name = "standard|backslash|escaped|none")]
+    quoting: Option<Quoting>,
+    /// Whether a CSV field such as 7.0 in a string property is the label 7, or text such as a version
+    #[arg(long, value_name = "integer|text")]
+    float_labels: Option<FloatLabels>,
     /// The IANA time zone of timestamps that have no offset [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
     timezone: Option<TimeZone>,
@@ -60,6 +66,9 @@ impl InputArguments {
             event_type: self.event_type.clone(),
             date_order: self.date_order,
             decimal_separator: self.decimal_separator,
+            quoting: self.quoting,
+            float_labels: self.float_labels,
+            partition_values: Vec::new(),
             timezone: self.timezone.clone(),
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
@@ -78,6 +87,8 @@ impl InputArguments {
             event_type: self.event_type.clone(),
             date_order: self.date_order.map(|order| order.name().to_owned()),
             decimal_separator: self.decimal_separator.map(|separator| separator.name().to_owned()),
+            quoting: self.quoting.map(|quoting| quoting.name().to_owned()),
+            float_labels: self.float_labels.map(|reading| reading.name().to_owned()),
             timezone: self.timezone.as_ref().and_then(TimeZone::iana_name).map(str::to_owned),
         }
     }
@@ -99,28 +110,6 @@ pub fn read_text_file(path: &Path) -> Result<String> {
     let text = if path == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
     let text = text.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
-}
-
-/// Opens every file, so that a missing one is reported before any work is done.
-pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
-    let files = paths.iter().map(|path| list_files(path)).collect::<Result<Vec<_>>>()?;
-    let mut inputs = files.iter().flatten().map(|path| Input::open(path, options)).collect::<Result<Vec<_>, _>>()?;
-    Input::join_load(&mut inputs);
-    Ok(inputs)
-}
-
-/// Returns `path`, or the entries of that directory in name order. Names that start with `.` or `_` are left out,
-/// since Spark and Hadoop use those for markers and checksums.
-pub fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let mut entries = entries.with_context(|| format!("cannot list {}", path.display()))?;
-    entries.retain(|entry| !entry.file_name().to_string_lossy().starts_with(['.', '_']));
-    ensure!(!entries.is_empty(), "directory {} has no files", path.display());
-    entries.sort_by_key(fs::DirEntry::file_name);
-    Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
 
 /// Infers the properties of a new dataset from `inputs`.

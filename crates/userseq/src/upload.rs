@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
-use userseq_client::wire::{Commit, FinishedPart};
+use userseq_client::wire::{Commit, FinishedPart, ReadReport};
 use userseq_formats::Input;
 use userseq_loader::{Loader, draw_attempt, group_into_slices};
 use userseq_model::{EventBatch, Schema};
@@ -62,27 +62,33 @@ impl Part {
         number: u32,
         fingerprint: Option<u32>,
         before_finishing: impl FnOnce() -> Result<()>,
-    ) -> Result<FinishedPart> {
+    ) -> Result<ReadReport<FinishedPart>> {
         let report_progress = |event_count| self.progress.set_message(format!("{} events", format_count(event_count)));
+        let mut rounded_value_count = 0;
+        let groups = self.groups.inspect_ok(|batches| rounded_value_count += EventBatch::count_rounded_values(batches));
         let totals =
-            loader.stage_part(number, draw_attempt(fingerprint), self.groups, self.concurrency, report_progress).await;
+            loader.stage_part(number, draw_attempt(fingerprint), groups, self.concurrency, report_progress).await;
         self.progress.finish_and_clear();
         let totals = totals?;
         before_finishing()?;
         loader.finish_part(number, totals).await?;
-        Ok(totals)
+        Ok(ReadReport { outcome: totals, rounded_value_count })
     }
 }
 
-/// Commits a load once `upload` has finished its parts. If that fails or is interrupted, the load is aborted.
-pub async fn complete_load<T>(loader: &Loader<'_>, upload: impl Future<Output = Result<T>>) -> Result<Commit> {
+/// Commits a load once `upload` has finished its parts and counted their rounded values. If that fails or is interrupted, the load is aborted.
+pub async fn complete_load(
+    loader: &Loader<'_>,
+    upload: impl Future<Output = Result<u64>>,
+) -> Result<ReadReport<Commit>> {
     let mut signals = TerminationSignals::install()?;
-    if let Err(error) = signals.run_interruptibly(upload).await {
+    let outcome = signals.run_interruptibly(upload).await;
+    if outcome.is_err() {
         // If the cluster is unreachable, it discards the load by itself once the load has been idle.
         let _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
-        return Err(error);
     }
-    signals.run_interruptibly(commit_load(loader)).await
+    let rounded_value_count = outcome?;
+    Ok(ReadReport { outcome: signals.run_interruptibly(commit_load(loader)).await?, rounded_value_count })
 }
 
 /// Commits the finished parts of a load.

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::Timestamp;
 
-use super::{CatalogState, DatasetId, Proposal, PublishedSnapshot, Sequence, remove_through};
+use super::{CatalogState, Dataset, DatasetId, Proposal, PublishedSnapshot, Sequence, remove_through};
 use crate::Rejection;
 
 /// The latest timestamps of all datasets.
@@ -47,6 +47,13 @@ impl CatalogState {
         let unrecorded_until =
             Some(upgrade.wall_time).filter(|time| has_older_commits && Some(*time) > latest_timestamp);
         Completeness { latest_timestamp, unrecorded_until }
+    }
+
+    /// Returns the time before which `dataset` may have got commits from release 0.2.0 or earlier, if it is that old.
+    pub fn find_upgrade_time(&self, dataset: &Dataset) -> Option<Timestamp> {
+        let unrecorded = Upgrade { last_sequence: self.last_sequence, wall_time: Timestamp::MAX };
+        let upgrade = self.latest_timestamps.upgrade.unwrap_or(unrecorded);
+        (dataset.created_sequence < upgrade.last_sequence).then_some(upgrade.wall_time)
     }
 
     /// Returns whether [`RecordUpgrade`] has yet to be applied to a state that has commits.

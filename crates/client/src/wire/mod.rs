@@ -42,6 +42,21 @@ pub struct Commit {
     pub event_count: u64,
 }
 
+/// The answer to a request that had files or a body read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadReport<T> {
+    /// What became of the events.
+    #[serde(flatten)]
+    pub outcome: T,
+    /// The number of decimals that had more than 12 places and were rounded. Absent if there were none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rounded_value_count: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 /// The queries that one node is coordinating and that the caller may cancel.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct QueryList {

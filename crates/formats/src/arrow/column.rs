@@ -5,7 +5,8 @@ use std::ops::Range;
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
 use arrow_array::{
-    Array, ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Float64Array, Int64Array, StringArray,
+    Array, ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Float32Array, Float64Array, Int64Array,
+    StringArray,
 };
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_cast::{CastOptions, cast_with_options};
@@ -26,6 +27,7 @@ pub(crate) enum ArrowColumn {
     Boolean(BooleanArray),
     Timestamp(Int64Array),
     LocalTimestamp(Int64Array),
+    Date(Int64Array),
     String(StringArray),
     /// Strings whose dictionary has no nulls.
     Dictionary(DictionaryArray<Int32Type>),
@@ -52,14 +54,16 @@ impl ArrowColumn {
             data_type if data_type.is_integer() => Self::Integer(get_integers()?),
             DataType::Float64 => Self::Float(array.as_primitive().clone()),
             // A narrow float is read by its shortest spelling: widening would turn 19.99 into 19.989999771.
-            DataType::Float16 | DataType::Float32 => Self::Number(get_strings()?),
+            DataType::Float16 | DataType::Float32 => {
+                Self::Number(format_narrow_floats(cast(DataType::Float32)?.as_primitive()))
+            }
             data_type if data_type.is_decimal() => {
                 Self::convert_decimals(array).map_or_else(|| get_strings().map(Self::Number), Ok)?
             }
             DataType::Timestamp(unit, Some(_)) => Self::Timestamp(convert_to_microseconds(get_integers()?, *unit)),
             DataType::Timestamp(unit, None) => Self::LocalTimestamp(convert_to_microseconds(get_integers()?, *unit)),
-            DataType::Date32 => Self::LocalTimestamp(get_integers()?.unary(|days| days.saturating_mul(MICROS_PER_DAY))),
-            DataType::Date64 => Self::LocalTimestamp(convert_to_microseconds(get_integers()?, TimeUnit::Millisecond)),
+            DataType::Date32 => Self::Date(get_integers()?.unary(|days| days.saturating_mul(MICROS_PER_DAY))),
+            DataType::Date64 => Self::Date(convert_to_microseconds(get_integers()?, TimeUnit::Millisecond)),
             DataType::Dictionary(_, value_type)
                 if value_type.is_string() && array.as_any_dictionary().values().null_count() == 0 =>
             {
@@ -91,6 +95,16 @@ impl ArrowColumn {
         decimals.try_unary(|value| convert(value).ok_or(())).ok().map(Self::Decimal)
     }
 
+    /// Reads times without a zone as dates if all are midnights, since pandas has no other type for dates.
+    pub(crate) fn recognize_dates(self) -> Self {
+        match self {
+            Self::LocalTimestamp(array) if array.iter().flatten().all(|time| time % MICROS_PER_DAY == 0) => {
+                Self::Date(array)
+            }
+            column => column,
+        }
+    }
+
     /// Calls `visit` for each row of `rows`, until it fails. The loop is compiled once per representation.
     #[inline(always)]
     pub(crate) fn visit_cells<'a, E>(
@@ -120,6 +134,7 @@ impl ArrowColumn {
             Self::Boolean(array) => visit_values!(array, Cell::Boolean),
             Self::Timestamp(array) => visit_values!(array, Cell::Timestamp),
             Self::LocalTimestamp(array) => visit_values!(array, Cell::LocalTimestamp),
+            Self::Date(array) => visit_values!(array, Cell::Date),
             Self::String(array) => visit_values!(array, Cell::String),
             Self::Dictionary(array) => {
                 let values = array.values().as_string::<i32>();
@@ -180,6 +195,15 @@ fn convert_to_microseconds(values: Int64Array, unit: TimeUnit) -> Int64Array {
         TimeUnit::Microsecond => values,
         TimeUnit::Nanosecond => values.unary(|value| value.div_euclid(1000)),
     }
+}
+
+/// Those too large to be exact integers get a spreadsheet's exponent, which no id or timestamp may have.
+fn format_narrow_floats(array: &Float32Array) -> StringArray {
+    let format_float = |value: f32| match value.abs() < (1 << f32::MANTISSA_DIGITS) as f32 {
+        true => format!("{value:?}"),
+        false => format!("{value:E}").replace('E', "E+"),
+    };
+    array.iter().map(|value| value.filter(|value| !value.is_nan()).map(format_float)).collect()
 }
 
 /// Formats each value as Arrow displays it: binary values in hexadecimal.

@@ -1,5 +1,7 @@
 //! Converts an Arrow record batch to an [`EventBatch`]: by column, or by row to locate its invalid values.
 
+use std::cell::RefCell;
+
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int32Type;
 use arrow_array::{Array, DictionaryArray, RecordBatch};
@@ -11,7 +13,8 @@ use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
 use crate::builder::{BatchBuilder, NumberBuilder};
 use crate::names::Reserved;
-use crate::parse::{Cell, IdValue, Problem, check_timestamp};
+use crate::parse::{Cell, IdValue, Number, Problem, check_timestamp};
+use crate::respellings::{RespellingSampler, format_old_decimal};
 use crate::{Error, Result};
 
 /// `targets` has one entry per column of `batch`, whose first row has the number `first_row`.
@@ -24,10 +27,17 @@ pub(crate) fn convert_record_batch(
     let mut columns = Vec::new();
     for ((field, array), &target) in batch.schema_ref().fields().iter().zip(batch.columns()).zip(targets) {
         let column = if target == Target::Dropped { Ok(ArrowColumn::Null) } else { ArrowColumn::new(field, array) };
-        columns.push(column.map_err(|cause| Error::from_input(&binding.input, cause))?);
+        let column = column.map_err(|cause| Error::from_input(&binding.input, cause))?;
+        columns.push(if matches!(target, Target::Property(_)) { column.recognize_dates() } else { column });
     }
-    let converter =
-        Converter { binding, targets, header: get_header(batch.schema_ref()), columns, row_count: batch.num_rows() };
+    let converter = Converter {
+        binding,
+        targets,
+        header: get_header(batch.schema_ref()),
+        columns,
+        row_count: batch.num_rows(),
+        respellings: RefCell::default(),
+    };
     converter.convert_by_column().or_else(|_| converter.convert_by_row(first_row))
 }
 
@@ -37,6 +47,7 @@ struct Converter<'a> {
     header: Vec<String>,
     columns: Vec<ArrowColumn>,
     row_count: usize,
+    respellings: RefCell<RespellingSampler>,
 }
 
 impl Converter<'_> {
@@ -53,7 +64,19 @@ impl Converter<'_> {
                 self.add_property(column_index, index, &mut batch)?;
             }
         }
+        batch.respellings = self.respellings.take().samples;
         Ok(batch)
+    }
+
+    /// Returns the value of `cell` in `row` of an id, an event type or a `string` property.
+    #[inline(always)]
+    fn respell<'c>(&self, target: Target, row: usize, cell: Cell<'c>) -> Result<Cell<'c>, Problem> {
+        let respelled = match target {
+            Target::Reserved(reserved) => cell.respell_key(reserved, &self.binding.conventions)?,
+            _ => cell.respell_label("", &self.binding.conventions)?,
+        };
+        respelled.inspect(|_| self.respellings.borrow_mut().add(self.binding, target, row, || cell.format_old_text()));
+        Ok(respelled.unwrap_or(cell))
     }
 
     fn convert_by_row(&self, first_row: u64) -> Result<EventBatch> {
@@ -106,7 +129,7 @@ impl Converter<'_> {
             0..self.row_count,
             #[inline(always)]
             |cell| {
-                match cell.to_id()? {
+                match self.respell(Target::Reserved(reserved), ids.len(), cell)?.to_id()? {
                     Some(id) => id.append_to(&mut ids),
                     None => IdValue::Parsed(get_default(ids.len())?).append_to(&mut ids),
                 }
@@ -134,12 +157,12 @@ impl Converter<'_> {
     }
 
     fn convert_event_types(&self) -> Result<DictionaryColumn, Problem> {
-        let column = match self.binding.get_constant_event_type() {
-            Cell::Null => self.convert_strings(self.get_column(Reserved::EventType))?,
-            name => DictionaryColumn {
-                codes: vec![1; self.row_count],
-                dictionary: name.format_value().into_iter().collect(),
-            },
+        let target = Target::Reserved(Reserved::EventType);
+        let column = match self.binding.get_constant_event_type().format_value() {
+            Some(name) if !self.targets.contains(&target) => {
+                DictionaryColumn { codes: vec![1; self.row_count], dictionary: [name].into_iter().collect() }
+            }
+            _ => self.convert_strings(target, self.get_column(Reserved::EventType))?,
         };
         column.dictionary.iter().try_for_each(|name| Cell::String(name).to_event_type().map(drop))?;
         if column.codes.contains(&0) { Err(Problem::Missing) } else { Ok(column) }
@@ -156,7 +179,10 @@ impl Converter<'_> {
             (Err(_), property_type) => property_type,
         };
         if property_type == PropertyType::String {
-            batch.properties.push((property.name.clone(), PropertyColumn::String(self.convert_strings(column)?)));
+            batch.properties.push((
+                property.name.clone(),
+                PropertyColumn::String(self.convert_strings(Target::Property(index), column)?),
+            ));
             return Ok(());
         }
         let mut numbers = NumberBuilder::new(property_type, self.row_count);
@@ -168,6 +194,10 @@ impl Converter<'_> {
                 |cell| {
                     let number =
                         cell.to_number(numbers.property_type, &self.header[column_index], &self.binding.conventions)?;
+                    if number.is_some_and(Number::is_rounded_to_tie) {
+                        let target = Target::Property(index);
+                        self.respellings.borrow_mut().add(self.binding, target, row, || format_old_decimal(cell));
+                    }
                     number.inspect(|&number| numbers.set(row, number));
                     row += 1;
                     Ok(())
@@ -178,7 +208,7 @@ impl Converter<'_> {
         Ok(())
     }
 
-    fn convert_strings(&self, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {
+    fn convert_strings(&self, target: Target, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {
         // A dictionary larger than the batch would cost more to copy than its rows cost to look up.
         if let ArrowColumn::Dictionary(array) = column
             && array.values().len() <= self.row_count
@@ -187,7 +217,9 @@ impl Converter<'_> {
         }
         let (mut dictionary, mut codes) = (DictionaryBuilder::default(), Vec::with_capacity(self.row_count));
         column.visit_cells(0..self.row_count, |cell| {
-            cell.to_text().map(|text| codes.push(text.map_or(0, |text| dictionary.intern(&text))))
+            let text = self.respell(target, codes.len(), cell)?.to_text()?;
+            codes.push(text.map_or(0, |text| dictionary.intern(&text)));
+            Ok(())
         })?;
         Ok(DictionaryColumn { codes, dictionary: dictionary.into_entries() })
     }

@@ -1,42 +1,54 @@
-//! Reads the record batches of an Arrow IPC stream, or of the stream that an Arrow IPC file contains.
+//! Reads the record batches of an Arrow IPC stream or file.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::fs::File;
+use std::io::{self, Cursor, Read};
 
-use arrow_array::RecordBatch;
-use arrow_ipc::reader::StreamReader;
-use arrow_schema::SchemaRef;
+use arrow_array::{RecordBatch, RecordBatchReader};
+use arrow_ipc::reader::{FileReader, StreamReader, read_footer_length};
+use arrow_schema::{ArrowError, SchemaRef};
 
+use super::flatten::{flatten_batch, flatten_schema};
 use super::panic_guard::run_decoder;
-use crate::source::Reader;
+use crate::source::{Reader, Source};
 use crate::{Error, Result};
 
-const FILE_MAGIC: &[u8] = b"ARROW1";
-/// The first byte of every message. A file's magic number and padding, which come before, do not contain it.
-const CONTINUATION_BYTE: u8 = 0xff;
+pub(crate) const FILE_MAGIC: &[u8] = b"ARROW1";
+/// The first bytes of every message.
+const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
 const TRUNCATION_MESSAGE: &str = "it is truncated, or its writer was not closed";
+
+type BatchReader = Box<dyn RecordBatchReader + Send>;
 
 pub(crate) struct IpcReader {
     input: String,
-    stream: StreamReader<StrictReader>,
+    pub schema: SchemaRef,
+    batches: BatchReader,
 }
 
 impl IpcReader {
-    pub(crate) fn open(input: &str, reader: Reader) -> Result<Self> {
-        let mut reader = BufReader::new(reader);
-        let start = reader.fill_buf().map_err(|cause| Error::from_read(input, cause))?;
-        let reader: Reader = if start.starts_with(FILE_MAGIC) {
-            reader.skip_until(CONTINUATION_BYTE).map_err(|cause| Error::from_read(input, cause))?;
-            Box::new([CONTINUATION_BYTE].as_slice().chain(reader))
-        } else {
-            Box::new(reader)
-        };
-        let stream = run_decoder(|| StreamReader::try_new(StrictReader(reader), None))
-            .map_err(|cause| describe_error(input, cause))?;
-        Ok(Self { input: input.to_owned(), stream })
+    pub(crate) fn open_stream(input: &str, reader: Reader) -> Result<Self> {
+        Self::open(input, || Ok(Box::new(StreamReader::try_new_buffered(StrictReader(reader), None)?)))
     }
 
-    pub(crate) fn schema(&self) -> SchemaRef {
-        self.stream.schema()
+    pub(crate) fn open_file(input: &str, source: &Source) -> Result<Self> {
+        if !source.ends_with(FILE_MAGIC).map_err(|cause| Error::from_read(input, cause))? {
+            return Err(describe_error(input, TRUNCATION_MESSAGE.to_owned()));
+        }
+        Self::open(input, || match source {
+            Source::File(path) => Ok(Box::new(FileReader::try_new(File::open(&**path)?, None)?)),
+            Source::Memory(bytes) => Ok(Box::new(FileReader::try_new(Cursor::new(bytes.clone()), None)?)),
+        })
+    }
+
+    fn open(input: &str, open_reader: impl FnOnce() -> Result<BatchReader, ArrowError>) -> Result<Self> {
+        let open = || {
+            open_reader().map(|batches| Self {
+                input: input.to_owned(),
+                schema: flatten_schema(batches.schema()),
+                batches,
+            })
+        };
+        run_decoder(open).map_err(|cause| describe_error(input, cause))
     }
 }
 
@@ -44,24 +56,38 @@ impl Iterator for IpcReader {
     type Item = Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        run_decoder(|| self.stream.next().transpose()).map_err(|cause| describe_error(&self.input, cause)).transpose()
+        let batch = run_decoder(|| self.batches.next().transpose().map(|batch| batch.map(flatten_batch)));
+        batch.map_err(|cause| describe_error(&self.input, cause)).transpose()
     }
 }
 
 fn describe_error(input: &str, cause: String) -> Error {
-    Error::from_input(input, format!("invalid Arrow stream: {cause}"))
+    Error::from_input(input, format!("invalid Arrow data: {cause}"))
 }
 
-/// Returns the total size that the compressed buffers of a stream declare, which the decoder does not exceed.
+/// Returns the total size that the buffers of a stream or file declare, which the decoder does not exceed.
 /// It stops at the first malformed message, where the decoder does too.
-pub(crate) fn count_decompressed_stream_bytes(bytes: &[u8]) -> u64 {
-    let start = if bytes.starts_with(FILE_MAGIC) { memchr::memchr(CONTINUATION_BYTE, bytes) } else { Some(0) };
-    let mut rest = &bytes[start.unwrap_or(bytes.len())..];
-    std::iter::from_fn(|| take_message_byte_count(&mut rest)).fold(0, u64::saturating_add)
+pub(crate) fn count_decompressed_ipc_bytes(mut bytes: &[u8]) -> u64 {
+    if bytes.starts_with(FILE_MAGIC) {
+        return count_file_bytes(bytes).unwrap_or(0);
+    }
+    std::iter::from_fn(|| take_message_byte_count(&mut bytes)).fold(0, u64::saturating_add)
+}
+
+fn count_file_bytes(bytes: &[u8]) -> Option<u64> {
+    let (content, trailer) = bytes.split_last_chunk()?;
+    let footer_start = content.len().checked_sub(read_footer_length(*trailer).ok()?)?;
+    let footer = arrow_ipc::root_as_footer(&content[footer_start..]).ok()?;
+    let count_block_bytes = |block: &arrow_ipc::Block| {
+        let decompressed = bytes.get(block.offset() as usize..).and_then(|mut rest| take_message_byte_count(&mut rest));
+        (block.bodyLength() as u64).saturating_add(block.metaDataLength() as u64).max(decompressed.unwrap_or(0))
+    };
+    let blocks = footer.dictionaries().into_iter().chain(footer.recordBatches()).flatten();
+    Some(blocks.map(count_block_bytes).fold(0, u64::saturating_add))
 }
 
 fn take_message_byte_count(rest: &mut &[u8]) -> Option<u64> {
-    let (length, bytes) = rest.strip_prefix(&[CONTINUATION_BYTE; 4]).unwrap_or(rest).split_first_chunk()?;
+    let (length, bytes) = rest.strip_prefix(&CONTINUATION_MARKER).unwrap_or(rest).split_first_chunk()?;
     let (metadata, bytes) = bytes.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let message = arrow_ipc::root_as_message(metadata).ok()?;
     let body;

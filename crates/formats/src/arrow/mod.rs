@@ -2,6 +2,7 @@
 
 mod column;
 mod convert;
+mod flatten;
 mod ipc;
 mod page_limit;
 mod panic_guard;
@@ -9,7 +10,7 @@ mod parquet;
 
 pub(crate) use column::{ArrowColumn, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;
-pub(crate) use ipc::{IpcReader, count_decompressed_stream_bytes};
+pub(crate) use ipc::{FILE_MAGIC, IpcReader, count_decompressed_ipc_bytes};
 pub(crate) use parquet::ParquetFile;
 
 /// The key of the schema metadata in which a written file keeps its dataset's `event_order`, as a JSON list.

@@ -4,14 +4,15 @@ use std::fs::File;
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
-use arrow_schema::{DataType, Field, Schema, SchemaRef};
+use arrow_schema::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::reader::ChunkReader;
 
+use super::flatten::{flatten_batch, flatten_schema};
 use super::get_dictionary_type;
 use super::page_limit::PageLimit;
 use super::panic_guard::run_decoder;
@@ -33,13 +34,15 @@ impl ParquetFile {
             Source::File(path) => File::open(&**path).map_err(Into::into).and_then(|file| read_footer(&file)),
             Source::Memory(bytes) => read_footer(bytes),
         });
-        let describe =
-            |cause| Error::from_input(input, format!("not a complete Parquet file; it may be truncated ({cause})"));
-        Ok(Self { input: input.into(), source, metadata: metadata.map_err(describe)? })
+        let metadata = metadata.map_err(|cause| match source.ends_with(b"PAR1") {
+            Ok(true) => Error::from_input(input, format!("cannot read the Parquet footer: {cause}")),
+            _ => Error::from_input(input, format!("not a complete Parquet file; it may be truncated ({cause})")),
+        })?;
+        Ok(Self { input: input.into(), source, metadata })
     }
 
     pub(crate) fn schema(&self) -> SchemaRef {
-        self.metadata.schema().clone()
+        flatten_schema(self.metadata.schema().clone())
     }
 
     pub(crate) fn row_groups(&self) -> &[RowGroupMetaData] {
@@ -85,7 +88,7 @@ impl ParquetFile {
         Box::new(std::iter::from_fn(move || match run_decoder(|| reader.next().transpose()).transpose() {
             Some(Ok(batch)) if batch.num_rows() as i64 <= unread_row_count => {
                 unread_row_count -= batch.num_rows() as i64;
-                Some(Ok(batch))
+                Some(Ok(flatten_batch(batch)))
             }
             Some(Err(cause)) => Some(Err(describe(cause))),
             None if unread_row_count == 0 => None,
@@ -114,26 +117,37 @@ fn count_decompressed_bytes(row_groups: &[RowGroupMetaData]) -> u64 {
 fn read_footer(reader: &impl ChunkReader) -> Result<ArrowReaderMetadata, ParquetError> {
     let default = ArrowReaderMetadata::load(reader, ArrowReaderOptions::new())?;
     let fields: Vec<Field> =
-        default.schema().fields().iter().map(|field| choose_string_type(field, default.metadata())).collect();
+        default.schema().fields().iter().map(|field| choose_type(field, field.name(), default.metadata())).collect();
     let schema = Schema::new_with_metadata(fields, default.schema().metadata().clone());
     ArrowReaderMetadata::try_new(default.metadata().clone(), ArrowReaderOptions::new().with_schema(Arc::new(schema)))
 }
 
+/// Returns `field`, whose dotted name is `path`, with the type in which to read it.
+fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData) -> Field {
+    let mut chunks = metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns);
+    let chunk =
+        chunks.find(|chunk| chunk.column_descr().name() == field.name() && chunk.column_path().string() == path);
+    let data_type = match (field.data_type(), chunk) {
+        (DataType::Struct(members), _) => {
+            let choose = |member: &Arc<Field>| choose_type(member, &format!("{path}.{}", member.name()), metadata);
+            DataType::Struct(members.iter().map(choose).collect())
+        }
+        // Nanoseconds would wrap around outside the years 1677 to 2262.
+        (DataType::Timestamp(_, zone), Some(chunk)) if chunk.column_type() == parquet::basic::Type::INT96 => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
+        (DataType::Dictionary(_, value_type), Some(chunk)) if value_type.is_string() => choose_string_type(chunk),
+        (data_type, Some(chunk)) if data_type.is_string() => choose_string_type(chunk),
+        (data_type, _) => data_type.clone(),
+    };
+    field.clone().with_data_type(data_type)
+}
+
 /// Reads a string column as a dictionary only if all its pages are dictionary-encoded. The decoder would otherwise
 /// build one by hashing every value, which is wasted on ids.
-fn choose_string_type(field: &Field, metadata: &ParquetMetaData) -> Field {
-    let is_string = match field.data_type() {
-        DataType::Dictionary(_, value_type) => value_type.is_string(),
-        data_type => data_type.is_string(),
-    };
-    if !is_string {
-        return field.clone();
-    }
-    let chunks = metadata.row_groups().iter().take(1).flat_map(RowGroupMetaData::columns);
-    let is_dictionary = chunks.filter(|chunk| chunk.column_descr().name() == field.name()).all(|chunk| {
-        use parquet::basic::Encoding::{PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY};
-        chunk.encodings().any(|encoding| matches!(encoding, PLAIN_DICTIONARY | RLE_DICTIONARY))
-            && chunk.page_encoding_stats_mask().is_none_or(|encodings| !encodings.is_set(PLAIN))
-    });
-    field.clone().with_data_type(if is_dictionary { get_dictionary_type() } else { DataType::Utf8 })
+fn choose_string_type(chunk: &ColumnChunkMetaData) -> DataType {
+    use parquet::basic::Encoding::{PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY};
+    let is_dictionary = chunk.encodings().any(|encoding| matches!(encoding, PLAIN_DICTIONARY | RLE_DICTIONARY))
+        && chunk.page_encoding_stats_mask().is_none_or(|encodings| !encodings.is_set(PLAIN));
+    if is_dictionary { get_dictionary_type() } else { DataType::Utf8 }
 }

@@ -2,17 +2,19 @@
 
 use std::borrow::Cow;
 
-use userseq_model::{Id, PropertyType, StoredDecimal, Timestamp, format_timestamp};
+use userseq_model::{Id, PropertyType, StoredDecimal, Timestamp};
 
 use super::number::{Number, NumberReadings, parse_integer};
-use super::timestamp::{check_timestamp, convert_epoch, convert_local_time, parse_timestamp};
+use super::timestamp::{
+    check_timestamp, convert_date, convert_epoch, convert_local_time, parse_timestamp, to_datetime,
+};
 use super::{Conventions, Problem};
 use crate::limits::{MAX_KEY_BYTES, MAX_STRING_BYTES};
 
 /// A float represents every integer below this magnitude, so an id below it has lost no digit.
-const MAX_EXACT_FLOAT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+pub(super) const MAX_EXACT_FLOAT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// What pandas, R, spreadsheets and databases write for a missing number. In a `string` column these stay text.
-const NULL_MARKERS: [&str; 7] = ["", "null", "none", "nan", "na", "n/a", "#n/a"];
+const NULL_MARKERS: [&str; 8] = ["", "null", "none", "nan", "na", "<na>", "n/a", "#n/a"];
 
 /// A value that is not yet converted.
 #[derive(Clone, Copy, Debug)]
@@ -32,9 +34,11 @@ pub(crate) enum Cell<'a> {
     Boolean(bool),
     /// An Arrow timestamp that has a time zone.
     Timestamp(Timestamp),
-    /// An Arrow timestamp without a time zone, or a date.
+    /// An Arrow timestamp without a time zone.
     LocalTimestamp(Timestamp),
-    /// The text of a list or an object.
+    /// A date, as its midnight in UTC.
+    Date(Timestamp),
+    /// The text of a list or a map.
     Nested(&'a str),
 }
 
@@ -50,8 +54,17 @@ impl<'a> Cell<'a> {
             Self::Float(value) => format!("{value:?}").into(),
             Self::Decimal(decimal) => decimal.to_amount().to_string().into(),
             Self::Boolean(value) => if value { "true" } else { "false" }.into(),
-            Self::Timestamp(timestamp) | Self::LocalTimestamp(timestamp) => format_timestamp(timestamp).into(),
+            Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::Date(time) => match (to_datetime(time), self) {
+                (Ok(datetime), Self::Date(_)) => datetime.date().to_string().into(),
+                (Ok(datetime), _) => format!("{datetime}Z").into(),
+                (Err(_), _) => time.to_string().into(),
+            },
         })
+    }
+
+    /// Returns the text that release 0.2.0 stored for a respelled id or label.
+    pub(crate) fn format_old_text(self) -> Option<String> {
+        if let Self::Date(time) = self { Self::Timestamp(time) } else { self }.format_value().map(Cow::into_owned)
     }
 
     /// Converts to an id; `None` for null and for empty text.
@@ -68,9 +81,12 @@ impl<'a> Cell<'a> {
             Self::Bare(text) | Self::Quoted(text) | Self::String(text) | Self::Number(text) => {
                 return Ok(Some(IdValue::Parsed(Id::parse(check_length(text, MAX_KEY_BYTES)?))));
             }
-            Self::Float(_) | Self::Decimal(_) => return Err(Problem::InexactId),
+            Self::Decimal(decimal) => decimal.to_amount().to_integer().ok_or(Problem::InexactId)?,
+            Self::Float(_) => return Err(Problem::InexactId),
             Self::Nested(_) => return Err(Problem::Nested),
-            Self::Boolean(_) | Self::Timestamp(_) | Self::LocalTimestamp(_) => return Err(Problem::NotText),
+            Self::Boolean(_) | Self::Timestamp(_) | Self::LocalTimestamp(_) | Self::Date(_) => {
+                return Err(Problem::NotText);
+            }
         };
         Ok(Some(IdValue::Integer(integer)))
     }
@@ -80,10 +96,8 @@ impl<'a> Cell<'a> {
         match self {
             Self::Timestamp(timestamp) => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) if conventions.get_timezone().is_none() => check_timestamp(timestamp),
-            Self::LocalTimestamp(timestamp) => {
-                let instant = jiff::Timestamp::from_microsecond(timestamp).map_err(|_| Problem::TimestampOutOfRange)?;
-                convert_local_time(jiff::tz::Offset::UTC.to_datetime(instant), conventions.get_timezone())
-            }
+            Self::LocalTimestamp(timestamp) => convert_local_time(to_datetime(timestamp)?, conventions.get_timezone()),
+            Self::Date(midnight) => convert_date(to_datetime(midnight)?.date(), conventions.get_timezone()),
             Self::Integer(number) => convert_epoch(number),
             _ => parse_timestamp(self.format_value().ok_or(Problem::Missing)?.trim_ascii(), conventions),
         }
@@ -110,6 +124,9 @@ impl<'a> Cell<'a> {
     pub(crate) fn to_text(self) -> Result<Option<Cow<'a, str>>, Problem> {
         match self {
             Self::Nested(_) => Err(Problem::Nested),
+            Self::Timestamp(time) | Self::LocalTimestamp(time) | Self::Date(time) => {
+                to_datetime(time).map(|_| self.format_value())
+            }
             _ => self.format_value().map(|text| check_length(text, MAX_STRING_BYTES)).transpose(),
         }
     }
@@ -130,6 +147,9 @@ impl<'a> Cell<'a> {
             (Self::Decimal(decimal), PropertyType::Decimal) => Number::from_decimal(decimal),
             (Self::Float(value), PropertyType::Decimal) => {
                 Number::from_float(value).ok_or(Problem::DecimalOutOfRange)?
+            }
+            (Self::Float(value), PropertyType::Integer) if value.fract() == 0.0 && value.abs() < MAX_EXACT_FLOAT => {
+                Number::from_integer(value as i64)
             }
             (Self::Boolean(value), PropertyType::Boolean) => Number::from_integer(value.into()),
             _ => return self.parse_number(property_type, column, conventions),
@@ -156,6 +176,9 @@ impl<'a> Cell<'a> {
         };
         let plain = plain.ok_or(wrong_type)?;
         let integer = (property_type == PropertyType::Integer).then(|| parse_integer(&plain)).flatten();
+        if integer.is_some_and(|value| (value as f64).abs() >= MAX_EXACT_FLOAT && plain.contains(['.', 'e', 'E'])) {
+            return Err(Problem::InexactId);
+        }
         integer
             .map(Number::from_integer)
             .or_else(|| Number::parse_decimal(&plain))
@@ -201,17 +224,17 @@ fn choose_reading<'a>(text: &'a str, column: &str, conventions: &Conventions) ->
 }
 
 fn parse_boolean(text: &str) -> Option<i64> {
-    let is_one_of = |words: [&str; 5]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
-    if is_one_of(["true", "t", "yes", "y", "1"]) {
+    let is_one_of = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
+    if is_one_of(["true", "t", "yes", "y", "1", "1.0"]) {
         Some(1)
     } else {
-        is_one_of(["false", "f", "no", "n", "0"]).then_some(0)
+        is_one_of(["false", "f", "no", "n", "0", "0.0"]).then_some(0)
     }
 }
 
 /// Returns whether `text` looks like `1.23457E+18`, which is how a spreadsheet saves a long id.
 #[inline]
-fn is_spreadsheet_exponent(text: &str) -> bool {
+pub(super) fn is_spreadsheet_exponent(text: &str) -> bool {
     matches!(text.as_bytes(), [b'1'..=b'9', b'.' | b',' | b'E', ..] | [b'1'..=b'9', b'e', b'+', ..])
         && matches!(text.as_bytes(), [.., b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'])
 }

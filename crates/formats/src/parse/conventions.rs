@@ -2,6 +2,7 @@
 
 use jiff::tz::TimeZone;
 
+use super::{Cell, LabelEvidence};
 use crate::survey::{LazySurvey, Survey};
 use crate::{DateOrder, DecimalSeparator, ReadOptions};
 
@@ -11,6 +12,8 @@ pub(crate) struct Conventions {
     /// Runs on the first ambiguous value. A stream, which cannot be read twice, has none.
     pub survey: Option<LazySurvey>,
     pub is_semicolon_delimited: bool,
+    /// Whether the input is Parquet or Arrow from another program, where a cast to text turns null into `nan` or `None`.
+    pub may_spell_null: bool,
 }
 
 impl Conventions {
@@ -32,6 +35,14 @@ impl Conventions {
             Some(survey) => survey.get_decimal_separator(column),
             None => (!self.is_semicolon_delimited && !text.contains(',')).then_some(DecimalSeparator::Point),
         }
+    }
+
+    /// Returns what the values of `column` prove; in a stream, what `cell` alone does.
+    pub(super) fn get_label_evidence(&self, column: &str, cell: Cell<'_>) -> LabelEvidence {
+        let surveyed = self.get_survey().and_then(|survey| survey.columns.iter().find(|other| other.name == column));
+        let mut evidence = surveyed.map(|column| column.label_evidence).unwrap_or_default();
+        evidence.observe(cell);
+        evidence
     }
 
     fn get_survey(&self) -> Option<&Survey> {

@@ -5,6 +5,7 @@ mod conventions;
 mod date;
 mod number;
 mod problem;
+mod respell;
 mod timestamp;
 
 pub(crate) use cell::{Cell, IdValue, is_null_marker};
@@ -12,4 +13,5 @@ pub(crate) use conventions::Conventions;
 pub(crate) use date::DateReadings;
 pub(crate) use number::{Number, NumberReadings};
 pub(crate) use problem::Problem;
+pub(crate) use respell::{LabelEvidence, is_null_key, parse_numeric_date};
 pub(crate) use timestamp::check_timestamp;

@@ -42,6 +42,12 @@ impl Number {
         is_exact.then_some(Self { stored, is_decimal: true, is_rounded })
     }
 
+    /// Returns whether rounding to 12 places gave a tie at six, where release 0.2.0 may have rounded the other way.
+    #[inline]
+    pub(crate) fn is_rounded_to_tie(self) -> bool {
+        self.is_rounded && self.stored.extension >= StoredDecimal::MAX_EXTENSION - 1
+    }
+
     /// Has the result of [`Self::parse_decimal`] on the shortest spelling of `value`.
     #[inline]
     pub(crate) fn from_float(value: f64) -> Option<Self> {

@@ -15,12 +15,26 @@ pub(crate) enum Problem {
     DecimalOutOfRange,
     #[error("the number is ambiguous; pass --decimal-separator point or --decimal-separator comma")]
     AmbiguousNumber,
-    #[error("a nested value cannot be loaded; flatten it into columns, or drop the column with --rename COLUMN=")]
+    #[error("a list or a map cannot be loaded; flatten it into columns, or drop the column with --rename COLUMN=")]
     Nested,
     #[error("expected text or an integer")]
     NotText,
-    #[error("an id written as a floating-point number may have lost digits; export the column as text")]
+    #[error("an id or label written as a floating-point number may have lost digits; export the column as text")]
     InexactId,
+    #[error("a value is required, and this one means null; if it is a name, write it in quotes")]
+    NullKey,
+    #[error(
+        "this is a label that became a float, or text such as a version; pass --float-labels integer or text, or quote the text"
+    )]
+    AmbiguousFloatLabel,
+    #[error("this is a date and hour, or an epoch number after 2032; write it like 2026-03-02T10:00:00Z")]
+    CompactDate,
+    #[error("a time in exponent notation has lost digits; format the column as a whole number or a date before saving")]
+    InexactTimestamp,
+    #[error(
+        "a quoted field spans lines that look like rows; pass --quoting none if quotes are ordinary characters, else --quoting standard"
+    )]
+    QuotedRows,
     #[error("expected an occurrence number from 0 to {}", u32::MAX)]
     NotOccurrence,
     #[error("expected a timestamp, such as 2026-11-01T09:30:00Z, or an epoch number")]
@@ -45,9 +59,9 @@ pub(crate) enum Problem {
     RepeatedColumn,
     #[error("not valid UTF-8; save the file as UTF-8")]
     NotUtf8,
-    #[error("a quoted field has no closing quote; the file may be truncated")]
+    #[error("a quoted field has no closing quote; the file may be truncated, or need --quoting")]
     UnclosedQuote,
-    #[error("text follows a closing quote; write a quote inside a quoted field as \"\"")]
+    #[error("text follows a closing quote; write a quote inside a quoted field as \"\", or pass --quoting")]
     TextAfterQuote,
     #[error("the row has {found} fields and the header {expected}; it may be cut off")]
     TooFewFields { found: usize, expected: usize },

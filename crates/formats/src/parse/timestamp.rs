@@ -13,6 +13,8 @@ const EPOCH_RANGE: std::ops::Range<Timestamp> = 315_532_800_000_000..4_133_980_8
 /// Spreadsheets count days from 1900; these are the years 1980 to 2100.
 const SPREADSHEET_SERIAL_RANGE: std::ops::Range<i64> = 29_221..73_416;
 
+const MAX_OFFSET_HOURS: i32 = 18;
+
 pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<Timestamp, Problem> {
     if let Ok(number) = text.parse() {
         return convert_epoch(number);
@@ -21,6 +23,9 @@ pub(crate) fn parse_timestamp(text: &str, conventions: &Conventions) -> Result<T
     }
     let mut scanner = Scanner(text);
     let date = choose_date(DateReadings::take(&mut scanner).ok_or(Problem::NotTimestamp)?, conventions)?;
+    if scanner.0.is_empty() {
+        return convert_date(date, conventions.get_timezone());
+    }
     let time = take_time(&mut scanner).ok_or(Problem::NotTimestamp)?;
     let datetime = date.to_datetime(time);
     scanner.skip_spaces();
@@ -44,10 +49,23 @@ pub(crate) fn convert_epoch(number: i64) -> Result<Timestamp, Problem> {
         None => number / 1000,
     };
     match timestamp {
+        _ if is_compact_date(number) => Err(Problem::CompactDate),
         _ if EPOCH_RANGE.contains(&timestamp) => Ok(timestamp),
         _ if SPREADSHEET_SERIAL_RANGE.contains(&number) => Err(Problem::SpreadsheetSerial),
         _ => Err(Problem::EpochOutOfRange),
     }
+}
+
+/// Returns whether `number` reads as `YYYYMMDDHH` or `YYMMDDHHMM`. As seconds, those from 1990 and 2020 on are after 2032.
+#[inline]
+fn is_compact_date(number: i64) -> bool {
+    let is_valid = |month_day_hour: i64| {
+        (1..=12).contains(&(month_day_hour / 10_000 % 100))
+            && (1..=31).contains(&(month_day_hour / 100 % 100))
+            && month_day_hour % 100 < 24
+    };
+    (1_990_000_000..10_000_000_000).contains(&number)
+        && (number < 2_100_000_000 && is_valid(number) || number % 100 < 60 && is_valid(number / 100))
 }
 
 /// Returns the decimal places from the unit of the epoch `number` to microseconds; `None` for nanoseconds.
@@ -62,6 +80,10 @@ fn get_epoch_places(number: i64) -> Option<u32> {
 }
 
 fn parse_fractional_epoch(text: &str) -> Result<Timestamp, Problem> {
+    // A spreadsheet writes `E+`. Ten digits reach the seconds.
+    if text.split_once("E+").is_some_and(|(mantissa, _)| mantissa.len() <= 10) {
+        return Err(Problem::InexactTimestamp);
+    }
     let parse = |place_count| parse_fixed_point(text, place_count).and_then(|number| i64::try_from(number).ok());
     let whole = parse(0).ok_or(Problem::EpochOutOfRange)?;
     let rounded = convert_epoch(whole)?;
@@ -71,6 +93,19 @@ fn parse_fractional_epoch(text: &str) -> Result<Timestamp, Problem> {
 #[inline]
 pub(crate) fn check_timestamp(timestamp: Timestamp) -> Result<Timestamp, Problem> {
     if (MIN_TIMESTAMP..=MAX_TIMESTAMP).contains(&timestamp) { Ok(timestamp) } else { Err(Problem::TimestampOutOfRange) }
+}
+
+/// Returns the date and time in UTC of `timestamp`, which may be as late as the year 9999.
+pub(super) fn to_datetime(timestamp: Timestamp) -> Result<DateTime, Problem> {
+    let epoch = jiff::civil::datetime(1970, 1, 1, 0, 0, 0, 0);
+    let datetime = epoch.checked_add(jiff::SignedDuration::from_micros(timestamp)).ok();
+    datetime.filter(|datetime| datetime.year() >= 1).ok_or(Problem::TimestampOutOfRange)
+}
+
+/// Returns the first instant of `date`, which is not midnight where a clock change skips that.
+pub(super) fn convert_date(date: Date, timezone: Option<&TimeZone>) -> Result<Timestamp, Problem> {
+    let Some(timezone) = timezone else { return convert_with_offset(date.into(), Offset::UTC) };
+    check_timestamp(timezone.to_timestamp(date.into()).map_err(|_| Problem::TimestampOutOfRange)?.as_microsecond())
 }
 
 /// Converts a time without an offset, which is in `timezone` or else in UTC.
@@ -86,7 +121,7 @@ fn convert_with_offset(datetime: DateTime, offset: Offset) -> Result<Timestamp, 
 }
 
 #[inline]
-fn choose_date(readings: DateReadings, conventions: &Conventions) -> Result<Date, Problem> {
+pub(super) fn choose_date(readings: DateReadings, conventions: &Conventions) -> Result<Date, Problem> {
     if let Some(order) = conventions.get_declared_date_order() {
         return readings.get(order).ok_or(Problem::WrongDateOrder);
     }
@@ -99,12 +134,9 @@ fn choose_date(readings: DateReadings, conventions: &Conventions) -> Result<Date
     }
 }
 
-/// Takes the time that follows a date: midnight if the text ends there. Digits past microseconds are dropped.
+/// Takes the time that follows a date. Digits past microseconds are dropped.
 #[inline]
 fn take_time(scanner: &mut Scanner<'_>) -> Option<Time> {
-    if scanner.0.is_empty() {
-        return Some(Time::midnight());
-    }
     scanner.take_one_of(b"Tt ,_:")?;
     scanner.skip_spaces();
     let (mut hour, _) = scanner.take_number(2)?;
@@ -162,5 +194,5 @@ fn parse_offset(text: &str) -> Option<Offset> {
         _ => return None,
     };
     let is_complete = scanner.0.is_empty() || scanner.0.starts_with([' ', '[']);
-    Offset::from_seconds(sign * (hours * 3600 + minutes * 60)).ok().filter(|_| is_complete)
+    Offset::from_seconds(sign * (hours * 3600 + minutes * 60)).ok().filter(|_| is_complete && hours <= MAX_OFFSET_HOURS)
 }

@@ -3,9 +3,10 @@
 use std::io::{self, BufRead, BufReader};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use memchr::{memchr_iter, memchr2, memrchr2};
+use memchr::{memchr_iter, memchr2, memchr2_iter, memrchr2};
 
-use super::csv::find_quoted_field;
+use super::csv::{Dialect, find_quoted_field, is_escaped};
+use crate::Quoting;
 use crate::limits::MAX_ROW_BYTES;
 use crate::source::Reader;
 
@@ -15,6 +16,8 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 pub(crate) struct Chunk {
     pub bytes: Vec<u8>,
     pub first_line: u64,
+    /// `None` for NDJSON.
+    pub dialect: Option<Dialect>,
 }
 
 /// Reads UTF-8, or the encoding that a byte-order mark names. Lines end with LF, CRLF or CR.
@@ -57,23 +60,29 @@ impl Chunker {
         self.buffer.drain(..byte_count);
     }
 
-    /// Returns the complete rows among the next `min_byte_count` bytes or more. With a `delimiter` the text is CSV,
-    /// in which a quoted field may contain line ends.
-    pub(crate) fn read_chunk(&mut self, min_byte_count: usize, delimiter: Option<u8>) -> io::Result<Option<Chunk>> {
+    /// Returns the complete rows among the next `min_byte_count` bytes or more. `get_dialect` sees those bytes, and
+    /// returns their dialect if they are CSV, in which a field may contain line ends.
+    pub(crate) fn read_chunk(
+        &mut self,
+        min_byte_count: usize,
+        mut get_dialect: impl FnMut(&[u8]) -> io::Result<Option<Dialect>>,
+    ) -> io::Result<Option<Chunk>> {
         while self.buffer.len() < min_byte_count && !self.is_finished {
             self.read_more()?;
         }
-        let end = loop {
-            if self.is_finished {
-                break self.buffer.len();
-            } else if let Some(end) = find_last_row_end(self.get_settled_bytes(self.buffer.len()), delimiter) {
-                break end;
+        let (end, dialect) = loop {
+            let bytes = self.get_settled_bytes(self.buffer.len());
+            let line_end = memrchr2(b'\n', b'\r', bytes).map_or(0, |index| index + 1);
+            let lines = if self.is_finished { bytes } else { &bytes[..line_end] };
+            let dialect = get_dialect(lines)?;
+            if let Some(end) = if self.is_finished { Some(lines.len()) } else { find_last_row_end(lines, dialect) } {
+                break (end, dialect);
             }
             self.check_row_length()?;
             self.read_more()?;
         };
         let rest = self.buffer.split_off(end);
-        let chunk = Chunk { bytes: std::mem::replace(&mut self.buffer, rest), first_line: self.first_line };
+        let chunk = Chunk { bytes: std::mem::replace(&mut self.buffer, rest), first_line: self.first_line, dialect };
         self.first_line += count_lines(&chunk.bytes);
         Ok((end > 0).then_some(chunk))
     }
@@ -120,11 +129,15 @@ pub(super) fn count_lines(bytes: &[u8]) -> u64 {
     (memchr_iter(b'\n', bytes).count() + lone_return_count) as u64
 }
 
-/// Returns the index after the last line end that is outside quotes.
-fn find_last_row_end(bytes: &[u8], delimiter: Option<u8>) -> Option<usize> {
+/// Returns the index after the last line end that is neither quoted nor escaped.
+fn find_last_row_end(bytes: &[u8], dialect: Option<Dialect>) -> Option<usize> {
+    if dialect.is_some_and(|dialect| dialect.quoting == Quoting::Escaped) {
+        return memchr2_iter(b'\n', b'\r', bytes).rfind(|&index| !is_escaped(bytes, index)).map(|index| index + 1);
+    }
     let (mut start, mut row_end) = (0, None);
     loop {
-        let quoted_field = delimiter.and_then(|delimiter| find_quoted_field(bytes, start, delimiter));
+        let quoted_field =
+            dialect.filter(Dialect::has_quotes).and_then(|dialect| find_quoted_field(bytes, start, dialect));
         let end = quoted_field.map_or(bytes.len(), |(opening_index, _)| opening_index);
         row_end = memrchr2(b'\n', b'\r', &bytes[start..end]).map(|index| start + index + 1).or(row_end);
         match quoted_field {

@@ -1,14 +1,15 @@
 //! Splits CSV (RFC 4180, with any delimiter and line end) into fields, and records which of them were quoted.
 //!
 //! A quote opens a field only at its start, after optional spaces; anywhere else it is an ordinary character.
+//! The other forms of [`Quoting`] replace doubled quotes, or quotes altogether, by backslash escapes.
 
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr, memchr_iter, memchr2};
 
 use super::chunk::{Chunk, count_lines, skip_line_end};
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
-use crate::Result;
 use crate::error::RowProblem;
-use crate::parse::Problem;
+use crate::parse::{DateReadings, Problem};
+use crate::{Quoting, Result};
 
 /// How a file separates its fields.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +17,35 @@ pub(crate) struct Dialect {
     pub delimiter: u8,
     /// Whether the header has spaces around its delimiters. Spaces around ids are then padding too.
     pub is_padded: bool,
+    pub quoting: Quoting,
+    /// The index of the timestamp column, by which to recognise rows that a stray quote has enclosed.
+    /// `None` if the user has declared the quoting.
+    pub timestamp_index: Option<usize>,
+}
+
+impl Dialect {
+    pub(super) fn new(delimiter: u8, quoting: Option<Quoting>) -> Self {
+        Self { delimiter, is_padded: false, quoting: quoting.unwrap_or(Quoting::Standard), timestamp_index: None }
+    }
+
+    pub(super) fn has_quotes(&self) -> bool {
+        matches!(self.quoting, Quoting::Standard | Quoting::Backslash)
+    }
+
+    /// Returns whether the first line of `row` and a later one both have `column_count` fields, with a timestamp in the right one.
+    fn has_enclosed_row(&self, row: &[u8], column_count: usize) -> bool {
+        let is_timestamp = |field: &[u8]| {
+            let text = str::from_utf8(field.trim_ascii()).unwrap_or_default();
+            DateReadings::parse(text).is_some() || text.parse::<f64>().is_ok_and(|number| number >= 1e8)
+        };
+        let is_row = |line: &[u8]| {
+            let mut fields = line.split(|byte| *byte == self.delimiter);
+            fields.clone().count() >= column_count
+                && self.timestamp_index.and_then(|index| fields.nth(index)).is_some_and(is_timestamp)
+        };
+        let mut lines = row.split(|byte| b"\r\n".contains(byte));
+        lines.next().is_some_and(is_row) && lines.any(is_row)
+    }
 }
 
 /// Calls `visit` for every row of `chunk` that has a value.
@@ -30,6 +60,10 @@ pub(super) fn visit_records(
     let is_fully_named = header.iter().all(|name| !name.is_empty());
     while !rest.is_empty() {
         let bytes = splitter.split_row(rest);
+        let inner_line_count = if splitter.may_span_lines { count_lines(bytes) } else { 0 };
+        if inner_line_count > 0 && dialect.has_enclosed_row(bytes, header.len()) {
+            splitter.problem.get_or_insert(Problem::QuotedRows);
+        }
         if splitter.has_value() {
             let row = splitter.finish_row(bytes).and_then(|text| {
                 if !is_fully_named || splitter.fields.fields.len() != header.len() {
@@ -39,15 +73,15 @@ pub(super) fn visit_records(
             });
             visit(Record { line, bytes, row: row.map(|text| Row { header, text, fields: &splitter.fields }) })?;
         }
-        line += 1 + if splitter.has_quotes { count_lines(bytes) } else { 0 };
+        line += 1 + inner_line_count;
         rest = &rest[skip_line_end(rest, bytes.len())..];
     }
     Ok(())
 }
 
 /// Returns the fields of the first row of `line`, with their padding, or `None` if it is malformed.
-pub(super) fn split_line(line: &[u8], delimiter: u8) -> Option<Vec<String>> {
-    let mut splitter = RowSplitter::new(Dialect { delimiter, is_padded: false });
+pub(super) fn split_line(line: &[u8], dialect: Dialect) -> Option<Vec<String>> {
+    let mut splitter = RowSplitter::new(dialect);
     let bytes = splitter.split_row(line);
     let text = splitter.finish_row(bytes).ok()?;
     Some(splitter.fields.fields.iter().map(|field| splitter.fields.get_text(field, text).to_owned()).collect())
@@ -55,23 +89,55 @@ pub(super) fn split_line(line: &[u8], delimiter: u8) -> Option<Vec<String>> {
 
 /// Returns the indexes of the opening quote and, if it has one, the closing quote of the first quoted field from
 /// `start` on. `bytes` begins with a row, and `start` is outside quotes.
-pub(super) fn find_quoted_field(bytes: &[u8], start: usize, delimiter: u8) -> Option<(usize, Option<usize>)> {
+pub(super) fn find_quoted_field(bytes: &[u8], start: usize, dialect: Dialect) -> Option<(usize, Option<usize>)> {
     let opening_index = memchr_iter(b'"', &bytes[start..]).map(|index| start + index).find(|&index| {
-        bytes[..index].iter().rfind(|&&byte| byte != b' ').is_none_or(|&byte| is_field_end(byte, delimiter))
+        bytes[..index].iter().rfind(|&&byte| byte != b' ').is_none_or(|&byte| is_field_end(byte, dialect.delimiter))
     })?;
-    Some((opening_index, find_closing_quote(bytes, opening_index).map(|(index, _)| index)))
+    Some((opening_index, find_closing_quote(bytes, opening_index, dialect.quoting).map(|(index, _)| index)))
 }
 
-/// Returns the index of the closing quote, and whether the field contains doubled quotes.
-fn find_closing_quote(bytes: &[u8], opening_index: usize) -> Option<(usize, bool)> {
-    let mut start = opening_index + 1;
+/// Returns the index of the closing quote, and whether the field contains escapes.
+#[inline]
+fn find_closing_quote(bytes: &[u8], opening_index: usize, quoting: Quoting) -> Option<(usize, bool)> {
+    let (mut start, has_backslashes) = (opening_index + 1, quoting == Quoting::Backslash);
     loop {
-        let index = start + memchr(b'"', &bytes[start..])?;
-        if bytes.get(index + 1) != Some(&b'"') {
+        let rest = bytes.get(start..)?;
+        let index = start + if has_backslashes { memchr2(b'"', b'\\', rest) } else { memchr(b'"', rest) }?;
+        if bytes[index] == b'"' && (has_backslashes || bytes.get(index + 1) != Some(&b'"')) {
             return Some((index, start > opening_index + 1));
         }
         start = index + 2;
     }
+}
+
+/// Returns whether an odd number of backslashes precedes `index`.
+pub(super) fn is_escaped(bytes: &[u8], index: usize) -> bool {
+    bytes[..index].iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
+}
+
+/// Returns the character that a backslash followed by `letter` stands for, if a writer of `quoting` produces that.
+pub(super) fn decode_escape(letter: char, quoting: Quoting) -> Option<char> {
+    match (letter, quoting) {
+        ('\\' | '"' | '\t' | '\n' | '\r', _) | ('\'' | ',' | ';' | '|', Quoting::Escaped) => Some(letter),
+        (_, Quoting::Escaped) => Some(['\0', '\x08', '\x0c', '\n', '\r', '\t', '\x0b']["0bfnrtv".find(letter)?]),
+        _ => None,
+    }
+}
+
+/// Invalid UTF-8 is reported for the whole row, by [`RowSplitter::finish_row`].
+fn unescape_field(bytes: &[u8], quoting: Quoting) -> String {
+    let text = String::from_utf8_lossy(bytes);
+    if quoting == Quoting::Standard {
+        return text.replace("\"\"", "\"");
+    }
+    let mut characters = text.chars();
+    let decode_next = || {
+        let character = characters.next()?;
+        let escaped =
+            characters.clone().next().filter(|_| character == '\\').and_then(|letter| decode_escape(letter, quoting));
+        Some(escaped.inspect(|_| _ = characters.next()).unwrap_or(character))
+    };
+    std::iter::from_fn(decode_next).collect()
 }
 
 #[inline]
@@ -82,23 +148,24 @@ fn is_field_end(byte: u8, delimiter: u8) -> bool {
 struct RowSplitter {
     dialect: Dialect,
     fields: Fields,
-    has_quotes: bool,
+    may_span_lines: bool,
     problem: Option<Problem>,
 }
 
 impl RowSplitter {
     fn new(dialect: Dialect) -> Self {
-        Self { dialect, fields: Fields::default(), has_quotes: false, problem: None }
+        Self { dialect, fields: Fields::default(), may_span_lines: false, problem: None }
     }
 
     /// Splits the row at the start of `bytes`, and returns it without its line end.
     fn split_row<'a>(&mut self, bytes: &'a [u8]) -> &'a [u8] {
         self.fields.clear();
-        (self.has_quotes, self.problem) = (false, None);
+        (self.may_span_lines, self.problem) = (false, None);
         let mut start = 0;
         loop {
             let value_start = start + bytes[start..].iter().take_while(|&&byte| byte == b' ').count();
             let end = match bytes.get(value_start) {
+                _ if !self.dialect.has_quotes() => self.split_unquoted_field(bytes, start, value_start),
                 Some(b'"') => self.split_quoted_field(bytes, value_start),
                 _ => self.split_bare_field(bytes, start, value_start),
             };
@@ -111,7 +178,31 @@ impl RowSplitter {
 
     #[inline]
     fn split_bare_field(&mut self, bytes: &[u8], start: usize, value_start: usize) -> usize {
-        let end = self.find_field_end(bytes, value_start);
+        self.push_bare_field(bytes, start, value_start, self.find_field_end(bytes, value_start))
+    }
+
+    /// Splits a field of a dialect without quotes.
+    fn split_unquoted_field(&mut self, bytes: &[u8], start: usize, value_start: usize) -> usize {
+        let (mut end, has_escapes) =
+            (self.find_field_end(bytes, value_start), self.dialect.quoting == Quoting::Escaped);
+        while has_escapes && end < bytes.len() && is_escaped(bytes, end) {
+            (end, self.may_span_lines) = (self.find_field_end(bytes, end + 1), true);
+        }
+        let (value, column_index) = (&bytes[start..end], self.fields.fields.len());
+        let is_escaped = has_escapes && value != b"\\N" && value.contains(&b'\\');
+        if is_escaped || value.starts_with(b"\"") {
+            self.fields.respelled_field.get_or_insert((column_index, start..end));
+        }
+        if !is_escaped {
+            return self.push_bare_field(bytes, start, value_start, end);
+        }
+        let range = self.fields.store_unescaped(&unescape_field(value, Quoting::Escaped));
+        self.fields.fields.push(Field { column_index, kind: FieldKind::Quoted, range, is_escaped });
+        end
+    }
+
+    #[inline]
+    fn push_bare_field(&mut self, bytes: &[u8], start: usize, value_start: usize, end: usize) -> usize {
         let value = &bytes[value_start..end];
         // `\N` is how MySQL, PostgreSQL and ClickHouse write null.
         let kind = if matches!(value, b"" | b"\\N") { FieldKind::Null } else { FieldKind::Bare };
@@ -122,8 +213,8 @@ impl RowSplitter {
     }
 
     fn split_quoted_field(&mut self, bytes: &[u8], opening_index: usize) -> usize {
-        self.has_quotes = true;
-        let Some((closing_index, is_escaped)) = find_closing_quote(bytes, opening_index) else {
+        self.may_span_lines = true;
+        let Some((closing_index, is_escaped)) = find_closing_quote(bytes, opening_index, self.dialect.quoting) else {
             self.problem = Some(Problem::UnclosedQuote);
             return bytes.len();
         };
@@ -133,8 +224,7 @@ impl RowSplitter {
         }
         let mut range = opening_index + 1..closing_index;
         if is_escaped {
-            // Invalid UTF-8 is reported for the whole row, by `finish_row`.
-            range = self.fields.store_unescaped(&String::from_utf8_lossy(&bytes[range]).replace("\"\"", "\""));
+            range = self.fields.store_unescaped(&unescape_field(&bytes[range], self.dialect.quoting));
         }
         let kind = if range.is_empty() { FieldKind::Null } else { FieldKind::Quoted };
         self.fields.fields.push(Field { column_index: self.fields.fields.len(), kind, range, is_escaped });

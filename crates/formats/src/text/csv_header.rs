@@ -6,7 +6,7 @@
 use super::chunk::Chunker;
 use super::csv::{Dialect, split_line};
 use crate::limits::MAX_TITLE_LINE_COUNT;
-use crate::names::{describe_missing_columns, find_missing_columns};
+use crate::names::{ColumnNames, Reserved, Role, describe_missing_columns, find_missing_columns};
 use crate::{Error, ReadOptions, Result};
 
 const DELIMITERS: [u8; 4] = [b',', b'\t', b';', b'|'];
@@ -15,18 +15,16 @@ const DELIMITERS: [u8; 4] = [b',', b'\t', b';', b'|'];
 pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOptions) -> Result<(Dialect, Vec<String>)> {
     if let Some(header) = &options.header {
         let line = chunker.peek_line().map_err(|cause| Error::from_read(input, cause))?.unwrap_or_default();
-        let delimiter = split_by_each_delimiter(line)
+        let delimiter = split_by_each_delimiter(line, options)
             .min_by_key(|(_, fields)| fields.len().abs_diff(header.len()))
             .map_or(b',', |(delimiter, _)| delimiter);
-        return Ok((
-            Dialect { delimiter, is_padded: false },
-            header.iter().map(|name| name.trim().to_owned()).collect(),
-        ));
+        let header = Vec::from_iter(header.iter().map(|name| name.trim().to_owned()));
+        return Ok((create_dialect(delimiter, false, &header, options), header));
     }
     let mut closest: Option<(_, Vec<String>)> = None;
     for _ in 0..=MAX_TITLE_LINE_COUNT {
         let Some(line) = chunker.peek_line().map_err(|cause| Error::from_read(input, cause))? else { break };
-        let (line_length, candidates) = (line.len(), Vec::from_iter(split_by_each_delimiter(line)));
+        let (line_length, candidates) = (line.len(), Vec::from_iter(split_by_each_delimiter(line, options)));
         if closest.is_none() && str::from_utf8(line).is_err() {
             let message = "the header is not UTF-8 text; save the file as UTF-8 CSV, NDJSON or Parquet";
             return Err(Error::from_input(input, message));
@@ -36,7 +34,7 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
             let header: Vec<String> = fields.iter().map(|field| field.trim().to_owned()).collect();
             let missing_count = find_missing_columns(&header, options).len();
             if missing_count == 0 {
-                return Ok((Dialect { delimiter, is_padded: header != fields }, header));
+                return Ok((create_dialect(delimiter, header != fields, &header, options), header));
             }
             let distance = (missing_count, header.len() == 1);
             if closest.as_ref().is_none_or(|(closest_distance, _)| distance < *closest_distance) {
@@ -49,6 +47,15 @@ pub(super) fn read_header(input: &str, chunker: &mut Chunker, options: &ReadOpti
     Err(Error::from_input(input, message))
 }
 
-fn split_by_each_delimiter(line: &[u8]) -> impl Iterator<Item = (u8, Vec<String>)> {
-    DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, split_line(line, delimiter)?)))
+fn create_dialect(delimiter: u8, is_padded: bool, header: &[String], options: &ReadOptions) -> Dialect {
+    let names = ColumnNames::new(header, options);
+    let timestamp_index = header.iter().position(|name| names.get_role(name) == Role::Reserved(Reserved::Timestamp));
+    let timestamp_index = timestamp_index.filter(|_| options.quoting.is_none());
+    Dialect { is_padded, timestamp_index, ..Dialect::new(delimiter, options.quoting) }
+}
+
+fn split_by_each_delimiter(line: &[u8], options: &ReadOptions) -> impl Iterator<Item = (u8, Vec<String>)> {
+    DELIMITERS
+        .into_iter()
+        .filter_map(|delimiter| Some((delimiter, split_line(line, Dialect::new(delimiter, options.quoting))?)))
 }

@@ -4,21 +4,26 @@ mod chunk;
 mod csv;
 mod csv_header;
 mod ndjson;
+mod quoting;
 mod row;
+
+use std::io::{self, Cursor};
 
 pub(crate) use chunk::Chunk;
 use chunk::Chunker;
 use csv::Dialect;
 use row::Record;
 
-use crate::source::Reader;
+use crate::names::ColumnNames;
+use crate::reader::Descriptor;
+use crate::source::{Content, Reader, Source};
 use crate::{Error, Format, ReadOptions, Result};
 
 /// How to split the rows of a text.
 #[derive(Clone, Debug)]
 pub(crate) enum Syntax {
     Csv { dialect: Dialect, header: Vec<String> },
-    Ndjson { first_keys: Vec<String> },
+    Ndjson { first_keys: Vec<String>, names: ColumnNames },
 }
 
 impl Syntax {
@@ -26,7 +31,7 @@ impl Syntax {
     pub(crate) fn header(&self) -> &[String] {
         match self {
             Self::Csv { header, .. } => header,
-            Self::Ndjson { first_keys } => first_keys,
+            Self::Ndjson { first_keys, .. } => first_keys,
         }
     }
 
@@ -40,8 +45,10 @@ impl Syntax {
     /// Calls `visit` for every row of `chunk` that is not blank, until it fails.
     pub(crate) fn visit_records(&self, chunk: &Chunk, visit: impl FnMut(Record<'_>) -> Result<()>) -> Result<()> {
         match self {
-            Self::Csv { dialect, header } => csv::visit_records(chunk, *dialect, header, visit),
-            Self::Ndjson { .. } => ndjson::visit_records(chunk, visit),
+            Self::Csv { dialect, header } => {
+                csv::visit_records(chunk, chunk.dialect.unwrap_or(*dialect), header, visit)
+            }
+            Self::Ndjson { names, .. } => ndjson::visit_records(chunk, names, visit),
         }
     }
 }
@@ -63,7 +70,8 @@ impl TextReader {
             None => matches!(line.trim_ascii(), [b'{', ..] | [b'['] | [b'[', b'{', ..]),
         };
         let syntax = if is_ndjson || line.is_empty() {
-            Syntax::Ndjson { first_keys: ndjson::read_keys(line) }
+            let names = ColumnNames::new(&[], options);
+            Syntax::Ndjson { first_keys: ndjson::read_keys(line, &names), names }
         } else {
             let (dialect, header) = csv_header::read_header(input, &mut chunker, options)?;
             Syntax::Csv { dialect, header }
@@ -71,16 +79,32 @@ impl TextReader {
         Ok(Self { syntax, chunker })
     }
 
-    /// Returns the chunks of at least `min_byte_count` bytes, but for the last.
+    /// Returns the chunks. `source` holds the input's bytes, if they can be read again.
     pub(crate) fn into_chunks(
         mut self,
-        input: &str,
-        min_byte_count: usize,
+        descriptor: &Descriptor,
+        source: Option<&Source>,
     ) -> impl Iterator<Item = Result<Chunk>> + use<> {
-        let input = input.to_owned();
+        let (descriptor, source, mut quoting) = (descriptor.clone(), source.cloned(), descriptor.options.quoting);
         std::iter::from_fn(move || {
-            let chunk = self.chunker.read_chunk(min_byte_count, self.syntax.delimiter());
-            chunk.map_err(|cause| Error::from_read(&input, cause)).transpose()
+            let get_dialect = |lines: &[u8]| {
+                let Syntax::Csv { dialect, header } = &self.syntax else { return Ok(None) };
+                if quoting.is_none() && quoting::is_quoting_relevant(lines, dialect.delimiter) {
+                    let open = || reopen_rows(&descriptor, source.as_ref(), lines);
+                    quoting = Some(quoting::Rows { open: &open, dialect: *dialect, header }.detect_quoting()?);
+                }
+                Ok(Some(Dialect { quoting: quoting.unwrap_or(dialect.quoting), ..*dialect }))
+            };
+            let chunk = self.chunker.read_chunk(descriptor.min_chunk_bytes, get_dialect);
+            chunk.map_err(|cause| Error::from_read(&descriptor.name, cause)).transpose()
         })
     }
+}
+
+/// Opens all rows of the CSV file in `source`. Of a stream, only the `buffered_lines` are known.
+fn reopen_rows(descriptor: &Descriptor, source: Option<&Source>, buffered_lines: &[u8]) -> io::Result<Chunker> {
+    let Some(source) = source else { return Ok(Chunker::new(Box::new(Cursor::new(buffered_lines.to_vec())))) };
+    let mut chunker = Chunker::new(Content::open(source.open()?)?.reader);
+    csv_header::read_header(&descriptor.name, &mut chunker, &descriptor.options).map_err(io::Error::other)?;
+    Ok(chunker)
 }

@@ -1,23 +1,37 @@
 //! Splits lines of JSON objects into fields. Numbers stay text, so that no digit is lost to a float.
+//! The members of nested objects get dotted names.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use foldhash::HashMap;
-use memchr::{memchr, memchr2};
-use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, Visitor};
+use memchr::{memchr, memchr_iter, memchr2};
+use serde::Deserialize;
+use serde::de::{self, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::chunk::{Chunk, skip_line_end};
+use super::csv::is_escaped;
 use super::row::{Field, FieldKind, Fields, Record, Row, build_row_problem, decode_row};
 use crate::Result;
 use crate::error::RowProblem;
 use crate::limits::MAX_COLUMN_COUNT;
+use crate::names::ColumnNames;
 use crate::parse::Problem;
 
+/// The most levels of objects in a row.
+const MAX_DEPTH: usize = 16;
+/// What Python writes for floats that JSON lacks, each with a JSON number of the same length.
+const NON_FINITE_LITERALS: [(&str, &str); 2] = [("NaN", "111"), ("Infinity", "11111111")];
+
 /// Calls `visit` for every line of `chunk` that is not blank.
-pub(super) fn visit_records(chunk: &Chunk, mut visit: impl FnMut(Record<'_>) -> Result<()>) -> Result<()> {
+pub(super) fn visit_records(
+    chunk: &Chunk,
+    names: &ColumnNames,
+    mut visit: impl FnMut(Record<'_>) -> Result<()>,
+) -> Result<()> {
     let (mut rest, mut line) = (&chunk.bytes[..], chunk.first_line);
-    let mut splitter = ObjectSplitter::default();
+    let mut splitter = ObjectSplitter::new(names);
     while !rest.is_empty() {
         let end = memchr2(b'\n', b'\r', rest).unwrap_or(rest.len());
         let bytes = rest[..end].trim_ascii();
@@ -33,37 +47,66 @@ pub(super) fn visit_records(chunk: &Chunk, mut visit: impl FnMut(Record<'_>) -> 
 }
 
 /// Returns the keys of the object on `line`, up to the first syntax error.
-pub(super) fn read_keys(line: &[u8]) -> Vec<String> {
-    let mut splitter = ObjectSplitter::default();
+pub(super) fn read_keys(line: &[u8], names: &ColumnNames) -> Vec<String> {
+    let mut splitter = ObjectSplitter::new(names);
     // A malformed line is reported with its number when the rows are read.
     splitter.split_object(line.trim_ascii()).ok();
     splitter.keys.names
 }
 
-#[derive(Default)]
-struct ObjectSplitter {
+struct ObjectSplitter<'n> {
+    names: &'n ColumnNames,
     keys: Keys,
     fields: Fields,
+    /// The dotted name of the current member.
+    path: String,
 }
 
-impl ObjectSplitter {
+impl<'n> ObjectSplitter<'n> {
+    fn new(names: &'n ColumnNames) -> Self {
+        Self { names, keys: Keys::default(), fields: Fields::default(), path: String::new() }
+    }
+
     fn split_object<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a str, Box<RowProblem>> {
         let text = decode_row(bytes)?;
         if self.split_simple_object(text).is_some() {
             return Ok(text);
         }
-        self.start_object();
         if !text.starts_with('{') {
             return Err(build_row_problem(bytes, Problem::NotJsonObject));
         }
-        let mut deserializer = serde_json::Deserializer::from_str(text);
-        match deserializer.deserialize_map(ObjectVisitor { splitter: self, text }).and_then(|()| deserializer.end()) {
-            Ok(()) => Ok(text),
-            Err(error) => {
-                let message = error.to_string().replace("line 1 column", "byte");
-                Err(build_row_problem(bytes, Problem::InvalidJson(message.into())))
-            }
+        let mut split = |json: &str| {
+            self.start_object();
+            self.path.clear();
+            self.split_members(json, Origin { json, text }, 1)
+        };
+        split(text).or_else(|_| split(&mask_non_finite_literals(text))).map(|()| text).map_err(|error| {
+            let message = error.to_string().replace("line 1 column", "byte");
+            build_row_problem(bytes, Problem::InvalidJson(message.into()))
+        })
+    }
+
+    /// Adds the members of `object`, which is part of the row `origin` and has the dotted name `path`.
+    fn split_members(&mut self, object: &str, origin: Origin<'_>, depth: usize) -> serde_json::Result<()> {
+        let mut deserializer = serde_json::Deserializer::from_str(object);
+        deserializer.deserialize_map(ObjectVisitor { splitter: self, origin, depth })?;
+        deserializer.end()
+    }
+
+    /// Adds the member `path`, whose value is `raw`.
+    fn add_member(&mut self, raw: &str, origin: Origin<'_>, depth: usize) -> serde_json::Result<()> {
+        if !raw.starts_with('{') {
+            // The value borrows from the row's JSON, so the difference of the addresses is its offset.
+            let (column_index, start) =
+                (self.keys.intern(&self.path)?, raw.as_ptr().addr() - origin.json.as_ptr().addr());
+            return self.push_field(column_index, &origin.text[start..start + raw.len()], start);
+        } else if self.names.is_object_dropped(&self.path) {
+            return Ok(());
+        } else if depth == MAX_DEPTH {
+            return Err(de::Error::custom(format!("{:?} exceeds the limit of {MAX_DEPTH} nested objects", self.path)));
         }
+        self.path.push('.');
+        self.split_members(raw, origin, depth + 1)
     }
 
     fn start_object(&mut self) {
@@ -119,10 +162,10 @@ impl ObjectSplitter {
                 };
                 FieldKind::String
             }
-            Some(b'n') => FieldKind::Null,
+            Some(b'n' | b'N') => FieldKind::Null,
             Some(b't') => FieldKind::Boolean(true),
             Some(b'f') => FieldKind::Boolean(false),
-            Some(b'{' | b'[') => FieldKind::Nested,
+            Some(b'[') => FieldKind::Nested,
             _ => FieldKind::Number,
         };
         self.fields.fields.push(Field { column_index, kind, range, is_escaped });
@@ -151,12 +194,32 @@ fn classify_simple_literal(literal: &[u8]) -> Option<FieldKind> {
     }
 }
 
-struct ObjectVisitor<'a> {
-    splitter: &'a mut ObjectSplitter,
+/// Returns `text` with each non-finite literal outside strings replaced, so that the JSON library accepts it.
+fn mask_non_finite_literals(text: &str) -> String {
+    let (mut masked, mut is_in_string, mut start) = (String::new(), false, 0);
+    let quote_indexes = memchr_iter(b'"', text.as_bytes()).filter(|&index| !is_escaped(text.as_bytes(), index));
+    for end in quote_indexes.chain([text.len()]) {
+        let literals = NON_FINITE_LITERALS.iter().filter(|_| !is_in_string);
+        masked += &literals.fold(text[start..end].to_owned(), |part, (literal, mask)| part.replace(literal, mask));
+        (is_in_string, start) = (!is_in_string, end);
+    }
+    masked
+}
+
+/// A row as the JSON library reads it, and as it was written. Both have the same length.
+#[derive(Clone, Copy)]
+struct Origin<'a> {
+    json: &'a str,
     text: &'a str,
 }
 
-impl<'de> Visitor<'de> for ObjectVisitor<'_> {
+struct ObjectVisitor<'a, 'n> {
+    splitter: &'a mut ObjectSplitter<'n>,
+    origin: Origin<'a>,
+    depth: usize,
+}
+
+impl<'de> Visitor<'de> for ObjectVisitor<'_, '_> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -164,17 +227,21 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-        while let Some(column_index) = map.next_key_seed(&mut self.splitter.keys)? {
-            // The raw value borrows from `text`, so the difference of the addresses is its offset.
+        let prefix_length = self.splitter.path.len();
+        while let Some(Key(key)) = map.next_key()? {
+            self.splitter.path.replace_range(prefix_length.., &key);
             let raw = map.next_value::<&RawValue>()?.get();
-            let start = raw.as_ptr().addr() - self.text.as_ptr().addr();
-            self.splitter.push_field(column_index, raw, start).map_err(de::Error::custom)?;
+            self.splitter.add_member(raw, self.origin, self.depth).map_err(de::Error::custom)?;
         }
         Ok(())
     }
 }
 
-/// The keys seen so far. Deserializing a key returns its index.
+/// A key, which is borrowed unless it has escapes.
+#[derive(Deserialize)]
+struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// The keys seen so far.
 #[derive(Default)]
 struct Keys {
     names: Vec<String>,
@@ -191,28 +258,12 @@ impl Keys {
         self.previous_index = if is_expected { Some(expected_index) } else { self.indexes.get(key).copied() };
         self.previous_index
     }
-}
 
-impl<'de> DeserializeSeed<'de> for &mut Keys {
-    type Value = usize;
-
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<usize, D::Error> {
-        deserializer.deserialize_str(self)
-    }
-}
-
-impl Visitor<'_> for &mut Keys {
-    type Value = usize;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a key")
-    }
-
-    fn visit_str<E: de::Error>(self, key: &str) -> Result<usize, E> {
+    fn intern(&mut self, key: &str) -> serde_json::Result<usize> {
         if let Some(index) = self.find_index(key) {
             return Ok(index);
         } else if self.names.len() == MAX_COLUMN_COUNT {
-            return Err(E::custom(format!("the rows exceed the limit of {MAX_COLUMN_COUNT} distinct keys")));
+            return Err(de::Error::custom(format!("the rows exceed the limit of {MAX_COLUMN_COUNT} distinct keys")));
         }
         self.indexes.insert(key.to_owned(), self.names.len());
         self.names.push(key.to_owned());

@@ -32,12 +32,15 @@ pub(super) struct Field {
 pub(super) struct Fields {
     pub fields: Vec<Field>,
     unescaped: String,
+    /// The index and the range in the row of a field that standard quoting would read otherwise.
+    pub respelled_field: Option<(usize, Range<usize>)>,
 }
 
 impl Fields {
     pub(super) fn clear(&mut self) {
         self.fields.clear();
         self.unescaped.clear();
+        self.respelled_field = None;
     }
 
     /// Stores a field's value after unescaping, and returns its range.
@@ -62,6 +65,13 @@ pub(crate) struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
+    /// Returns the index in `header` and the raw text of a field that standard quoting would read otherwise.
+    #[inline]
+    pub(crate) fn get_respelled_field(self) -> Option<(usize, &'a str)> {
+        let (column_index, range) = self.fields.respelled_field.clone().filter(|field| field.0 < self.header.len())?;
+        Some((column_index, self.text[range].trim_ascii().trim_matches('"')))
+    }
+
     /// Returns each value with its index in `header`.
     #[inline]
     pub(crate) fn cells(self) -> impl Iterator<Item = (usize, Cell<'a>)> {

@@ -73,18 +73,25 @@ impl<W: Write + Send> EventWriter<W> {
     }
 }
 
-/// Returns `batches` as one complete file or request body, under `schema` widened to hold them.
+/// Returns `batches` as one complete file or request body.
 pub fn encode_batches(
     batches: &[EventBatch],
     format: Format,
     schema: &Schema,
     options: WriteOptions,
 ) -> Result<Vec<u8>> {
-    let mut schema = schema.clone();
-    schema.widen(batches.iter().flat_map(EventBatch::iter_properties)).map_err(Error::from_write)?;
-    let mut writer = EventWriter::new(Vec::new(), format, &schema, options)?;
+    let mut writer = EventWriter::new(Vec::new(), format, schema, options)?;
     batches.iter().try_for_each(|batch| writer.write(batch))?;
     writer.finish()
+}
+
+/// Returns the Arrow body of a live batch. It has only the properties that `batches` use, and their occurrence numbers.
+pub fn encode_live_body(batches: &[EventBatch]) -> Result<Vec<u8>> {
+    let mut schema = Schema::default();
+    for property in batches.iter().flat_map(EventBatch::iter_properties) {
+        schema.add_property(&property.name, property.property_type).map_err(Error::from_write)?;
+    }
+    encode_batches(batches, Format::Arrow, &schema, WriteOptions { occurrence_column: true })
 }
 
 /// Returns the value of the column `_occurrence`: 0 for an event that has an `event_id`.

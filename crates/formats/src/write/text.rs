@@ -8,6 +8,7 @@ use userseq_model::{EventBatch, Id, PropertyColumn, Schema, StoredDecimal, Times
 use super::{WriteOptions, get_occurrence};
 use crate::Format;
 use crate::names::Reserved;
+use crate::parse::is_null_key;
 
 /// The bytes gathered before one write to the output.
 const BUFFER_BYTES: usize = 256 << 10;
@@ -101,9 +102,11 @@ fn write_csv_row<'a>(buffer: &mut Vec<u8>, fields: impl Iterator<Item = Option<F
     for (index, field) in fields.enumerate() {
         buffer.extend((index > 0).then_some(b','));
         match field {
-            // Quotes also protect what a reader interprets in a bare field: outer spaces, `\N` and ids like `1E+18`.
+            // Quotes also protect what a reader interprets in a bare field: outer spaces, nulls, floats and dates.
             Some(Field::Text(text))
-                if text.bytes().any(|byte| matches!(byte, 0..=b' ' | b'"' | b',' | b'\\' | b'+')) =>
+                if text.bytes().any(|byte| matches!(byte, 0..=b' ' | b'"' | b',' | b'\\' | b'+'))
+                    || text.starts_with(|first: char| first.is_ascii_digit() || first == '-')
+                    || is_null_key(text) =>
             {
                 write!(buffer, "\"{}\"", text.replace('"', "\"\""))?;
             }

@@ -71,7 +71,7 @@ fn strings_convert_from_every_encoding() {
     assert_eq!(load_values(DictionaryArray::<Int8Type>::from_iter(texts.clone())), expected);
     assert_eq!(load_values(BinaryArray::from_iter(texts)), expected);
     assert_eq!(load_values(NullArray::new(1)), [Value::Null]);
-    assert_eq!(load_values(Date32Array::from(vec![1])), ["1970-01-02T00:00:00Z".into()]);
+    assert_eq!(load_values(Date32Array::from(vec![1])), ["1970-01-02".into()]);
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn invalid_rows_are_errors() {
     let cases: [(&str, &[&str]); 7] = [
         (r#","value":true"#, &["\"value\"", "\"true\"", "decimal"]),
         (r#","value":1e13"#, &["\"value\"", "range"]),
-        (r#","value":{"a":1}"#, &["\"value\"", "flatten"]),
+        (r#","value":[1]"#, &["\"value\"", "flatten"]),
         (r#","value":1,"value":2"#, &["\"value\"", "two values"]),
         (r#","colour":"red""#, &["\"colour\"", "unknown column"]),
         (r#","event_id":1.5"#, &["\"event_id\"", "\"1.5\""]),

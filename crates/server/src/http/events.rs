@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use userseq_catalog::Dataset;
-use userseq_client::wire::Commit;
+use userseq_client::wire::{Commit, ReadReport};
 use userseq_cluster::CommitReceipt;
 use userseq_formats::{Format, read_body};
 use userseq_model::{Error, EventBatch, OccurrenceCounter, Result};
@@ -32,7 +32,7 @@ use crate::security::Role;
         ("application/vnd.apache.arrow.stream"),
         ("application/vnd.apache.parquet")
     )),
-    responses((status = OK, body = Commit))
+    responses((status = OK, body = ReadReport<Commit>))
 )]
 pub(super) async fn commit_events(
     State(api): ApiState,
@@ -40,16 +40,17 @@ pub(super) async fn commit_events(
     IdempotencyKey(key): IdempotencyKey,
     headers: HeaderMap,
     body: Body,
-) -> ApiResult<Json<Commit>> {
+) -> ApiResult<Json<ReadReport<Commit>>> {
     let dataset = api.node.get_dataset(access.authorize(Role::Write)?).await?;
     let format = parse_format(get_content_type(&headers))?;
     let offsets = parse_offsets_header(&headers)?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
     let ticket = api.node.issue_ingest_ticket()?;
     let batches = parse_events(&api, &dataset, format, bytes).await?;
+    let rounded_value_count = EventBatch::count_rounded_values(&batches);
     let receipt = api.node.ingest_with_offsets(ticket, &dataset.name, batches, key.as_deref(), offsets).await?;
     api.metrics.record_live_events(receipt.event_count);
-    Ok(Json(convert_receipt(receipt)))
+    Ok(Json(ReadReport { outcome: convert_receipt(receipt), rounded_value_count }))
 }
 
 pub(super) fn convert_receipt(CommitReceipt { sequence, event_count }: CommitReceipt) -> Commit {
@@ -85,7 +86,8 @@ pub(super) async fn parse_events(
 
 async fn parse_with_schema(api: &Api, dataset: Arc<Dataset>, format: Format, bytes: Bytes) -> Result<Vec<EventBatch>> {
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
-    let parse = move || {
+    let checked_dataset = Arc::clone(&dataset);
+    let parse = move || -> Result<_> {
         let _slot = slot;
         let mut body = read_body(bytes, format, &dataset.schema)?;
         if !body.has_occurrence_column {
@@ -94,5 +96,6 @@ async fn parse_with_schema(api: &Api, dataset: Arc<Dataset>, format: Format, byt
         }
         Ok(body.batches)
     };
-    api.environment.run_blocking(parse).await
+    let batches = api.environment.run_blocking(parse).await?;
+    super::reload::check_reload(api, &checked_dataset, &batches).await.map(|()| batches)
 }

@@ -9,10 +9,10 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
 use userseq_client::wire::{
-    Commit, Empty, FinishedPart, Load, LoadList, LoadRequest, LoadSummary, SLICE_CONTENT_TYPE, StagedSlice,
+    Commit, Empty, FinishedPart, Load, LoadList, LoadRequest, LoadSummary, ReadReport, SLICE_CONTENT_TYPE, StagedSlice,
 };
 use userseq_cluster::SliceAddress;
-use userseq_model::{Error, ErrorCode, MAX_TIMESTAMP, Result, parse_timestamp};
+use userseq_model::{Error, ErrorCode, EventBatch, MAX_TIMESTAMP, Result, parse_timestamp};
 use userseq_storage::Slice;
 use utoipa::IntoParams;
 
@@ -101,7 +101,7 @@ pub(super) async fn begin_load(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/attempts/{attempt}/slices/{index}",
     request_body(content_type = "*/*"),
-    responses((status = OK, body = StagedSlice))
+    responses((status = OK, body = ReadReport<StagedSlice>))
 )]
 pub(super) async fn add_slice(
     State(api): ApiState,
@@ -109,18 +109,21 @@ pub(super) async fn add_slice(
     Path(SlicePath { load_id, part, attempt, index }): Path<SlicePath>,
     headers: HeaderMap,
     body: Body,
-) -> ApiResult<Json<StagedSlice>> {
+) -> ApiResult<Json<ReadReport<StagedSlice>>> {
     let dataset = authorize_load(&api, &access, load_id).await?;
     let content_type = get_content_type(&headers);
     let format = (content_type != SLICE_CONTENT_TYPE).then(|| parse_format(content_type)).transpose()?;
     let (mut bytes, _reservation) = api.uploads.read_body(body).await?;
+    let mut rounded_value_count = 0;
     if let Some(format) = format {
         let batches = parse_events(&api, &dataset, format, bytes).await?;
+        rounded_value_count = EventBatch::count_rounded_values(&batches);
         let slice = api.environment.run_blocking(move || Slice::from_batches(&batches)).await;
         bytes = slice.map_err(Error::from)?.as_bytes().clone();
     }
     let address = SliceAddress { part, attempt, slice_index: index };
-    Ok(Json(StagedSlice { event_count: api.node.add_load_slice(load_id, address, bytes).await? }))
+    let outcome = StagedSlice { event_count: api.node.add_load_slice(load_id, address, bytes).await? };
+    Ok(Json(ReadReport { outcome, rounded_value_count }))
 }
 
 /// Adds a part to the load, once all its slices are staged.

@@ -19,6 +19,7 @@ mod offsets;
 mod openapi;
 mod queries;
 mod query_schema;
+mod reload;
 mod revocations;
 
 use std::sync::Arc;

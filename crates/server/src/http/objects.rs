@@ -2,23 +2,25 @@
 
 use axum::Json;
 use axum::extract::State;
-use bytes::Bytes;
 use jiff::tz::TimeZone;
 use userseq_catalog::LoadPart;
 use userseq_client::sources::{ObjectInput, ObjectList, ObjectLocation, ReadSettings};
-use userseq_client::wire::{DatasetDefinition, FinishedPart};
+use userseq_client::wire::{DatasetDefinition, FinishedPart, ReadReport};
 use userseq_cluster::SliceAddress;
-use userseq_formats::{Batches, Input, ReadOptions, infer_schema};
+use userseq_formats::{Input, ReadOptions, infer_schema};
 use userseq_loader::take_slice_batches;
-use userseq_model::{Error, Result};
+use userseq_model::{Error, EventBatch, Result};
 use userseq_storage::Slice;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
 use super::extract::{JsonBody, Path};
 use super::loads::{PartPath, authorize_load};
+use super::reload::check_reload;
 use super::{Api, ApiState};
 use crate::security::Role;
+
+const TYPICAL_FOOTER_BYTES: u64 = 1 << 20;
 
 /// Lists the objects at an allowed location. The dataset need not exist.
 #[utoipa::path(
@@ -50,8 +52,17 @@ pub(super) async fn infer_definition(
 ) -> ApiResult<Json<DatasetDefinition>> {
     access.authorize(Role::Write)?;
     let _slot = api.object_slots.acquire().await;
-    let input = open_object(&api, request).await?;
-    let schema = api.environment.run_blocking(move || infer_schema(&[input])).await.map_err(Error::from)?;
+    let infer_from = async |first_byte| {
+        let input = open_object(&api, request.clone(), first_byte).await?;
+        api.environment.run_blocking(move || infer_schema(&[input])).await.map_err(Error::from)
+    };
+    // The footer of a Parquet file has its types, unless only the values tell whether integers fit 64 bits.
+    let is_parquet = request.object.url.ends_with(".parquet");
+    let footer_start = if is_parquet { request.object.byte_count.saturating_sub(TYPICAL_FOOTER_BYTES) } else { 0 };
+    let schema = match infer_from(footer_start).await {
+        Err(_) if footer_start > 0 => infer_from(0).await?,
+        outcome => outcome?,
+    };
     Ok(Json(DatasetDefinition::from_schema(&schema)))
 }
 
@@ -60,42 +71,46 @@ pub(super) async fn infer_definition(
     put,
     path = "/v1/datasets/{dataset}/loads/{load_id}/parts/{part}/object",
     request_body = ObjectInput,
-    responses((status = OK, body = FinishedPart))
+    responses((status = OK, body = ReadReport<FinishedPart>))
 )]
 pub(super) async fn load_object(
     State(api): ApiState,
     access: DatasetAccess,
     Path(PartPath { load_id, part }): Path<PartPath>,
     JsonBody(request): JsonBody<ObjectInput>,
-) -> ApiResult<Json<FinishedPart>> {
+) -> ApiResult<Json<ReadReport<FinishedPart>>> {
     authorize_load(&api, &access, load_id).await?;
     let dataset = api.node.refresh_dataset(access.authorize(Role::Write)?).await?;
     let _slot = api.object_slots.acquire().await;
-    let input = open_object(&api, request).await?;
-    let batches = api.environment.run_blocking(move || input.read_batches(&dataset.schema)).await;
-    let mut batches: Batches = Box::new(batches.map_err(Error::from)?.fuse());
+    let input = open_object(&api, request, 0).await?;
+    let schema = dataset.schema.clone();
+    let batches = api.environment.run_blocking(move || input.read_batches(&schema)).await;
+    let mut batches = batches.map_err(Error::from)?.fuse().peekable();
     let (attempt, mut slice_count, mut event_count) = (api.environment.generate_random(), 0, 0);
-    while let Some((slice, remaining_batches)) = api.environment.run_blocking(move || sort_next_slice(batches)).await? {
+    let mut rounded_value_count = 0;
+    loop {
+        let group;
+        (group, batches) = api.environment.run_blocking(move || (take_slice_batches(&mut batches), batches)).await;
+        let group = group.map_err(Error::from)?;
+        if group.is_empty() {
+            break;
+        }
+        rounded_value_count += EventBatch::count_rounded_values(&group);
+        check_reload(&api, &dataset, &group).await?;
+        let slice = api.environment.run_blocking(move || Slice::from_batches(&group)).await;
+        let slice = slice.map_err(Error::from)?.as_bytes().clone();
         let address = SliceAddress { part, attempt, slice_index: slice_count };
         event_count += api.node.add_load_slice(load_id, address, slice).await?;
         slice_count += 1;
-        batches = remaining_batches;
     }
     api.node.finish_load_part(load_id, part, LoadPart { attempt, slice_count, event_count }).await?;
-    Ok(Json(FinishedPart { attempt, slice_count, event_count }))
+    Ok(Json(ReadReport { outcome: FinishedPart { attempt, slice_count, event_count }, rounded_value_count }))
 }
 
-fn sort_next_slice(mut batches: Batches) -> Result<Option<(Bytes, Batches)>> {
-    let group = take_slice_batches(&mut batches)?;
-    if group.is_empty() {
-        return Ok(None);
-    }
-    Ok(Some((Slice::from_batches(&group)?.as_bytes().clone(), batches)))
-}
-
-async fn open_object(api: &Api, ObjectInput { object, settings }: ObjectInput) -> Result<Input> {
+async fn open_object(api: &Api, ObjectInput { object, settings }: ObjectInput, first_byte: u64) -> Result<Input> {
     let options = parse_settings(settings).map_err(Error::invalid_request)?;
-    let bytes = api.objects.download_object(&object, api.node.read_progress().await?.available_bytes).await?;
+    let bytes =
+        api.objects.download_object(&object, first_byte, api.node.read_progress().await?.available_bytes).await?;
     Ok(Input::from_named_bytes(&object.url, bytes, &options)?)
 }
 
@@ -107,6 +122,8 @@ fn parse_settings(settings: ReadSettings) -> Result<ReadOptions, String> {
         date_order: settings.date_order.as_deref().map(str::parse).transpose()?,
         decimal_separator: settings.decimal_separator.as_deref().map(str::parse).transpose()?,
         timezone: settings.timezone.as_deref().map(TimeZone::get).transpose().map_err(|error| error.to_string())?,
-        rejected_rows: None,
+        quoting: settings.quoting.as_deref().map(str::parse).transpose()?,
+        float_labels: settings.float_labels.as_deref().map(str::parse).transpose()?,
+        ..ReadOptions::default()
     })
 }

@@ -70,9 +70,9 @@ async fn the_openapi_document_describes_routes_bodies_and_errors() {
     let document = cluster.send(Method::GET, "/v1/openapi.json", "").await.expect_json();
     let route = &document["paths"]["/v1/datasets/{dataset}/events"];
     assert_eq!(route["parameters"][0]["name"], "dataset");
-    for (status, field) in [("200", "sequence"), ("default", "error")] {
+    for (status, field) in [("200", "/allOf/0/properties/sequence"), ("default", "/properties/error")] {
         let reference = &route["post"]["responses"][status]["content"]["application/json"]["schema"]["$ref"];
         let schema = document.pointer(&reference.as_str().unwrap()[1..]).unwrap();
-        assert!(schema["properties"][field].is_object(), "{schema}");
+        assert!(schema.pointer(field).is_some_and(|field| field.is_object()), "{schema}");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
-use userseq_model::{Event, EventBatch, OwnedId, Query};
+use userseq_model::{Amount, Event, EventBatch, OwnedId, Query, StoredDecimal, Value};
 use userseq_reference::Dataset;
 
 use super::{Export, Guarantee, History, Violation};
@@ -29,11 +29,18 @@ fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
 }
 
 /// Gives identical events without an id the occurrence numbers 0, 1 and so on, which the reference does not assign.
+/// Decimals are identical if they agree to six places.
 fn number_identical_events(events: impl Iterator<Item = Event>) -> HashSet<Event> {
     let mut occurrence_counts = HashMap::new();
     let number_event = |event: Event| {
         let OwnedId::Derived(_) = event.event_id else { return event };
-        let count = occurrence_counts.entry(Event { event_id: OwnedId::Derived(0), ..event.clone() }).or_insert(0);
+        let mut identity = Event { event_id: OwnedId::Derived(0), ..event.clone() };
+        for value in identity.properties.values_mut() {
+            if let Some(decimal) = value.to_amount().and_then(StoredDecimal::from_amount) {
+                *value = Value::Decimal(Amount::from_millionths(decimal.to_millionths()));
+            }
+        }
+        let count = occurrence_counts.entry(identity).or_insert(0);
         *count += 1;
         Event { event_id: OwnedId::Derived(*count - 1), ..event }
     };

@@ -13,8 +13,9 @@ use clap::Args;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
-use userseq_formats::{Format, Input, ReadOptions, Units, WriteOptions, encode_batches, read_stream};
-use userseq_loader::take_batches;
+use userseq_client::wire::ReadReport;
+use userseq_formats::{Format, Input, ReadOptions, Units, encode_live_body, read_stream};
+use userseq_loader::{BatchGroup, check_reload};
 use userseq_model::{EventBatch, OccurrenceCounter, Schema};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
@@ -46,6 +47,8 @@ struct Summary {
     sequence: Option<u64>,
     event_count: u64,
     batch_count: u64,
+    #[serde(skip)]
+    rounded_value_count: u64,
 }
 
 impl IngestArguments {
@@ -58,7 +61,7 @@ impl IngestArguments {
         let (units, progress) = open_units(&self.file, &options, &schema)?;
         let batches = start_reader(units, progress.clone());
         let mut summary = Summary::default();
-        let outcome = send_batches(&client, &self.dataset, &schema, batches, &mut summary, &progress).await;
+        let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;
         progress.finish_and_clear();
         self.input.report_rejected_rows(&options)?;
         outcome.with_context(|| {
@@ -67,7 +70,7 @@ impl IngestArguments {
         if let Some(sequence) = summary.sequence {
             wait_until_visible(&client, sequence).await;
         }
-        print_json(&summary)
+        print_json(&ReadReport { rounded_value_count: summary.rounded_value_count, outcome: summary })
     }
 }
 
@@ -115,37 +118,46 @@ fn start_reader(mut units: Units, progress: ProgressBar) -> Receiver<Result<Even
 async fn send_batches(
     client: &Client,
     dataset: &str,
-    schema: &Schema,
     batches: Receiver<Result<EventBatch>>,
     summary: &mut Summary,
     progress: &ProgressBar,
 ) -> Result<()> {
     // Encoding the next body overlaps with the commit of the previous one.
     let (sender, mut bodies) = tokio::sync::mpsc::channel(1);
-    let schema = schema.clone();
     thread::spawn(move || {
-        batches.iter().try_for_each(|first| sender.blocking_send(encode_body(first, &batches, &schema)))
+        let mut next_batch = None;
+        while let Some(first) = next_batch.take().or_else(|| batches.recv().ok()) {
+            sender.blocking_send(encode_body(first, &batches, &mut next_batch)).ok()?;
+        }
+        Some(())
     });
     while let Some(body) = bodies.recv().await {
-        let Some(body) = body? else { continue };
+        let (body, batches) = body?;
+        check_reload(client, dataset, &batches).await?;
         let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
         summary.sequence = Some(commit.sequence);
         summary.event_count += commit.event_count;
         summary.batch_count += 1;
+        summary.rounded_value_count += EventBatch::count_rounded_values(&batches);
         progress.set_message(format!("{} events", format_count(summary.event_count)));
     }
     Ok(())
 }
 
-/// Encodes `first` and the batches that are already waiting behind it. Returns `None` if they have no rows.
+/// Encodes `first` and the batches that are already waiting behind it. One that does not fit becomes `next_batch`.
 fn encode_body(
     first: Result<EventBatch>,
     waiting: &Receiver<Result<EventBatch>>,
-    schema: &Schema,
-) -> Result<Option<Bytes>> {
-    let batches = take_batches(&mut iter::once(first).chain(waiting.try_iter()), BATCH_ROW_COUNT, BATCH_BYTE_COUNT)?;
-    if batches.is_empty() {
-        return Ok(None);
+    next_batch: &mut Option<Result<EventBatch>>,
+) -> Result<(Bytes, Vec<EventBatch>)> {
+    let mut group = BatchGroup::new(BATCH_ROW_COUNT, BATCH_BYTE_COUNT);
+    for batch in iter::once(first).chain(waiting.try_iter()) {
+        let batch = batch?;
+        if !group.has_room_for(&batch) {
+            *next_batch = Some(Ok(batch));
+            break;
+        }
+        group.push(batch);
     }
-    Ok(Some(encode_batches(&batches, Format::Arrow, schema, WriteOptions { occurrence_column: true })?.into()))
+    Ok((encode_live_body(&group.batches)?.into(), group.batches))
 }

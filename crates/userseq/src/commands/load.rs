@@ -3,14 +3,14 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
-use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest};
-use userseq_formats::check_inputs;
+use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest, ReadReport};
+use userseq_formats::{check_inputs, open_inputs};
 use userseq_loader::Loader;
 
 use super::load_objects::{ObjectLoad, find_object_urls};
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_files;
-use crate::inputs::{InputArguments, infer_schema, open_inputs};
+use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::escape_text;
@@ -57,11 +57,11 @@ impl LoadArguments {
             }
             None => self.load_files(&client).await?,
         };
-        wait_until_visible(&client, commit.sequence).await;
+        wait_until_visible(&client, commit.outcome.sequence).await;
         print_json(&commit)
     }
 
-    async fn load_files(&self, client: &Client) -> Result<Commit> {
+    async fn load_files(&self, client: &Client) -> Result<ReadReport<Commit>> {
         let options = self.input.create_read_options()?;
         let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
@@ -73,10 +73,11 @@ impl LoadArguments {
         let request = LoadRequest { dataset, fingerprint };
         let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
         if let Some(commit) = load.committed {
-            return Ok(commit);
+            return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
-        complete_load(&loader, part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options))).await
+        let upload = part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options));
+        complete_load(&loader, async { Ok(upload.await?.rounded_value_count) }).await
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {

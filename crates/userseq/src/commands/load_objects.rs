@@ -1,14 +1,16 @@
 //! `userseq load` of `s3://` locations. The nodes read the objects; this process only assigns them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
 use userseq_client::sources::{ObjectInput, ReadSettings};
-use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest};
+use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest, ReadReport};
 use userseq_loader::Loader;
+use userseq_model::PropertyType;
 use userseq_s3::S3Url;
 
 use crate::connection::{ClientArguments, find_schema};
@@ -37,7 +39,7 @@ pub struct ObjectLoad<'a> {
 }
 
 impl ObjectLoad<'_> {
-    pub async fn run(self, client: &Client, arguments: &ClientArguments) -> Result<Commit> {
+    pub async fn run(self, client: &Client, arguments: &ClientArguments) -> Result<ReadReport<Commit>> {
         let mut inputs = Vec::new();
         for url in self.urls {
             let objects = client.list_objects(self.dataset, url).await?;
@@ -45,9 +47,7 @@ impl ObjectLoad<'_> {
         }
         let definition = match find_schema(client, self.dataset).await? {
             Some(schema) => DatasetDefinition::from_schema(&schema),
-            None => {
-                client.infer_definition(self.dataset, inputs.first().context("the locations have no objects")?).await?
-            }
+            None => self.infer_definition(client, &inputs, arguments).await?,
         };
         // The abort below may drop a dataset that an earlier run created, so every request can create it.
         let request = LoadRequest { dataset: Some(definition), fingerprint: Some(fingerprint_value(&inputs)?) };
@@ -58,37 +58,64 @@ impl ObjectLoad<'_> {
             load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         }
         if let Some(commit) = load.committed {
-            return Ok(commit);
+            return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }
         let loader = Loader { client, dataset: self.dataset, load_id: load.load_id };
-        complete_load(&loader, self.distribute_objects(&loader, &inputs, arguments)).await
+        let load_object = async |client: &Client, part, input: &ObjectInput| {
+            Ok(client.load_object(self.dataset, loader.load_id, part, input).await?.rounded_value_count)
+        };
+        let upload = self.distribute_objects("Loading", client, &inputs, arguments, load_object);
+        complete_load(&loader, async { Ok(upload.await?.into_iter().sum()) }).await
+    }
+
+    /// Returns the properties of all `inputs`. One whose types conflict is a `string`.
+    async fn infer_definition(
+        &self,
+        client: &Client,
+        inputs: &[ObjectInput],
+        arguments: &ClientArguments,
+    ) -> Result<DatasetDefinition> {
+        let infer =
+            async |client: &Client, _, input: &ObjectInput| Ok(client.infer_definition(self.dataset, input).await?);
+        let mut joined = DatasetDefinition::default();
+        for definition in self.distribute_objects("Inferring column types", client, inputs, arguments, infer).await? {
+            joined.event_order = joined.event_order.or(definition.event_order);
+            for (name, property_type) in definition.properties {
+                let joined_type = joined.properties.entry(name).or_insert(property_type);
+                *joined_type = joined_type.join(property_type).unwrap_or(PropertyType::String);
+            }
+        }
+        Ok(joined)
     }
 
     /// Gives each node the next object whenever it has finished one. A node that fails passes its object to another.
-    async fn distribute_objects(
+    /// Returns the results of `process` in the order of `inputs`.
+    async fn distribute_objects<T>(
         &self,
-        loader: &Loader<'_>,
+        label: &'static str,
+        client: &Client,
         inputs: &[ObjectInput],
         arguments: &ClientArguments,
-    ) -> Result<()> {
-        let nodes = loader.client.get_cluster().await?.nodes;
+        process: impl AsyncFn(&Client, u32, &ObjectInput) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let nodes = client.get_cluster().await?.nodes;
         let node_urls: Vec<String> = nodes.into_iter().filter(|node| node.state == "up").map(|node| node.url).collect();
         let node_count = node_urls.len().max(1);
         let client = arguments.prepend_urls(node_urls).create_writer()?;
-        let progress = start_bar("Loading", inputs.iter().map(|input| input.object.byte_count).sum());
+        let progress = start_bar(label, inputs.iter().map(|input| input.object.byte_count).sum());
         let next_part = AtomicU32::new(0);
-        let run_worker = async |worker_index: usize| -> Result<()> {
-            let client = client.prefer_url(worker_index % node_count);
+        let run_worker = async |worker_index: usize| -> Result<_> {
+            let (client, mut results) = (client.prefer_url(worker_index % node_count), Vec::new());
             loop {
                 let part = next_part.fetch_add(1, Ordering::Relaxed);
-                let Some(input) = inputs.get(part as usize) else { return Ok(()) };
-                client.load_object(self.dataset, loader.load_id, part, input).await?;
+                let Some(input) = inputs.get(part as usize) else { return Ok(results) };
+                results.push((part, process(&client, part, input).await?));
                 progress.inc(input.object.byte_count);
             }
         };
         let worker_count = node_count * self.objects_per_node.unwrap_or(DEFAULT_OBJECTS_PER_NODE);
         let outcome = try_join_all((0..worker_count.min(inputs.len())).map(run_worker)).await;
         progress.finish_and_clear();
-        outcome.map(drop)
+        Ok(BTreeMap::from_iter(outcome?.into_iter().flatten()).into_values().collect())
     }
 }

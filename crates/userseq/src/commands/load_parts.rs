@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest};
+use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest, ReadReport};
 use userseq_client::{Client, generate_idempotency_key};
+use userseq_formats::open_inputs;
 use userseq_loader::{Loader, get_fingerprint};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_files;
-use crate::inputs::{InputArguments, infer_schema, open_inputs};
+use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{print_json, print_outcome};
 use crate::upload::{FileArguments, commit_load};
 
@@ -107,8 +108,10 @@ impl AddArguments {
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
         let schema = client.get_dataset(loader.dataset).await?.to_schema();
         let part = self.source.read_part(inputs, &schema).await?;
-        let totals = part.upload(&loader, self.part, fingerprint, || self.input.report_rejected_rows(&options)).await?;
-        print_json(&json!({"part": self.part, "already_finished": false, "event_count": totals.event_count}))
+        let ReadReport { outcome: totals, rounded_value_count } =
+            part.upload(&loader, self.part, fingerprint, || self.input.report_rejected_rows(&options)).await?;
+        let outcome = json!({"part": self.part, "already_finished": false, "event_count": totals.event_count});
+        print_json(&ReadReport { outcome, rounded_value_count })
     }
 }
 

@@ -1,5 +1,6 @@
 //! `userseq reference`.
 
+use std::borrow::Cow;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -8,14 +9,12 @@ use clap::Args;
 use serde::Deserialize;
 use userseq_client::deletions::DeletionRequest;
 use userseq_client::wire::DatasetDefinition;
-use userseq_formats::Input;
+use userseq_formats::{Input, open_inputs};
 use userseq_model::{EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
 use super::query::read_query;
-use crate::inputs::{
-    InputArguments, count_cores, infer_schema, open_inputs, parse_inputs, read_text_file, start_input_bar,
-};
+use crate::inputs::{InputArguments, count_cores, infer_schema, parse_inputs, read_text_file, start_input_bar};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::render_response;
@@ -77,10 +76,13 @@ impl ReferenceArguments {
             None => vec![CommitEntry { kind: EntryKind::Bulk, files: self.files, deletion: None, sequence: None }],
         };
         let options = self.input.create_read_options()?;
-        let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>>>()?;
-        let schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs.concat()), read_schema)?;
+        let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>, _>>()?;
+        let mut schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs.concat()), read_schema)?;
+        // A mistake in the query shows before the files are read, which may widen the types.
+        Query::parse(&query_json, &schema)?;
+        let mut commits = read_commits(&entries, inputs, &schema)?;
+        widen_columns(&mut schema, &mut commits)?;
         let query = Query::parse(&query_json, &schema)?;
-        let commits = read_commits(&entries, inputs, &schema)?;
         self.input.report_rejected_rows(&options)?;
         let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
         let response = answer_query(&query, &schema, &commits, watermark)?;
@@ -129,6 +131,19 @@ fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schem
     }
     progress.finish_and_clear();
     Ok(commits)
+}
+
+/// Gives each property one type in `schema` and in all of `commits`.
+fn widen_columns(schema: &mut Schema, commits: &mut [Commit]) -> Result<()> {
+    schema.widen(commits.iter().flat_map(|commit| &commit.batches).flat_map(EventBatch::iter_properties))?;
+    for (name, column) in
+        commits.iter_mut().flat_map(|commit| &mut commit.batches).flat_map(|batch| &mut batch.properties)
+    {
+        if let Cow::Owned(widened) = column.widen(schema.require_property(name)?.1) {
+            *column = widened;
+        }
+    }
+    Ok(())
 }
 
 fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: Timestamp) -> Result<QueryResponse> {

@@ -17,7 +17,7 @@ use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
 use serde::Serialize;
 use userseq_client::{Client, ClientError};
-use userseq_formats::{Format, ReadOptions, WriteOptions, encode_batches};
+use userseq_formats::{Format, ReadOptions, encode_live_body};
 use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate};
 
 pub use self::dead_letter::DeadLetterTopic;
@@ -97,7 +97,7 @@ impl Consumer {
             tokio::task::block_in_place(|| decode_messages(messages, &self.options, &schema));
         self.reject_messages(&invalid_messages).await?;
         // The explicit occurrence keeps an event's identity independent of where the batch was cut.
-        let body = encode_batches(&batches, Format::Arrow, &schema, WriteOptions { occurrence_column: true })?;
+        let body = encode_live_body(&batches)?;
         let content_type = Format::Arrow.content_type();
         let commit = self.client.send_events_with_offsets(&self.dataset, content_type, body.into(), update).await?;
         self.summary.sequence = Some(commit.sequence);

@@ -8,6 +8,7 @@ mod completeness;
 mod consume;
 mod deletion;
 mod documentation;
+mod files;
 mod ingest;
 mod load;
 mod objects;

@@ -60,7 +60,7 @@ fn a_directory_stands_for_its_data_files_in_name_order_and_a_query_may_be_inline
     fs::create_dir(shell.get_path("events")).unwrap();
     let command = r#"reference {"type":"count","sum":"revenue"} events"#;
     shell.write_file("events/_SUCCESS", "");
-    assert_contains(&shell.run_failing(command), &["events has no files"]);
+    assert_contains(&shell.run_failing(command), &["events: the directory has no files"]);
     shell.write_file("events/b.csv", format_purchases(&[(1, "100"), (2, "20")]));
     shell.write_file("events/a.csv", format_purchases(&[(1, "1.5")]));
     assert_eq!(shell.run_json(command)["rows"][0]["sum"], 21.5);

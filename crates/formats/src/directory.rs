@@ -1,0 +1,92 @@
+//! Directories of parts: their files, the columns in their names, and the table formats that must not be read as such.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use percent_encoding::percent_decode_str;
+use walkdir::WalkDir;
+
+use crate::{Error, Input, ReadOptions, Result};
+
+/// The directory in which each table format records which of its data files are current.
+pub const TABLE_LOGS: [(&str, &str); 3] = [("_delta_log", "Delta"), (".hoodie", "Hudi"), ("metadata", "Iceberg")];
+/// How Hive and DuckDB name the partition of null.
+const NULL_PARTITIONS: [&str; 3] = ["__HIVE_DEFAULT_PARTITION__", "NULL", ""];
+
+/// Opens the files at and below `paths` as one load, so that a missing one is reported before any work is done.
+/// Empty files are left out, unless there is no other.
+pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input>> {
+    let (mut inputs, mut checked_directories) = (Vec::new(), HashSet::new());
+    for path in paths {
+        for file in list_files(path)? {
+            let absolute_path = std::path::absolute(&file).unwrap_or_default();
+            let mut directories = absolute_path.ancestors().skip(1).filter(|_| file != Path::new("-"));
+            let find_table = |directory: &Path| {
+                checked_directories.insert(directory.to_owned()).then(|| find_table_format(directory))?
+            };
+            if let Some(message) = directories.find_map(find_table) {
+                return Err(Error::from_input(&path.display().to_string(), message));
+            }
+            inputs.push(Input::open_part(&file, options)?);
+        }
+    }
+    if let Some(first) = inputs.first().filter(|_| inputs.iter().all(|input| input.byte_count() == 0)) {
+        return Err(Error::from_input(first.name(), "the file is empty"));
+    }
+    inputs.retain(|input| input.byte_count() > 0);
+    Input::join_load(&mut inputs);
+    Ok(inputs)
+}
+
+/// Returns `path`, or the files below that directory in name order. Names that start with `.` or `_` are left out,
+/// since Spark and Hadoop use those for markers, checksums and unfinished output.
+pub fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let name = path.display().to_string();
+    let entries = WalkDir::new(path).min_depth(1).follow_links(true).sort_by_file_name().into_iter();
+    let entries = entries.filter_entry(|entry| !is_hidden_name(&entry.file_name().to_string_lossy()));
+    let mut files = Vec::new();
+    for entry in entries {
+        let entry = entry.map_err(|cause| Error::from_input(&name, format!("cannot list: {cause}")))?;
+        files.extend((!entry.file_type().is_dir()).then(|| entry.into_path()));
+    }
+    if files.is_empty() { Err(Error::from_input(&name, "the directory has no files")) } else { Ok(files) }
+}
+
+/// Returns whether a file or directory of this name holds no data. A partition such as `_day=1` does.
+pub fn is_hidden_name(name: &str) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+}
+
+fn find_table_format(directory: &Path) -> Option<String> {
+    TABLE_LOGS.iter().find_map(|(log_name, _)| {
+        let mut entries = std::fs::read_dir(directory.join(log_name)).ok()?;
+        entries.find_map(|entry| describe_table_format(&entry.ok()?.path().to_string_lossy()))
+    })
+}
+
+/// Returns why a table cannot be loaded, if `path` is that of a file in its log.
+pub fn describe_table_format(path: &str) -> Option<String> {
+    let (table, format) = TABLE_LOGS.iter().find_map(|(log_name, format)| {
+        let (table, _) = path.rsplit_once(&format!("/{log_name}/"))?;
+        (*format != "Iceberg" || path.contains(".metadata.json")).then_some((table, format))
+    })?;
+    Some(format!(
+        "{table} is a table in the {format} format, whose files include replaced and deleted rows; \
+         export its current rows to Parquet and load those"
+    ))
+}
+
+/// Returns the `name=value` directories of `path`. Of two with one name, the inner one counts.
+pub(crate) fn parse_partition_values(path: &str) -> Vec<(String, Option<String>)> {
+    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let mut values: Vec<(String, Option<String>)> = Vec::new();
+    for (name, value) in path.rsplit('/').skip(1).filter_map(|segment| segment.split_once('=')) {
+        if !name.is_empty() && values.iter().all(|(other, _)| *other != decode(name)) {
+            values.insert(0, (decode(name), (!NULL_PARTITIONS.contains(&value)).then(|| decode(value))));
+        }
+    }
+    values
+}

@@ -1,0 +1,180 @@
+//! Gives ids and labels the spelling that they have in a clean file, whatever their writer did to them.
+
+use jiff::civil::Date;
+use userseq_model::{MICROS_PER_DAY, Timestamp};
+
+use super::cell::{MAX_EXACT_FLOAT, is_spreadsheet_exponent};
+use super::number::{is_plain_number, parse_integer};
+use super::timestamp::choose_date;
+use super::{Cell, Conventions, DateReadings, Problem};
+use crate::FloatLabels;
+use crate::names::Reserved;
+
+/// What programs write for a missing id. Letter case matters, since `Nan` and `na` are also names.
+const NULL_KEYS: [&str; 14] =
+    ["NULL", "null", "Null", "(null)", "NA", "<NA>", "N/A", "n/a", "#N/A", "NaN", "nan", "None", "undefined", "\\N"];
+/// With this many digits, `101.0` is far more often an id than a version.
+const MIN_ID_DIGIT_COUNT: usize = 3;
+
+/// What the unquoted CSV fields of a column prove about its labels. It is a union over values.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LabelEvidence {
+    has_null: bool,
+    /// A value such as `1.10` or `2.0.1`, beside which `2.0` is a version.
+    has_dotted_text: bool,
+    has_long_whole_float: bool,
+    has_non_date: bool,
+}
+
+impl LabelEvidence {
+    #[inline]
+    pub(crate) fn observe(&mut self, cell: Cell<'_>) {
+        match cell {
+            Cell::Null => self.has_null = true,
+            Cell::Bare(text) => {
+                let (text, whole) = (text.trim_ascii(), strip_zero_fraction(text.trim_ascii()));
+                self.has_long_whole_float |= whole.is_some_and(|whole| whole.len() >= MIN_ID_DIGIT_COUNT);
+                self.has_dotted_text = self.has_dotted_text || (whole.is_none() && text.contains('.'));
+                self.has_non_date = self.has_non_date || (parse_numeric_date(text).is_none() && !is_null_key(text));
+            }
+            _ => self.has_non_date = true,
+        }
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.has_null |= other.has_null;
+        self.has_dotted_text |= other.has_dotted_text;
+        self.has_long_whole_float |= other.has_long_whole_float;
+        self.has_non_date |= other.has_non_date;
+    }
+
+    /// pandas turns integers into floats where a column has nulls, so short values are ambiguous only there.
+    fn read_float_labels(self) -> Result<FloatLabels, Problem> {
+        match self {
+            Self { has_dotted_text: true, .. } => Ok(FloatLabels::Text),
+            Self { has_long_whole_float: true, .. } => Ok(FloatLabels::Integer),
+            Self { has_null: true, .. } => Err(Problem::AmbiguousFloatLabel),
+            _ => Ok(FloatLabels::Text),
+        }
+    }
+}
+
+impl<'a> Cell<'a> {
+    /// Returns the value of an id or an event type, if it is not the cell as it stands.
+    #[inline(always)]
+    pub(crate) fn respell_key(self, reserved: Reserved, conventions: &Conventions) -> Result<Option<Self>, Problem> {
+        let is_event_id = reserved == Reserved::EventId;
+        match self {
+            Self::Bare(text) if is_null_key(text.trim_ascii()) => {
+                if is_event_id {
+                    Ok(Some(Self::Null))
+                } else {
+                    Err(Problem::NullKey)
+                }
+            }
+            Self::Bare(text) if text.len() <= 24 && is_float_spelling(text) => parse_float_id(text).map(Some),
+            // One `event_id` for many events would drop them, so here even a string is null.
+            Self::String(text) if is_event_id && is_null_key(text) && conventions.may_spell_null => {
+                Ok(Some(Self::Null))
+            }
+            _ if reserved == Reserved::EventType => self.respell_typed_label(),
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns the value of a `string` property of the file's `column`, if it is not the cell as it stands.
+    #[inline(always)]
+    pub(crate) fn respell_label(self, column: &str, conventions: &Conventions) -> Result<Option<Self>, Problem> {
+        match self {
+            Self::Bare(text) => match text.trim_ascii() {
+                text if text.len() <= 24 && text.starts_with(|first: char| first.is_ascii_digit() || first == '-') => {
+                    respell_bare_label(text, column, conventions)
+                }
+                _ => Ok(None),
+            },
+            _ => self.respell_typed_label(),
+        }
+    }
+
+    #[inline(always)]
+    fn respell_typed_label(self) -> Result<Option<Self>, Problem> {
+        match self {
+            Self::Float(value) if value.abs() >= MAX_EXACT_FLOAT => Err(Problem::InexactId),
+            Self::Float(value) if value.fract() == 0.0 => Ok(Some(Self::Integer(value as i64))),
+            Self::Number(text) if has_lost_digits(text) => Err(Problem::InexactId),
+            Self::Number(text) if strip_zero_fraction(text).is_some() => parse_float_id(text).map(Some),
+            Self::Date(_) => Ok(Some(self)),
+            _ => Ok(None),
+        }
+    }
+}
+
+fn respell_bare_label<'a>(text: &'a str, column: &str, conventions: &Conventions) -> Result<Option<Cell<'a>>, Problem> {
+    let get_evidence = || conventions.get_label_evidence(column, Cell::Bare(text));
+    let reading = conventions.options.float_labels;
+    if strip_zero_fraction(text).is_some() {
+        let reading = reading.map_or_else(|| get_evidence().read_float_labels(), Ok)?;
+        return (reading == FloatLabels::Integer).then(|| parse_float_id(text)).transpose();
+    } else if has_lost_digits(text) && reading != Some(FloatLabels::Text) {
+        return Err(Problem::InexactId);
+    }
+    let is_iso_date = matches!(text.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _]);
+    match (!is_iso_date).then(|| parse_numeric_date(text)).flatten() {
+        Some(readings) if !get_evidence().has_non_date => {
+            Ok(Some(Cell::Date(get_midnight(choose_date(readings, conventions)?))))
+        }
+        _ => Ok(None),
+    }
+}
+
+fn get_midnight(date: Date) -> Timestamp {
+    date.duration_since(jiff::civil::date(1970, 1, 1)).as_hours() / 24 * MICROS_PER_DAY
+}
+
+/// Parses a text that is nothing but a date of three numbers, one of them a year of four digits.
+pub(crate) fn parse_numeric_date(text: &str) -> Option<DateReadings> {
+    let has_date_shape = (8..=10).contains(&text.len())
+        && text.bytes().filter(|byte| !byte.is_ascii_digit()).count() == 2
+        && matches!(
+            text.as_bytes(),
+            [b'1' | b'2', _, _, _, b'-' | b'/' | b'.', ..] | [.., b'-' | b'/' | b'.', b'1' | b'2', _, _, _]
+        );
+    has_date_shape.then(|| DateReadings::parse(text))?
+}
+
+#[inline(always)]
+pub(crate) fn is_null_key(text: &str) -> bool {
+    text.len() <= "undefined".len() && !text.ends_with(|last: char| last.is_ascii_digit()) && NULL_KEYS.contains(&text)
+}
+
+/// Returns the whole part of a number such as `101.0` or `101,00`.
+#[inline]
+fn strip_zero_fraction(text: &str) -> Option<&str> {
+    let whole = text.strip_suffix('0')?.trim_end_matches('0').strip_suffix(['.', ','])?;
+    let digits = whole.strip_prefix('-').unwrap_or(whole).as_bytes();
+    // `1.000` may be a thousand, and `007.0` was never a float.
+    let is_plain = matches!(digits, [b'0'] | [b'1'..=b'9', ..]) && (text.len() - whole.len() != 4 || digits.len() > 3);
+    (is_plain && digits.iter().all(u8::is_ascii_digit)).then_some(whole)
+}
+
+/// Returns whether `text` is a whole float such as `101.0`, or one in Java's notation such as `1.2345678E7`.
+#[inline]
+fn is_float_spelling(text: &str) -> bool {
+    let is_scientific = || matches!(text.as_bytes(), [b'1'..=b'9', b'.', ..]) && text.contains(['E', 'e']);
+    strip_zero_fraction(text).is_some() || (is_scientific() && is_plain_number(text) && !is_spreadsheet_exponent(text))
+}
+
+fn parse_float_id(text: &str) -> Result<Cell<'static>, Problem> {
+    let integer = parse_integer(strip_zero_fraction(text).unwrap_or(text));
+    integer.filter(|value| (*value as f64).abs() < MAX_EXACT_FLOAT).map(Cell::Integer).ok_or(Problem::InexactId)
+}
+
+/// Returns whether `text` is a long integer in the exponent notation of a float or a spreadsheet.
+#[inline]
+fn has_lost_digits(text: &str) -> bool {
+    matches!(
+        text.as_bytes(),
+        [b'1'..=b'9', b'.' | b',', .., b'E' | b'e', b'+', b'1', b'1'..=b'9']
+            | [b'1'..=b'9', b'.', .., b'E' | b'e', b'1', b'6'..=b'9']
+    )
+}

@@ -1,0 +1,147 @@
+//! Finds the [`Quoting`] of a CSV file from all of its rows.
+//!
+//! It runs only once a row turns up that the candidates read differently, so most files are never scanned for it.
+
+use std::io;
+
+use memchr::{memchr, memchr_iter, memmem};
+
+use super::chunk::Chunker;
+use super::csv::{self, Dialect, decode_escape, is_escaped};
+use crate::{Error, Quoting};
+
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// The rows of a CSV file, which can be read any number of times.
+pub(super) struct Rows<'a> {
+    pub open: &'a dyn Fn() -> io::Result<Chunker>,
+    pub dialect: Dialect,
+    pub header: &'a [String],
+}
+
+/// Returns whether `bytes` may mean something else than under standard quoting. Only tab-separated files are commonly
+/// written without quoting.
+pub(super) fn is_quoting_relevant(bytes: &[u8], delimiter: u8) -> bool {
+    (delimiter == b'\t' && memchr(b'"', bytes).is_some())
+        || memchr_iter(b'\\', bytes).any(|index| bytes.get(index + 1) != Some(&b'N'))
+}
+
+impl Rows<'_> {
+    pub(super) fn detect_quoting(&self) -> io::Result<Quoting> {
+        let (mut evidence, mut has_escaped_quote) = (LineEvidence::default(), false);
+        let (mut chunker, dialect) = ((self.open)()?, Dialect { quoting: Quoting::Escaped, ..self.dialect });
+        while let Some(chunk) = chunker.read_chunk(CHUNK_BYTES, |_| Ok(Some(dialect)))? {
+            has_escaped_quote |= memmem::find(&chunk.bytes, b"\\\"").is_some();
+            if dialect.delimiter == b'\t' && !evidence.has_quoted_timestamp {
+                evidence.add_lines(&chunk.bytes, dialect, self.header.len());
+            }
+        }
+        if let Some(quoting) = evidence.choose_unquoted()? {
+            return Ok(quoting);
+        } else if !has_escaped_quote || !self.is_well_formed(Quoting::Backslash)? {
+            return Ok(Quoting::Standard);
+        }
+        match self.is_well_formed(Quoting::Standard)? {
+            true => Err(describe_ambiguity("a backslash before a quote may be an escape", "backslash", "standard")),
+            false => Ok(Quoting::Backslash),
+        }
+    }
+
+    fn is_well_formed(&self, quoting: Quoting) -> io::Result<bool> {
+        let (mut chunker, dialect) = ((self.open)()?, Dialect { quoting, ..self.dialect });
+        let check_record = |record: super::Record<'_>| record.row.map(drop).map_err(|_| Error::from_input("", ""));
+        loop {
+            match chunker.read_chunk(CHUNK_BYTES, |_| Ok(Some(dialect))) {
+                Ok(Some(chunk)) if csv::visit_records(&chunk, dialect, self.header, check_record).is_ok() => {}
+                Err(error) if error.kind() != io::ErrorKind::FileTooLarge => return Err(error),
+                outcome => return Ok(matches!(outcome, Ok(None))),
+            }
+        }
+    }
+}
+
+fn describe_ambiguity(cause: &str, if_so: &str, if_not: &str) -> io::Error {
+    io::Error::other(format!("{cause}; pass --quoting {if_so} if so, and --quoting {if_not} if not"))
+}
+
+/// What the lines of a tab-separated file show when they are split without regard to quotes.
+#[derive(Default)]
+struct LineEvidence {
+    /// A line that has not the header's number of fields, as where a quoted field holds a tab or a line end.
+    has_irregular_line: bool,
+    has_quoted_timestamp: bool,
+    /// A field whose quotes a writer would have added: one that is empty or holds a quote or a comma.
+    has_required_quotes: bool,
+    has_needless_quotes: bool,
+    /// A quote that no writer of quotes would have left as it is.
+    has_stray_quote: bool,
+    /// `\N`, `\\`, `\'` or an escaped tab or line end, which other text hardly has.
+    has_typical_escape: bool,
+    /// An escape such as `\t`, which may also be part of `C:\temp`.
+    has_letter_escape: bool,
+    has_invalid_escape: bool,
+}
+
+impl LineEvidence {
+    fn add_lines(&mut self, bytes: &[u8], dialect: Dialect, column_count: usize) {
+        let (mut start, mut field_index) = (0, 0);
+        for end in memchr::memchr3_iter(dialect.delimiter, b'\n', b'\r', bytes).chain([bytes.len()]) {
+            if end < bytes.len() && is_escaped(bytes, end) {
+                continue;
+            }
+            self.add_field(&bytes[start..end], dialect.timestamp_index == Some(field_index));
+            field_index += 1;
+            if bytes.get(end) != Some(&dialect.delimiter) {
+                self.has_irregular_line |= field_index != column_count && (field_index > 1 || start < end);
+                field_index = 0;
+            }
+            start = end + 1;
+        }
+    }
+
+    fn add_field(&mut self, field: &[u8], is_timestamp: bool) {
+        match field.trim_ascii() {
+            [b'"', .., b'"'] if is_timestamp => self.has_quoted_timestamp = true,
+            [b'"', inner @ .., b'"'] if !inner.is_empty() && !inner.iter().any(|byte| b"\",".contains(byte)) => {
+                self.has_needless_quotes = true;
+            }
+            [b'"', inner @ .., b'"'] if are_quotes_escaped(inner) => self.has_required_quotes = true,
+            text => self.has_stray_quote |= text.contains(&b'"'),
+        }
+        for index in memchr_iter(b'\\', field).filter(|&index| !is_escaped(field, index)) {
+            let letter = field.get(index + 1).map_or(' ', |&byte| byte.into());
+            match decode_escape(letter, Quoting::Escaped) {
+                None if field == b"\\N" => self.has_typical_escape = true,
+                Some(_) if letter.is_ascii_alphanumeric() => self.has_letter_escape = true,
+                Some(_) if letter != '"' => self.has_typical_escape = true,
+                _ => self.has_invalid_escape = true,
+            }
+        }
+    }
+
+    /// Returns the quoting if the lines show that it is one without quotes.
+    fn choose_unquoted(&self) -> io::Result<Option<Quoting>> {
+        let has_quotes = self.has_stray_quote || self.has_required_quotes || self.has_needless_quotes;
+        let has_escapes = self.has_typical_escape && !self.has_invalid_escape;
+        let is_quoted = self.has_quoted_timestamp
+            || (self.has_irregular_line && (has_quotes || !has_escapes))
+            || (self.has_required_quotes && !self.has_stray_quote && !has_escapes);
+        if is_quoted {
+            Ok(None)
+        } else if has_escapes {
+            Ok(Some(Quoting::Escaped))
+        } else if self.has_letter_escape && !self.has_invalid_escape {
+            Err(describe_ambiguity("\\t, \\n and the like may be escapes", "escaped", "none"))
+        } else if self.has_needless_quotes && !self.has_stray_quote {
+            Err(describe_ambiguity("the quotes around some fields may be part of their values", "none", "standard"))
+        } else {
+            Ok(self.has_stray_quote.then_some(Quoting::None))
+        }
+    }
+}
+
+/// Returns whether each quote in `text` is doubled or follows a backslash.
+fn are_quotes_escaped(text: &[u8]) -> bool {
+    let mut indexes = memchr_iter(b'"', text).filter(|&index| !is_escaped(text, index));
+    std::iter::from_fn(|| Some(indexes.next()? + 1 == indexes.next().unwrap_or(0))).all(|is_doubled| is_doubled)
+}
