@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use userseq_model::{Query, QueryResult, Result, Timestamp, query};
 
-use crate::group_partial::{GroupOutput, GroupPartial};
-use crate::group_slices::Sampling;
 use crate::lookups::sample::{keep_selected_groups, sample_users};
-use crate::memory::MemoryAccount;
 use crate::partial::Aggregate;
 use crate::pool::Pool;
 use crate::request::Round;
-use crate::scan::{BatchScanner, GroupSums, Plan, Reads, scan_users};
+use crate::scan::{BatchScanner, GroupSums, Plan, Reads};
 use crate::scan_output::ScanOutput;
+use crate::tasks::Tasks;
+use crate::top_groups::{GroupOutput, GroupPartial, GroupRows, Ranking};
 use crate::{ScanControl, ScanError, ScanRequest};
 
 pub(crate) trait Analysis {
@@ -44,10 +43,8 @@ pub(crate) trait GroupedAnalysis {
 
     fn build_result(&self, query: &Query, partial: GroupPartial, complete_until: Timestamp) -> Result<QueryResult>;
 
-    /// Returns whether the rows of a group depend on no other group.
-    fn can_slice_groups(&self) -> bool {
-        true
-    }
+    /// Returns the orders whose top groups [`Self::build_result`] needs, or none if it needs all groups.
+    fn list_rankings(&self) -> Vec<Ranking>;
 }
 
 pub(crate) enum Conclusion {
@@ -83,9 +80,9 @@ impl<A: GroupedAnalysis> Analysis for A {
         aggregate: Aggregate,
         complete_until: Timestamp,
     ) -> Result<Conclusion> {
-        let partial = aggregate.into_groups();
-        Ok(match partial.sampling.and_then(|sampling| sampling.count_slices(&partial.groups)) {
-            Some(count) => Conclusion::NextRound(request.with_round(Round::AllSlices(count))),
+        let mut partial = aggregate.into_groups();
+        Ok(match request.create_group_search().plan_next_round(request.round.as_group_round(), &mut partial) {
+            Some(round) => Conclusion::NextRound(request.with_round(Round::Groups(round))),
             None => Conclusion::Done(self.build_result(request.query(), partial, complete_until)?),
         })
     }
@@ -108,15 +105,17 @@ pub(crate) struct Scan<'a> {
 impl Scan<'_> {
     /// Runs `scanner` on every user or, if the query has a `sample`, finds the users behind one of its numbers.
     pub fn scan_groups(&self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<ScanOutput, ScanError> {
-        let query = self.request.query();
-        if let Some(sample) = &query.sample {
-            return sample_users(self, sample, scanner, keep_selected_groups);
+        match &self.request.query().sample {
+            Some(sample) => sample_users(self, sample, scanner, keep_selected_groups),
+            None => Ok(ScanOutput::Groups(self.collect_groups(scanner)?)),
         }
-        let sums = scan_users(self.pool, self.plan, self.control, scanner)?;
-        let mut partial = MemoryAccount::new(self.control).run_charged(|| sums.into_partial(self.plan))?;
-        if !query.breakdown.is_empty() && get_analysis(query).as_grouped().is_some_and(|it| it.can_slice_groups()) {
-            partial.sampling = Some(Sampling::new(query.breakdown.len(), self.request.max_partial_bytes));
-        }
-        Ok(ScanOutput::Groups(GroupOutput::new(partial)))
+    }
+
+    /// Runs `scanner` on every user.
+    pub fn collect_groups(&self, scanner: impl BatchScanner<Output = GroupSums>) -> Result<GroupOutput, ScanError> {
+        let rows = GroupRows::scan(Tasks { pool: self.pool, control: self.control }, self.plan, scanner)?;
+        let last_kept_hash = self.control.lock_tail().last_kept_hash;
+        let has_all_users = self.plan.has_all_users() && last_kept_hash.is_none();
+        Ok(GroupOutput::new(self.request.create_group_search(), rows, has_all_users, last_kept_hash))
     }
 }

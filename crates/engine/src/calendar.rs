@@ -123,6 +123,16 @@ impl Calendar {
         }
     }
 
+    /// Like [`Self::append_periods`], for `timestamps` in any order.
+    #[inline]
+    pub fn append_unsorted_periods(&self, timestamps: &[Timestamp], groups: &mut [u32]) {
+        let radix = self.period_count() as u32;
+        groups
+            .iter_mut()
+            .zip(timestamps)
+            .for_each(|(group, time)| *group = *group * radix + self.find_period(*time) as u32);
+    }
+
     /// Returns the times of the period `index`. Periods after the calendar's span are empty.
     #[inline]
     pub fn get_times(&self, index: usize) -> Range<Timestamp> {

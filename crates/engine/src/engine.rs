@@ -13,6 +13,8 @@ use crate::request::{Round, list_event_types};
 use crate::round_cache::RoundCache;
 use crate::scan::Plan;
 use crate::scan_output::ScanOutput;
+use crate::tasks::Tasks;
+use crate::top_groups::GroupRound;
 use crate::{Partial, ScanControl, ScanError, ScanRequest};
 
 /// The scan threads and caches of one node.
@@ -20,6 +22,7 @@ pub struct Engine {
     pool: Pool,
     dictionaries: DictionaryCache,
     outputs: RoundCache<(ScanOutput, ScanSummary)>,
+    max_cache_bytes: usize,
 }
 
 impl Engine {
@@ -29,12 +32,20 @@ impl Engine {
             pool: Pool::new(thread_count),
             dictionaries: DictionaryCache::default(),
             outputs: RoundCache::new(usize::MAX),
+            max_cache_bytes: usize::MAX,
         }
     }
 
-    /// Limits the memory of the scan outputs that are kept for later rounds. The newest one is kept in any case.
+    /// Limits the memory of the dictionaries, and that of the scan outputs that are kept for later rounds. The newest
+    /// output is kept in any case.
     pub fn with_cache_limit(self, max_byte_count: usize) -> Self {
-        Self { outputs: RoundCache::new(max_byte_count), ..self }
+        Self { outputs: RoundCache::new(max_byte_count), max_cache_bytes: max_byte_count, ..self }
+    }
+
+    /// Sets the size up to which the dictionary of a run is translated whole before a scan. No answer depends on it.
+    pub fn with_max_eager_code_count(mut self, code_count: usize) -> Self {
+        self.dictionaries.max_eager_code_count = code_count;
+        self
     }
 
     /// Drops the scan outputs that no round has used since the previous call.
@@ -50,7 +61,9 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<Partial, ScanError> {
-        control.measure_cpu(|| catch_panic(|| self.answer_round(request, inputs, control))?)
+        let outcome = control.measure_cpu(|| catch_panic(|| self.answer_round(request, inputs, control))?);
+        self.dictionaries.trim(self.max_cache_bytes);
+        outcome
     }
 
     fn answer_round(
@@ -59,29 +72,31 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<Partial, ScanError> {
-        let run_scan = || self.run_scan(request, inputs, control);
-        let mut first_output = None;
-        if matches!(request.round, Round::First) {
-            let (output, summary) = run_scan()?;
-            match output.try_into_reply() {
-                Ok(aggregate) => return Ok(Partial { aggregate, summary }),
-                Err(output) => first_output = Some((*output, summary)),
+        let (tasks, round) = (Tasks { pool: &self.pool, control }, &request.round);
+        let get_key = || {
+            let kept_inputs = control.list_kept_inputs(inputs);
+            (request.query_id, kept_inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect())
+        };
+        let run_scan = || self.run_scan(request, inputs, control).map(Arc::new);
+        let keep_output = |output: Arc<(ScanOutput, _)>| {
+            let byte_count = output.0.memory_bytes();
+            Ok((output, byte_count))
+        };
+        let entry = match round {
+            Round::First => run_scan()?,
+            _ => self.outputs.get_or_compute(&get_key(), || keep_output(run_scan()?))?,
+        };
+        let aggregate = entry.0.answer_round(tasks, round)?;
+        match round {
+            Round::First if aggregate.is_incomplete() => {
+                _ = self.outputs.get_or_compute(&get_key(), || keep_output(entry.clone()))?
             }
+            Round::Paths(round) if round.is_usually_last(request.query()) => self.outputs.mark_finished(&get_key()),
+            Round::Groups(GroupRound::Candidates(_)) => self.outputs.remove_entry(&get_key()),
+            _ => {}
         }
-        let kept_inputs = control.list_kept_inputs(inputs);
-        let key =
-            (request.query_id, kept_inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect());
-        let entry = self.outputs.get_or_compute(&key, || {
-            let (output, summary) = first_output.map_or_else(run_scan, Ok)?;
-            let byte_count = output.memory_bytes();
-            Ok(((output, summary), byte_count))
-        })?;
-        if matches!(&request.round, Round::Paths(round) if round.is_usually_last(request.query())) {
-            self.outputs.mark_finished(&key);
-        }
-        let (output, summary) = &*entry;
-        let summary = if request.round.carries_totals() { summary.clone() } else { ScanSummary::default() };
-        Ok(Partial { aggregate: output.answer_round(request), summary })
+        let carries_totals = round.as_group_round().is_none_or(GroupRound::carries_totals);
+        Ok(Partial { aggregate, summary: if carries_totals { entry.1.clone() } else { ScanSummary::default() } })
     }
 
     fn run_scan(
@@ -93,7 +108,9 @@ impl Engine {
         let query = request.parse_query()?;
         let analysis = get_analysis(query);
         let reads = analysis.describe_reads(query);
-        let plan = Arc::new(Plan::new(query, &request.schema, reads, inputs, &self.dictionaries)?);
+        let plan = Tasks { pool: &self.pool, control }
+            .run_charged(|| Plan::new(query, &request.schema, reads, inputs, &self.dictionaries));
+        let plan = Arc::new(plan??);
         let evict_finished_outputs = &|| self.outputs.evict_finished_entries();
         let output =
             analysis.scan(&Scan { request, plan: &plan, pool: &self.pool, control, evict_finished_outputs })?;

@@ -8,6 +8,7 @@
 
 use userseq_model::query::Field;
 use userseq_model::{Amount, PropertyType, Value};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const NULL_TAG: u8 = 0;
 const NUMBER_TAG: u8 = 1;
@@ -15,7 +16,7 @@ const TEXT_TAG: u8 = 2;
 const DECIMAL_TAG: u8 = 3;
 
 /// A breakdown value in which booleans are numbers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum GroupValue<'a> {
     Null,
     Number(i64),
@@ -61,6 +62,36 @@ pub(crate) fn encode_value(value: GroupValue, key: &mut Vec<u8>) {
 
 pub(crate) fn encode_period(ordinal: i32, key: &mut Vec<u8>) {
     key.extend((ordinal ^ i32::MIN).to_be_bytes());
+}
+
+/// Returns a hash of `value` that is the same on every node.
+#[inline]
+pub(crate) fn hash_value(value: GroupValue) -> u32 {
+    match value {
+        GroupValue::Null => 0,
+        GroupValue::Number(number) => xxh3_64(&(number ^ i64::MIN).to_be_bytes()) as u32,
+        GroupValue::Decimal(amount) => xxh3_64(&(amount.0 ^ i128::MIN).to_be_bytes()) as u32,
+        GroupValue::Text(text) => xxh3_64(text.as_bytes()) as u32,
+    }
+}
+
+/// Returns the hash of a group from those of its values.
+#[inline]
+pub(crate) fn combine_hashes(value_hashes: impl Iterator<Item = u32>) -> u32 {
+    value_hashes.reduce(|hash, next| xxh3_64_with_seed(&next.to_le_bytes(), hash.into()) as u32).unwrap_or(0)
+}
+
+/// Returns the hash of the group whose `value_count` values start `key`.
+pub(crate) fn hash_group(mut key: &[u8], value_count: usize) -> u32 {
+    combine_hashes((0..value_count).map(|_| {
+        let value;
+        (value, key) = split_key(key, 1);
+        match value {
+            [TEXT_TAG, bytes @ .., 0, 0] => hash_value(GroupValue::Text(&unescape_text(bytes))),
+            [NULL_TAG] | [] => hash_value(GroupValue::Null),
+            [_, bytes @ ..] => xxh3_64(bytes) as u32,
+        }
+    }))
 }
 
 /// Splits `key` after its first `value_count` values.

@@ -13,8 +13,6 @@ mod control;
 mod dictionary;
 mod engine;
 mod group_key;
-mod group_partial;
-mod group_slices;
 mod group_table;
 mod lookups;
 mod memory;
@@ -25,6 +23,8 @@ mod round_cache;
 mod scan;
 mod scan_output;
 mod tail;
+mod tasks;
+mod top_groups;
 
 pub use control::{PoolUsage, ScanControl, ScanError};
 pub use engine::Engine;

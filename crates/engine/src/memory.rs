@@ -49,7 +49,51 @@ pub(crate) fn charge_growth(byte_count: usize) {
     if let Some(account) = CURRENT_ACCOUNT.with_borrow(Clone::clone)
         && let Err(error) = account.set_usage(account.charged_bytes.load(Ordering::Relaxed) + byte_count)
     {
-        resume_unwind(Box::new(error));
+        abort_scan(error);
+    }
+}
+
+/// Like [`charge_growth`], for memory that is no part of the thread's state and stays charged until the scan ends.
+pub(crate) fn charge_shared_growth(byte_count: usize) {
+    if let Some(Err(error)) =
+        CURRENT_ACCOUNT.with_borrow(|account| Some(account.as_ref()?.control.charge_memory(byte_count)))
+    {
+        abort_scan(error);
+    }
+}
+
+/// Makes the enclosing [`MemoryAccount::run_charged`] return `error`.
+#[cold]
+pub(crate) fn abort_scan(error: ScanError) -> ! {
+    resume_unwind(Box::new(error))
+}
+
+/// Undoes the charges to the thread's account between its creation and its drop.
+pub(crate) struct TemporaryCharge(Option<(MemoryAccount, usize)>);
+
+impl TemporaryCharge {
+    pub fn begin() -> Self {
+        let account = CURRENT_ACCOUNT.with_borrow(Clone::clone);
+        Self(account.map(|account| (account.clone(), account.charged_bytes.load(Ordering::Relaxed))))
+    }
+}
+
+impl Drop for TemporaryCharge {
+    fn drop(&mut self) {
+        if let Some((account, byte_count)) = &self.0 {
+            let charged_bytes = account.charged_bytes.swap(*byte_count, Ordering::Relaxed);
+            account.control.release_memory(charged_bytes.saturating_sub(*byte_count));
+        }
+    }
+}
+
+/// Lets `write` append a few bytes to `bytes`, and charges their growth.
+#[inline]
+pub(crate) fn write_charged(bytes: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let capacity = bytes.capacity();
+    write(bytes);
+    if bytes.capacity() > capacity {
+        charge_growth(bytes.capacity() - capacity);
     }
 }
 

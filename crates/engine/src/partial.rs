@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::Timestamp;
 
 use crate::analyses::paths::PathPartial;
-use crate::group_partial::GroupPartial;
 use crate::lookups::{Page, UserRanking};
+use crate::top_groups::GroupPartial;
 
 /// The aggregate of the users in some hash ranges.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,6 +72,17 @@ impl Partial {
             (Aggregate::Page(page), Aggregate::Page(other)) => page.merge(other),
             (empty @ Aggregate::Empty, other) => *empty = other,
             _ => {}
+        }
+    }
+}
+
+impl Aggregate {
+    /// Returns whether another round is likely to follow this reply to the first.
+    pub fn is_incomplete(&self) -> bool {
+        match self {
+            Self::Groups(groups) => groups.is_incomplete(),
+            Self::Paths(_) => true,
+            Self::Empty | Self::Users(_) | Self::Page(_) => false,
         }
     }
 }

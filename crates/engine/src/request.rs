@@ -10,8 +10,8 @@ use crate::Partial;
 use crate::analyses::paths::{self, PathRound};
 use crate::analysis::{Conclusion, get_analysis};
 use crate::completeness::mark_rows;
-use crate::group_slices::{GroupSlice, select_result_groups};
 use crate::partial::Aggregate;
+use crate::top_groups::{GroupRound, GroupSearch, select_result_groups};
 
 /// One round of a query, as sent to every node that scans.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,15 +33,12 @@ pub struct ScanRequest {
 pub(crate) enum Round {
     First,
     Paths(PathRound),
-    /// All groups, which fit the size budget only in this many slices.
-    AllSlices(u32),
-    Slice(GroupSlice),
+    Groups(GroupRound),
 }
 
 impl Round {
-    /// Returns whether replies hold what belongs to no group. Slices are merged in the end, so only one of them does.
-    pub fn carries_totals(&self) -> bool {
-        !matches!(self, Self::Slice(slice) if slice.index > 0)
+    pub fn as_group_round(&self) -> Option<&GroupRound> {
+        if let Self::Groups(round) = self { Some(round) } else { None }
     }
 }
 
@@ -99,13 +96,28 @@ impl ScanRequest {
     /// Returns no request, unless the aggregate of this one would exceed the size limit. Then each request is for a
     /// slice of the groups, and their merged [top groups](Self::keep_top_groups) can replace that aggregate.
     pub fn list_slices(&self) -> Vec<Self> {
-        let count = if let Round::AllSlices(count) = self.round { count } else { 0 };
-        (0..count).map(|index| self.with_round(Round::Slice(GroupSlice { index, count }))).collect()
+        let slices = self.round.as_group_round().into_iter().flat_map(GroupRound::list_slices);
+        slices.map(|slice| self.with_round(Round::Groups(slice))).collect()
     }
 
-    /// Returns whether this request came from [`Self::list_slices`].
-    pub fn is_slice(&self) -> bool {
-        matches!(self.round, Round::Slice(_))
+    pub(crate) fn create_group_search(&self) -> GroupSearch {
+        let query = self.query();
+        let rankings = get_analysis(query).as_grouped().map_or(Vec::new(), |analysis| analysis.list_rankings());
+        GroupSearch::new(rankings, query.breakdown.len(), query.limit, self.max_partial_bytes)
+    }
+
+    /// Drops from the merged replies of some nodes what their parent does not need. `has_all_users` is whether they
+    /// cover the whole hash space.
+    pub fn reduce_partial(&self, mut partial: Partial, has_all_users: bool) -> Result<Partial> {
+        self.parse_query()?;
+        match (self.round.as_group_round(), &mut partial.aggregate) {
+            (Some(GroupRound::Slice(_)), _) if has_all_users => return self.keep_top_groups(partial),
+            (round, Aggregate::Groups(groups)) if !has_all_users => {
+                catch_panic(|| self.create_group_search().shrink_partial(round, groups))?
+            }
+            _ => {}
+        }
+        Ok(partial)
     }
 
     /// Drops the groups that cannot affect the result from `partial`, which aggregates some slices over all users.

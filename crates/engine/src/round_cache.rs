@@ -41,7 +41,7 @@ impl<T> RoundCache<T> {
     pub fn get_or_compute(
         &self,
         key: &CacheKey,
-        compute: impl FnOnce() -> Result<(T, usize), ScanError>,
+        compute: impl FnOnce() -> Result<(Arc<T>, usize), ScanError>,
     ) -> Result<Arc<T>, ScanError> {
         let slot = self.touch_entry(key, |entry| entry.slot.clone());
         let mut value = slot.lock();
@@ -50,12 +50,16 @@ impl<T> RoundCache<T> {
         }
         let (computed, byte_count) = compute()?;
         self.touch_entry(key, |entry| (entry.slot, entry.byte_count) = (slot.clone(), byte_count));
-        Ok(value.insert(Arc::new(computed)).clone())
+        Ok(value.insert(computed).clone())
     }
 
     /// Notes that the entry of `key` is probably not needed again. Using it undoes that.
     pub fn mark_finished(&self, key: &CacheKey) {
         self.touch_entry(key, |entry| entry.is_finished = true);
+    }
+
+    pub fn remove_entry(&self, key: &CacheKey) {
+        self.entries.lock().retain(|entry| entry.key != *key);
     }
 
     pub fn evict_finished_entries(&self) {
@@ -94,7 +98,7 @@ mod tests {
         let mut is_cached = true;
         let compute = || {
             is_cached = false;
-            Ok(((), 4))
+            Ok((Arc::new(()), 4))
         };
         cache.get_or_compute(&(query_id, Vec::new()), compute).unwrap();
         is_cached

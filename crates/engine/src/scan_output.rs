@@ -1,10 +1,11 @@
 //! The output of one scan, from which a node answers every round of the query.
 
-use crate::ScanRequest;
+use crate::ScanError;
 use crate::analyses::paths::HashedPaths;
-use crate::group_partial::GroupOutput;
 use crate::partial::Aggregate;
 use crate::request::Round;
+use crate::tasks::Tasks;
+use crate::top_groups::GroupOutput;
 
 pub(crate) enum ScanOutput {
     /// An aggregate whose size the query bounds.
@@ -14,15 +15,6 @@ pub(crate) enum ScanOutput {
 }
 
 impl ScanOutput {
-    /// Returns the reply to the first round if that is the whole output, so that a later round is unlikely.
-    pub fn try_into_reply(self) -> Result<Aggregate, Box<Self>> {
-        match self {
-            Self::Bounded(aggregate) => Ok(aggregate),
-            Self::Groups(groups) if groups.fits_one_reply() => Ok(Aggregate::Groups(groups.into_partial())),
-            output => Err(Box::new(output)),
-        }
-    }
-
     pub fn memory_bytes(&self) -> usize {
         match self {
             Self::Bounded(_) => 0,
@@ -31,12 +23,14 @@ impl ScanOutput {
         }
     }
 
-    pub fn answer_round(&self, request: &ScanRequest) -> Aggregate {
-        match (self, &request.round) {
+    pub fn answer_round(&self, tasks: Tasks, round: &Round) -> Result<Aggregate, ScanError> {
+        Ok(match (self, round) {
             (Self::Bounded(aggregate), _) => aggregate.clone(),
-            (Self::Groups(groups), _) => Aggregate::Groups(groups.answer_round(request)),
-            (Self::Paths(paths), Round::Paths(round)) => Aggregate::Paths(paths.answer_later_round(round)),
-            (Self::Paths(paths), _) => Aggregate::Paths(paths.answer_first_round()),
-        }
+            (Self::Groups(groups), _) => Aggregate::Groups(groups.answer_round(tasks, round.as_group_round())?),
+            (Self::Paths(paths), Round::Paths(round)) => {
+                Aggregate::Paths(tasks.run_charged(|| paths.answer_later_round(round))?)
+            }
+            (Self::Paths(paths), _) => Aggregate::Paths(tasks.run_charged(|| paths.answer_first_round())?),
+        })
     }
 }

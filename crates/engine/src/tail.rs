@@ -27,6 +27,11 @@ impl Tail {
         }
     }
 
+    /// Makes the next pass visit the users of an earlier one, possibly of another round, that ended at `last_kept_hash`.
+    pub fn follow_earlier_pass(&mut self, last_kept_hash: Option<u64>) {
+        (self.has_started_pass, self.last_kept_hash) = (true, last_kept_hash);
+    }
+
     pub fn end_pass(&mut self) {
         self.unit_starts = Vec::new();
     }

@@ -95,11 +95,10 @@ impl Tree {
     pub async fn gather_shares(&self, round: &Round, shares: &[Share], exclusions: Exclusions) -> Result<Aggregate> {
         let (calls, ranges) = (self.planner.plan_calls(round, shares, &exclusions)?, list_ranges(shares));
         let mut aggregate = self.gather_calls(round, calls, exclusions).await?.check_tiling(&ranges)?;
-        if round.request.is_slice() && ranges == [HashRange::FULL] {
-            let (request, partial) = (Arc::clone(&round.request), aggregate.partial);
-            aggregate.partial =
-                self.run_sized_job(partial.byte_count(), move || request.keep_top_groups(partial)).await?;
-        }
+        let (request, partial, has_all_users) =
+            (Arc::clone(&round.request), aggregate.partial, ranges == [HashRange::FULL]);
+        aggregate.partial =
+            self.run_sized_job(partial.byte_count(), move || request.reduce_partial(partial, has_all_users)).await?;
         Ok(aggregate)
     }
 

@@ -10,9 +10,9 @@ use super::grow_to;
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
-use crate::group_partial::GroupPartial;
 use crate::scan::{Batch, Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
 use crate::scan_output::ScanOutput;
+use crate::top_groups::{GroupPartial, Ranking};
 
 const EVENTS: usize = 0;
 const CONVERSION: usize = 1;
@@ -117,6 +117,10 @@ impl GroupedAnalysis for Frequency {
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
         scan.scan_groups(FrequencyScanner::new(scan.plan, self))
+    }
+
+    fn list_rankings(&self) -> Vec<Ranking> {
+        vec![Ranking::by_sum(1..count_counters(self.max_frequency))]
     }
 
     fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {

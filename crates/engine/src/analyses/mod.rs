@@ -5,7 +5,6 @@ mod attribution;
 mod count;
 mod frequency;
 mod funnel;
-mod group_counts;
 pub(crate) mod paths;
 mod retention;
 

@@ -13,12 +13,12 @@ use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
-use crate::group_partial::GroupPartial;
 use crate::scan::{
     Batch, BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe,
     Reads, Selection, Series, simd,
 };
 use crate::scan_output::ScanOutput;
+use crate::top_groups::{GroupPartial, Ranking};
 
 const START: usize = 0;
 const RETURN: usize = 1;
@@ -226,6 +226,10 @@ impl GroupedAnalysis for Retention {
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
         scan.scan_groups(RetentionScanner::new(scan.plan, self))
+    }
+
+    fn list_rankings(&self) -> Vec<Ranking> {
+        vec![Ranking::by_sum(0..1)]
     }
 
     fn build_result(&self, query: &Query, partial: GroupPartial, complete_until: Timestamp) -> Result<QueryResult> {

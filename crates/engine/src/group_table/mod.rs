@@ -11,7 +11,7 @@ use userseq_model::Value;
 use userseq_model::query::Field;
 
 use crate::group_key::{decode_key, split_key};
-use crate::memory::{charge_growth, reserve_charged};
+use crate::memory::{reserve_charged, write_charged};
 use crate::scan::simd::prefetch_address;
 
 /// Up to this many rows are sorted by comparing their whole keys.
@@ -91,13 +91,9 @@ impl<C: AsRef<[i128]>> GroupTableBuilder<C> {
     /// Adds a row whose key is the bytes that `write_key` appends.
     #[inline]
     pub fn add_row(&mut self, write_key: impl FnOnce(&mut Vec<u8>), counters: C) {
-        let keys = &mut self.keys;
-        let (key_start, key_capacity) = (keys.len(), keys.capacity());
-        write_key(keys);
-        if keys.capacity() > key_capacity {
-            charge_growth(keys.capacity() - key_capacity);
-        }
-        self.rows.push(UnsortedRow { key: key_start..keys.len(), counters });
+        let key_start = self.keys.len();
+        write_charged(&mut self.keys, write_key);
+        self.rows.push(UnsortedRow { key: key_start..self.keys.len(), counters });
     }
 
     /// Sorts the rows by eight bytes of their keys at a time, so that most comparisons are of integers.
@@ -146,6 +142,13 @@ fn read_word(bytes: &[u8]) -> u64 {
 }
 
 impl GroupTable {
+    /// Collects rows whose keys ascend.
+    pub fn from_sorted_rows<'a>(rows: impl Iterator<Item = (&'a [u8], impl AsRef<[i128]>)>) -> Self {
+        let mut table = Self::default();
+        rows.for_each(|(key, counters)| table.push_row(key, counters.as_ref()));
+        table
+    }
+
     fn with_capacity_of(tables: &[&Self]) -> Self {
         Self {
             ends: Vec::with_capacity(tables.iter().map(|table| table.ends.len()).sum()),
@@ -204,10 +207,8 @@ impl GroupTable {
 
     /// Returns the rows for whose index, key and counters `is_kept` is true.
     pub fn filter_rows(&self, mut is_kept: impl FnMut(usize, &[u8], &[i128]) -> bool) -> Self {
-        let mut table = Self::default();
         let rows = self.iter().enumerate().filter(|(row, (key, counters))| is_kept(*row, key, counters));
-        rows.for_each(|(_, (key, counters))| table.push_row(key, counters));
-        table
+        Self::from_sorted_rows(rows.map(|(_, row)| row))
     }
 
     /// Adds the rows of `other`. The larger table usually has most keys already, so its counters change in place.

@@ -8,26 +8,41 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_model::QueryResult;
 use userseq_model::query::Sample;
+use userseq_model::{Amount, QueryResult, Value};
 
 use super::ranking::UserRanking;
 use crate::analysis::{Conclusion, Scan, get_analysis};
+use crate::group_key::GroupValue;
 use crate::memory::MemoryAccount;
 use crate::partial::Aggregate;
-use crate::scan::{Batch, BatchScanner, GroupSums, IdentifiedUser, OpenUnit, Plan, visit_units};
+use crate::scan::{Batch, BatchScanner, GroupSums, IdentifiedUser, KeyReader, OpenUnit, Plan, visit_units};
 use crate::scan_output::ScanOutput;
+use crate::top_groups::GroupRows;
 use crate::{ScanControl, ScanError, ScanRequest};
 
 /// Turns the output of a scanner into a partial aggregate that needs no further round.
-pub(crate) type IntoPartial<S> = fn(<S as BatchScanner>::Output, &Plan, &Sample) -> Aggregate;
+pub(crate) type IntoPartial<S> = fn(<S as BatchScanner>::Output, &Arc<Plan>, &Sample) -> Aggregate;
 
 /// The [`IntoPartial`] of grouped analyses. Building the rows of the other groups would cost far more than the scan.
-pub(crate) fn keep_selected_groups(mut sums: GroupSums, plan: &Plan, sample: &Sample) -> Aggregate {
-    if let Some(groups) = sample.list_groups() {
-        sums.retain_groups(plan, &groups);
+pub(crate) fn keep_selected_groups(sums: GroupSums, plan: &Arc<Plan>, sample: &Sample) -> Aggregate {
+    let groups = sample.list_groups();
+    let is_selected = |reader: &KeyReader, words: &[u32]| {
+        let is_group = |values: &&[Value]| {
+            reader.iter_values(words).zip(*values).all(|(value, expected)| is_same_value(value, expected))
+        };
+        groups.as_ref().is_none_or(|groups| groups.iter().any(is_group))
+    };
+    Aggregate::Groups(GroupRows::from_sums(plan, sums).build_partial(is_selected))
+}
+
+fn is_same_value(value: GroupValue, expected: &Value) -> bool {
+    // A whole decimal is parsed as an integer.
+    match (value, expected.to_amount()) {
+        (GroupValue::Decimal(amount), Some(expected_amount)) => amount == expected_amount,
+        (GroupValue::Number(number), Some(expected_amount)) => Amount::from_integer(number.into()) == expected_amount,
+        _ => value == expected.into(),
     }
-    Aggregate::Groups(sums.into_partial(plan))
 }
 
 struct Sampler<S: BatchScanner> {

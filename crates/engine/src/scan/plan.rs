@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use userseq_model::query::{Field, Interval, Matcher};
 use userseq_model::{HashRange, PropertyType, Query, Schema, Timestamp};
@@ -74,10 +75,11 @@ pub(crate) struct FieldPlan {
     pub numbers: NumberCoding,
     /// `None` for `event_type`.
     pub(super) property_index: Option<usize>,
-    /// The strings of a text field, and how many ids the scanned runs can yield.
-    strings: Option<(SharedDictionary, usize)>,
+    /// The strings of a text field.
+    dictionary: Option<SharedDictionary>,
+    id_count: Option<usize>,
     /// For a text property, one per run.
-    pub(super) code_maps: Vec<CodeMap>,
+    pub(super) code_maps: Vec<Arc<CodeMap>>,
 }
 
 pub(super) struct SelectionPlan {
@@ -95,18 +97,18 @@ pub(super) struct MatcherPlan {
 impl FieldPlan {
     /// Returns the strings that the ids of a text field stand for.
     pub fn dictionary(&self) -> Option<&SharedDictionary> {
-        self.strings.as_ref().map(|(dictionary, _)| dictionary)
+        self.dictionary.as_ref()
     }
 
-    /// Returns a bound on the ids of a text field.
+    /// Returns a bound on the ids of a text field, unless some of its runs are translated on demand.
     pub fn id_count(&self) -> Option<usize> {
-        self.strings.as_ref().map(|(_, id_count)| *id_count)
+        self.id_count
     }
 
     /// Returns whether the field is text whose ids, and codes in every run, are below [`IdSet::BITS`].
     pub fn fits_id_set(&self) -> bool {
         let fits = |count: usize| count <= IdSet::BITS as usize;
-        self.id_count().is_some_and(fits) && self.code_maps.iter().all(|ids| fits(ids.len()))
+        self.id_count().is_some_and(fits) && self.code_maps.iter().all(|ids| fits(ids.code_count()))
     }
 
     pub fn is_same_field(&self, other: &Self) -> bool {
@@ -167,6 +169,11 @@ impl Plan {
     pub fn count_rows(&self) -> usize {
         self.runs.iter().map(|run| run.view.run().event_count()).sum()
     }
+
+    /// Returns whether the scan covers the whole hash space.
+    pub fn has_all_users(&self) -> bool {
+        self.inputs.iter().map(|(_, hash_range)| hash_range.width()).sum::<u128>() == HashRange::FULL.width()
+    }
 }
 
 fn plan_runs(schema: &Schema, inputs: &[(Snapshot, HashRange)]) -> (Vec<String>, Vec<RunPlan>) {
@@ -216,10 +223,11 @@ impl Planner<'_> {
             }
             Some(_) => (None, Vec::new()),
         };
-        let strings = dictionary.map(|dictionary| (dictionary.clone(), dictionary.read().entries().len() + 1));
+        let has_all_ids = code_maps.iter().all(|code_map| code_map.get_ids().is_some());
+        let id_count = dictionary.as_ref().filter(|_| has_all_ids).map(|strings| strings.read().entries().len() + 1);
         let runs = self.runs.iter().map(|run| &**run.view.run());
         let numbers = NumberCoding::choose(property_index.unwrap_or_default(), property_type, runs);
-        let plan = FieldPlan { property_type, numbers, property_index, strings, code_maps };
+        let plan = FieldPlan { property_type, numbers, property_index, dictionary, id_count, code_maps };
         self.fields.push(plan.clone());
         Ok(plan)
     }
@@ -237,7 +245,11 @@ impl Planner<'_> {
         let accepts_type = std::iter::once(false).chain(self.event_types.iter().map(is_accepted)).collect();
         let mut conditions = Vec::new();
         for condition in &matcher.conditions {
-            conditions.push(ConditionPlan::new(condition, self.plan_field(&condition.field)?, self.runs.len()));
+            let field = self.plan_field(&condition.field)?;
+            for code_map in &field.code_maps {
+                (0..code_map.code_count()).for_each(|code| _ = code_map.get_id(code));
+            }
+            conditions.push(ConditionPlan::new(condition, field, self.runs.len()));
         }
         Ok(MatcherPlan { accepts_type, conditions })
     }

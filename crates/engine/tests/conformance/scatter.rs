@@ -1,5 +1,7 @@
 //! Runs a query as a coordinator does, with random ranges, nodes and merge order.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
@@ -12,12 +14,29 @@ use userseq_storage::Snapshot;
 use userseq_testkit::random::Random;
 
 const MAX_ROUND_COUNT: usize = 40;
-/// A few groups exceed it, so they are gathered in slices.
-const SMALL_PARTIAL_BYTES: usize = 200;
+/// A few groups exceed these, so they are gathered in slices or, if the limit is small, found from bounds.
+const SMALL_PARTIAL_BYTES: [usize; 3] = [200, 800, 4000];
 const MEMORY_BUDGET_BYTES: usize = 1 << 30;
 
-static ENGINES: LazyLock<[Engine; 3]> = LazyLock::new(|| [0, 0, 3].map(Engine::new));
+static ENGINES: LazyLock<[Engine; 3]> =
+    LazyLock::new(|| [Engine::new(0), Engine::new(0).with_max_eager_code_count(2), Engine::new(3)]);
 static NEXT_QUERY_ID: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static ROUND_NAMES: RefCell<BTreeSet<String>> = RefCell::default();
+}
+
+/// Returns the kinds of the later rounds of the grouped queries that this thread has run.
+pub fn take_round_names() -> BTreeSet<String> {
+    ROUND_NAMES.take()
+}
+
+fn record_round(request: &ScanRequest) {
+    if let Some((_, round)) = format!("{request:?}").split_once("round: Groups(") {
+        ROUND_NAMES
+            .with_borrow_mut(|names| names.insert(round.chars().take_while(char::is_ascii_alphabetic).collect()));
+    }
+}
 
 /// A query at one snapshot.
 #[derive(Debug)]
@@ -46,14 +65,14 @@ pub fn scatter_query(
 ) -> Result<Answer> {
     let query_id = NEXT_QUERY_ID.fetch_add(1, Ordering::Relaxed).into();
     let mut request = ScanRequest::new(query_id, &case.json, &case.schema)?;
-    if random.random_bool(0.25) {
-        request = request.with_max_partial_bytes(SMALL_PARTIAL_BYTES);
+    if random.random_bool(0.5) {
+        request = request.with_max_partial_bytes(*SMALL_PARTIAL_BYTES.choose(random).expect("there are sizes"));
     }
     let mut assignments = assign_ranges(snapshots, user_hashes, random);
     for round_index in 0..MAX_ROUND_COUNT {
         let mut top_groups: Option<Partial> = None;
         for slice in request.list_slices() {
-            let partial = slice.keep_top_groups(gather_partials(&slice, &mut assignments, false, random)?)?;
+            let partial = gather_partials(&slice, &mut assignments, false, random)?;
             top_groups.get_or_insert_default().merge(partial);
         }
         let partial =
@@ -62,6 +81,7 @@ pub fn scatter_query(
             Outcome::Done { result, warnings, event_count } => return Ok(Answer { result, warnings, event_count }),
             Outcome::NextRound(next_request) => request = next_request,
         }
+        record_round(&request);
         // After a failover, a later round runs on other ranges and nodes than the first.
         if random.random_bool(0.3) {
             assignments = assign_ranges(snapshots, user_hashes, random);
@@ -111,8 +131,12 @@ fn gather_partials(
         partials.shuffle(random);
         let other = partials.swap_remove(1);
         partials[0].merge(other);
+        if partials.len() > 1 && random.random_bool(0.5) {
+            partials[0] =
+                copy_through_wire(&received_request.reduce_partial(std::mem::take(&mut partials[0]), false)?)?;
+        }
     }
-    Ok(partials.swap_remove(0))
+    Ok(received_request.reduce_partial(partials.swap_remove(0), true)?)
 }
 
 fn copy_through_wire<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> Result<T> {

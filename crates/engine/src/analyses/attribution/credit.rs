@@ -28,6 +28,13 @@ pub(super) fn scale_rate(rate: Rate) -> Rate {
     std::array::from_fn(|index| rate[index] * (1u128 << FRACTION_BITS[index]) as f64)
 }
 
+/// Returns more than 10^-9 of a conversion and of a value, in fixed point. Rounding moves a credit by less.
+pub(super) fn get_rounding_errors(value_field: Option<&Field>) -> [i128; 2] {
+    let is_decimal = value_field.is_some_and(|field| field.property_type == PropertyType::Decimal);
+    let value_bits = if is_decimal { FRACTION_BITS[1] + 10 } else { FRACTION_BITS[1] + INTEGER_SHIFT - 29 };
+    [1 << (FRACTION_BITS[0] - 29), 1 << value_bits]
+}
+
 impl FixedCredit {
     /// Returns the credit of one whole conversion.
     #[inline]

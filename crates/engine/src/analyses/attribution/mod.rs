@@ -22,7 +22,7 @@ mod windows;
 
 use std::ops::Range;
 
-use userseq_model::query::{Attribution, AttributionModel};
+use userseq_model::query::Attribution;
 use userseq_model::{Query, QueryResult, Result, Timestamp};
 
 use self::scanner::AttributionScanner;
@@ -30,9 +30,9 @@ use self::single_touch::SingleTouchScanner;
 use self::tier::sort_touches;
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
-use crate::group_partial::GroupPartial;
 use crate::scan::{Reads, Selection};
 use crate::scan_output::ScanOutput;
+use crate::top_groups::{GroupPartial, Ranking};
 
 const CONVERSION: usize = 0;
 
@@ -68,8 +68,7 @@ impl GroupedAnalysis for Attribution {
         result::build_result(query, self, partial)
     }
 
-    /// The Markov model relates every group to every other.
-    fn can_slice_groups(&self) -> bool {
-        !self.models.contains(&AttributionModel::Markov)
+    fn list_rankings(&self) -> Vec<Ranking> {
+        result::list_rankings(self)
     }
 }

@@ -1,12 +1,35 @@
 //! Turns merged credit into the rows of an attribution.
 
-use userseq_model::query::{Attribution, AttributionModel};
+use userseq_model::query::{Attribution, AttributionModel, CreditMeasure};
 use userseq_model::{AttributionRow, Credit, Query, QueryResult, Result};
 
 use super::super::name_period;
-use super::credit::{FixedCredit, Totals};
+use super::credit::{FixedCredit, Totals, get_rounding_errors};
 use super::markov;
-use crate::group_partial::GroupPartial;
+use crate::top_groups::{GroupPartial, Ranking};
+
+/// Exceeds the number of days in the range of timestamps.
+const MAX_PERIOD_COUNT: i128 = 1 << 22;
+
+pub(super) fn list_rankings(attribution: &Attribution) -> Vec<Ranking> {
+    // The Markov model relates every group to every other.
+    if attribution.models.contains(&AttributionModel::Markov) {
+        return Vec::new();
+    }
+    let period_count = if attribution.interval.is_some() { MAX_PERIOD_COUNT } else { 1 };
+    let errors = get_rounding_errors(attribution.value.as_ref()).map(|error| error * period_count);
+    if let Some(measure) = attribution.rank_by {
+        let (offset, model_count) = (usize::from(measure == CreditMeasure::Value), attribution.models.len());
+        let tolerance = errors[offset] * model_count as i128;
+        return vec![Ranking { counters: 0..2 * model_count, offset, stride: 2, tolerance }];
+    }
+    let rank_model = |(index, model): (usize, &AttributionModel)| {
+        let is_whole = matches!(model, AttributionModel::FirstTouch | AttributionModel::LastTouch);
+        let tolerance = if is_whole { 0 } else { errors[0] };
+        Ranking { counters: 2 * index..2 * index + 2, offset: 0, stride: 2, tolerance }
+    };
+    attribution.models.iter().enumerate().map(rank_model).collect()
+}
 
 pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: GroupPartial) -> Result<QueryResult> {
     let GroupPartial { groups: mut table, group_pairs, totals, .. } = partial;

@@ -36,9 +36,9 @@ use self::steps::{Roles, Steps, get_shared_hold, list_selections};
 use super::{accumulate_from_end, name_period};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
-use crate::group_partial::GroupPartial;
 use crate::scan::{Reads, Selection};
 use crate::scan_output::ScanOutput;
+use crate::top_groups::{GroupPartial, Ranking};
 
 impl GroupedAnalysis for Funnel {
     fn describe_reads(&self, query: &Query) -> Reads {
@@ -69,6 +69,10 @@ impl GroupedAnalysis for Funnel {
     }
 
     /// Builds the rows from the number of users at each depth, from 1.
+    fn list_rankings(&self) -> Vec<Ranking> {
+        vec![Ranking::by_sum(0..self.steps.len())]
+    }
+
     fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {
         let mut table = partial.groups;
         if query.breakdown.is_empty() && self.interval.is_none() {

@@ -60,7 +60,7 @@ impl Analysis for Paths {
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
         let scanner = PathScanner::new(scan.plan, self);
         if let Some(sample) = &scan.request.query().sample {
-            let list_paths = |counts, _: &Plan, _: &_| Aggregate::Paths(HashedPaths::new(counts).list_all_paths());
+            let list_paths = |counts, _: &Arc<Plan>, _: &_| Aggregate::Paths(HashedPaths::new(counts).list_all_paths());
             return sample_users(scan, sample, scanner, list_paths);
         }
         // The new tables then reuse their memory, instead of faulting in new pages.

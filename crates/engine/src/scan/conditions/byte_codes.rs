@@ -141,7 +141,7 @@ impl<'a> IdSetReader<'a> {
     pub fn new(field: &FieldColumn<'a>) -> Self {
         let (codes, ids) = match field {
             FieldColumn::ConstantText(id) => (PackedColumn::constant(0, 0), std::slice::from_ref(id)),
-            FieldColumn::Text { codes, ids } => (*codes, *ids),
+            FieldColumn::Text { codes, ids } => (*codes, ids.get_ids().expect("the field has few ids")),
             _ => unreachable!("a numeric field has no ids"),
         };
         let mut tables = [[0; _]; 2];

@@ -93,7 +93,8 @@ impl ConditionPlan {
         let property = section.property_as(property_index, self.field.property_type)?;
         Ok(match &self.accepted {
             AcceptedValues::Text { by_id, by_run_and_code } => {
-                let translate = || self.field.code_maps[run_index].iter().map(|id| by_id[*id as usize]).collect();
+                let ids = &self.field.code_maps[run_index];
+                let translate = || (0..ids.code_count()).map(|code| by_id[ids.get_id(code) as usize]).collect();
                 RowTest::from_codes(property.values, by_run_and_code[run_index].get_or_init(translate))
             }
             AcceptedValues::Numbers { ranges, amount_ranges, is_negated } => {

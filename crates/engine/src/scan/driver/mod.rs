@@ -26,6 +26,22 @@ pub(crate) fn scan_users<S: BatchScanner>(
     control: &ScanControl,
     empty_scanner: S,
 ) -> Result<S::Output, ScanError> {
+    let (mut output, account) = (S::Output::default(), MemoryAccount::new(control));
+    for scanner in run_scanners(pool, plan, control, empty_scanner)? {
+        let scanner_bytes = scanner.memory_bytes();
+        account.run_charged(|| scanner.finish(&mut output))?;
+        control.release_memory(scanner_bytes);
+    }
+    Ok(output)
+}
+
+/// Like [`scan_users`], but returns the scanner of each thread. Their memory is still charged to `control`.
+pub(crate) fn run_scanners<S: BatchScanner>(
+    pool: &Pool,
+    plan: &Arc<Plan>,
+    control: &ScanControl,
+    empty_scanner: S,
+) -> Result<Vec<S>, ScanError> {
     // One per thread, created by its first unit.
     let scanners: Arc<[Mutex<Option<S>>]> = (0..pool.worker_count()).map(|_| Mutex::new(None)).collect();
     let shared_scanners = scanners.clone();
@@ -36,13 +52,7 @@ pub(crate) fn scan_users<S: BatchScanner>(
         Ok(scanner.memory_bytes())
     };
     visit_units(pool, plan, control, |_| true, scan_unit)?;
-    let (mut output, account) = (S::Output::default(), MemoryAccount::new(control));
-    for scanner in scanners.iter().filter_map(|scanner| scanner.lock().take()) {
-        let scanner_bytes = scanner.memory_bytes();
-        account.run_charged(|| scanner.finish(&mut output))?;
-        control.release_memory(scanner_bytes);
-    }
-    Ok(output)
+    Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }
 
 /// Opens each unit whose hash range passes `is_needed` when its turn comes, and passes it to `visit`, which returns

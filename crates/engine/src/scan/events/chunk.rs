@@ -12,6 +12,9 @@ use crate::scan::{EventRef, Piece, RawTimes, simd};
 
 pub(crate) const CHUNK_ROWS: usize = 1024;
 
+/// One bit per row of a chunk.
+pub(crate) type ChunkMask = [u64; CHUNK_ROWS / MASK_ROWS];
+
 /// Holds one column of a chunk.
 #[derive(Clone)]
 pub(crate) struct ChunkBuffer<T>(Box<Aligned<T>>);
@@ -44,6 +47,8 @@ pub(crate) struct Chunk<'a, 'mask> {
     /// Unless it is empty, it lists the matches instead of `mask`, and they can be any distance apart.
     listed_rows: &'a [u32],
     len: usize,
+    /// If so, the events are sorted by time.
+    pub has_one_user: bool,
 }
 
 impl<'a> Piece<'a> {
@@ -59,6 +64,7 @@ impl<'a> Piece<'a> {
                 rows: rows.start..end,
                 mask: None,
                 listed_rows: &[],
+                has_one_user: true,
             };
             if let RowTest::Listed(listed_rows) = self.source.test {
                 let listed_rows = &listed_rows[listed_rows.partition_point(|row| (*row as usize) < rows.start)..];
@@ -79,12 +85,73 @@ impl<'a> Piece<'a> {
     }
 }
 
+/// Moves the low bits of `bits` to the positions of the set bits of `positions`.
+#[inline]
+fn deposit_bits(mut bits: u64, mut positions: u64) -> u64 {
+    if positions == u64::MAX {
+        return bits;
+    }
+    let mut word = 0;
+    while bits != 0 {
+        word |= positions & positions.wrapping_neg() & (bits & 1).wrapping_neg();
+        (bits, positions) = (bits >> 1, positions & (positions - 1));
+    }
+    word
+}
+
 #[inline]
 pub(crate) fn split_rows(rows: Range<usize>, row_count: usize) -> impl Iterator<Item = Range<usize>> {
     rows.clone().step_by(row_count).map(move |start| start..(start + row_count).min(rows.end))
 }
 
-impl<'a> Chunk<'a, '_> {
+impl<'a, 'mask> Chunk<'a, 'mask> {
+    /// Returns the matches among those of `rows`, of any users, whose bit in `mask` is set.
+    #[inline]
+    pub fn select_matches(source: &'a Source<'a>, rows: Range<usize>, mask: &'mask mut ChunkMask) -> Option<Self> {
+        if !source.test.accepts_all() {
+            let mut matches = ChunkMask::default();
+            source.test.match_rows(rows.clone(), &mut matches[..rows.len().div_ceil(MASK_ROWS)]);
+            mask.iter_mut().zip(matches).for_each(|(word, matches)| *word &= matches);
+        }
+        Self::from_mask(source, rows, mask, false)
+    }
+
+    #[inline]
+    fn from_mask(source: &'a Source<'a>, rows: Range<usize>, mask: &'mask [u64], has_one_user: bool) -> Option<Self> {
+        let mask = &mask[..rows.len().div_ceil(MASK_ROWS)];
+        let len = mask.iter().map(|word| word.count_ones() as usize).sum();
+        let mask = (len < rows.len()).then_some(mask);
+        (len > 0).then_some(Self { source, rows, mask, listed_rows: &[], len, has_one_user })
+    }
+
+    /// Returns the events whose element of `values` passes `is_kept`. The chunk must not list its rows.
+    #[inline]
+    pub fn retain_events<'b>(
+        &self,
+        values: &[u32],
+        is_kept: impl Fn(u32) -> bool,
+        mask: &'b mut ChunkMask,
+    ) -> Option<Chunk<'a, 'b>> {
+        let mut values = values;
+        for (index, word) in mask.iter_mut().enumerate().take(self.rows.len().div_ceil(MASK_ROWS)) {
+            let matches = self.mask.map_or(u64::MAX, |mask| mask[index]);
+            let word_values;
+            (word_values, values) = values.split_at(values.len().min(matches.count_ones() as usize));
+            let kept_bits = word_values.iter().rev().fold(0, |bits, value| bits << 1 | u64::from(is_kept(*value)));
+            *word = deposit_bits(kept_bits, matches);
+        }
+        Chunk::from_mask(self.source, self.rows.clone(), mask, self.has_one_user)
+    }
+
+    /// Returns the elements of `row_values` that belong to the events. It starts at the first row, has
+    /// [slack](simd::OUTPUT_SLACK), and the chunk must not list its rows.
+    #[inline]
+    pub fn select_values<'b>(&self, row_values: &'b [u32], buffer: &'b mut ChunkBuffer<u32>) -> &'b [u32] {
+        let Some(mask) = self.mask else { return &row_values[..self.len] };
+        simd::compress_values(row_values, self.rows.len(), mask, &mut buffer.0.0);
+        buffer.get_slice(self)
+    }
+
     /// Returns the number of matches.
     #[inline]
     pub fn len(&self) -> usize {
@@ -108,7 +175,7 @@ impl<'a> Chunk<'a, '_> {
     }
 
     #[inline]
-    fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
+    pub fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
         if self.listed_rows.is_empty() {
             simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
         } else {
@@ -155,6 +222,7 @@ impl<'a> Chunk<'a, '_> {
             FieldColumn::ConstantText(id) => buffer.get_slice(self).fill(order.get_digit(*id)),
             FieldColumn::Text { codes, ids } => {
                 self.read_codes(codes, buffer);
+                let ids = ids.get_ids().expect("direct numbering needs every id");
                 if !order.is_aligned(ids) {
                     order.translate_codes(ids, &mut buffer.0.0, self.len);
                 }

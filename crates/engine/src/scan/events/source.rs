@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use userseq_storage::{PackedColumn, PropertyView, Section, StorageError};
 
+use crate::dictionary::CodeMap;
 use crate::scan::conditions::filter::RowTest;
 use crate::scan::conditions::long_gaps::LongGaps;
 use crate::scan::driver::unit::BlockAddress;
@@ -31,7 +32,7 @@ pub(crate) struct Source<'a> {
 /// The values of a field. Text is read as dictionary ids, with 0 for null.
 pub(crate) enum FieldColumn<'a> {
     ConstantText(u32),
-    Text { codes: PackedColumn<'a>, ids: &'a [u32] },
+    Text { codes: PackedColumn<'a>, ids: &'a CodeMap },
     Numbers { values: PackedColumn<'a>, validity: PackedColumn<'a> },
     ExtendedDecimals { decimals: PropertyView<'a>, codes: &'a DecimalCodes },
 }
@@ -56,17 +57,12 @@ impl FieldColumn<'_> {
         }
     }
 
-    #[inline(always)]
-    pub fn is_numeric(&self) -> bool {
-        matches!(self, Self::Numbers { .. } | Self::ExtendedDecimals { .. })
-    }
-
     /// Returns the text id of `row`.
     #[inline(always)]
     pub fn get_id(&self, row: usize) -> u32 {
         match self {
             Self::ConstantText(id) => *id,
-            Self::Text { codes, ids } => ids[codes.get(row) as usize],
+            Self::Text { codes, ids } => ids.get_id(codes.get(row) as usize),
             Self::Numbers { .. } | Self::ExtendedDecimals { .. } => unreachable!("a numeric field has no ids"),
         }
     }
@@ -140,7 +136,7 @@ impl<'a> SectionContext<'a> {
         let property = self.section.property_as(property_index, field.property_type)?;
         Ok(match field.code_maps.get(self.block.run_index) {
             Some(ids) if property.values.width() == 0 => {
-                FieldColumn::ConstantText(ids[property.values.base() as usize])
+                FieldColumn::ConstantText(ids.get_id(property.values.base() as usize))
             }
             Some(ids) => FieldColumn::Text { codes: property.values, ids },
             None => match &field.numbers {

@@ -4,28 +4,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::Timestamp;
-use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 
 use super::code_order::CodeOrder;
 use super::hashed_groups::HashedGroups;
+use super::local_key::LocalKey;
+use crate::calendar::Calendar;
 use crate::scan::events::source::{FieldColumn, Source};
 use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan, Series, simd};
 
 /// The most memory that one thread spends on counters for groups that may never occur.
-const MAX_DIRECT_BYTES: usize = 16 << 20;
+const MAX_DIRECT_BYTES: usize = 4 << 20;
 /// Counters for more groups than this are not allocated in advance unless the data has as many rows.
 const MIN_DIRECT_GROUPS: usize = 4096;
 /// Translating this many codes costs about as much as moving the state of one group.
 const ROWS_PER_SWAP: usize = 4;
-
-/// A group in the terms of one scan: the number or text id of each field, and the index of the period.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-pub(crate) struct LocalKey {
-    pub values: [i64; MAX_BREAKDOWN_FIELDS],
-    /// One bit per field.
-    pub validity: u32,
-    pub period: u32,
-}
 
 #[derive(Clone)]
 pub(crate) struct Grouper {
@@ -56,6 +48,11 @@ impl Grouper {
         Self::new(plan, 0..plan.breakdown.len(), plan.calendar.is_some(), bytes_per_group)
     }
 
+    /// Groups by the plan's breakdown alone.
+    pub fn for_values(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
+        Self::new(plan, 0..plan.breakdown.len(), false, bytes_per_group)
+    }
+
     /// Groups by the plan's key, if it has one.
     pub fn for_key(plan: &Arc<Plan>, bytes_per_group: usize) -> Self {
         let index = plan.breakdown.len();
@@ -66,10 +63,7 @@ impl Grouper {
         let id_counts = || plan.iter_fields().skip(fields.start).take(fields.len()).map(|field| field.id_count());
         let period_count = plan.calendar.as_ref().filter(|_| has_period).map(|calendar| calendar.period_count());
         let radixes: Option<Vec<usize>> = id_counts().chain(period_count.map(Some)).collect();
-        // Every value of a single field occurs in some run, so hashing could save little memory.
-        let max_bytes =
-            if fields.len() + usize::from(has_period) == 1 { 4 * MAX_DIRECT_BYTES } else { MAX_DIRECT_BYTES };
-        let max_group_count = (max_bytes / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
+        let max_group_count = (MAX_DIRECT_BYTES / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
         let numbering = match radixes {
             Some(radixes) if radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count => {
                 Numbering::Direct {
@@ -78,7 +72,7 @@ impl Grouper {
                     order: CodeOrder::default(),
                 }
             }
-            _ => Numbering::Hashed(HashedGroups::new(id_counts(), period_count.unwrap_or(1))),
+            _ => Numbering::Hashed(HashedGroups::new(id_counts(), period_count)),
         };
         let (groups, ids, timestamps) = Default::default();
         Self { plan: plan.clone(), fields, has_period, fixed_period: None, numbering, groups, ids, timestamps }
@@ -103,6 +97,11 @@ impl Grouper {
             Numbering::Direct { group_count, .. } => *group_count,
             Numbering::Hashed(groups) => groups.group_count(),
         }
+    }
+
+    /// Returns the number of groups so far, or 0 if so few are possible that they were numbered in advance.
+    pub fn count_hashed_groups(&self) -> usize {
+        if let Numbering::Hashed(groups) = &self.numbering { groups.group_count() } else { 0 }
     }
 
     #[inline]
@@ -153,6 +152,12 @@ impl Grouper {
         Groups::new(self.groups.get_slice(chunk), group_count)
     }
 
+    /// Returns again what [`Self::read_groups`] returned last, for `chunk`.
+    #[inline]
+    pub(super) fn get_last_groups(&mut self, chunk: &Chunk) -> &[u32] {
+        self.groups.get_slice(chunk)
+    }
+
     /// May renumber the groups, so that reading those of most events of `series` and of the following users needs no
     /// translation. It passes each pair of groups that exchange their numbers to `swap_groups`.
     #[inline]
@@ -160,6 +165,7 @@ impl Grouper {
         let Numbering::Direct { radixes, group_count, order } = &mut self.numbering else { return };
         let Some(piece) = series.pieces.iter().max_by_key(|piece| piece.rows().len()) else { return };
         let Some(FieldColumn::Text { ids, .. }) = piece.source.fields[self.fields.clone()].first() else { return };
+        let ids = ids.get_ids().expect("direct numbering needs every id");
         order.unaligned_row_count =
             if order.is_aligned(ids) { 0 } else { order.unaligned_row_count + piece.rows().len() };
         if order.unaligned_row_count > ROWS_PER_SWAP * *group_count {
@@ -173,6 +179,10 @@ impl Grouper {
     fn combine_fields(&mut self, chunk: &Chunk) {
         let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period && self.fixed_period.is_none());
         let timestamps = if calendar.is_some() { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
+        let append_periods = |calendar: &Calendar, groups: &mut [u32]| match chunk.has_one_user {
+            true => calendar.append_periods(timestamps, groups),
+            false => calendar.append_unsorted_periods(timestamps, groups),
+        };
         let fixed_period = self.fixed_period.unwrap_or(0);
         let fields = &chunk.source.fields[self.fields.clone()];
         if let Numbering::Direct { radixes, order, .. } = &self.numbering {
@@ -189,24 +199,24 @@ impl Grouper {
                 );
             }
             if let Some(calendar) = calendar {
-                calendar.append_periods(timestamps, groups);
+                append_periods(calendar, groups);
             } else if let Some(radix) = radixes.get(fields.len()) {
                 groups.iter_mut().for_each(|group| *group = *group * radix + fixed_period);
             }
         } else if let Numbering::Hashed(hashed_groups) = &mut self.numbering {
             let groups = self.groups.get_slice(chunk);
-            groups.fill(if self.has_period { fixed_period } else { 0 });
-            calendar.inspect(|calendar| calendar.append_periods(timestamps, groups));
+            if self.has_period {
+                groups.fill(fixed_period);
+            }
+            calendar.inspect(|calendar| append_periods(calendar, groups));
             hashed_groups.read_groups(fields, chunk, groups);
         }
     }
 
     /// Adds `counters` to the node's sums for `group`.
+    #[inline]
     pub fn add_to_sums(&self, group: usize, counters: &[i128], sums: &mut GroupSums) {
-        match &self.numbering {
-            Numbering::Direct { radixes, .. } => sums.add_direct_row(self.restore_id_order(group), radixes, counters),
-            Numbering::Hashed(groups) => sums.add_hashed_row(groups.get_key(group), groups.group_count(), counters),
-        }
+        sums.add_row(&self.plan, &self.get_key(group), self.group_count(), counters);
     }
 
     /// Adds each group's `width` `counters` to the node's sums, without their trailing zeros.
@@ -225,7 +235,8 @@ impl Grouper {
         sums.add_pair(groups.map(|group| self.get_key(group)), count);
     }
 
-    fn get_key(&self, group: usize) -> LocalKey {
+    #[inline]
+    pub(super) fn get_key(&self, group: usize) -> LocalKey {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
             Numbering::Direct { radixes, .. } => {
@@ -263,27 +274,5 @@ impl Numbering {
             }
             Self::Hashed(groups) => groups.get_group(fields, row, period),
         }
-    }
-}
-
-impl LocalKey {
-    /// Decodes a mixed-radix `group` whose digits are `field_count` text ids, and possibly a period.
-    pub fn from_digits(group: usize, radixes: &[u32], field_count: usize) -> Self {
-        let (mut key, mut remainder) = (Self::default(), group as u32);
-        for (index, radix) in radixes.iter().enumerate().rev() {
-            match remainder % radix {
-                period if index == field_count => key.period = period,
-                0 => {}
-                id => key.set_value(index, id.into()),
-            }
-            remainder /= radix;
-        }
-        key
-    }
-
-    #[inline]
-    pub fn set_value(&mut self, index: usize, value: i64) {
-        self.values[index] = value;
-        self.validity |= 1 << index;
     }
 }

@@ -3,30 +3,26 @@
 //! The values of a group are packed into one 64-bit key. A number first gets a 32-bit id, and so does a key that has
 //! no room for the next value.
 
-use std::hash::BuildHasher;
-
-use super::code_order::CodeOrder;
-use super::grouper::LocalKey;
-use crate::control::get_heap_bytes;
-use crate::memory::reserve_charged;
+use super::key_table::KeyTable;
+use super::local_key::LocalKey;
 use crate::scan::events::source::FieldColumn;
-use crate::scan::simd::prefetch_address;
+use crate::scan::simd::vectorize;
 use crate::scan::{Chunk, ChunkBuffer};
-
-/// How many keys ahead a slot is prefetched.
-const PREFETCH_DISTANCE: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct HashedGroups {
-    /// One per field, then one for the period.
+    /// The widest first, which keeps the keys dense.
     parts: Vec<KeyPart>,
     groups: KeyTable,
     keys: ChunkBuffer<u64>,
     ids: ChunkBuffer<u32>,
+    numbers: [ChunkBuffer<i64>; 2],
 }
 
 #[derive(Clone)]
 struct KeyPart {
+    /// `None` for the period.
+    field_index: Option<usize>,
     bit_count: u32,
     /// Whether `prefixes` replaces the key so far by an id.
     shortens_key: bool,
@@ -35,67 +31,89 @@ struct KeyPart {
     numbers: KeyTable,
 }
 
+/// Returns `number` as the key of a [`KeyTable`]. Numbers around zero stay adjacent.
+#[inline(always)]
+fn to_number_key(number: i64) -> u64 {
+    (number ^ i64::MIN) as u64
+}
+
 impl HashedGroups {
-    /// `id_counts` bounds the ids of each field, if it is text.
-    pub fn new(id_counts: impl Iterator<Item = Option<usize>>, period_count: usize) -> Self {
-        let mut used_bit_count = 0;
-        let parts = id_counts.chain([Some(period_count)]).map(|id_count| {
+    /// `id_counts` bounds the ids of each field, where a bound is known.
+    pub fn new(id_counts: impl Iterator<Item = Option<usize>>, period_count: Option<usize>) -> Self {
+        let fields = id_counts.enumerate().map(|(index, id_count)| (Some(index), id_count));
+        let create_part = |(field_index, id_count): (_, Option<usize>)| {
             let bit_count = id_count.map_or(u32::BITS, |count| count.next_power_of_two().ilog2());
-            let shortens_key = used_bit_count + bit_count > u64::BITS;
-            used_bit_count = bit_count + if shortens_key { u32::BITS } else { used_bit_count };
-            KeyPart { bit_count, shortens_key, prefixes: KeyTable::default(), numbers: KeyTable::default() }
-        });
-        let (groups, keys, ids) = Default::default();
-        Self { parts: parts.collect(), groups, keys, ids }
+            let (prefixes, numbers) = Default::default();
+            KeyPart { field_index, bit_count, shortens_key: false, prefixes, numbers }
+        };
+        let mut parts = Vec::from_iter(fields.chain(period_count.map(|count| (None, Some(count)))).map(create_part));
+        parts.sort_by_key(|part| std::cmp::Reverse(part.bit_count));
+        let mut used_bit_count = 0;
+        for part in &mut parts {
+            part.shortens_key = used_bit_count + part.bit_count > u64::BITS;
+            used_bit_count = part.bit_count + if part.shortens_key { u32::BITS } else { used_bit_count };
+        }
+        let (groups, keys, ids, numbers) = Default::default();
+        Self { parts, groups, keys, ids, numbers }
     }
 
     #[inline]
     pub fn group_count(&self) -> usize {
-        self.groups.keys.len()
+        self.groups.keys().len()
     }
 
+    #[inline]
     pub fn get_group(&mut self, fields: &[FieldColumn], row: usize, period: u32) -> u32 {
-        let key = self.parts.iter_mut().enumerate().fold(0, |key, (index, part)| {
-            let id = fields.get(index).map_or(period, |field| part.get_id(field, row));
-            part.append_id(key, id)
+        let key = self.parts.iter_mut().fold(0, |key, part| {
+            let id = part.field_index.map_or(period, |index| part.get_id(&fields[index], row));
+            let prefix = if part.shortens_key { part.prefixes.intern_key(key).into() } else { key };
+            prefix << part.bit_count | u64::from(id)
         });
         self.groups.intern_key(key)
     }
 
-    /// Replaces the period of each event of `chunk` in `groups` by its group.
+    /// Sets `groups` to the group of each event of `chunk`. If periods count, they are passed in `groups`.
     pub fn read_groups(&mut self, fields: &[FieldColumn], chunk: &Chunk, groups: &mut [u32]) {
+        if let ([part], [field]) = (&mut self.parts[..], fields) {
+            let ids = part.read_ids(field, chunk, &mut self.ids, &mut self.numbers);
+            return self.groups.intern_keys(ids, u64::from, groups);
+        }
         let keys = self.keys.get_slice(chunk);
         keys.fill(0);
-        for (index, part) in self.parts.iter_mut().enumerate() {
-            let ids = match fields.get(index) {
-                None => &mut *groups,
-                Some(field) if field.is_numeric() => {
-                    let ids = self.ids.get_slice(chunk);
-                    ids.iter_mut().zip(chunk.iter_rows()).for_each(|(id, row)| *id = part.get_id(field, row));
-                    ids
-                }
-                Some(field) => chunk.read_digits(field, &CodeOrder::default(), &mut self.ids),
+        for part in &mut self.parts {
+            if part.shortens_key {
+                let prefix_ids = self.ids.get_slice(chunk);
+                part.prefixes.intern_keys(keys, u64::from, prefix_ids);
+                keys.iter_mut().zip(prefix_ids).for_each(|(key, id)| *key = (*id).into());
+            }
+            let ids = match part.field_index {
+                Some(index) => part.read_ids(&fields[index], chunk, &mut self.ids, &mut self.numbers),
+                None => &*groups,
             };
-            keys.iter_mut().zip(ids).for_each(|(key, id)| *key = part.append_id(*key, *id));
+            let (pairs, bit_count) = (keys.iter_mut().zip(ids), part.bit_count);
+            vectorize(
+                #[inline(always)]
+                || pairs.for_each(|(key, id)| *key = *key << bit_count | u64::from(*id)),
+            );
         }
-        keys.iter().take(PREFETCH_DISTANCE).for_each(|key| self.groups.prefetch_slot(*key));
-        for (index, group) in groups.iter_mut().enumerate() {
-            keys.get(index + PREFETCH_DISTANCE).inspect(|key| self.groups.prefetch_slot(**key));
-            *group = self.groups.intern_key(keys[index]);
-        }
+        self.groups.intern_keys(keys, u64::from, groups);
     }
 
+    #[inline]
     pub fn get_key(&self, group: usize) -> LocalKey {
-        let (mut local_key, mut key) = (LocalKey::default(), self.groups.keys[group]);
-        for (index, part) in self.parts.iter().enumerate().rev() {
-            match key & ((1 << part.bit_count) - 1) {
-                period if index + 1 == self.parts.len() => local_key.period = period as u32,
-                0 => {}
-                id => local_key.set_value(index, *part.numbers.keys.get(id as usize - 1).unwrap_or(&id) as i64),
+        let (mut local_key, mut key) = (LocalKey::default(), self.groups.keys()[group]);
+        for part in self.parts.iter().rev() {
+            match (part.field_index, key & ((1 << part.bit_count) - 1)) {
+                (None, period) => local_key.period = period as u32,
+                (_, 0) => {}
+                (Some(index), id) => {
+                    let number = part.numbers.keys().get(id as usize - 1).map(|key| *key as i64 ^ i64::MIN);
+                    local_key.set_value(index, number.unwrap_or(id as i64));
+                }
             }
             key >>= part.bit_count;
             if part.shortens_key {
-                key = part.prefixes.keys[key as usize];
+                key = part.prefixes.keys()[key as usize];
             }
         }
         local_key
@@ -103,7 +121,7 @@ impl HashedGroups {
 
     pub fn memory_bytes(&self) -> usize {
         let tables = self.parts.iter().flat_map(|part| [&part.prefixes, &part.numbers]).chain([&self.groups]);
-        tables.map(|table| get_heap_bytes(&table.keys) + get_heap_bytes(&table.slots)).sum()
+        tables.map(KeyTable::memory_bytes).sum()
     }
 }
 
@@ -111,82 +129,38 @@ impl KeyPart {
     /// Returns the id of the value of `row`, with 0 for null.
     #[inline]
     fn get_id(&mut self, field: &FieldColumn, row: usize) -> u32 {
-        match field.get(row) {
-            Some(number) if field.is_numeric() => self.numbers.intern_key(number as u64) + 1,
-            id => id.unwrap_or(0) as u32,
+        match field {
+            FieldColumn::ConstantText(_) | FieldColumn::Text { .. } => field.get_id(row),
+            _ => field.get(row).map_or(0, |number| self.numbers.intern_key(to_number_key(number)) + 1),
         }
     }
 
-    #[inline(always)]
-    fn append_id(&mut self, key: u64, id: u32) -> u64 {
-        let prefix = if self.shortens_key { self.prefixes.intern_key(key).into() } else { key };
-        prefix << self.bit_count | u64::from(id)
-    }
-}
-
-/// Gives keys consecutive indexes. Unlike a library's hash table, it can prefetch the only cache line of a lookup.
-#[derive(Clone, Default)]
-struct KeyTable {
-    keys: Vec<u64>,
-    /// Linear probing; the length is 0, or a power of two that is at least twice the number of keys.
-    slots: Vec<Slot>,
-    hasher: foldhash::fast::RandomState,
-}
-
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct Slot {
-    key: u64,
-    index: u32,
-}
-
-const EMPTY_SLOT: Slot = Slot { key: 0, index: u32::MAX };
-
-impl KeyTable {
-    #[inline(always)]
-    fn get_home_position(&self, key: u64) -> usize {
-        self.hasher.hash_one(key) as usize & self.slots.len().wrapping_sub(1)
-    }
-
-    #[inline(always)]
-    fn prefetch_slot(&self, key: u64) {
-        prefetch_address(self.slots.as_ptr().wrapping_add(self.get_home_position(key)).cast());
-    }
-
-    /// Returns the index of `key`, or else the position of the slot for it.
-    #[inline(always)]
-    fn find_key(&self, key: u64) -> Result<u32, usize> {
-        let mut position = self.get_home_position(key);
-        while let Some(&slot) = self.slots.get(position).filter(|slot| slot.index != EMPTY_SLOT.index) {
-            if slot.key == key {
-                return Ok(slot.index);
+    /// Like [`Self::get_id`], for the events of `chunk`.
+    #[inline]
+    fn read_ids<'b>(
+        &mut self,
+        field: &FieldColumn,
+        chunk: &Chunk,
+        buffer: &'b mut ChunkBuffer<u32>,
+        [number_buffer, validity_buffer]: &mut [ChunkBuffer<i64>; 2],
+    ) -> &'b [u32] {
+        match field {
+            FieldColumn::ConstantText(id) => buffer.get_slice(chunk).fill(*id),
+            FieldColumn::Text { codes, ids } => ids.translate_codes(chunk.read_codes(codes, buffer)),
+            FieldColumn::Numbers { validity, .. } if validity.width() == 0 && validity.base() == 0 => {
+                buffer.get_slice(chunk).fill(0)
             }
-            position = (position + 1) & (self.slots.len() - 1);
+            FieldColumn::Numbers { values, validity } => {
+                let (numbers, ids) = (chunk.read_column(values, number_buffer), buffer.get_slice(chunk));
+                self.numbers.intern_keys(numbers, to_number_key, ids);
+                let pairs = ids.iter_mut().zip(chunk.read_column(validity, validity_buffer));
+                pairs.for_each(|(id, is_valid)| *id = (*id + 1) * *is_valid as u32);
+            }
+            FieldColumn::ExtendedDecimals { .. } => {
+                let pairs = buffer.get_slice(chunk).iter_mut().zip(chunk.iter_rows());
+                pairs.for_each(|(id, row)| *id = self.get_id(field, row));
+            }
         }
-        Err(position)
-    }
-
-    #[inline(always)]
-    fn intern_key(&mut self, key: u64) -> u32 {
-        self.find_key(key).unwrap_or_else(|_| self.insert_key(key))
-    }
-
-    #[inline(never)]
-    fn insert_key(&mut self, key: u64) -> u32 {
-        let (new_index, mut first_index) = (self.keys.len(), self.keys.len());
-        reserve_charged(&mut self.keys, new_index + 1);
-        self.keys.push(key);
-        if 2 * self.keys.len() > self.slots.len() {
-            let slot_count = (2 * self.keys.len()).next_power_of_two();
-            self.slots.clear();
-            reserve_charged(&mut self.slots, slot_count);
-            self.slots.resize(slot_count, EMPTY_SLOT);
-            first_index = 0;
-        }
-        for (index, &key) in self.keys.iter().enumerate().skip(first_index) {
-            let position = self.find_key(key).expect_err("the keys are distinct");
-            self.slots[position] = Slot { key, index: index as u32 };
-        }
-        new_index as u32
+        buffer.get_slice(chunk)
     }
 }

@@ -206,6 +206,16 @@ pub(crate) fn unpack_raw_values(column: &PackedColumn, rows: Range<usize>, mask:
     })
 }
 
+/// Writes those of the first `len` of `values` whose bit in `mask` is set. [`OUTPUT_SLACK`] more must follow them.
+pub(crate) fn compress_values(values: &[u32], len: usize, mask: &[u64], output: &mut [u32]) {
+    dispatch!(Level::new(), simd => {
+        let mut vectors = values.as_chunks().0.iter();
+        store_narrow(simd, len, Some(mask), output, #[inline(always)] || {
+            u32x16::load_array_ref(simd, vectors.next().expect("the values have slack"))
+        });
+    });
+}
+
 /// Writes `len` consecutive numbers from `first_number`, or those whose bit in `mask` is set.
 pub(crate) fn number_rows(first_number: u32, len: usize, mask: Option<&[u64]>, output: &mut [u32]) {
     dispatch!(Level::new(), simd => {

@@ -2,6 +2,7 @@
 
 pub(super) mod batch;
 pub(super) mod numbering;
+mod small_users;
 pub(super) mod user_filter;
 
 use std::cell::OnceCell;

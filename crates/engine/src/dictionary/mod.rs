@@ -1,0 +1,108 @@
+//! Gives the strings of a property one dense id across all the runs of a node.
+//!
+//! Runs have their own dictionaries. The translation of a run's codes is kept for as long as the run lives and memory
+//! allows, so queries group by integers and read strings only for the groups that they return.
+
+mod code_map;
+mod strings;
+
+use std::sync::Arc;
+
+use indexmap::IndexMap;
+use parking_lot::Mutex;
+use userseq_storage::{Run, StorageError};
+
+pub(crate) use self::code_map::CodeMap;
+pub(crate) use self::strings::{SharedDictionary, Strings};
+
+/// A dictionary is rebuilt when it has this many more entries than twice those of the live runs.
+const GARBAGE_ALLOWANCE: usize = 1 << 16;
+
+pub(crate) struct DictionaryCache {
+    /// By name; the least recently used first.
+    properties: Mutex<IndexMap<String, Arc<Mutex<PropertyDictionary>>>>,
+    /// A run with more codes is translated on demand.
+    pub max_eager_code_count: usize,
+}
+
+#[derive(Default)]
+struct PropertyDictionary {
+    strings: SharedDictionary,
+    /// By the address of the run. The weak pointer keeps the address from being reused.
+    code_maps: foldhash::HashMap<usize, (std::sync::Weak<Run>, Arc<CodeMap>)>,
+}
+
+impl Default for DictionaryCache {
+    fn default() -> Self {
+        Self { properties: Mutex::default(), max_eager_code_count: 1 << 14 }
+    }
+}
+
+impl DictionaryCache {
+    /// Returns the node's dictionary of the property `name`, and the code map of each of `runs`.
+    pub fn translate_runs<'a>(
+        &self,
+        name: &str,
+        property_index: usize,
+        runs: impl Iterator<Item = &'a Arc<Run>>,
+    ) -> Result<(SharedDictionary, Vec<Arc<CodeMap>>), StorageError> {
+        let property = self.touch_property(name);
+        let mut property = property.lock();
+        property.collect_garbage();
+        let code_maps = runs.map(|run| property.get_code_map(run, property_index, self.max_eager_code_count));
+        let code_maps = code_maps.collect::<Result<_, _>>()?;
+        Ok((property.strings.clone(), code_maps))
+    }
+
+    fn touch_property(&self, name: &str) -> Arc<Mutex<PropertyDictionary>> {
+        let mut properties = self.properties.lock();
+        let (name, property) = properties.shift_remove_entry(name).unwrap_or_else(|| (name.to_owned(), Arc::default()));
+        properties.entry(name).or_insert(property).clone()
+    }
+
+    /// Drops properties until the others take at most `max_byte_count` bytes, and returns what they take. The most
+    /// recently used ones that fit are kept.
+    pub fn trim(&self, max_byte_count: usize) -> usize {
+        let properties = Vec::from_iter(self.properties.lock().iter().map(|(name, it)| (name.clone(), it.clone())));
+        properties.into_iter().rev().fold(0, |kept_bytes, (name, property)| {
+            let total_bytes = kept_bytes + property.lock().memory_bytes();
+            if total_bytes <= max_byte_count {
+                return total_bytes;
+            }
+            self.properties.lock().shift_remove(&name);
+            kept_bytes
+        })
+    }
+}
+
+impl PropertyDictionary {
+    fn count_codes(&self) -> usize {
+        self.code_maps.values().map(|(_, code_map)| code_map.code_count()).sum()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.strings.read_recursive().memory_bytes() + self.count_codes() * size_of::<u32>()
+    }
+
+    fn collect_garbage(&mut self) {
+        self.code_maps.retain(|_, (run, _)| run.strong_count() > 0);
+        if self.strings.read_recursive().entries().len() > 2 * self.count_codes() + GARBAGE_ALLOWANCE {
+            *self = Self::default();
+        }
+    }
+
+    fn get_code_map(
+        &mut self,
+        run: &Arc<Run>,
+        property_index: usize,
+        max_eager_code_count: usize,
+    ) -> Result<Arc<CodeMap>, StorageError> {
+        let address = Arc::as_ptr(run).addr();
+        if let Some((_, code_map)) = self.code_maps.get(&address) {
+            return Ok(code_map.clone());
+        }
+        let code_map = Arc::new(CodeMap::new(run, property_index, &self.strings, max_eager_code_count)?);
+        self.code_maps.insert(address, (Arc::downgrade(run), code_map.clone()));
+        Ok(code_map)
+    }
+}

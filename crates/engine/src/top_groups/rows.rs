@@ -1,0 +1,301 @@
+//! The rows of all threads of one scan. They are ranked and summed on the scan threads, one partition at a time.
+
+use std::hash::{BuildHasher, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use parking_lot::Mutex;
+
+use super::rounds::ROW_BYTES;
+use super::top_list::{SizedGroup, TopList, is_after};
+use super::{GroupPartial, Ranking};
+use crate::ScanError;
+use crate::group_table::{GroupTable, GroupTableBuilder, add_counters};
+use crate::memory::{TemporaryCharge, reserve_charged, write_charged};
+use crate::scan::{
+    BatchScanner, GroupSums, KeyReader, MAX_VALUE_WORD_COUNT, PARTITION_COUNT, Plan, Row, find_partitions, run_scanners,
+};
+use crate::tasks::Tasks;
+
+/// Fewer rows are processed in less time than handing them to the scan threads takes.
+const MIN_PARALLEL_ROW_COUNT: usize = 16_384;
+const MIN_PARALLEL_STATE_BYTES: usize = 256 << 10;
+
+pub(super) const ALL_HASHES: Range<u64> = 0..1 << u32::BITS;
+
+type ValueWords = [u32; MAX_VALUE_WORD_COUNT];
+
+pub(crate) struct GroupRows {
+    plan: Arc<Plan>,
+    threads: Vec<GroupSums>,
+}
+
+/// The largest groups under one ranking.
+pub(super) struct TopGroups {
+    groups: Vec<SizedGroup<ValueWords>>,
+    /// The number of all groups that have a size, and the least of their sizes and 0.
+    pub total_count: usize,
+    pub min_size: i128,
+}
+
+/// The summed rows of one partition.
+#[derive(Default)]
+struct SummedRows {
+    keys: Vec<u8>,
+    /// The key and the counters of each row.
+    ranges: Vec<(Range<usize>, Range<usize>)>,
+    counters: Vec<i128>,
+}
+
+impl GroupRows {
+    /// Runs `empty_scanner` on every user of `plan`.
+    pub fn scan(
+        tasks: Tasks,
+        plan: &Arc<Plan>,
+        empty_scanner: impl BatchScanner<Output = GroupSums>,
+    ) -> Result<Arc<Self>, ScanError> {
+        let scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
+        let is_parallel = scanners.iter().map(BatchScanner::memory_bytes).sum::<usize>() >= MIN_PARALLEL_STATE_BYTES;
+        let (indexes, scanners) = (0..scanners.len(), Mutex::new(scanners));
+        let (shared_plan, control) = (plan.clone(), tasks.control.clone());
+        let finish_scanner = move |_| {
+            let (scanner, mut sums) = (scanners.lock().pop().expect("each task has a scanner"), GroupSums::default());
+            let scanner_bytes = scanner.memory_bytes();
+            scanner.finish(&mut sums);
+            sums.flush(&shared_plan);
+            control.release_memory(scanner_bytes);
+            sums
+        };
+        Ok(Arc::new(Self { plan: plan.clone(), threads: tasks.map_indexes(indexes, is_parallel, finish_scanner)? }))
+    }
+
+    pub fn from_sums(plan: &Arc<Plan>, mut sums: GroupSums) -> Self {
+        sums.flush(plan);
+        Self { plan: plan.clone(), threads: vec![sums] }
+    }
+
+    /// Counts a group and period once per thread.
+    pub(super) fn row_count(&self) -> usize {
+        self.threads.iter().map(|sums| sums.row_count).sum()
+    }
+
+    /// Returns a lower bound on the rows of a table of all groups.
+    fn count_largest_thread_rows(&self) -> usize {
+        self.threads.iter().map(|sums| sums.row_count).max().unwrap_or(0)
+    }
+
+    pub(super) fn estimate_table_bytes(&self) -> usize {
+        let largest_thread_bytes = self.threads.iter().map(GroupSums::memory_bytes).max().unwrap_or(0);
+        largest_thread_bytes.max(self.count_largest_thread_rows() * ROW_BYTES)
+    }
+
+    pub(super) fn count_periods(&self) -> usize {
+        self.plan.calendar.as_ref().map_or(1, |calendar| calendar.period_count())
+    }
+
+    pub(super) fn has_only_sizes(&self) -> bool {
+        self.threads.iter().any(|sums| sums.has_only_sizes)
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.threads.iter().map(GroupSums::memory_bytes).sum()
+    }
+
+    #[inline]
+    fn visit_partition<'a>(&'a self, index: usize, mut visit: impl FnMut(Row<'a>)) {
+        self.threads.iter().for_each(|sums| sums.iter_partition(index).for_each(&mut visit));
+    }
+
+    fn map_partitions<T: Send + 'static>(
+        self: &Arc<Self>,
+        tasks: Tasks,
+        partitions: Range<usize>,
+        task: impl Fn(&Self, usize) -> T + Send + Sync + 'static,
+    ) -> Result<Vec<T>, ScanError> {
+        let (rows, is_parallel) = (self.clone(), self.row_count() >= MIN_PARALLEL_ROW_COUNT);
+        tasks.map_indexes(partitions, is_parallel, move |index| task(&rows, index))
+    }
+
+    /// Returns the groups that can be among the first `len`.
+    pub(super) fn find_top(
+        self: &Arc<Self>,
+        tasks: Tasks,
+        ranking: &Ranking,
+        len: usize,
+    ) -> Result<TopGroups, ScanError> {
+        let list = Arc::new(Mutex::new(TopList::<ValueWords>::new(len, ranking.clone())));
+        let (shared_list, ranking) = (list.clone(), ranking.clone());
+        let rank_partition = move |rows: &Self, index: usize| {
+            let charge = TemporaryCharge::begin();
+            let groups = rows.sum_sizes(index, &ranking);
+            let (cutoff, reader) = (shared_list.lock().cutoff, KeyReader::new(&rows.plan));
+            let is_kept = |group: &&_| !cutoff.is_some_and(|cutoff| is_after(group, &cutoff, &ranking, &reader));
+            let copy_group = |&SizedGroup { size, hash, values }: &SizedGroup<&[u32]>| {
+                let mut words = ValueWords::default();
+                words[..values.len()].copy_from_slice(values);
+                SizedGroup { size, hash, values: words }
+            };
+            let kept_groups = Vec::from_iter(groups.iter().filter(is_kept).map(copy_group));
+            drop(charge);
+            shared_list.lock().add_groups(&kept_groups, &reader);
+            (groups.len(), groups.iter().fold(0, |min_size, group| group.size.min(min_size)))
+        };
+        let outcomes = self.map_partitions(tasks, 0..PARTITION_COUNT, rank_partition)?;
+        let mut list = list.lock();
+        list.prune(&KeyReader::new(&self.plan));
+        Ok(TopGroups {
+            groups: std::mem::take(&mut list.groups),
+            total_count: outcomes.iter().map(|(group_count, _)| group_count).sum(),
+            min_size: outcomes.iter().fold(0, |min_size, (_, size)| min_size.min(*size)),
+        })
+    }
+
+    fn sum_sizes(&self, partition_index: usize, ranking: &Ranking) -> Vec<SizedGroup<&[u32]>> {
+        let (mut groups, mut indexes) = (Vec::<SizedGroup<&[u32]>>::new(), self.create_index());
+        self.visit_partition(partition_index, |row| {
+            let Some(size) = ranking.get_size(row.counter_count(), |index| row.get_counter(index)) else { return };
+            match indexes.find_or_add(row.values(), |index| groups[index].values) {
+                Some(index) => groups[index].size = groups[index].size.wrapping_add(size),
+                None => {
+                    reserve_charged(&mut groups, indexes.len());
+                    groups.push(SizedGroup { size, hash: row.hash(), values: row.values() });
+                }
+            }
+        });
+        groups
+    }
+
+    /// Returns an index with room for the rows that one thread has in a partition.
+    fn create_index(&self) -> KeyIndex {
+        let capacity = self.count_largest_thread_rows() / PARTITION_COUNT;
+        KeyIndex { indexes: HashTable::with_capacity(capacity), hasher: RandomState::default() }
+    }
+
+    /// Returns the size of each of `top`, keyed by its values.
+    pub(super) fn build_size_table(&self, top: &TopGroups) -> GroupTable {
+        let (mut builder, reader) = (GroupTableBuilder::with_capacity(top.groups.len()), KeyReader::new(&self.plan));
+        top.groups
+            .iter()
+            .for_each(|group| builder.add_row(|key| reader.encode_values(&group.values, key), [group.size]));
+        drop(reader);
+        builder.build()
+    }
+
+    /// Returns the complete rows of the groups whose hash is in `hashes` and passes `is_selected`.
+    pub(super) fn select_groups(
+        self: &Arc<Self>,
+        tasks: Tasks,
+        hashes: Range<u64>,
+        is_selected: impl Fn(u32) -> bool + Send + Sync + 'static,
+    ) -> Result<GroupTable, ScanError> {
+        let partitions = find_partitions(&hashes);
+        let sum_partition = move |rows: &Self, index: usize| {
+            rows.sum_rows(index, |row| hashes.contains(&row.hash().into()) && is_selected(row.hash()))
+        };
+        let parts = self.map_partitions(tasks, partitions, sum_partition)?;
+        tasks.run_charged(|| build_table(&parts))
+    }
+
+    /// Returns the groups for whose values `is_selected` is true, and what belongs to no group.
+    pub fn build_partial(&self, is_selected: impl Fn(&KeyReader, &[u32]) -> bool) -> GroupPartial {
+        let reader = KeyReader::new(&self.plan);
+        let sum_partition = |index: usize| self.sum_rows(index, |row| is_selected(&reader, row.values()));
+        GroupPartial {
+            groups: build_table(&Vec::from_iter((0..PARTITION_COUNT).map(sum_partition))),
+            ..self.sum_totals()
+        }
+    }
+
+    /// Returns what belongs to no group.
+    pub(super) fn sum_totals(&self) -> GroupPartial {
+        let mut partial = GroupPartial::default();
+        for sums in &self.threads {
+            add_counters(&mut partial.totals, &sums.totals);
+            partial.group_pairs.merge(sums.build_pair_table(&self.plan));
+        }
+        partial
+    }
+
+    fn sum_rows(&self, partition_index: usize, is_selected: impl Fn(Row) -> bool) -> SummedRows {
+        let (mut summed, mut first_rows, mut indexes) = (SummedRows::default(), Vec::<Row>::new(), KeyIndex::default());
+        let SummedRows { keys, ranges, counters } = &mut summed;
+        self.visit_partition(partition_index, |row| {
+            if !is_selected(row) {
+                return;
+            }
+            let index = indexes.find_or_add(row.key(), |index| first_rows[index].key()).unwrap_or_else(|| {
+                reserve_charged(ranges, indexes.len());
+                ranges.push((0..0, 0..0));
+                first_rows.push(row);
+                first_rows.len() - 1
+            });
+            let range = &mut ranges[index].1;
+            if range.len() < row.counter_count() {
+                let new_range = counters.len()..counters.len() + row.counter_count();
+                reserve_charged(counters, new_range.end);
+                counters.extend_from_within(range.clone());
+                counters.resize(new_range.end, 0);
+                *range = new_range;
+            }
+            for (index, counter) in counters[range.start..][..row.counter_count()].iter_mut().enumerate() {
+                *counter = counter.wrapping_add(row.get_counter(index));
+            }
+        });
+        let reader = KeyReader::new(&self.plan);
+        for (row, (key_range, _)) in first_rows.iter().zip(ranges) {
+            let start = keys.len();
+            write_charged(keys, |keys| reader.encode_key(row.values(), row.period(), keys));
+            *key_range = start..keys.len();
+        }
+        summed
+    }
+}
+
+fn build_table(parts: &[SummedRows]) -> GroupTable {
+    let mut builder = GroupTableBuilder::with_capacity(parts.iter().map(|part| part.ranges.len()).sum());
+    for SummedRows { keys, ranges, counters } in parts {
+        for (key_range, counter_range) in ranges.iter().cloned() {
+            builder.add_row(|key| key.extend_from_slice(&keys[key_range]), &counters[counter_range]);
+        }
+    }
+    builder.build()
+}
+
+impl TopGroups {
+    pub fn iter_hashes(&self) -> impl Iterator<Item = u32> {
+        self.groups.iter().map(|group| group.hash)
+    }
+}
+
+/// Numbers keys that are stored elsewhere.
+#[derive(Default)]
+struct KeyIndex {
+    indexes: HashTable<u32>,
+    hasher: RandomState,
+}
+
+impl KeyIndex {
+    fn len(&self) -> usize {
+        self.indexes.len()
+    }
+
+    /// Returns the index of `key`. If it has none it gets the next, for which `get_key` must return it from then on.
+    #[inline]
+    fn find_or_add<'a>(&mut self, key: &[u32], get_key: impl Fn(usize) -> &'a [u32]) -> Option<usize> {
+        let hash_key = |key: &[u32]| {
+            let mut hasher = self.hasher.build_hasher();
+            key.iter().for_each(|word| hasher.write_u32(*word));
+            hasher.finish()
+        };
+        // Keys are too short for a call to `memcmp`.
+        let is_match = |index: &u32| get_key(*index as usize).iter().zip(key).all(|(left, right)| left == right);
+        let (hash, new_index) = (hash_key(key), self.indexes.len() as u32);
+        let index = self.indexes.find(hash, is_match).map(|index| *index as usize);
+        if index.is_none() {
+            self.indexes.insert_unique(hash, new_index, |index| hash_key(get_key(*index as usize)));
+        }
+        index
+    }
+}

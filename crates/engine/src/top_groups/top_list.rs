@@ -1,0 +1,78 @@
+//! Keeps the largest of many groups, which several threads offer.
+
+use std::cmp::Ordering;
+
+use super::Ranking;
+use crate::memory::reserve_charged;
+use crate::scan::KeyReader;
+
+/// A group and its size on this node.
+#[derive(Clone, Copy)]
+pub(super) struct SizedGroup<V> {
+    pub size: i128,
+    pub hash: u32,
+    /// The words for a [`KeyReader`].
+    pub values: V,
+}
+
+/// The groups that can be among the first `len`, and others until it is pruned.
+pub(super) struct TopList<V> {
+    len: usize,
+    ranking: Ranking,
+    pub groups: Vec<SizedGroup<V>>,
+    /// The last of the first `len` groups at the latest pruning, and how many groups that kept.
+    pub cutoff: Option<SizedGroup<V>>,
+    pruned_len: usize,
+}
+
+/// Orders groups as a result does.
+#[inline]
+fn compare_groups(
+    left: &SizedGroup<impl AsRef<[u32]>>,
+    right: &SizedGroup<impl AsRef<[u32]>>,
+    reader: &KeyReader,
+) -> Ordering {
+    right.size.cmp(&left.size).then_with(|| reader.compare_values(left.values.as_ref(), right.values.as_ref()))
+}
+
+/// Returns whether `group` certainly comes after `cutoff` in the result.
+#[inline]
+pub(super) fn is_after(
+    group: &SizedGroup<impl AsRef<[u32]>>,
+    cutoff: &SizedGroup<impl AsRef<[u32]>>,
+    ranking: &Ranking,
+    reader: &KeyReader,
+) -> bool {
+    match ranking.tolerance {
+        0 => compare_groups(group, cutoff, reader).is_gt(),
+        _ => ranking.is_outranked(group.size, cutoff.size),
+    }
+}
+
+impl<V: AsRef<[u32]> + Copy> TopList<V> {
+    /// `len` must not be 0.
+    pub fn new(len: usize, ranking: Ranking) -> Self {
+        Self { len, ranking, groups: Vec::new(), cutoff: None, pruned_len: len }
+    }
+
+    pub fn add_groups(&mut self, groups: &[SizedGroup<V>], reader: &KeyReader) {
+        let len = self.groups.len() + groups.len();
+        reserve_charged(&mut self.groups, len);
+        self.groups.extend(groups);
+        if len >= 2 * self.pruned_len {
+            self.prune(reader);
+        }
+    }
+
+    pub fn prune(&mut self, reader: &KeyReader) {
+        if self.groups.len() > self.len {
+            self.groups.select_nth_unstable_by(self.len - 1, |left, right| compare_groups(left, right, reader));
+            let (cutoff, mut index) = (self.groups[self.len - 1], 0);
+            self.groups.retain(|group| {
+                index += 1;
+                index <= self.len || !is_after(group, &cutoff, &self.ranking, reader)
+            });
+            (self.cutoff, self.pruned_len) = (Some(cutoff), self.groups.len());
+        }
+    }
+}
