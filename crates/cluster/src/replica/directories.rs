@@ -14,6 +14,7 @@ use userseq_model::HashRange;
 use userseq_storage::{StorageError, Store, WithPath};
 
 use super::Replicas;
+use super::idle::restore_idle_intervals;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::context::Context;
 
@@ -43,10 +44,11 @@ impl Directories {
         directory
     }
 
-    fn is_in_use(&self, path: &str) -> bool {
+    /// Removes from `directories` those that are in use.
+    fn retain_unused(&self, directories: &mut Vec<(String, ReplicaKey)>) {
         let mut in_use = self.in_use.lock();
         in_use.retain(|_, directory| directory.strong_count() > 0);
-        in_use.contains_key(path)
+        directories.retain(|(path, _)| !in_use.contains_key(path));
     }
 }
 
@@ -65,17 +67,18 @@ impl Replicas {
                 Err(error) => return Err(error),
             }
         }
-        Ok(stores)
+        self.context.run_storage_job(move |context| restore_idle_intervals(context, &stores).map(|()| stores)).await
     }
 
     /// Removes the directories of stores that were moved away, split, replaced or never completed.
     pub(super) async fn collect_directories(&self) -> Result<(), StorageError> {
-        let directories = self.context.run_storage_job(list_directories).await?;
+        let mut directories = self.context.run_storage_job(list_directories).await?;
+        self.directories.retain_unused(&mut directories);
         let log_floor = self.context.catalog.get_state().log_floor;
         let is_healthy = |replica: &Arc<Replica>| {
             replica.get_store().is_some_and(|store| store.durable_sequence().max(replica.created_sequence) >= log_floor)
         };
-        for (path, key) in directories.into_iter().filter(|(path, _)| !self.directories.is_in_use(path)) {
+        for (path, key) in directories {
             let is_superseded = self.get_table().iter_replicas(key.dataset_id, key.range).all(is_healthy);
             let remove_directory = move |context: &Context| {
                 let disk = &*context.disk;

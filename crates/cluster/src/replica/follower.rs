@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, SegmentId, Sequence};
+use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Sequence};
 use userseq_model::{DeletionFilter, Error, HashRange, Result};
 use userseq_storage::{MergeInput, Slice, StorageError};
 
@@ -40,7 +40,7 @@ impl Replicas {
     ) -> Result<Infallible, Interruption> {
         let mut cursor = LogCursor::new(replica.key.dataset_id, replica.key.range);
         loop {
-            let change = self.context.watch_next_change();
+            let change = store.catalog_change.notified();
             let state = self.context.catalog.get_state();
             let Ok(dataset) = state.get_dataset_by_id(replica.key.dataset_id).cloned() else {
                 // The dataset was dropped, so the replica is about to be released.
@@ -49,7 +49,13 @@ impl Replicas {
             store.check_history(&state)?;
             match plan_action(&state, &self.context.config, replica, store.applied_sequence())? {
                 Some(Action::Skip { sequence }) => {
-                    self.apply_live(state, dataset, store, sequence, Vec::new(), Vec::new()).await?
+                    let epoch_hash = state.epochs.get(&sequence).map(|epoch| epoch.hash);
+                    let skip = move |store: &OpenStore| {
+                        store.skip_unless_frozen(sequence, epoch_hash);
+                        Ok(())
+                    };
+                    store.run_job(&self.context, skip).await?;
+                    self.notify_change();
                 }
                 Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cursor).await?,
                 Some(Action::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
@@ -80,21 +86,8 @@ impl Replicas {
             self.context.sleep_before_retry().await;
             return Ok(());
         };
-        let segment_ids = step.iter_segments(dataset.id).map(|segment| segment.id).collect();
-        self.apply_live(state, dataset, store, step.through, segment_ids, inputs).await?;
-        store.memory_merge_request.notify_one();
-        self.limit_memory(store).await
-    }
-
-    async fn apply_live(
-        &self,
-        state: Arc<CatalogState>,
-        dataset: Arc<Dataset>,
-        store: &Arc<OpenStore>,
-        sequence: Sequence,
-        segment_ids: Vec<SegmentId>,
-        inputs: Vec<MergeInput>,
-    ) -> Result<(), StorageError> {
+        let segment_ids = Vec::from_iter(step.iter_segments(dataset.id).map(|segment| segment.id));
+        let sequence = step.through;
         let (epoch, catalog) = (state.epochs.get(&sequence).copied(), self.context.catalog.clone());
         let apply = move |store: &OpenStore| {
             let slices = order_rows(inputs, store.hash_range())?;
@@ -108,10 +101,12 @@ impl Replicas {
                 Ok(())
             })
         };
-        let _permit = self.limits.applications.acquire().await;
+        let permit = self.limits.applications.acquire().await;
         store.run_job(&self.context, apply).await?;
+        drop(permit);
         self.notify_change();
-        Ok(())
+        store.memory_merge_request.notify_one();
+        self.limit_memory(store).await
     }
 
     async fn read_step(
@@ -192,6 +187,15 @@ fn plan_action(
     }
     if applied_sequence < state.log_floor {
         return Err(Interruption::BelowLogFloor { applied_sequence, log_floor: state.log_floor });
+    }
+    let is_unrelated =
+        |commit: Commit| matches!(commit, Commit::Segment(segment) if get_dataset_id(segment) != dataset_id);
+    let unrelated_epochs = state.iter_epochs(applied_sequence).take_while(|epoch| {
+        let mut commits = state.iter_commits(epoch.previous_sequence.max(applied_sequence), epoch.sequence);
+        commits.all(|(_, commit)| is_unrelated(commit))
+    });
+    if let Some(epoch) = unrelated_epochs.last() {
+        return Ok(Some(Action::Skip { sequence: epoch.sequence }));
     }
     let (sequence, commit) = match plan_step(state, config, applied_sequence) {
         None => return Ok(None),

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
 use userseq_runtime::{NodeId, Request};
-use userseq_storage::StorageError;
+use userseq_storage::{StorageError, StoreStatistics};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Replica};
@@ -57,10 +57,18 @@ impl Replicas {
     }
 
     async fn flush_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        let mut flushed_disk_bytes = 0;
         loop {
             let delay = self.context.environment().add_jitter(self.context.settings().flush_interval);
-            let _ = timeout(delay, store.flush_request.notified()).await;
-            self.flush_store(store).await?;
+            let is_requested = timeout(delay, store.flush_request.notified()).await.is_ok();
+            let StoreStatistics { disk_bytes, layer_count, .. } = store.statistics();
+            // A merge writes files that only the next manifest lists.
+            if is_requested || store.has_unflushed_changes() || disk_bytes != flushed_disk_bytes {
+                self.flush_store(store).await?;
+                flushed_disk_bytes = disk_bytes;
+            } else if layer_count > 1 {
+                store.disk_merge_request.notify_one();
+            }
         }
     }
 
@@ -74,8 +82,8 @@ impl Replicas {
 
     /// Requests a flush if `store` exceeds its share of the node's memory, and waits for one if it exceeds it twice.
     pub(super) async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        let replica_count = self.get_table().replicas.len().max(1) as u64;
-        let byte_limit = self.context.config.get_unflushed_byte_limit() / replica_count;
+        let store_count = self.totals.lock().unflushed_store_count.max(1) as u64;
+        let byte_limit = self.context.config.get_unflushed_byte_limit() / store_count;
         let memory_bytes = store.statistics().memory_bytes;
         if memory_bytes > 2 * byte_limit {
             self.flush_store(store).await?;
@@ -87,7 +95,7 @@ impl Replicas {
 
     /// Gives `store` a share of the node's memory for cached layers, in proportion to its events.
     fn update_cache_limit(&self, store: &OpenStore) {
-        let node_event_count: u64 = self.list_store_statistics().iter().map(|store| store.event_count).sum();
+        let node_event_count = self.totals.lock().event_count;
         let share = store.statistics().event_count as f64 / node_event_count.max(1) as f64;
         store.set_cache_byte_limit((self.context.config.get_cached_byte_limit() as f64 * share.min(1.0)) as usize);
     }

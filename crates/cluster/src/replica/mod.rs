@@ -7,11 +7,13 @@
 //! - A report never overstates: the catalog publishes snapshots and truncates the log on its word.
 //!
 //! [`placement`] creates and removes replicas. Each then runs as one task, which alternates between [`recovery`] and
-//! following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it.
+//! following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it. [`idle`] lets those tasks sleep
+//! while their dataset has no commits.
 
 mod deficits;
 mod directories;
 mod follower;
+mod idle;
 mod maintenance;
 mod placement;
 mod preparation;
@@ -36,6 +38,7 @@ use self::directories::Directories;
 pub(crate) use self::maintenance::CompactDataset;
 pub(crate) use self::preparation::PollLoad;
 use self::recovery::CopyQueue;
+use self::report::StoreTotals;
 use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::abandonment::ListDeficits;
 use crate::context::{Context, wait_for};
@@ -97,6 +100,8 @@ pub(crate) struct Replicas {
     table: Mutex<Arc<Table>>,
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
+    /// As of the last progress report.
+    totals: Mutex<StoreTotals>,
     /// The snapshot and the expiry time of each pin, by dataset and pin id.
     pins: Mutex<BTreeMap<(DatasetId, u64), (Sequence, Instant)>>,
 }
@@ -128,6 +133,7 @@ impl Replicas {
             limits,
             table: Mutex::default(),
             changes: Notify::new(),
+            totals: Mutex::default(),
             pins: Mutex::default(),
         });
         context.register(&replicas, Self::serve_copy);
@@ -140,6 +146,8 @@ impl Replicas {
         register_relay::<CompactDataset>(context);
         register_relay::<ReadProgress>(context);
         context.environment().spawn(replicas.clone().follow_placement());
+        context.environment().spawn(replicas.clone().dispatch_changes());
+        context.environment().spawn(replicas.clone().record_idle_intervals());
         context.environment().spawn(replicas.clone().report_progress());
         context.environment().spawn(replicas.clone().release_snapshots());
         replicas

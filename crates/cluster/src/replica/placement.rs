@@ -17,6 +17,9 @@ use super::state::{OpenStore, Replica, ReplicaKey};
 use super::{Replicas, Table};
 use crate::context::Context;
 
+/// A node with more stores looks for unused directories less often.
+const LISTED_DIRECTORIES_PER_INTERVAL: usize = 256;
+
 type Tasks = BTreeMap<ReplicaKey, Task<()>>;
 
 impl Replicas {
@@ -39,7 +42,8 @@ impl Replicas {
             drop(state);
             loop {
                 let change = self.context.wait_for(|state| (get_key(&state) != reconciled_key).then_some(()));
-                match tokio::time::timeout(2 * self.context.settings().retry_interval, change).await {
+                let interval_count = 2 + (tasks.len() / LISTED_DIRECTORIES_PER_INTERVAL) as u32;
+                match tokio::time::timeout(interval_count * self.context.settings().retry_interval, change).await {
                     Ok(()) => break,
                     Err(_) => self.collect_directories().await?,
                 }

@@ -50,7 +50,7 @@ impl Replicas {
         // After an interruption, a load that was taken is gone.
         store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken(_)));
         loop {
-            let change = self.context.watch_next_change();
+            let change = store.catalog_change.notified();
             let loads = list_pending_loads(&self.context.catalog.get_state(), replica, store);
             let is_pending = |load_id: &LoadId| loads.iter().any(|load| load.id == *load_id);
             let obsolete: Vec<_> =

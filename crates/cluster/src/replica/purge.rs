@@ -17,11 +17,13 @@ use userseq_storage::StorageError;
 use super::Replicas;
 use super::directories::list_directories;
 use super::state::OpenStore;
+use crate::context::wait_for;
 
 impl Replicas {
     pub(super) async fn purge_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            self.context.wait_for(|state| self.is_purge_due(&state, store).then_some(())).await;
+            let is_due = || self.is_purge_due(&self.context.catalog.get_state(), store).then_some(());
+            wait_for(&store.catalog_change, is_due).await;
             let permit = self.limits.disk_merges.acquire().await;
             if let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await {
                 self.purge_store(store).await?;

@@ -17,6 +17,15 @@ use crate::status::ReadProgress;
 
 /// Replicas finish an epoch at nearly the same time. One report covers all that finish within this interval.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// A report reads every store, so a node with many reports less often.
+const REPORT_INTERVAL_PER_STORE: Duration = Duration::from_micros(30);
+
+/// The sums from which each store derives its share of the node's memory.
+#[derive(Default)]
+pub(super) struct StoreTotals {
+    pub event_count: u64,
+    pub unflushed_store_count: usize,
+}
 
 impl Replicas {
     pub(super) async fn report_progress(self: Arc<Self>) {
@@ -34,8 +43,13 @@ impl Replicas {
             if self.is_started() {
                 self.context.catalog.report_progress(self.describe_progress(available_bytes));
             }
-            self.context.set_unflushed_bytes(self.list_store_statistics().iter().map(|store| store.memory_bytes).sum());
-            tokio::time::sleep(MIN_REPORT_INTERVAL).await;
+            let stores = self.list_store_statistics();
+            self.context.set_unflushed_bytes(stores.iter().map(|store| store.memory_bytes).sum());
+            *self.totals.lock() = StoreTotals {
+                event_count: stores.iter().map(|store| store.event_count).sum(),
+                unflushed_store_count: stores.iter().filter(|store| store.memory_bytes > 0).count(),
+            };
+            tokio::time::sleep(MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * stores.len() as u32)).await;
             tokio::select! {
                 biased;
                 () = replica_change => {}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use userseq_model::Timestamp;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
 use super::directories::Directory;
+use super::idle::IdleInterval;
 use crate::context::Context;
 use crate::slices::FetchError;
 
@@ -106,6 +108,8 @@ pub(crate) struct PreparationSummary {
 /// A store and the state that its tasks share. Its directory is not collected while it exists.
 pub(super) struct OpenStore {
     pub preparations: Mutex<BTreeMap<LoadId, Preparation>>,
+    /// Notifies of the catalog changes that may concern this store.
+    pub catalog_change: Notify,
     pub damage_report: Notify,
     pub scrub_request: Notify,
     pub flush_request: Notify,
@@ -113,6 +117,10 @@ pub(super) struct OpenStore {
     pub disk_merge_request: Notify,
     /// Held while commits are applied. `true` once no more may be.
     is_frozen: sync::Mutex<bool>,
+    /// No commit above this has concerned the store. It is `Sequence::MAX` while one is being applied.
+    changed_sequence: AtomicU64,
+    /// The last interval that is recorded on disk.
+    durable_interval: Mutex<Option<IdleInterval>>,
     store: Store,
     /// Declared last, so that it outlives the fields that delete files when they are dropped.
     directory: Arc<Directory>,
@@ -122,12 +130,16 @@ impl OpenStore {
     pub fn new(store: Store, directory: Arc<Directory>) -> Arc<Self> {
         Arc::new(Self {
             preparations: Mutex::default(),
+            catalog_change: Notify::new(),
             damage_report: Notify::new(),
             scrub_request: Notify::new(),
             flush_request: Notify::new(),
             memory_merge_request: Notify::new(),
             disk_merge_request: Notify::new(),
             is_frozen: sync::Mutex::new(false),
+            // A store at sequence 0 may have no manifest yet.
+            changed_sequence: store.applied_sequence().max(1).into(),
+            durable_interval: Mutex::default(),
             store,
             directory,
         })
@@ -177,11 +189,46 @@ impl OpenStore {
     ) -> Result<(), StorageError> {
         let is_frozen = self.is_frozen.lock();
         if !*is_frozen {
+            self.changed_sequence.store(Sequence::MAX, Ordering::SeqCst);
             apply()?;
+            self.changed_sequence.store(self.applied_sequence().max(1), Ordering::SeqCst);
             let completed_epoch = epoch.filter(|epoch| epoch.sequence == self.applied_sequence());
             completed_epoch.inspect(|epoch| self.set_history_tag(epoch.sequence, epoch.hash));
         }
         Ok(())
+    }
+
+    /// Passes the commits up to `sequence`, none of which concerns the store. `epoch_hash` is that of the epoch that
+    /// ends there, if one does. Blocks.
+    pub fn skip_unless_frozen(&self, sequence: Sequence, epoch_hash: Option<u64>) {
+        let is_frozen = self.is_frozen.lock();
+        if !*is_frozen && self.applied_sequence() < sequence {
+            self.skip_commits(sequence);
+            epoch_hash.inspect(|hash| self.set_history_tag(sequence, *hash));
+        }
+    }
+
+    /// Returns whether the manifest lacks a commit that concerns the store.
+    pub fn has_unflushed_changes(&self) -> bool {
+        self.changed_sequence.load(Ordering::SeqCst) > self.store.durable_sequence()
+    }
+
+    /// Returns the sequence at which the store would continue after a crash.
+    pub fn durable_sequence(&self) -> Sequence {
+        self.store.durable_sequence().max(self.durable_interval.lock().map_or(0, |interval| interval.through))
+    }
+
+    /// Returns the interval to record for the store, if one reaches beyond its manifest.
+    pub fn find_idle_interval(&self) -> Option<IdleInterval> {
+        // The tag is read first: a commit that it includes has raised `changed_sequence` before.
+        let (tag, after) = (self.history_tag(), self.store.durable_sequence());
+        let is_idle = self.changed_sequence.load(Ordering::SeqCst) <= after;
+        let interval = tag.filter(|_| is_idle).map(|(through, epoch_hash)| IdleInterval { after, through, epoch_hash });
+        interval.or(*self.durable_interval.lock()).filter(|interval| interval.through > after)
+    }
+
+    pub fn set_durable_interval(&self, interval: IdleInterval) {
+        *self.durable_interval.lock() = Some(interval);
     }
 
     /// Fails if the last epoch that the store completed is not in the catalog's hash chain, which happens only after

@@ -7,6 +7,7 @@ mod crashes;
 mod deletions;
 mod feed;
 mod harness;
+mod idle;
 mod ingest;
 mod loads;
 mod queries;

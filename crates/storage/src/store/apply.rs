@@ -72,6 +72,13 @@ impl Store {
         Ok(())
     }
 
+    /// Records that the commits after the applied sequence and up to `sequence` have nothing for this store.
+    pub fn skip_commits(&self, sequence: u64) {
+        let _apply_guard = self.apply_lock.lock();
+        let sequences = &mut self.state.lock().sequences;
+        sequences.advance(sequence.max(sequences.applied()), false);
+    }
+
     /// Does the slow part of a bulk load before its commit: writes its runs and finds the rows that it replaces.
     ///
     /// `slices` are in input order and may be mapped files that exceed memory. Identical rows without an event id are
