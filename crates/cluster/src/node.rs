@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use userseq_catalog::{
     Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, OFFSET_CONFLICT, Progress,
     PutDataset, PutProvisionalDataset, Sequence,
@@ -38,6 +39,7 @@ pub struct Node {
     pub(crate) files: Arc<SliceFiles>,
     pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
+    fingerprint_slots: Arc<Semaphore>,
     pub(crate) coordinator: Arc<Coordinator>,
 }
 
@@ -56,7 +58,8 @@ impl Node {
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        let node = Self { context, files, replicas, log, coordinator };
+        let fingerprint_slots = Arc::new(Semaphore::new(context.config.thread_count.max(1)));
+        let node = Self { context, files, replicas, log, fingerprint_slots, coordinator };
         node.register_purge_check();
         Ok(node)
     }
@@ -198,7 +201,9 @@ impl Node {
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
         let bind_key = move || (key.map(|key| key.with_fingerprint(fingerprint_events(&batches))), batches);
+        let slot = self.fingerprint_slots.acquire().await;
         let (key, inputs) = self.context.environment().run_blocking(bind_key).await;
+        drop(slot);
         let conflict =
             match self.log.append(ticket, AppendBatch { dataset_id: dataset.id, inputs, key, offsets }).await? {
                 OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
