@@ -14,7 +14,7 @@ use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 use userseq_catalog::{Catalog, CatalogState, DatasetId, IdempotencyKey};
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_runtime::{Environment, NodeId, Request, Rpc};
+use userseq_runtime::{Environment, JobPriority, NodeId, Request, Rpc};
 use userseq_storage::{Disk, StorageError, WithPath};
 
 use crate::space::DiskSpace;
@@ -178,6 +178,15 @@ impl Context {
         self: &Arc<Self>,
         job: impl FnOnce(&Self) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, StorageError> {
+        self.run_storage_job_at(JobPriority::Normal, job).await
+    }
+
+    /// Like [`Self::run_storage_job`].
+    pub async fn run_storage_job_at<T: Send + 'static>(
+        self: &Arc<Self>,
+        priority: JobPriority,
+        job: impl FnOnce(&Self) -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T, StorageError> {
         let context = self.clone();
         let guarded_job = move || {
             context.check_in_service().map_err(io::Error::other).with_path("")?;
@@ -187,7 +196,7 @@ impl Context {
                 }
             })
         };
-        self.environment().run_blocking(guarded_job).await
+        self.environment().run_blocking_at(priority, guarded_job).await
     }
 }
 

@@ -16,7 +16,8 @@ use userseq_runtime::{Peer, Request};
 
 use crate::Node;
 use crate::context::create_unavailable_error;
-use crate::multicast::{Multicast, call_nodes, register_relay};
+use crate::multicast::{Multicast, call_nodes, call_storing_nodes, register_relay};
+use crate::replica::PrepareExpiry;
 
 /// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +57,10 @@ impl Node {
     ) -> Result<Sequence> {
         filter.validate()?;
         let dataset_id = self.refresh_dataset(dataset_name).await?.id;
+        if let DeletionFilter::Before(cutoff) = filter {
+            let preparation = call_storing_nodes(&self.context, PrepareExpiry { dataset_id, cutoff });
+            let _ = tokio::time::timeout(self.context.settings().bulk_rpc_timeout, preparation).await;
+        }
         let key = self.create_deletion_key(idempotency_key, &(dataset_name, &filter));
         Ok(self.catalog().propose(DeleteEvents { dataset_id, filter: Arc::new(filter), key }).await?)
     }

@@ -10,7 +10,7 @@ use userseq_catalog::{
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
-use userseq_storage::{Disk, StoreStatistics};
+use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
@@ -104,6 +104,11 @@ impl Node {
     /// Returns the size of each store on this node.
     pub fn list_store_statistics(&self) -> Vec<StoreStatistics> {
         self.replicas.list_store_statistics()
+    }
+
+    /// Returns the counters of this node's column cache.
+    pub fn get_cache_statistics(&self) -> CacheStatistics {
+        self.context.settings().store.column_cache.get_statistics()
     }
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.

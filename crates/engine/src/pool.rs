@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use userseq_model::{Error, Result, catch_panic};
+use userseq_storage::get_thread_read_time;
 
 use crate::ScanControl;
 
@@ -23,6 +24,8 @@ const DELAY_RATES: [(Range<Duration>, u32); 3] = [
     // While others wait, a long scan gets 1/16 of the time, which leaves enough for a node that was already busy.
     (LONG_JOB_SERVICE..Duration::MAX, 16),
 ];
+/// On a busy core, heartbeats, the log and the merging of replies get three times the time of a scan thread.
+const NICENESS: i32 = 5;
 const LONG_JOB_SERVICE: Duration = Duration::from_secs(2);
 
 /// Runs the task with the given index on the thread with the given index.
@@ -64,9 +67,11 @@ impl Pool {
         for thread_index in 0..thread_count {
             let shared = shared.clone();
             let builder = std::thread::Builder::new().name(format!("scan-{thread_index}"));
-            builder
-                .spawn(move || shared.run_tasks(thread_index, thread_count as u32))
-                .expect("cannot start a scan thread");
+            let run_thread = move || {
+                let _ = rustix::process::nice(NICENESS);
+                shared.run_tasks(thread_index, thread_count as u32);
+            };
+            builder.spawn(run_thread).expect("cannot start a scan thread");
         }
         Self { shared, thread_count }
     }
@@ -117,13 +122,16 @@ impl Shared {
             };
             let job_address = Arc::as_ptr(&job);
             let service_time = MutexGuard::unlocked(&mut queue, move || {
-                let start = Instant::now();
+                let (start, start_read_time) = (Instant::now(), get_thread_read_time());
                 if let Err(error) = catch_panic(|| (job.task)(task_index, thread_index)) {
                     // The caller stops listening after the first panic.
                     job.panics.send(error).ok();
                 }
                 let service_time = start.elapsed() / thread_count;
-                job.control.update_pool_usage(|usage| usage.service_time += service_time);
+                job.control.update_pool_usage(|usage| {
+                    usage.service_time += service_time;
+                    usage.disk_time += (get_thread_read_time() - start_read_time) / thread_count;
+                });
                 service_time
             });
             for other in queue.jobs.iter().filter(|other| Arc::as_ptr(&other.job) != job_address) {

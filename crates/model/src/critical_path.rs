@@ -19,7 +19,7 @@ pub struct CriticalPath {
     pub queue_seconds: f64,
     /// Scanning, without `disk_seconds`.
     pub scan_seconds: f64,
-    /// Reading and verifying data that was not cached.
+    /// Reading data that was not cached.
     pub disk_seconds: f64,
     /// Encoding, decoding and merging partial aggregates, and building the rows.
     pub merge_seconds: f64,

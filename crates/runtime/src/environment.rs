@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::{Host, SystemHost};
+use crate::{Host, JobPriority, SystemHost};
 
 /// Clock, randomness and task spawning for one boot of one node. Clones share the same lifetime.
 #[derive(Clone)]
@@ -76,13 +76,25 @@ impl Environment {
     /// # Panics
     /// If `job` panics.
     pub async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_blocking_at(JobPriority::Normal, job).await
+    }
+
+    /// Like [`Self::run_blocking`]. A job below the normal priority gets a thread of its own, so limit their number.
+    pub async fn run_blocking_at<T: Send + 'static>(
+        &self,
+        priority: JobPriority,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
         let (shutdown, token) = (self.shutdown.clone(), self.tracker.token());
-        self.host.spawn_blocking(Box::new(move || {
-            let _token = token;
-            let is_needed = !shutdown.is_cancelled() && !sender.is_closed();
-            drop(sender.send(is_needed.then(job)));
-        }));
+        self.host.spawn_blocking(
+            priority,
+            Box::new(move || {
+                let _token = token;
+                let is_needed = !shutdown.is_cancelled() && !sender.is_closed();
+                drop(sender.send(is_needed.then(job)));
+            }),
+        );
         match receiver.await {
             Ok(Some(output)) => output,
             Ok(None) => std::future::pending().await,
@@ -123,12 +135,15 @@ impl Host for ParentHost {
         self.0.host.spawn_task(Box::pin(self.0.tracker.track_future(task)));
     }
 
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>) {
         let token = self.0.tracker.token();
-        self.0.host.spawn_blocking(Box::new(move || {
-            job();
-            drop(token);
-        }));
+        self.0.host.spawn_blocking(
+            priority,
+            Box::new(move || {
+                job();
+                drop(token);
+            }),
+        );
     }
 }
 

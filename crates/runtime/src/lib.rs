@@ -14,7 +14,7 @@ mod traffic;
 mod transport;
 
 pub use environment::{Cancelled, Environment, Task};
-pub use host::{Host, SystemHost};
+pub use host::{Host, JobPriority, SystemHost};
 pub use identity::{ClusterId, NodeId, Peer};
 pub use rpc::{Request, Rpc, RpcError, WIRE_VERSION};
 pub use traffic::{Traffic, Volume};

@@ -13,7 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
-use crate::{Environment, Host, Rpc, Transport, TransportError};
+use crate::{Environment, Host, JobPriority, Rpc, Transport, TransportError};
 
 /// The wall time at which a [`MemoryNetwork`] starts: 2026-01-01T00:00:00Z.
 const START_TIME: i64 = 1_767_225_600_000_000;
@@ -66,7 +66,7 @@ impl Host for MemoryHost {
         }));
     }
 
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_blocking(&self, _: JobPriority, job: Box<dyn FnOnce() + Send>) {
         job();
     }
 }

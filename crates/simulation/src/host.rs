@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use userseq_model::Timestamp;
-use userseq_runtime::{Environment, Host};
+use userseq_runtime::{Environment, Host, JobPriority};
 use userseq_storage::MemoryDisk;
 use userseq_storage::sync::YieldReason;
 
@@ -159,7 +159,7 @@ impl Host for HostHandle {
     }
 
     /// A job starts after a random delay, so jobs complete in any order.
-    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+    fn spawn_blocking(&self, _: JobPriority, job: Box<dyn FnOnce() + Send>) {
         let Some(host) = self.0.upgrade() else { return };
         let max_delay = host.faults.lock().max_job_delay + host.random.pick([0, 0, 1, 4].map(Duration::from_millis));
         let delay = host.random.draw_duration(0..=max_delay.as_millis() as u64);

@@ -25,7 +25,9 @@ pub use build::MergeInput;
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};
 pub use error::{Result, StorageError, WithPath};
-pub use format::{IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer};
+pub use format::{
+    IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer, get_thread_read_time,
+};
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn};

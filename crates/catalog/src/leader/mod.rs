@@ -138,7 +138,7 @@ impl Leader<'_> {
         let state = self.get_state();
         let Some(wall_time) = self.read_majority_clock(&state) else { return };
         for dataset in state.datasets.values() {
-            if dataset.expiry.find_due_cutoff(state.clock, wall_time).is_some() {
+            if let Some(wall_time) = dataset.expiry.choose_expiry_time(state.clock, wall_time) {
                 self.propose(ExpireEvents { dataset_id: dataset.id, wall_time }).await;
             }
         }

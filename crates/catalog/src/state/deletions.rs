@@ -22,6 +22,9 @@ const MIN_TIME_TO_LIVE: Duration = Duration::from_secs(60);
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The number of expiry commits in one time to live. Each makes the replicas rewrite the dataset.
 const EXPIRIES_PER_TIME_TO_LIVE: u32 = 30;
+/// Replicas prepare an expiry this fraction of the interval ahead. Its cutoff may trail the clock by as much, so that it
+/// is the one that they have prepared.
+const EXPIRY_LEAD_DIVISOR: u32 = 64;
 
 /// What a deletion removed, without any user id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,13 +68,42 @@ impl ExpiryPolicy {
     /// After the first expiry the cutoff advances at most twice as fast as `clock`, so wall clocks that jump ahead
     /// cannot empty the dataset.
     pub(crate) fn find_due_cutoff(&self, clock: Duration, wall_time: Timestamp) -> Option<Timestamp> {
-        let to_micros = |duration: Duration| i64::try_from(duration.as_micros()).unwrap_or(i64::MAX);
         let time_to_live = self.time_to_live?;
         let cutoff = wall_time.saturating_sub(to_micros(time_to_live));
         let Some((last_clock, last_cutoff)) = self.last_expiry else { return Some(cutoff) };
-        let interval = (time_to_live / EXPIRIES_PER_TIME_TO_LIVE).min(MAX_EXPIRY_INTERVAL);
+        let interval = get_expiry_interval(time_to_live);
         (clock >= last_clock + interval).then(|| cutoff.min(last_cutoff.saturating_add(2 * to_micros(interval))))
     }
+
+    /// Returns the probable cutoff of the next expiry, if that is due soon after the catalog's `clock`.
+    pub fn find_upcoming_cutoff(&self, clock: Duration) -> Option<Timestamp> {
+        let (interval, (last_clock, last_cutoff)) = (get_expiry_interval(self.time_to_live?), self.last_expiry?);
+        (clock + interval / EXPIRY_LEAD_DIVISOR >= last_clock + interval)
+            .then(|| last_cutoff.saturating_add(to_micros(interval)))
+    }
+
+    /// Returns the time with which to propose the expiry that is due at `clock` and at `wall_time`, if any. It is not
+    /// after `wall_time`, and yields the [upcoming cutoff](Self::find_upcoming_cutoff) unless that is far from the due one.
+    pub(crate) fn choose_expiry_time(&self, clock: Duration, wall_time: Timestamp) -> Option<Timestamp> {
+        let due_cutoff = self.find_due_cutoff(clock, wall_time)?;
+        let Some((upcoming_cutoff, time_to_live)) = self.find_upcoming_cutoff(clock).zip(self.time_to_live) else {
+            return Some(wall_time);
+        };
+        if due_cutoff.abs_diff(upcoming_cutoff)
+            > to_micros(get_expiry_interval(time_to_live) / EXPIRY_LEAD_DIVISOR) as u64
+        {
+            return Some(wall_time);
+        }
+        Some(upcoming_cutoff.saturating_add(to_micros(time_to_live))).filter(|time| *time <= wall_time)
+    }
+}
+
+fn get_expiry_interval(time_to_live: Duration) -> Duration {
+    (time_to_live / EXPIRIES_PER_TIME_TO_LIVE).min(MAX_EXPIRY_INTERVAL)
+}
+
+fn to_micros(duration: Duration) -> i64 {
+    i64::try_from(duration.as_micros()).unwrap_or(i64::MAX)
 }
 
 impl CatalogState {

@@ -355,3 +355,16 @@ fn each_readable_snapshot_has_the_latest_timestamp_of_exactly_its_commits() {
         }
     }
 }
+
+#[test]
+fn an_expiry_has_the_cutoff_that_replicas_have_prepared_unless_it_is_late() {
+    let Fixture { mut state, dataset_id, .. } = Fixture::new();
+    state.apply(&SetTimeToLive { dataset_id, version: 0, time_to_live: Some(Duration::from_secs(600)) }).unwrap();
+    state.apply(&ExpireEvents { dataset_id, wall_time: 1_000_000_000 }).unwrap();
+    let (policy, due_clock) =
+        (state.get_dataset_by_id(dataset_id).unwrap().expiry, state.clock + Duration::from_secs(20));
+    assert_eq!(policy.find_upcoming_cutoff(due_clock - Duration::from_secs(1)), None);
+    assert_eq!(policy.find_upcoming_cutoff(due_clock - Duration::from_millis(100)), Some(420_000_000));
+    let times = [1_019_900_000, 1_020_100_000, 1_030_000_000].map(|time| policy.choose_expiry_time(due_clock, time));
+    assert_eq!(times, [None, Some(1_020_000_000), Some(1_030_000_000)]);
+}

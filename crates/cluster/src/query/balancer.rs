@@ -19,6 +19,8 @@ use super::speeds::{SpeedSample, SpeedTable};
 
 /// The shortest time after which changed speeds lead to new shares.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A predicted share is widened by this fraction at each end.
+const PREDICTION_MARGIN_DIVISOR: u128 = 2;
 
 /// The shares of all users.
 #[derive(Serialize, Deserialize)]
@@ -81,6 +83,17 @@ impl Balancer {
         });
         Arc::clone(assignment)
     }
+}
+
+/// Returns the ranges that `node_id` scans if all nodes are equally fast, with a margin for when they are not.
+pub(crate) fn predict_scanned_ranges(state: &CatalogState, node_id: NodeId) -> Vec<HashRange> {
+    let widen_range = |range: HashRange| {
+        let margin = (range.width() / PREDICTION_MARGIN_DIVISOR) as u64;
+        HashRange::new(range.first.saturating_sub(margin), range.last.saturating_add(margin))
+    };
+    let assignment = Balancer::default().get_divided_shares(state);
+    let own_shares = assignment.shares.iter().filter(|share| share.node_id == node_id);
+    own_shares.flat_map(|share| share.ranges.iter().copied().map(widen_range)).collect()
 }
 
 fn get_rank(state: &CatalogState, node_id: NodeId) -> Rank {

@@ -33,6 +33,7 @@ use userseq_catalog::{CatalogState, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
 use userseq_model::{Error, ErrorCode, Query, QueryResponse, Result, get_lag_seconds};
 
+pub(crate) use self::balancer::predict_scanned_ranges;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
 use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;

@@ -1,4 +1,4 @@
-//! The background work of one store: flushes, merges, the base swap, snapshot expiry and scrubs.
+//! The background work of one store: flushes, merges, snapshot expiry and scrubs.
 //!
 //! None of it changes what a retained snapshot contains.
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{StorageError, StoreStatistics};
 
 use super::Replicas;
@@ -50,7 +50,8 @@ impl Replicas {
             result = self.flush_periodically(store) => result,
             result = self.merge_in_memory(store) => result,
             result = self.merge_on_disk(store) => result,
-            result = self.purge_when_due(store) => result,
+            result = self.rewrite_when_due(store) => result,
+            result = self.prepare_expiries(store) => result,
             result = self.scrub_periodically(store) => result,
         };
         Err(error.into())
@@ -77,6 +78,7 @@ impl Replicas {
         store.run_job(&self.context, |store| store.flush()).await?;
         self.notify_change();
         store.disk_merge_request.notify_one();
+        store.swap_request.notify_one();
         Ok(())
     }
 
@@ -112,13 +114,15 @@ impl Replicas {
         }
     }
 
-    /// Merges flushed layers and swaps the base. Without room to rewrite the store, it waits for the next flush.
+    /// Merges flushed layers. Without room to rewrite the store, it waits for the next flush.
     async fn merge_on_disk(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
             let permit = self.limits.disk_merges.acquire().await;
             self.update_cache_limit(store);
             let has_merged = match self.context.reserve_disk_space(store.statistics().disk_bytes).await {
-                Ok(_reservation) => store.run_job(&self.context, |store| store.merge_disk_layers()).await?,
+                Ok(_reservation) => {
+                    store.run_job_at(&self.context, JobPriority::Background, |store| store.merge_disk_layers()).await?
+                }
                 Err(_) => false,
             };
             drop(permit);
@@ -154,7 +158,7 @@ impl Replicas {
             let delay = self.context.environment().add_jitter(self.context.settings().scrub_interval);
             let _ = timeout(delay, store.scrub_request.notified()).await;
             let _permit = self.limits.scrubs.acquire().await;
-            store.run_job(&self.context, |store| store.scrub()).await?;
+            store.run_job_at(&self.context, JobPriority::Background, |store| store.scrub()).await?;
         }
     }
 
@@ -174,10 +178,10 @@ impl Replicas {
     }
 
     async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
-        let _permit = self.limits.disk_merges.acquire().await;
+        let _turn = self.wait_for_rewrite_turn(store).await;
         let _reservation = self.context.reserve_disk_space(store.statistics().disk_bytes).await?;
         let compact_and_purge = async {
-            store.run_job(&self.context, |store| store.compact()).await?;
+            store.run_job_at(&self.context, JobPriority::Background, |store| store.compact()).await?;
             self.purge_store(store).await
         };
         let result = compact_and_purge.await;

@@ -12,6 +12,7 @@
 
 mod deficits;
 mod directories;
+mod expiry;
 mod follower;
 mod idle;
 mod maintenance;
@@ -21,6 +22,7 @@ mod purge;
 mod recovery;
 mod report;
 mod state;
+mod swap;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,6 +37,7 @@ use userseq_model::HashRange;
 use userseq_storage::{Snapshot, StorageError};
 
 use self::directories::Directories;
+pub(crate) use self::expiry::PrepareExpiry;
 pub(crate) use self::maintenance::CompactDataset;
 pub(crate) use self::preparation::PollLoad;
 use self::recovery::CopyQueue;
@@ -85,6 +88,7 @@ struct Limits {
     disk_merges: Semaphore,
     flushes: Semaphore,
     preparations: Semaphore,
+    expiries: Semaphore,
     scrubs: Semaphore,
     copies: CopyQueue,
     throttle: Arc<Throttle>,
@@ -120,6 +124,7 @@ impl Replicas {
             disk_merges: Semaphore::new(job_limit.div_ceil(2)),
             flushes: Semaphore::new(job_limit),
             preparations: Semaphore::new(job_limit),
+            expiries: Semaphore::new(job_limit),
             scrubs: Semaphore::new(1),
             copies: CopyQueue::default(),
             throttle,
@@ -141,6 +146,9 @@ impl Replicas {
         context.register(&replicas, Self::serve_compaction);
         context.register(&replicas, Self::serve_progress);
         context.register(&replicas, Self::serve_deficits);
+        context.register(&replicas, Self::serve_rewrite_check);
+        context.register(&replicas, Self::serve_expiry_preparation);
+        register_relay::<PrepareExpiry>(context);
         register_relay::<ListDeficits>(context);
         register_relay::<PollLoad>(context);
         register_relay::<CompactDataset>(context);

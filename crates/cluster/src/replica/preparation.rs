@@ -10,13 +10,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, Slice, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use crate::context::{Context, wait_for};
 use crate::multicast::Multicast;
+use crate::query::predict_scanned_ranges;
 use crate::slices::FetchError;
 use crate::space::Reservation;
 
@@ -90,10 +91,12 @@ impl Replicas {
             Ok(dataset) => dataset.clone(),
             Err(error) => return Ok(Preparation::Failed(error.into())),
         };
-        drop(state);
-        let environment = self.context.environment().clone();
-        let preparation = store.run_job(&self.context, move |store| {
+        let (environment, node_id) = (self.context.environment().clone(), self.context.node_id());
+        let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
+            let scanned_ranges = predict_scanned_ranges(&state, node_id);
+            drop(state);
             let load = store.prepare_load(&dataset.schema, &slices)?;
+            store.warm_up_load(&load, &scanned_ranges)?;
             let latest_timestamp = load.find_latest_timestamp(environment.get_wall_time())?;
             Ok((load, PreparationSummary { latest_timestamp }))
         });
@@ -137,7 +140,9 @@ impl Replicas {
         if let Some((mut load, summary)) =
             store.take_prepared_load(load_id, |probed_bytes| probed_bytes != written_bytes)
         {
-            let load = store.run_job(&self.context, move |store| store.update_load(&mut load).map(|()| load)).await?;
+            let load = store
+                .run_job_at(&self.context, JobPriority::Low, move |store| store.update_load(&mut load).map(|()| load))
+                .await?;
             store.preparations.lock().insert(load_id, Preparation::Prepared { load, written_bytes, summary });
             self.notify_change();
         }

@@ -6,44 +6,30 @@
 //! Invariant: whether a store needs a purge follows from its manifest and the dataset's last deletion alone, so an old
 //! disk, a copy and a split are all purged like any other store.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use userseq_catalog::{CatalogState, DELETION_RETENTION, Sequence};
 use userseq_model::HashRange;
+use userseq_runtime::JobPriority;
 use userseq_storage::StorageError;
 
 use super::Replicas;
 use super::directories::list_directories;
 use super::state::OpenStore;
-use crate::context::wait_for;
 
 impl Replicas {
-    pub(super) async fn purge_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
-        loop {
-            let is_due = || self.is_purge_due(&self.context.catalog.get_state(), store).then_some(());
-            wait_for(&store.catalog_change, is_due).await;
-            let permit = self.limits.disk_merges.acquire().await;
-            if let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await {
-                self.purge_store(store).await?;
-            }
-            drop(permit);
-            self.context.sleep_before_retry().await;
-        }
-    }
-
     /// Rewrites the layers of `store` that predate the last deletion of its dataset, if there are any.
     pub(super) async fn purge_store(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
         let sequence = get_deleted_sequence(&self.context.catalog.get_state(), store);
         if store.needs_purge(sequence) {
-            store.run_job(&self.context, move |store| store.purge(sequence)).await?;
+            store.run_job_at(&self.context, JobPriority::Background, move |store| store.purge(sequence)).await?;
             self.notify_change();
         }
         Ok(())
     }
 
-    fn is_purge_due(&self, state: &CatalogState, store: &OpenStore) -> bool {
+    pub(super) fn is_purge_due(&self, state: &CatalogState, store: &OpenStore) -> bool {
         let (dataset_id, last_sequence) = (store.key().dataset_id, get_deleted_sequence(state, store));
         if last_sequence <= store.purged_sequence() || !store.needs_purge(last_sequence) {
             return false;
@@ -56,7 +42,7 @@ impl Replicas {
         })
     }
 
-    fn get_purge_delay(&self, store: &OpenStore) -> Duration {
+    pub(super) fn get_purge_delay(&self, store: &OpenStore) -> Duration {
         let store_count = self.get_table().iter_replicas(store.key().dataset_id, HashRange::FULL).count();
         let event_count = store.statistics().event_count * store_count as u64;
         let delay = Duration::from_secs(event_count / self.context.settings().purge_events_per_second.max(1));

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
 use userseq_model::HashRange;
 use userseq_model::Timestamp;
+use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
 use super::directories::Directory;
@@ -115,6 +116,9 @@ pub(super) struct OpenStore {
     pub flush_request: Notify,
     pub memory_merge_request: Notify,
     pub disk_merge_request: Notify,
+    pub swap_request: Notify,
+    /// Its one permit is taken while the base is being rewritten.
+    pub rewrite_turn: Semaphore,
     /// Held while commits are applied. `true` once no more may be.
     is_frozen: sync::Mutex<bool>,
     /// No commit above this has concerned the store. It is `Sequence::MAX` while one is being applied.
@@ -136,6 +140,8 @@ impl OpenStore {
             flush_request: Notify::new(),
             memory_merge_request: Notify::new(),
             disk_merge_request: Notify::new(),
+            swap_request: Notify::new(),
+            rewrite_turn: Semaphore::new(1),
             is_frozen: sync::Mutex::new(false),
             // A store at sequence 0 may have no manifest yet.
             changed_sequence: store.applied_sequence().max(1).into(),
@@ -177,8 +183,18 @@ impl OpenStore {
         context: &Arc<Context>,
         job: impl FnOnce(&Self) -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T, StorageError> {
+        self.run_job_at(context, JobPriority::Normal, job).await
+    }
+
+    /// Like [`Self::run_job`].
+    pub async fn run_job_at<T: Send + 'static>(
+        self: &Arc<Self>,
+        context: &Arc<Context>,
+        priority: JobPriority,
+        job: impl FnOnce(&Self) -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T, StorageError> {
         let store = self.clone();
-        context.run_storage_job(move |_| job(&store)).await
+        context.run_storage_job_at(priority, move |_| job(&store)).await
     }
 
     /// Calls `apply` unless the store is frozen, and records the hash of `epoch` if that completes it. Blocks.

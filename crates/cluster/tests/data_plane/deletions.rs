@@ -245,3 +245,31 @@ async fn pinned_snapshot_stays_exact_and_delays_the_purge_until_it_is_released()
     ];
     assert_eq!(errors.map(|error| error.map(|error| error.code)), [Some(ErrorCode::SnapshotExpired); 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_load_and_the_expiry_after_it_share_one_rewrite() {
+    let mut config = create_config();
+    config.settings.purge_events_per_second = 1;
+    let mut cluster = Cluster::start(3, config).await;
+    cluster.load(0, 0..900).await;
+    cluster.ingest(0, 900..1000).await;
+    cluster.wait_until_log_is_truncated().await;
+    let list_stores =
+        |cluster: &Cluster| Vec::from_iter((0..3).flat_map(|index| cluster.node(index).list_store_statistics()));
+    let base_bytes: u64 = list_stores(&cluster).iter().map(|store| store.disk_bytes).sum();
+    let sum_written_bytes =
+        |cluster: &Cluster| list_stores(cluster).iter().map(|store| store.written_bytes).sum::<u64>();
+
+    cluster.load(0, 900..1000).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(list_stores(&cluster).iter().all(|store| store.layer_count > 1), "the swap has not waited");
+    let filter = DeletionFilter::Before(1_700_000_100 * MICROS_PER_SECOND);
+    let sequence = cluster.node(0).delete_events(DATASET, filter.clone(), None).await.unwrap();
+    cluster.commits.push(Commit { sequence, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    let written_bytes = sum_written_bytes(&cluster);
+    sleep(Duration::from_secs(90)).await;
+    assert_eq!(cluster.node(0).list_unpurged_nodes(sequence).await.unwrap(), []);
+    assert!(list_stores(&cluster).iter().all(|store| store.layer_count == 1));
+    assert!(sum_written_bytes(&cluster) - written_bytes < base_bytes * 3 / 2);
+    cluster.check_events().await;
+}

@@ -139,6 +139,11 @@ async fn collect_gauges(api: &Api) -> Registry {
     add("disk_available_bytes", "Free space on this node's disk", progress.available_bytes as f64);
     add("recovering_replicas", "Replicas that this node is copying from a peer", recovering_count as f64);
 
+    let cache = api.node.get_cache_statistics();
+    add("cache_bytes", "Size of the cached columns", cache.byte_count as f64);
+    add("cache_capacity_bytes", "Size above which columns are evicted", cache.capacity_bytes as f64);
+    add("run_read_bytes", "Bytes read from run files since the node started", cache.read_bytes as f64);
+
     let stores = api.node.list_store_statistics();
     let delta_event_count: u64 = stores.iter().map(|store| store.delta_event_count).sum();
     let max_layer_count = stores.iter().map(|store| store.layer_count).max().unwrap_or(0);

@@ -42,6 +42,11 @@ pub(crate) struct ColumnDescriptor {
 }
 
 impl ColumnDescriptor {
+    /// Returns whether the column was read from a file and is still in memory.
+    pub fn is_cached(&self) -> bool {
+        self.slot.is_loaded()
+    }
+
     /// Describes `len` copies of `value`, which take no bytes.
     pub fn constant(len: usize, value: i64) -> Self {
         Self { offset: 0, packing: Packing::constant(len, value), checksum: 0, slot: CacheSlot::default() }

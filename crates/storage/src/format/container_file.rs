@@ -1,8 +1,10 @@
 //! Copies the bytes of a container from its file and verifies them, by column or by page.
 
+use std::cell::Cell;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crc32c::crc32c;
 use rustix::io::Errno;
@@ -10,6 +12,15 @@ use rustix::io::Errno;
 use super::container::PAGE_BYTES;
 use crate::cache::{CacheOwner, Pins};
 use crate::{CacheSlot, ColumnCache, DiskReader, PADDING_BYTES, Result, StorageError, WithPath};
+
+thread_local! {
+    static READ_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Returns the wall time that the calling thread has spent reading from run files.
+pub fn get_thread_read_time() -> Duration {
+    READ_TIME.get()
+}
 
 #[derive(Debug)]
 struct Page {
@@ -46,7 +57,10 @@ impl ContainerFile {
     pub fn read_unverified(&self, range: Range<usize>, name: &str) -> Result<Vec<u8>> {
         let mut buffer = vec![0; range.len() + PADDING_BYTES];
         self.cache.record_read(range.len());
-        match self.reader.read_exact_at(&mut buffer[..range.len()], range.start) {
+        let start = Instant::now();
+        let outcome = self.reader.read_exact_at(&mut buffer[..range.len()], range.start);
+        READ_TIME.set(READ_TIME.get() + start.elapsed());
+        match outcome {
             // A truncated file and an unreadable sector are damage. A lack of memory or descriptors is not.
             Err(error)
                 if error.kind() == ErrorKind::UnexpectedEof || Errno::from_io_error(&error) == Some(Errno::IO) =>

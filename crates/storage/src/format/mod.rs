@@ -23,6 +23,7 @@ pub(crate) use ascending::AscendingDescriptor;
 pub(crate) use cells::{Cell, Cells};
 pub(crate) use code_set::{CodeMap, CodeSet, DictionaryMerger};
 pub(crate) use container::{ColumnDescriptor, ContainerWriter, Magic};
+pub use container_file::get_thread_read_time;
 pub(crate) use id::IdPool;
 pub use id::StoredId;
 pub use id_columns::StoredIds;

@@ -27,6 +27,11 @@ impl PropertyDescriptor {
         Self { index, layout, values, validity, expanded: CacheSlot::default() }
     }
 
+    /// Returns whether a reader has used the property recently.
+    pub fn is_cached(&self) -> bool {
+        self.values.is_cached() || self.expanded.is_loaded()
+    }
+
     #[inline]
     pub fn read_slots<'a>(&self, container: &'a Container) -> Result<PropertyView<'a>> {
         Ok(PropertyView {

@@ -16,7 +16,7 @@ use crate::{Result, RunView, Slice, StorageError};
 #[derive(Debug)]
 pub struct PreparedLoad {
     directory_path: String,
-    runs: Vec<LayerRun>,
+    pub(super) runs: Vec<LayerRun>,
     /// The rows that the load replaces, by layer id and run.
     replaced_rows: BTreeMap<u64, Vec<Mask>>,
 }

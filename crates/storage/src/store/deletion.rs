@@ -19,7 +19,29 @@ use crate::mask::Mask;
 use crate::parallel::map_in_parallel;
 use crate::{Result, RunView};
 
+/// The rows that an expiry will hide.
+#[derive(Debug)]
+pub(super) struct PreparedExpiry {
+    cutoff: Timestamp,
+    masks_by_layer: BTreeMap<u64, Vec<Mask>>,
+}
+
 impl Store {
+    /// Does the slow part of deleting the events before `cutoff`, which reads most timestamps, before its commit.
+    /// [`Self::apply_deletion`] then reads only the layers that have appeared since. It replaces an earlier preparation.
+    pub fn prepare_expiry(&self, cutoff: Timestamp) -> Result<()> {
+        let mut prepared = self.prepared_expiry.lock();
+        prepared.take_if(|prepared| prepared.cutoff != cutoff);
+        let PreparedExpiry { masks_by_layer, .. } =
+            prepared.get_or_insert_with(|| PreparedExpiry { cutoff, masks_by_layer: BTreeMap::new() });
+        let layers = self.state.lock().list_layers_without(masks_by_layer);
+        for layer in layers {
+            masks_by_layer
+                .insert(layer.id, layer.find_deleted_rows(&DeletionFilter::Before(cutoff), self.options.parallelism)?);
+        }
+        Ok(())
+    }
+
     /// Hides, from the snapshot `sequence` on, the applied events that match `filter`. An event that a later commit
     /// repeats is new. Nothing happens if `sequence` was already applied. The deletion is durable after the next flush.
     pub fn apply_deletion(&self, sequence: u64, filter: &Arc<DeletionFilter>) -> Result<()> {
@@ -27,7 +49,11 @@ impl Store {
         if sequence <= self.applied_sequence() {
             return Ok(());
         }
-        let mut masks_by_layer = BTreeMap::new();
+        let prepared = match **filter {
+            DeletionFilter::Before(cutoff) => self.prepared_expiry.lock().take_if(|prepared| prepared.cutoff == cutoff),
+            DeletionFilter::Users(_) => None,
+        };
+        let mut masks_by_layer = prepared.map(|prepared| prepared.masks_by_layer).unwrap_or_default();
         loop {
             let mut state = self.state.lock();
             let layers = state.list_layers_without(&masks_by_layer);

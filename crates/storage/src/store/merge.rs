@@ -9,7 +9,9 @@ use parking_lot::MutexGuard;
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
-use super::policy::{MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge};
+use super::policy::{
+    MergeChoice, charge_scans, choose_backing_layers, choose_disk_merge, choose_memory_merge, choose_swap,
+};
 use super::state::{MissedCommit, State};
 use crate::build::BuildPlan;
 use crate::{Result, RunView, StoreOptions};
@@ -77,6 +79,9 @@ impl<'a> Merge<'a> {
         let keeps_history = destination == Destination::Cache
             || (self.purge_sequence.is_none() && self.inputs.iter().all(is_replaceable));
         let mut output = self.build_output(&self.inputs, keeps_history, destination == Destination::Disk)?;
+        if destination == Destination::Disk {
+            self.store.warm_up_runs(&output.runs)?;
+        }
         if destination == Destination::Cache {
             output.backing_layers = self.inputs.iter().flat_map(Layer::list_durable_layers).cloned().collect();
         }
@@ -189,16 +194,26 @@ impl Store {
         self.merge_chosen_layers(choose_memory_merge)
     }
 
-    /// Runs one merge of similarly sized flushed layers, or a base swap, if one is due, and returns whether one was.
+    /// Runs one merge of similarly sized flushed layers, if one is due, and returns whether one was.
     ///
     /// Concurrent calls merge different layers, so a long merge need not delay short ones.
     pub fn merge_disk_layers(&self) -> Result<bool> {
         self.merge_chosen_layers(choose_disk_merge)
     }
 
-    /// Runs one merge of either kind, if one is due, and returns whether one was.
+    /// Returns whether [`Self::swap_base`] has work to do.
+    pub fn is_swap_due(&self) -> bool {
+        choose_swap(&self.state.lock(), &self.options).is_some()
+    }
+
+    /// Merges all flushed layers if many of their rows are hidden, and returns whether it did.
+    pub fn swap_base(&self) -> Result<bool> {
+        self.merge_chosen_layers(choose_swap)
+    }
+
+    /// Runs one merge of any kind, if one is due, and returns whether one was.
     pub fn merge_deltas(&self) -> Result<bool> {
-        Ok(self.merge_memory_layers()? || self.merge_disk_layers()?)
+        Ok(self.merge_memory_layers()? || self.swap_base()? || self.merge_disk_layers()?)
     }
 
     fn merge_chosen_layers(&self, choose_merge: fn(&State, &StoreOptions) -> Option<MergeChoice>) -> Result<bool> {
@@ -215,6 +230,17 @@ impl Store {
     /// Merges everything that was applied before the call into one base layer, then flushes.
     pub fn compact(&self) -> Result<()> {
         self.rewrite_layers(None, |_| true)
+    }
+
+    /// Like [`Self::compact`], but leaves the largest layer as it is.
+    pub fn compact_deltas(&self) -> Result<()> {
+        let base_id = self
+            .state
+            .lock()
+            .iter_current_layers()
+            .max_by_key(|layer| layer.estimate_visible_rows())
+            .map(|layer| layer.id);
+        self.rewrite_layers(None, |layer| Some(layer.id) != base_id)
     }
 
     /// Waits for the running merges, merges the layers that satisfy `is_input` into one on disk, then flushes.

@@ -19,6 +19,7 @@ mod merge;
 mod policy;
 mod state;
 mod transfer;
+mod warm_up;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -26,7 +27,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use userseq_model::HashRange;
 
 pub use apply::PreparedLoad;
-use deletion::find_purged_sequence;
+use deletion::{PreparedExpiry, find_purged_sequence};
 use directory::MANIFEST_NAME;
 pub(crate) use directory::{Directory, RunFile, RunFileWriter};
 use flush::Checkpoint;
@@ -71,6 +72,7 @@ pub struct Store {
     merge_ended: Condvar,
     /// Serializes commits.
     apply_lock: Mutex<()>,
+    prepared_expiry: Mutex<Option<PreparedExpiry>>,
     /// What the manifest on disk lists. The lock serializes flushes.
     checkpoint: Mutex<Checkpoint>,
     durable_sequence: AtomicU64,
@@ -99,6 +101,7 @@ impl Store {
             state: Mutex::new(state),
             merge_ended: Condvar::new(),
             apply_lock: Mutex::new(()),
+            prepared_expiry: Mutex::new(None),
             checkpoint: Mutex::new(checkpoint),
         })
     }

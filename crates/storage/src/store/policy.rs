@@ -21,7 +21,7 @@ const UNFLUSHED_RATIOS: (f64, f64) = (0.3, 2.5);
 const UNFLUSHED_ROWS_PER_RATIO: f64 = 16_384.0;
 /// The most flushed, and the most unflushed, layers before a merge happens at a lower ratio.
 const MAX_LAYER_COUNT: usize = 6;
-/// The base is swapped once bulk loads have replaced one row in this many.
+/// The base is swapped once bulk loads have replaced, or expiry has deleted, one row in this many.
 const SWAP_HIDDEN_DIVISOR: usize = 64;
 /// The newest layers are not merged. Queries read a snapshot that trails the applied one slightly, and a merged layer
 /// that extends past a snapshot needs a mask.
@@ -97,12 +97,17 @@ pub(super) fn choose_memory_merge(state: &State, options: &StoreOptions) -> Opti
     Some(MergeChoice::new(&inputs, if fits_memory(&inputs) { Destination::Memory } else { Destination::Disk }))
 }
 
-/// Returns the base swap, the trimming, the format upgrade or the merge of flushed layers that is due.
+/// Returns the merge of all flushed layers, if so many rows are hidden that it is worth its cost.
+pub(super) fn choose_swap(state: &State, _: &StoreOptions) -> Option<MergeChoice> {
+    let layers = list_candidates(state, true);
+    let hidden_rows: usize = layers.iter().map(|layer| layer.estimate_hidden_rows()).sum();
+    let is_due = hidden_rows * SWAP_HIDDEN_DIVISOR > count_rows(state.iter_current_layers());
+    is_due.then(|| MergeChoice::new(&layers, Destination::Disk))
+}
+
+/// Returns the trimming, the format upgrade or the merge of flushed layers that is due.
 pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option<MergeChoice> {
     let (layers, store_rows) = (list_candidates(state, true), count_rows(state.iter_current_layers()));
-    if layers.iter().map(|layer| layer.estimate_hidden_rows()).sum::<usize>() * SWAP_HIDDEN_DIVISOR > store_rows {
-        return Some(MergeChoice::new(&layers, Destination::Disk));
-    }
     if let Some(layer) = layers.iter().find(|layer| needs_trimming(layer) || layer.has_legacy_runs()) {
         return Some(MergeChoice::new(&[layer], Destination::Disk));
     }

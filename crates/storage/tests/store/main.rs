@@ -1,5 +1,6 @@
 //! Tests of the public interface against a simple model.
 
+mod caching;
 mod compatibility;
 mod concurrency;
 mod corruption;

@@ -1,0 +1,70 @@
+//! Finds the rows of an expiry before it commits, beside the follower, so that it does not delay live events.
+//!
+//! This is only a cache: a store that has not prepared an expiry does the same work when it applies the commit.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use userseq_catalog::DatasetId;
+use userseq_model::{HashRange, Result, Timestamp};
+use userseq_runtime::{JobPriority, NodeId, Request};
+use userseq_storage::StorageError;
+
+use super::Replicas;
+use super::state::OpenStore;
+use crate::context::{Context, wait_for};
+use crate::multicast::Multicast;
+
+/// Returns once the recipient's stores have prepared the deletion of the events before `cutoff`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PrepareExpiry {
+    pub dataset_id: DatasetId,
+    pub cutoff: Timestamp,
+}
+
+impl Request for PrepareExpiry {
+    const SERVICE: &'static str = "replica.prepare_expiry";
+    type Response = Result<()>;
+}
+
+impl Multicast for PrepareExpiry {
+    const RELAY_SERVICE: &'static str = "replica.prepare_expiry.relay";
+    type Output = ();
+
+    fn get_timeout(context: &Context, _: NodeId) -> Duration {
+        context.settings().bulk_rpc_timeout
+    }
+}
+
+impl Replicas {
+    pub(super) async fn serve_expiry_preparation(self: Arc<Self>, request: PrepareExpiry) -> Result<()> {
+        let table = self.get_table();
+        let stores = table.iter_replicas(request.dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store());
+        let stores = Vec::from_iter(stores);
+        try_join_all(stores.iter().map(|store| self.prepare_expiry(store, request.cutoff))).await?;
+        Ok(())
+    }
+
+    /// Prepares each expiry of the dataset's time to live shortly before it is due.
+    pub(super) async fn prepare_expiries(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        let mut prepared_cutoff = None;
+        loop {
+            let find_new_cutoff = || {
+                let state = self.context.catalog.get_state();
+                let dataset = state.get_dataset_by_id(store.key().dataset_id).ok()?;
+                dataset.expiry.find_upcoming_cutoff(state.clock).filter(|cutoff| Some(*cutoff) != prepared_cutoff)
+            };
+            let cutoff = wait_for(&store.catalog_change, find_new_cutoff).await;
+            self.prepare_expiry(store, cutoff).await?;
+            prepared_cutoff = Some(cutoff);
+        }
+    }
+
+    async fn prepare_expiry(&self, store: &Arc<OpenStore>, cutoff: Timestamp) -> Result<(), StorageError> {
+        let _permit = self.limits.expiries.acquire().await;
+        store.run_job_at(&self.context, JobPriority::Low, move |store| store.prepare_expiry(cutoff)).await
+    }
+}

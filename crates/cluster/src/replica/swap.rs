@@ -1,0 +1,123 @@
+//! Decides when a store rewrites its base, to drop replaced and deleted events.
+//!
+//! A swap waits until loads have paused, so that a night's load and expiry share one rewrite. The replicas of a range
+//! take turns, so that two of them always scan at full speed. Neither affects an answer.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SemaphorePermit;
+use tokio::time::Instant;
+use userseq_catalog::{DatasetId, LoadStatus};
+use userseq_model::{HashRange, Result};
+use userseq_runtime::{JobPriority, Request};
+use userseq_storage::StorageError;
+
+use super::Replicas;
+use super::state::{OpenStore, ReplicaKey};
+
+/// A swap waits for this fraction of the purge delay without a load: three minutes on a node with 360 million events.
+const QUIET_TIME_DIVISOR: u32 = 20;
+/// A replica stops waiting for its turn after this long, so that a peer with a hung disk cannot keep deleted events on it.
+const TURN_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Asks whether the recipient is rewriting the base of a store that intersects `range`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckRewrite {
+    dataset_id: DatasetId,
+    range: HashRange,
+}
+
+impl Request for CheckRewrite {
+    const SERVICE: &'static str = "replica.check_rewrite";
+    type Response = Result<bool>;
+}
+
+impl Replicas {
+    pub(super) async fn rewrite_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+        loop {
+            self.wait_until_rewrite_is_due(store).await;
+            let turn = self.wait_for_rewrite_turn(store).await;
+            if let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await {
+                self.swap_base(store).await?;
+                self.purge_store(store).await?;
+            }
+            drop(turn);
+            self.context.sleep_before_retry().await;
+        }
+    }
+
+    async fn wait_until_rewrite_is_due(&self, store: &OpenStore) {
+        // Since when the swap has been due, and since when no load has been in progress as well.
+        let mut start_times = None;
+        loop {
+            let (change, state, now) =
+                (store.catalog_change.notified(), self.context.catalog.get_state(), Instant::now());
+            start_times = store.is_swap_due().then(|| start_times.unwrap_or((now, now)));
+            let is_swap_ready = start_times.as_mut().is_some_and(|(due_time, quiet_time)| {
+                let mut loads = state.loads.values().filter(|load| load.dataset_id == store.key().dataset_id);
+                if loads.any(|load| !matches!(load.status, LoadStatus::Committed(_))) {
+                    *quiet_time = now;
+                }
+                let max_delay = self.get_purge_delay(store);
+                now >= (*due_time + max_delay).min(*quiet_time + max_delay / QUIET_TIME_DIVISOR)
+            });
+            if is_swap_ready || self.is_purge_due(&state, store) {
+                return;
+            }
+            drop(state);
+            tokio::select! {
+                biased;
+                () = change => {}
+                () = store.swap_request.notified() => {}
+                () = self.context.sleep_before_retry(), if start_times.is_some() => {}
+            }
+        }
+    }
+
+    /// With a time to live, the next expiry rewrites the base within a day. So a load then merges only the deltas.
+    async fn swap_base(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        let dataset = self.context.catalog.get_state().get_dataset_by_id(store.key().dataset_id).ok().cloned();
+        let spares_base = dataset.is_some_and(|dataset| {
+            dataset.expiry.time_to_live.is_some() && !store.needs_purge(dataset.deleted_sequence)
+        });
+        let swap = move |store: &OpenStore| {
+            if spares_base && store.is_swap_due() {
+                store.compact_deltas()?;
+            }
+            if store.swap_base()? { store.flush().map(drop) } else { Ok(()) }
+        };
+        store.run_job_at(&self.context, JobPriority::Background, swap).await?;
+        self.notify_change();
+        Ok(())
+    }
+
+    /// Waits until this node may merge on disk, and no other replica that answers is rewriting the range of `store`.
+    pub(super) async fn wait_for_rewrite_turn<'a>(&'a self, store: &'a OpenStore) -> [Option<SemaphorePermit<'a>>; 2] {
+        let (ReplicaKey { dataset_id, range }, deadline) = (store.key(), Instant::now() + TURN_TIMEOUT);
+        loop {
+            let permits = [self.limits.disk_merges.acquire().await.ok(), store.rewrite_turn.acquire().await.ok()];
+            let (state, request) = (self.context.catalog.get_state(), CheckRewrite { dataset_id, range });
+            let replicas =
+                state.placement.find_partitions(range).iter().flat_map(|partition| partition.replicas.clone());
+            let peers = replicas.filter(|node_id| *node_id != self.context.node_id() && state.is_up(*node_id));
+            let calls = peers.map(|node_id| self.context.call(node_id, &request, self.context.settings().rpc_timeout));
+            let replies = join_all(Vec::from_iter(calls)).await;
+            if !replies.contains(&Ok(true)) || Instant::now() >= deadline {
+                return permits;
+            }
+            drop(permits);
+            self.context.sleep_before_retry().await;
+        }
+    }
+
+    pub(super) async fn serve_rewrite_check(self: Arc<Self>, request: CheckRewrite) -> Result<bool> {
+        let table = self.get_table();
+        let mut stores =
+            table.iter_replicas(request.dataset_id, request.range).filter_map(|replica| replica.get_store());
+        Ok(stores.any(|store| store.rewrite_turn.available_permits() == 0))
+    }
+}

@@ -1,0 +1,100 @@
+//! Fills the cache with the columns of new runs that scans are going to read, before the runs become visible.
+
+use std::collections::BTreeSet;
+
+use userseq_model::HashRange;
+
+use super::layer::{Layer, LayerRun};
+use super::{PreparedLoad, Store};
+use crate::run::SectionDescriptor;
+use crate::{Result, Section};
+
+/// Columns that no scan has asked for fill at most this percentage of the cache.
+const MAX_SPECULATIVE_PERCENTAGE: usize = 75;
+
+/// The parts of a store that are cached.
+#[derive(Default)]
+struct CacheProfile {
+    /// Those of the cached blocks of the largest layer.
+    ranges: Vec<HashRange>,
+    /// Each cached event type, alone and with the index of each cached property.
+    columns: BTreeSet<(String, Option<usize>)>,
+}
+
+impl CacheProfile {
+    fn new(layer: &Layer) -> Self {
+        let mut profile = Self::default();
+        for LayerRun { run, .. } in &layer.runs {
+            let mut columns = BTreeSet::new();
+            for (info, block) in run.blocks().iter().zip(&run.footer.blocks) {
+                let sections = Vec::from_iter(block.sections.iter().filter(|section| section.user_offsets.is_cached()));
+                profile.ranges.extend(sections.first().map(|_| info.hash_range()));
+                for section in sections {
+                    let properties = section.rows.properties.iter().filter(|property| property.is_cached());
+                    let indexes = properties.map(|property| Some(property.index)).chain([None]);
+                    columns.extend(indexes.map(|index| (section.type_code as usize, index)));
+                }
+            }
+            profile.columns.extend(columns.into_iter().map(|(code, index)| (run.event_types()[code].clone(), index)));
+        }
+        profile
+    }
+
+    fn has_column(&self, section: Section, property_index: Option<usize>) -> bool {
+        self.columns.contains(&(section.run().event_types()[section.type_code() as usize].clone(), property_index))
+    }
+}
+
+impl Store {
+    /// Caches the parts of `load` that are cached of the store. If none is, it caches the users in `expected_ranges`,
+    /// while there is room.
+    pub fn warm_up_load(&self, load: &PreparedLoad, expected_ranges: &[HashRange]) -> Result<()> {
+        if self.warm_up_runs(&load.runs)? {
+            return Ok(());
+        }
+        let has_room = |_: Section, _| {
+            let statistics = self.options.column_cache.get_statistics();
+            statistics.byte_count < statistics.capacity_bytes / 100 * MAX_SPECULATIVE_PERCENTAGE
+        };
+        read_columns(&load.runs, expected_ranges, has_room)
+    }
+
+    /// Caches the parts of `runs` that are cached of the store, and returns whether there are any such.
+    pub(super) fn warm_up_runs(&self, runs: &[LayerRun]) -> Result<bool> {
+        let state = self.state.lock();
+        let stored_layers = state.iter_current_layers().filter(|layer| layer.is_flushed() && !layer.is_cached());
+        let largest_layer = stored_layers.max_by_key(|layer| layer.estimate_visible_rows()).cloned();
+        drop(state);
+        let profile = largest_layer.as_ref().map(CacheProfile::new).unwrap_or_default();
+        read_columns(runs, &profile.ranges, |section, property_index| profile.has_column(section, property_index))?;
+        Ok(!profile.ranges.is_empty())
+    }
+}
+
+/// Reads, in the blocks that intersect `ranges`, the sections and the properties that pass `is_needed`.
+fn read_columns(
+    runs: &[LayerRun],
+    ranges: &[HashRange],
+    is_needed: impl Fn(Section, Option<usize>) -> bool,
+) -> Result<()> {
+    for LayerRun { run, .. } in runs {
+        let block_indexes: BTreeSet<usize> = ranges.iter().flat_map(|range| run.find_block_indexes(*range)).collect();
+        for block_index in block_indexes {
+            let reader = run.open_reader();
+            let block = reader.read_block(block_index)?;
+            for section in block.sections().filter(|section| is_needed(*section, None)) {
+                block.user_hashes()?;
+                section.user_indexes()?;
+                section.user_offsets()?;
+                section.first_timestamps()?;
+                section.last_timestamps()?;
+                section.timestamps()?;
+                let SectionDescriptor { rows, user_offsets, .. } = section.descriptor;
+                for property in rows.properties.iter().filter(|property| is_needed(section, Some(property.index))) {
+                    property.read(&reader.container, user_offsets)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
