@@ -65,3 +65,28 @@ node, and the client's retries the others. Release builds now unwind, and a hook
 
 The sizes that a Parquet footer and Arrow buffers declare are checked before decoding. A Parquet page header can still
 claim up to 2 GiB more than its footer says.
+
+## Quoting
+
+Three rows of an unquoted TSV file with `"red shoes`, `hats` and `tv 55"` are also one valid row of RFC 4180. No row can tell,
+so the whole file decides, in a pass that starts only at the first backslash, or the first quote of a tab-separated file.
+If every line has the header's number of fields, quotes have protected nothing. Spark's `\"` is settled by parsing the file
+both ways.
+
+Comma-separated files are usually quoted, so they get no such pass, only a check of fields that span lines. Its first
+version counted the delimiters of the inner lines, which free text in a large file would have matched by chance. It now
+needs a timestamp in the right field, and in the first line too: the round-trip test found a quoted id that ended in a line break.
+
+The same test found that `"a\\"` is well-formed both ways, so only an odd run of backslashes counts as Spark's. It also
+pins a JSON `event_id` of `"null"` as an id. In Parquet that string is null, because `astype(str)` writes it.
+
+## Changed readings
+
+Reading `101.0` as `101` changes an event's identity, so a file that 0.2.0 loaded would be added again. Considered:
+
+- Reading old datasets the old way keeps the misread for good.
+- Refusing such rows if they are older than the upgrade also refuses every backfill.
+- Matching both spellings in storage makes identity intransitive.
+
+Readers now sample the changed values, at the 1st, 4th, 16th and so on of each batch, and the writer looks up at most
+eight per column and slice. That is exact for a repeated file. It can miss a few old rows amid many new ones.

@@ -41,6 +41,13 @@ def test_every_kind_of_frame_loads_the_same_events(client: Client, dataset: str)
     assert rows == [{"group": [], "events": 2, "users": 2, "sum": Decimal("19.99")}]
 
 
+def test_structs_flatten_and_an_empty_column_gets_its_type_later(client: Client, dataset: str) -> None:
+    client.load(dataset, pa.Table.from_pylist([{**CLICK, "order": {"cost": None}}]))
+    assert client.get_dataset(dataset).properties["order.cost"] == "unknown"
+    client.load(dataset, pa.Table.from_pylist([{**CLICK, "user_id": "other", "order": {"cost": 0.0000124}}]))
+    assert client.query(dataset, Count(sum="order.cost")).to_arrow()["sum"].to_pylist() == [Decimal("0.0000124")]
+
+
 def test_a_repeated_key_returns_the_first_commit(client: Client, dataset: str) -> None:
     frame = pa.Table.from_pylist([CLICK])
     assert client.load(dataset, frame, idempotency_key="a") == client.load(dataset, frame, idempotency_key="a")

@@ -7,7 +7,7 @@ from typing import Literal, Protocol, TypeAlias
 
 import pyarrow as pa
 
-PropertyType: TypeAlias = Literal["string", "integer", "decimal", "boolean"]
+PropertyType: TypeAlias = Literal["string", "integer", "decimal", "boolean", "unknown"]
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 # Well below the server's limits on one request body.
@@ -32,12 +32,14 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
     return table.cast(pa.schema(fields))
 
 
-def infer_properties(schema: pa.Schema) -> dict[str, PropertyType]:
+def infer_properties(table: pa.Table) -> dict[str, PropertyType]:
+    while any(pa.types.is_struct(field.type) for field in table.schema):
+        table = table.flatten()
     # The server also reads `User ID` as `user_id`, unless the frame has both.
-    absent_keys = {name.replace("_", "") for name in KEY_COLUMNS if name not in schema.names}
+    absent_keys = {name.replace("_", "") for name in KEY_COLUMNS if name not in table.schema.names}
     return {
-        field.name: _infer_property_type(field.type)
-        for field in schema
+        field.name: "unknown" if column.null_count == len(column) else _infer_property_type(field.type)
+        for field, column in zip(table.schema, table.columns, strict=True)
         if field.name not in KEY_COLUMNS + IGNORED_COLUMNS
         and re.sub(r"[\s_-]", "", field.name.lower()) not in absent_keys
     }

@@ -123,7 +123,7 @@ class Client:
         """
         table = _frames.convert_to_table(frame)
         fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
-        request = {"dataset": self._define_missing_dataset(dataset, table.schema), "fingerprint": fingerprint}
+        request = {"dataset": self._define_missing_dataset(dataset, table), "fingerprint": fingerprint}
         body = encode_json(request).encode()
         load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
         if load["committed"]:
@@ -168,13 +168,13 @@ class Client:
         """Return whether the bytes of the events that were deleted up to `sequence` have left every node's disk."""
         return bool(self._request("GET", f"/v1/cluster/purges/{sequence}")["is_complete"])
 
-    def _define_missing_dataset(self, dataset: str, schema: pa.Schema) -> dict[str, Any] | None:
+    def _define_missing_dataset(self, dataset: str, table: pa.Table) -> dict[str, Any] | None:
         try:
             self.get_dataset(dataset)
         except RequestError as error:
             if error.code != "not_found":
                 raise
-            return {"properties": _frames.infer_properties(schema)}
+            return {"properties": _frames.infer_properties(table)}
         return None
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:

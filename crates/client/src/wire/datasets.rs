@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DatasetDefinition {
-    /// The type of each property: `string`, `integer`, `decimal` or `boolean`. Existing ones may be left out.
+    /// The type of each property: `string`, `integer`, `decimal`, `boolean` or `unknown`. Existing ones may be left out, or widened.
     #[serde(default)]
     #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
     pub properties: IndexMap<String, PropertyType>,

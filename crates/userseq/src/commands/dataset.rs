@@ -19,7 +19,7 @@ pub enum DatasetCommand {
     Put {
         /// The name of the dataset
         dataset: String,
-        /// A property and its type: string, integer, decimal or boolean
+        /// A property and its type: string, integer, decimal, boolean, or unknown until it has a value
         #[arg(value_name = "PROPERTY=TYPE", value_parser = parse_property)]
         properties: Vec<(String, PropertyType)>,
         /// The order of event types that share a timestamp. It is fixed when the dataset is created

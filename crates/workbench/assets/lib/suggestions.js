@@ -24,7 +24,8 @@ function countValues(dataset, property, event, conditions) {
 }
 
 export function getPropertyType(dataset, property) {
-  return property === "event_type" ? "string" : dataset.properties[property];
+  const type = dataset.properties[property];
+  return property === "event_type" || type === "unknown" ? "string" : type;
 }
 
 /**
