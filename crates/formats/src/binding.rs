@@ -2,7 +2,7 @@
 
 use userseq_model::{DictionaryColumn, EventBatch, Property, PropertyColumn, PropertyType, Respelling, Schema};
 
-use crate::builder::NumberBuilder;
+use crate::column_builders::NumberBuilder;
 use crate::error::{RowProblem, shorten_text};
 use crate::evidence::Evidence;
 use crate::infer::LazySchema;

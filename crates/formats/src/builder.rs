@@ -1,55 +1,17 @@
 //! Builds an [`EventBatch`] row by row. A row is converted whole before any of it is appended.
 
-use userseq_model::{DictionaryBuilder, DictionaryColumn, EventBatch, Id, NumberColumn, PropertyColumn, PropertyType};
+use userseq_model::{DictionaryBuilder, DictionaryColumn, EventBatch, Id, PropertyColumn, PropertyType};
 
 use crate::binding::{Binding, Target};
+use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
 use crate::parse::{Cell, IdValue, Number, Problem};
 use crate::respellings::{RespellingSampler, format_old_decimal};
 
-/// The numbers of one property. A column of integers becomes one of decimals at its first fraction.
-pub(crate) struct NumberBuilder {
-    pub property_type: PropertyType,
-    column: NumberColumn,
-    rounded_value_count: u64,
-}
-
-impl NumberBuilder {
-    /// Starts with `row_count` nulls.
-    pub(crate) fn new(property_type: PropertyType, row_count: usize) -> Self {
-        let column =
-            NumberColumn { values: vec![0; row_count], validity: vec![false; row_count], extensions: Vec::new() };
-        Self { property_type, column, rounded_value_count: 0 }
-    }
-
-    /// Sets `row` to `number`, which was converted for the builder's current type.
-    #[inline(always)]
-    pub(crate) fn set(&mut self, row: usize, number: Number) {
-        if number.is_decimal && self.property_type == PropertyType::Integer {
-            (self.property_type, self.column) = (PropertyType::Decimal, self.column.widen_integers());
-        }
-        self.column.set_decimal(row, number.stored);
-        self.rounded_value_count += u64::from(number.is_rounded);
-    }
-
-    /// Adds the column to `batch` as the property `name`.
-    pub(crate) fn add_to_batch(mut self, name: &str, batch: &mut EventBatch) {
-        self.column.pad_to(batch.len());
-        let column = match self.property_type {
-            PropertyType::Integer => PropertyColumn::Integer(self.column),
-            PropertyType::Decimal => PropertyColumn::Decimal(self.column),
-            PropertyType::Boolean => PropertyColumn::Boolean(self.column),
-            PropertyType::String | PropertyType::Unknown => return,
-        };
-        batch.properties.push((name.to_owned(), column));
-        batch.rounded_value_count += self.rounded_value_count;
-    }
-}
-
 /// The values of one property. Rows after its last value are null, and are appended only when needed.
 struct PropertyBuilder {
-    dictionary: DictionaryBuilder,
+    strings: StringBuilder,
     codes: Vec<u32>,
     /// Its type is that of the property, even of a `string`.
     numbers: NumberBuilder,
@@ -60,7 +22,7 @@ struct PropertyBuilder {
 impl PropertyBuilder {
     fn new(property_type: PropertyType) -> Self {
         let numbers = NumberBuilder::new(property_type, 0);
-        Self { dictionary: DictionaryBuilder::default(), codes: Vec::new(), numbers, last_attempt: 0 }
+        Self { strings: StringBuilder::default(), codes: Vec::new(), numbers, last_attempt: 0 }
     }
 }
 
@@ -159,9 +121,9 @@ impl<'a> BatchBuilder<'a> {
         for (mut builder, property) in self.properties.into_iter().zip(&self.binding.schema.properties) {
             if !builder.codes.is_empty() {
                 builder.codes.resize(self.batch.len(), 0);
-                let column = DictionaryColumn { codes: builder.codes, dictionary: builder.dictionary.into_entries() };
+                let column = DictionaryColumn { codes: builder.codes, dictionary: builder.strings.into_entries() };
                 self.batch.properties.push((property.name.clone(), PropertyColumn::String(column)));
-            } else if !builder.numbers.column.values.is_empty() {
+            } else if !builder.numbers.is_empty() {
                 builder.numbers.add_to_batch(&property.name, &mut self.batch);
             }
         }
@@ -183,7 +145,7 @@ impl<'a> BatchBuilder<'a> {
             let respelled = cell.respell_label(column, &binding.conventions)?;
             respelled.inspect(|_| self.respellings.add(binding, target, row, || cell.format_old_text()));
             let text = respelled.unwrap_or(cell).to_text()?;
-            text.map(|text| Number::from_integer(builder.dictionary.intern(&text).into()))
+            text.map(|text| Number::from_integer(builder.strings.add(&text).into()))
         } else {
             let number = cell.to_number(builder.numbers.property_type, column, &binding.conventions)?;
             if number.is_some_and(Number::is_rounded_to_tie) {

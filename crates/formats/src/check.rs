@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use unicode_normalization::UnicodeNormalization;
 use userseq_model::{EventBatch, Property, PropertyType, Schema, Timestamp, format_timestamp};
 
 use crate::infer::infer_schema_with_notes;
@@ -73,12 +74,17 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>) -> Result<CheckRe
     })
 }
 
-/// Event types are compared byte for byte, so names that differ only in case or punctuation are probably a mistake.
-fn describe_similar_event_types<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = String> {
+/// Event types are compared byte for byte, so names that differ only in case, punctuation or Unicode form are probably a mistake.
+pub fn describe_similar_event_types<'a>(names: impl Iterator<Item = &'a String>) -> impl Iterator<Item = String> {
     let mut groups: BTreeMap<String, Vec<&String>> = BTreeMap::new();
     for name in names {
         groups
-            .entry(name.to_lowercase().replace(|character: char| !character.is_alphanumeric(), ""))
+            .entry(
+                name.nfkc()
+                    .collect::<String>()
+                    .to_lowercase()
+                    .replace(|character: char| !character.is_alphanumeric(), ""),
+            )
             .or_default()
             .push(name);
     }

@@ -65,6 +65,8 @@ impl Evidence {
             (None, None) if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) => {
                 return Self::BOOLEAN;
             }
+            // An amount with its unit is text, but counts as a number too, so that the load warns.
+            (None, None) if is_amount(text) => return Self::TEXT | Self::NUMBER,
             (None, None) => return Self::TEXT,
             // In other files, text such as 192.168.100.200 is more probably an address than a number.
             (None, Some(_)) if !is_semicolon_delimited && !has_comma() => return Self::TEXT,
@@ -154,6 +156,17 @@ impl Evidence {
             _ => PropertyType::String,
         }
     }
+}
+
+/// Returns whether `text` is a number with a currency or percent sign.
+#[inline]
+fn is_amount(text: &str) -> bool {
+    let number = text.trim_matches(['$', '€', '£', '¥', '₹', '%']);
+    number.len() < text.len()
+        && matches!(
+            NumberReadings::parse(number.trim()),
+            NumberReadings { point: Some(_), .. } | NumberReadings { comma: Some(_), .. }
+        )
 }
 
 impl BitOr for Evidence {

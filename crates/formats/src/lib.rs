@@ -12,6 +12,7 @@ mod binding;
 mod body;
 mod builder;
 mod check;
+mod column_builders;
 mod directory;
 mod error;
 mod evidence;
@@ -32,7 +33,7 @@ mod unit;
 mod write;
 
 pub use body::{Body, read_body};
-pub use check::{CheckReport, check_inputs};
+pub use check::{CheckReport, check_inputs, describe_similar_event_types};
 pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, list_files, open_inputs};
 pub use error::{Error, Result, RowError};
 pub use infer::{infer_schema, infer_schema_with_notes};

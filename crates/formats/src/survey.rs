@@ -10,7 +10,7 @@ use crate::evidence::Evidence;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role};
 use crate::parallel::map_in_parallel;
-use crate::parse::{Cell, DateReadings, LabelEvidence, parse_numeric_date};
+use crate::parse::{Cell, DateReadings, LabelEvidence, parse_plain_date};
 use crate::reader::{Block, BlockReader, Descriptor};
 use crate::source::Source;
 use crate::unit::stop_after_error;
@@ -139,7 +139,7 @@ impl Survey {
                 column.evidence |= evidence;
                 column.label_evidence.observe(cell);
                 if let Cell::Bare(text) = cell {
-                    self.add_date(parse_numeric_date(text.trim_ascii()), column_index);
+                    self.add_date(parse_plain_date(text.trim_ascii()), column_index);
                 }
             }
             (Role::Reserved(Reserved::Timestamp), Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text)) => {

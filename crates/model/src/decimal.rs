@@ -74,6 +74,9 @@ pub fn parse_fixed_point(text: &str, place_count: u32) -> Option<i128> {
 
 /// Like [`parse_fixed_point`], and returns whether rounding changed the number.
 pub fn parse_and_round(text: &str, place_count: u32) -> Option<(i128, bool)> {
+    if let Some(number) = parse_short_number(text, place_count) {
+        return Some((number, false));
+    }
     let (mantissa, exponent) = match text.split_once(['e', 'E']) {
         Some((mantissa, exponent)) => (mantissa, i64::from(exponent.parse::<i16>().ok()?)),
         None => (text, 0),
@@ -99,6 +102,21 @@ pub fn parse_and_round(text: &str, place_count: u32) -> Option<(i128, bool)> {
         magnitude = magnitude.checked_mul(10i128.checked_pow(remaining_digits.try_into().ok()?)?)?;
     }
     Some((if mantissa.starts_with('-') { -magnitude } else { magnitude }, is_rounded))
+}
+
+/// The common case of [`parse_and_round`], in 64 bits: no sign or exponent, at most 19 digits, and nothing to round.
+#[inline]
+fn parse_short_number(text: &str, place_count: u32) -> Option<i128> {
+    let (mut digits, mut fraction_length) = (0_u64, None);
+    for (index, byte) in text.bytes().enumerate() {
+        match byte {
+            b'0'..=b'9' if index < 19 => digits = digits * 10 + u64::from(byte - b'0'),
+            b'.' if index > 0 && fraction_length.is_none() => fraction_length = Some((text.len() - index - 1) as u32),
+            _ => return None,
+        }
+    }
+    let factor = 10_i64.checked_pow(place_count.checked_sub(fraction_length.unwrap_or(0))?)?;
+    (!text.is_empty()).then(|| i128::from(digits) * i128::from(factor))
 }
 
 /// A decimal value, a sum or a credit, in trillionths. It is written as an exact JSON number.

@@ -1,5 +1,6 @@
 //! The options that describe input files, and parsing those files in parallel.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -11,7 +12,10 @@ use indicatif::ProgressBar;
 use jiff::tz::TimeZone;
 use rayon::iter::Either;
 use userseq_client::sources::ReadSettings;
-use userseq_formats::{DateOrder, DecimalSeparator, FloatLabels, Input, Quoting, ReadOptions, RejectedRows, Unit};
+use userseq_formats::{
+    DateOrder, DecimalSeparator, FloatLabels, Input, Quoting, ReadOptions, RejectedRows, Unit,
+    describe_similar_event_types,
+};
 use userseq_model::{EventBatch, Schema};
 
 use crate::progress::{start_bar, start_spinner};
@@ -117,7 +121,7 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
     let spinner = start_spinner("Inferring column types");
     let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs)?;
     drop(spinner);
-    notes.iter().for_each(|note| eprintln!("warning: {}", crate::render::escape_text(note)));
+    notes.iter().for_each(|note| print_warning(note));
     Ok(schema)
 }
 
@@ -147,10 +151,32 @@ pub fn parse_inputs(
         });
         units.try_for_each(|unit| sender.send(start_parser(unit)).ok())
     });
-    receiver.into_iter().flat_map(move |(byte_count, batches)| {
+    warn_of_similar_event_types(receiver.into_iter().flat_map(move |(byte_count, batches)| {
         progress.inc(byte_count);
         batches
+    }))
+}
+
+/// Passes `batches` on, and at their end names the event types that are probably misspellings of each other.
+fn warn_of_similar_event_types(
+    mut batches: impl Iterator<Item = Result<EventBatch>>,
+) -> impl Iterator<Item = Result<EventBatch>> {
+    let mut names = BTreeSet::new();
+    std::iter::from_fn(move || {
+        let batch = batches.next();
+        match &batch {
+            Some(Ok(batch)) => names.extend(batch.event_types.dictionary.iter().map(str::to_owned)),
+            Some(Err(_)) => {}
+            None => {
+                describe_similar_event_types(std::mem::take(&mut names).iter()).for_each(|note| print_warning(&note))
+            }
+        }
+        batch
     })
+}
+
+fn print_warning(note: &str) {
+    eprintln!("warning: {}", crate::render::escape_text(note));
 }
 
 /// Returns the size of `unit`, and its batches as a thread parses them.

@@ -5,13 +5,12 @@ use std::cell::RefCell;
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int32Type;
 use arrow_array::{Array, DictionaryArray, RecordBatch};
-use userseq_model::{
-    DictionaryBuilder, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Timestamp,
-};
+use userseq_model::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, TextColumn, Timestamp};
 
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
-use crate::builder::{BatchBuilder, NumberBuilder};
+use crate::builder::BatchBuilder;
+use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::names::Reserved;
 use crate::parse::{Cell, IdValue, Number, Problem, check_timestamp};
 use crate::respellings::{RespellingSampler, format_old_decimal};
@@ -209,19 +208,24 @@ impl Converter<'_> {
     }
 
     fn convert_strings(&self, target: Target, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {
-        // A dictionary larger than the batch would cost more to copy than its rows cost to look up.
-        if let ArrowColumn::Dictionary(array) = column
-            && array.values().len() <= self.row_count
-        {
-            return copy_dictionary(array);
+        if let ArrowColumn::Dictionary(array) = column {
+            return if array.values().len() <= self.row_count {
+                copy_dictionary(array)
+            } else {
+                copy_used_entries(array)
+            };
         }
-        let (mut dictionary, mut codes) = (DictionaryBuilder::default(), Vec::with_capacity(self.row_count));
-        column.visit_cells(0..self.row_count, |cell| {
-            let text = self.respell(target, codes.len(), cell)?.to_text()?;
-            codes.push(text.map_or(0, |text| dictionary.intern(&text)));
-            Ok(())
-        })?;
-        Ok(DictionaryColumn { codes, dictionary: dictionary.into_entries() })
+        let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(self.row_count));
+        column.visit_cells(
+            0..self.row_count,
+            #[inline(always)]
+            |cell| {
+                let text = self.respell(target, codes.len(), cell)?.to_text()?;
+                codes.push(text.map_or(0, |text| strings.add(&text)));
+                Ok(())
+            },
+        )?;
+        Ok(DictionaryColumn { codes, dictionary: strings.into_entries() })
     }
 }
 
@@ -235,5 +239,20 @@ fn copy_dictionary(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColum
             codes.iter_mut().enumerate().for_each(|(index, code)| *code &= ((bits >> index) as u32 & 1).wrapping_neg());
         }
     }
+    Ok(DictionaryColumn { codes, dictionary })
+}
+
+/// Copies only the entries that the rows use, of a dictionary that is larger than the batch.
+fn copy_used_entries(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColumn, Problem> {
+    let (entries, mut dictionary) = (array.values().as_string::<i32>(), TextColumn::default());
+    let mut codes_by_key = vec![0; entries.len()];
+    let mut find_code = |key: usize| {
+        if codes_by_key[key] == 0 {
+            dictionary.push(&Cell::String(entries.value(key)).to_text()?.unwrap_or_default());
+            codes_by_key[key] = dictionary.len() as u32;
+        }
+        Ok(codes_by_key[key])
+    };
+    let codes = array.keys_iter().map(|key| key.map_or(Ok(0), &mut find_code)).collect::<Result<_, _>>()?;
     Ok(DictionaryColumn { codes, dictionary })
 }

@@ -79,7 +79,9 @@ impl<'a> NumberReadings<'a> {
     #[inline]
     pub(crate) fn parse(text: &'a str) -> Self {
         let normalize = |separator| normalize_number(text, separator).map(Cow::Owned);
-        if !text.starts_with(|character: char| character.is_ascii_digit() || "+-.,".contains(character)) {
+        if !text.starts_with(|character: char| character.is_ascii_digit() || "+-.,".contains(character))
+            || text.bytes().any(|byte| byte.is_ascii_alphabetic() && byte | 0x20 != b'e')
+        {
             return Self::default();
         } else if !is_plain_number(text) {
             return Self { point: normalize(DecimalSeparator::Point), comma: normalize(DecimalSeparator::Comma) };

@@ -4,6 +4,7 @@ use jiff::civil::Date;
 use userseq_model::{MICROS_PER_DAY, Timestamp};
 
 use super::cell::{MAX_EXACT_FLOAT, is_spreadsheet_exponent};
+use super::date::Scanner;
 use super::number::{is_plain_number, parse_integer};
 use super::timestamp::choose_date;
 use super::{Cell, Conventions, DateReadings, Problem};
@@ -35,7 +36,7 @@ impl LabelEvidence {
                 let (text, whole) = (text.trim_ascii(), strip_zero_fraction(text.trim_ascii()));
                 self.has_long_whole_float |= whole.is_some_and(|whole| whole.len() >= MIN_ID_DIGIT_COUNT);
                 self.has_dotted_text = self.has_dotted_text || (whole.is_none() && text.contains('.'));
-                self.has_non_date = self.has_non_date || (parse_numeric_date(text).is_none() && !is_null_key(text));
+                self.has_non_date = self.has_non_date || (parse_plain_date(text).is_none() && !is_null_key(text));
             }
             _ => self.has_non_date = true,
         }
@@ -119,7 +120,7 @@ fn respell_bare_label<'a>(text: &'a str, column: &str, conventions: &Conventions
         return Err(Problem::InexactId);
     }
     let is_iso_date = matches!(text.as_bytes(), [_, _, _, _, b'-', _, _, b'-', _, _]);
-    match (!is_iso_date).then(|| parse_numeric_date(text)).flatten() {
+    match (!is_iso_date).then(|| parse_plain_date(text)).flatten() {
         Some(readings) if !get_evidence().has_non_date => {
             Ok(Some(Cell::Date(get_midnight(choose_date(readings, conventions)?))))
         }
@@ -131,15 +132,16 @@ fn get_midnight(date: Date) -> Timestamp {
     date.duration_since(jiff::civil::date(1970, 1, 1)).as_hours() / 24 * MICROS_PER_DAY
 }
 
-/// Parses a text that is nothing but a date of three numbers, one of them a year of four digits.
-pub(crate) fn parse_numeric_date(text: &str) -> Option<DateReadings> {
-    let has_date_shape = (8..=10).contains(&text.len())
-        && text.bytes().filter(|byte| !byte.is_ascii_digit()).count() == 2
-        && matches!(
-            text.as_bytes(),
-            [b'1' | b'2', _, _, _, b'-' | b'/' | b'.', ..] | [.., b'-' | b'/' | b'.', b'1' | b'2', _, _, _]
-        );
-    has_date_shape.then(|| DateReadings::parse(text))?
+/// Parses a text that is nothing but a date, which starts with a digit and has a year of four digits.
+#[inline]
+pub(crate) fn parse_plain_date(text: &str) -> Option<DateReadings> {
+    let has_year = matches!(
+        text.as_bytes(),
+        [b'1' | b'2', _, _, _, b'-' | b'/' | b'.', ..]
+            | [b'0'..=b'9', .., b'-' | b'/' | b'.' | b' ', b'1' | b'2', _, _, _]
+    );
+    let mut scanner = Scanner(text);
+    has_year.then(|| DateReadings::take(&mut scanner))?.filter(|_| scanner.0.is_empty())
 }
 
 #[inline(always)]

@@ -233,7 +233,20 @@ impl RowSplitter {
 
     #[inline]
     fn find_field_end(&self, bytes: &[u8], start: usize) -> usize {
-        start + bytes[start..].iter().take_while(|&&byte| !is_field_end(byte, self.dialect.delimiter)).count()
+        const ONES: u64 = u64::MAX / 0xff;
+        // Fields are too short for `memchr` to pay, so eight bytes are tested at a time. The lowest flag is exact.
+        let flag_bytes = |word: u64, byte: u8| {
+            let differences = word ^ (ONES * u64::from(byte));
+            differences.wrapping_sub(ONES) & !differences & (ONES << 7)
+        };
+        let mut index = start;
+        while let Some(word) = bytes[index..].first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) {
+            match flag_bytes(word, self.dialect.delimiter) | flag_bytes(word, b'\n') | flag_bytes(word, b'\r') {
+                0 => index += size_of::<u64>(),
+                flags => return index + flags.trailing_zeros() as usize / 8,
+            }
+        }
+        index + bytes[index..].iter().take_while(|&&byte| !is_field_end(byte, self.dialect.delimiter)).count()
     }
 
     fn has_value(&self) -> bool {

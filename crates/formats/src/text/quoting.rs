@@ -31,7 +31,8 @@ impl Rows<'_> {
         let (mut evidence, mut has_escaped_quote) = (LineEvidence::default(), false);
         let (mut chunker, dialect) = ((self.open)()?, Dialect { quoting: Quoting::Escaped, ..self.dialect });
         while let Some(chunk) = chunker.read_chunk(CHUNK_BYTES, |_| Ok(Some(dialect)))? {
-            has_escaped_quote |= memmem::find_iter(&chunk.bytes, b"\\\"").any(|index| is_escaped(&chunk.bytes, index + 1));
+            has_escaped_quote |=
+                memmem::find_iter(&chunk.bytes, b"\\\"").any(|index| is_escaped(&chunk.bytes, index + 1));
             if dialect.delimiter == b'\t' && !evidence.has_quoted_timestamp {
                 evidence.add_lines(&chunk.bytes, dialect, self.header.len());
             }

@@ -105,3 +105,13 @@ fn errors_number_rows_across_row_groups() {
     let lists = ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1)])]);
     assert_error(load_column("value", lists), &["row 1", "\"value\"", "[1]", "flatten"]);
 }
+
+#[test]
+fn many_distinct_strings_keep_their_rows() {
+    let texts = Vec::from_iter((0..3_000).map(|row| (row % 7 != 0).then(|| format!("text {}", row % 2_000))));
+    let expected = Vec::from_iter(texts.iter().map(|text| text.as_deref().map_or(Value::Null, Value::from)));
+    assert_eq!(load_values(StringArray::from(texts.clone())), expected);
+    // The dictionary of this array has more entries than it has rows.
+    let array = DictionaryArray::<Int32Type>::from_iter(texts.iter().map(Option::as_deref)).slice(1_990, 20);
+    assert_eq!(load_values(array), expected[1_990..2_010]);
+}

@@ -136,7 +136,11 @@ fn files_of_other_writers_give_the_clean_result_and_reload_as_the_same_events() 
         ),
         (binary(encode_column(TimestampSecondArray::from(vec![midnight]))), "", r#""2026-03-01":1/1"#),
         (binary(encode_column(Date32Array::from(vec![2_932_896]))), "", r#""9999-12-31":1/1"#),
-        (text("a.csv", "H,v\nR,01/03/2026\nR,13/03/2026"), "", r#""2026-03-01":1/1 "2026-03-13":1/1"#),
+        (
+            text("a.csv", "H,v\nR,01/03/2026\nR,13/03/2026\nR,14 Mar 2026"),
+            "",
+            r#""2026-03-01":1/1 "2026-03-13":1/1 "2026-03-14":1/1"#,
+        ),
         (text("a.csv", "H,v\nu,2018-11-04,buy,1"), "--timezone America/Sao_Paulo", "1:1/1"),
         (
             vec![
@@ -269,6 +273,15 @@ fn types_widen_and_decimals_stay_exact() {
     shell.write_file("costs.csv", expand_text(&("H,v\nR,0.0000004\n".to_owned() + &"R,0.0000124\n".repeat(100_000))));
     shell.run("load costs costs.csv");
     assert_eq!(query_sum("costs", json!({})), "1.2400004");
+}
+
+#[test]
+fn a_load_warns_of_amounts_that_are_text_and_of_similar_event_types() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("a.csv", expand_text("H,v\nR,$5\nu,2026-03-01,Ｂuy,$7\n"));
+    let warnings = String::from_utf8(shell.run_to_exit("load ads a.csv").stderr).unwrap();
+    assert_contains(&warnings, &["\"$5\" in row 2", "are different event types"]);
+    assert_eq!(shell.count_events("ads"), 2);
 }
 
 #[test]

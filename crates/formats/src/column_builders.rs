@@ -1,0 +1,81 @@
+//! Builds the column of one property, for rows of text and for Arrow columns alike.
+
+use userseq_model::{DictionaryBuilder, EventBatch, NumberColumn, PropertyColumn, PropertyType, TextColumn};
+
+use crate::parse::Number;
+
+/// The number of strings after which [`StringBuilder`] decides whether to go on looking for repeats.
+const SAMPLED_STRING_COUNT: usize = 1024;
+
+/// Gives strings their dictionary codes. If few repeat, it stops hashing them, since storage removes repeats anyway.
+#[derive(Default)]
+pub(crate) struct StringBuilder {
+    dictionary: DictionaryBuilder,
+    /// Replaces `dictionary` once each string gets an entry of its own.
+    copies: Option<TextColumn>,
+    string_count: usize,
+}
+
+impl StringBuilder {
+    /// Returns the code of `text`.
+    #[inline(always)]
+    pub(crate) fn add(&mut self, text: &str) -> u32 {
+        if let Some(copies) = &mut self.copies {
+            copies.push(text);
+            return copies.len() as u32;
+        }
+        let code = self.dictionary.intern(text);
+        self.string_count += 1;
+        if self.string_count == SAMPLED_STRING_COUNT && 2 * self.dictionary.entries().len() > SAMPLED_STRING_COUNT {
+            self.copies = Some(std::mem::take(&mut self.dictionary).into_entries());
+        }
+        code
+    }
+
+    pub(crate) fn into_entries(self) -> TextColumn {
+        self.copies.unwrap_or_else(|| self.dictionary.into_entries())
+    }
+}
+
+/// The numbers of one property. A column of integers becomes one of decimals at its first fraction.
+pub(crate) struct NumberBuilder {
+    pub property_type: PropertyType,
+    column: NumberColumn,
+    rounded_value_count: u64,
+}
+
+impl NumberBuilder {
+    /// Starts with `row_count` nulls.
+    pub(crate) fn new(property_type: PropertyType, row_count: usize) -> Self {
+        let column =
+            NumberColumn { values: vec![0; row_count], validity: vec![false; row_count], extensions: Vec::new() };
+        Self { property_type, column, rounded_value_count: 0 }
+    }
+
+    /// Sets `row` to `number`, which was converted for the builder's current type.
+    #[inline(always)]
+    pub(crate) fn set(&mut self, row: usize, number: Number) {
+        if number.is_decimal && self.property_type == PropertyType::Integer {
+            (self.property_type, self.column) = (PropertyType::Decimal, self.column.widen_integers());
+        }
+        self.column.set_decimal(row, number.stored);
+        self.rounded_value_count += u64::from(number.is_rounded);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.column.values.is_empty()
+    }
+
+    /// Adds the column to `batch` as the property `name`.
+    pub(crate) fn add_to_batch(mut self, name: &str, batch: &mut EventBatch) {
+        self.column.pad_to(batch.len());
+        let column = match self.property_type {
+            PropertyType::Integer => PropertyColumn::Integer(self.column),
+            PropertyType::Decimal => PropertyColumn::Decimal(self.column),
+            PropertyType::Boolean => PropertyColumn::Boolean(self.column),
+            PropertyType::String | PropertyType::Unknown => return,
+        };
+        batch.properties.push((name.to_owned(), column));
+        batch.rounded_value_count += self.rounded_value_count;
+    }
+}
