@@ -74,9 +74,26 @@ impl NodeConfig {
         if let Some(limit) = self.memory_limit {
             let row_count = limit / 8 / self.catalog.initial_partition_count.max(1) as u64 / MERGED_ROW_BYTES;
             options.block_rows = options.block_rows.min((limit / 8 / BUILD_ROW_BYTES).max(MIN_BLOCK_ROWS) as usize);
+            options.max_dictionary_bytes = options.max_dictionary_bytes.min((limit / 12) as usize);
             options.max_memory_layer_rows = options.max_memory_layer_rows.min(row_count as usize);
         }
         options
+    }
+
+    /// Returns the size of the staged rows that one job of a load reads into memory.
+    pub(crate) fn get_load_job_bytes(&self) -> u64 {
+        let affordable_bytes = self.memory_limit.map_or(u64::MAX, |limit| limit / 8 / self.get_job_limit() as u64);
+        affordable_bytes.min(self.settings.max_load_job_bytes).max(1)
+    }
+
+    /// Returns the size of the staged files that are merged at a time.
+    pub(crate) fn get_staged_merge_bytes(&self) -> usize {
+        self.get_load_job_bytes().div_ceil(4) as usize
+    }
+
+    /// Returns the memory for staged rows that several jobs of a load read.
+    pub(crate) fn get_shared_staged_bytes(&self) -> usize {
+        self.get_load_job_bytes() as usize * self.get_job_limit()
     }
 
     /// Returns the number of background jobs of one kind that may run at a time.
@@ -118,6 +135,10 @@ pub struct Settings {
     pub segment_repair_delay: Duration,
     /// How long a load that is prepared on enough replicas waits for the other live ones before it commits.
     pub straggler_timeout: Duration,
+    /// The staged files of a load are merged once this many are waiting, however small they are. At least 2.
+    pub staged_merge_file_count: usize,
+    /// A store prepares a load in hash ranges whose staged rows have about this size, or less if memory is short.
+    pub max_load_job_bytes: u64,
     /// The mean time between two flushes of a replica. The log is retained for up to twice as long.
     pub flush_interval: Duration,
     /// The mean time between two verifications of all checksums of a replica.
@@ -159,6 +180,8 @@ impl Default for Settings {
             retry_interval: Duration::from_millis(500),
             segment_repair_delay: Duration::from_secs(30),
             straggler_timeout: Duration::from_secs(30),
+            staged_merge_file_count: 128,
+            max_load_job_bytes: 2 << 30,
             flush_interval: Duration::from_secs(45),
             scrub_interval: Duration::from_secs(12 * 3600),
             purge_events_per_second: 100_000,

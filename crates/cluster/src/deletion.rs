@@ -115,7 +115,7 @@ impl Node {
         if log_floor < sequence {
             return Ok(Some(format!("the log is truncated only through sequence {log_floor}")));
         }
-        if self.files.has_garbage().await? {
+        if self.files.has_garbage().await? || self.staged.has_garbage().await? {
             return Ok(Some("truncated log segments or staged slices are being deleted".to_owned()));
         }
         if self.catalog().has_redacted_entries() {

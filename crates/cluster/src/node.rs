@@ -15,6 +15,7 @@ use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 use crate::context::{Context, create_unavailable_error};
 use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
+use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
 use crate::query::Coordinator;
 use crate::replica::Replicas;
@@ -37,6 +38,7 @@ pub struct CommitReceipt {
 pub struct Node {
     pub(crate) context: Arc<Context>,
     pub(crate) files: Arc<SliceFiles>,
+    pub(crate) staged: Arc<StagedLoads>,
     pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
     fingerprint_slots: Arc<Semaphore>,
@@ -50,16 +52,17 @@ impl Node {
         let context = Context::start(config, rpc, catalog, disk);
         context.read_available_bytes().await?;
         let files = SliceFiles::start(context.clone()).await?;
+        let staged = StagedLoads::start(&context).await?;
         let offers = Offers::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
-        let replicas = Replicas::start(&context, files.clone(), offers.clone(), throttle.clone());
+        let replicas = Replicas::start(&context, files.clone(), staged.clone(), offers.clone(), throttle.clone());
         ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
         let fingerprint_slots = Arc::new(Semaphore::new(context.config.thread_count.max(1)));
-        let node = Self { context, files, replicas, log, fingerprint_slots, coordinator };
+        let node = Self { context, files, staged, replicas, log, fingerprint_slots, coordinator };
         node.register_purge_check();
         Ok(node)
     }

@@ -61,6 +61,8 @@ fn generate_settings(random: &Random) -> Settings {
         max_pending_event_count: random.pick([30, 2 << 20, 2 << 20]),
         max_visibility_lag: random.pick([2, 15].map(Duration::from_secs)),
         max_unpublished_event_count: random.pick([20, 5_000_000]),
+        staged_merge_file_count: random.pick([2, 128]),
+        max_load_job_bytes: random.pick([2 << 10, 1 << 30]),
         ..Settings::default()
     }
 }

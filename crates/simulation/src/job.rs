@@ -6,7 +6,6 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, Yielder};
 use userseq_storage::sync::{YieldReason, set_yield_handler};
@@ -97,10 +96,6 @@ impl Disk for YieldingDisk {
 
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
         self.0.open_file(path)
-    }
-
-    fn read(&self, path: &str) -> io::Result<Bytes> {
-        self.0.read(path)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

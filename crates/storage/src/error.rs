@@ -1,7 +1,8 @@
 //! Storage errors, grouped by their remedy.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
+use rustix::io::Errno;
 use userseq_model::{Error, ErrorCode};
 
 /// The result of a storage operation.
@@ -76,10 +77,25 @@ impl From<StorageError> for Error {
 pub trait WithPath<T> {
     /// Converts the error to [`StorageError::Io`] for `path`.
     fn with_path(self, path: &str) -> Result<T>;
+
+    /// Like [`Self::with_path`], for a read of a file that must exist. A missing or truncated file and an unreadable
+    /// sector are [`StorageError::Corrupt`]. A limit of the machine, such as a lack of memory or descriptors, is not.
+    fn with_read_path(self, path: &str) -> Result<T>;
 }
 
 impl<T> WithPath<T> for io::Result<T> {
     fn with_path(self, path: &str) -> Result<T> {
         self.map_err(|source| StorageError::Io { path: path.to_owned(), source })
+    }
+
+    fn with_read_path(self, path: &str) -> Result<T> {
+        let is_damage = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+                || Errno::from_io_error(error) == Some(Errno::IO)
+        };
+        match self {
+            Err(error) if is_damage(&error) => Err(StorageError::corrupt(path, format!("it cannot be read: {error}"))),
+            outcome => outcome.with_path(path),
+        }
     }
 }

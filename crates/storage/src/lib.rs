@@ -13,7 +13,6 @@ mod latest_timestamp;
 mod mask;
 mod options;
 mod packed;
-mod parallel;
 mod probe;
 mod run;
 mod slice;
@@ -21,7 +20,7 @@ mod snapshot;
 mod store;
 pub mod sync;
 
-pub use build::MergeInput;
+pub use build::{MergeInput, Origins};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};
 pub use error::{Result, StorageError, WithPath};

@@ -1,4 +1,4 @@
-//! Sizes and parallelism of a store.
+//! The sizes of a store.
 
 use std::sync::Arc;
 
@@ -7,8 +7,6 @@ use crate::ColumnCache;
 /// Settings of a [`Store`](crate::Store). They never change what a snapshot contains.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The most threads that one operation uses. With 1, everything runs on the caller's thread.
-    pub parallelism: usize,
     /// The row count above which a block is closed. A user with more rows is stored as time slices.
     pub block_rows: usize,
     /// The target row count of a run, whose blocks share dictionaries.
@@ -30,7 +28,6 @@ pub struct StoreOptions {
 impl Default for StoreOptions {
     fn default() -> Self {
         Self {
-            parallelism: 1,
             block_rows: 1 << 20,
             run_rows: 32 << 20,
             max_dictionary_bytes: 512 << 20,

@@ -9,9 +9,9 @@ use userseq_model::{Error, Result, Timestamp};
 
 use crate::CommitReceipt;
 use crate::context::{Context, create_unavailable_error};
+use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::PollLoad;
-use crate::slices::FetchError;
 
 type Polls = Outcomes<PollLoad>;
 

@@ -5,6 +5,7 @@
 //! the load, waits until the replicas have prepared it and then appends one record to the log.
 
 mod commit;
+mod staged;
 mod staging;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use userseq_catalog::{AbortLoad, BeginLoad, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus};
 use userseq_model::{Error, ErrorCode, MAX_TIMESTAMP, Result, Timestamp};
 
+pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
 use crate::{CommitReceipt, Node};
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
@@ -74,7 +76,7 @@ impl Node {
     /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
     pub async fn add_load_slice(&self, load_id: u64, address: SliceAddress, slice: Bytes) -> Result<u64> {
         self.catalog().check_ready()?;
-        staging::stage_slice(&self.context, &self.files, LoadId(load_id), address, slice).await
+        staging::stage_slice(&self.context, &self.staged, LoadId(load_id), address, slice).await
     }
 
     /// Declares that an attempt has staged all slices of the part `part_number`. The first attempt to finish counts,

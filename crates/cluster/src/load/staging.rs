@@ -3,32 +3,32 @@
 //! Invariant: a slice is acknowledged only once each of its ranges is synced on the catalog's minimum of nodes. A
 //! replica that missed it copies it from one of these when it prepares the load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
 use userseq_catalog::{CatalogState, LoadId, LoadStatus, Partition, TouchLoad};
-use userseq_model::{Error, Result};
+use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
 
 use super::SliceAddress;
+use super::staged::{RowSet, StageRows, StagedLoads};
 use crate::context::{Context, create_unavailable_error};
-use crate::multicast::{Multicast, call_targets};
-use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
+use crate::multicast::call_targets;
 use crate::widening::widen_dataset;
 
 /// A command reaches every node, so not every slice restarts the inactivity timeout of its load.
 const TOUCHES_PER_LOAD_TIMEOUT: u32 = 60;
 
-type NodeWrites = Vec<(NodeId, Arc<WriteFile>)>;
+type NodeWrites = Vec<(NodeId, Arc<StageRows>)>;
 
 /// Validates and stages the encoded slice `bytes`. Returns its row count.
 pub(crate) async fn stage_slice(
     context: &Context,
-    files: &Arc<SliceFiles>,
+    staged: &Arc<StagedLoads>,
     load_id: LoadId,
     address: SliceAddress,
     bytes: Bytes,
@@ -45,7 +45,6 @@ pub(crate) async fn stage_slice(
         return Err(Error::invalid_request(message));
     }
     let (dataset, job_state) = (state.get_dataset_by_id(load.dataset_id)?.clone(), state.clone());
-    let key = FileKey::Staged(load_id, address);
     let describe = |error: &dyn Display| {
         Error::invalid_request(format!("slice {} of part {}: {error}", address.slice_index, address.part))
     };
@@ -55,48 +54,61 @@ pub(crate) async fn stage_slice(
     let cut_slice = move || {
         slice.validate(&dataset.schema)?;
         let row_count = slice.row_count() as u64;
-        Ok((row_count, if is_part_finished { Vec::new() } else { encode_node_files(&job_state, key, slice)? }))
+        Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, load_id, address, &slice)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
     let (row_count, writes) = result.map_err(|error| describe(&error))?;
     if !is_part_finished {
-        write_node_files(context, files, &state, writes).await?;
+        send_writes(context, staged, &state, writes).await?;
     }
     Ok(row_count)
 }
 
-/// Returns, for each node that is up, a file with the pieces of its partitions.
-fn encode_node_files(state: &CatalogState, key: FileKey, slice: Slice) -> Result<NodeWrites, StorageError> {
-    let pieces = Piece::cut_by_partition(slice, &state.placement)?;
+/// Returns, for each node that is up, the rows of its partitions.
+fn plan_writes(
+    state: &CatalogState,
+    load_id: LoadId,
+    address: SliceAddress,
+    slice: &Slice,
+) -> Result<NodeWrites, StorageError> {
+    let partitions = &state.placement.partitions;
+    let first_nodes: BTreeSet<NodeId> = partitions[0].iter_nodes().collect();
+    // Nodes that store every partition need no cut.
+    let is_whole = partitions.iter().all(|partition| first_nodes == partition.iter_nodes().collect());
+    let ranges =
+        if is_whole { vec![HashRange::FULL] } else { partitions.iter().map(|partition| partition.range).collect() };
+    let row_sets: Vec<_> =
+        ranges.into_iter().map(|range| RowSet::cut(address, slice, range)).collect::<Result<_, _>>()?;
     let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
-    for (index, piece) in pieces.iter().enumerate() {
-        let partition = &state.placement.find_partitions(piece.range)[0];
+    for (index, partition) in partitions.iter().enumerate().take(row_sets.len()) {
         for node_id in partition.iter_nodes().filter(|node_id| state.is_up(*node_id)) {
             indexes_by_node.entry(node_id).or_default().push(index);
         }
     }
-    // The nodes of a replica group receive the same file.
+    // The nodes of a replica group receive the same rows.
     let mut nodes_by_indexes: BTreeMap<Vec<usize>, Vec<NodeId>> = BTreeMap::new();
     indexes_by_node
         .into_iter()
         .for_each(|(node_id, indexes)| nodes_by_indexes.entry(indexes).or_default().push(node_id));
     let writes = nodes_by_indexes.into_iter().flat_map(|(indexes, node_ids)| {
-        let request = Arc::new(WriteFile { key, content: encode_file(indexes.iter().map(|&index| &pieces[index])) });
+        let request =
+            Arc::new(StageRows { load_id, row_sets: indexes.iter().map(|&index| row_sets[index].clone()).collect() });
         node_ids.into_iter().map(move |node_id| (node_id, request.clone()))
     });
     Ok(writes.collect())
 }
 
-async fn write_node_files(
+async fn send_writes(
     context: &Context,
-    files: &Arc<SliceFiles>,
+    staged: &Arc<StagedLoads>,
     state: &CatalogState,
     mut writes: NodeWrites,
 ) -> Result<()> {
     let own_write = writes.extract_if(.., |(node_id, _)| *node_id == context.node_id()).next();
-    let own_write = OptionFuture::from(own_write.map(|(node_id, request)| async move {
-        (node_id, files.write_on(node_id, &request, WriteFile::get_timeout(context, node_id)).await)
-    }));
+    let own_write =
+        OptionFuture::from(own_write.map(|(node_id, request)| async move {
+            (node_id, staged.stage_locally(Arc::unwrap_or_clone(request)).await)
+        }));
     let (own_result, mut results) = join(own_write, call_targets(context, &writes)).await;
     results.extend(own_result);
     state.placement.partitions.iter().try_for_each(|partition| check_copies(state, partition, &results))

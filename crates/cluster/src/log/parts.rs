@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use userseq_catalog::{DatasetId, SegmentId, Sequence};
 use userseq_model::HashRange;
 use userseq_runtime::NodeId;
-use userseq_storage::{MergeInput, Slice, StorageError};
+use userseq_storage::{MergeInput, Origins, Slice, StorageError};
 
 use super::steps::{LiveStep, get_dataset_id};
 
@@ -64,7 +64,7 @@ pub(super) struct MergedPart {
 
 impl From<MergedPart> for Part {
     fn from(MergedPart { step_key, segment_ids, slice }: MergedPart) -> Self {
-        let input = slice.map(|slice| MergeInput { slice, origin: None, excluded_origins: Vec::new() });
+        let input = slice.map(|slice| MergeInput::new(slice, Origins::Stored));
         Self { step_key, segment_ids, inputs: input.into_iter().collect() }
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use userseq_catalog::SegmentId;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{NodeId, Request};
-use userseq_storage::MergeInput;
+use userseq_storage::{MergeInput, Origins};
 
 use super::hedging::HedgeDelay;
 use super::parts::{MergedPart, Part, RangeSet, SegmentReference, group_by_holders, merge_parts};
@@ -173,7 +173,7 @@ fn read_local_parts(files: &SliceFiles, segments: &[SegmentReference], ranges: &
             pieces.iter().filter(|piece| ranges.as_slice().iter().any(|range| range.intersect(piece.range).is_some()));
         let inputs = pieces.filter_map(|piece| piece.slice.clone()).map(|slice| MergeInput {
             slice,
-            origin: Some(segment.origin),
+            origins: Origins::Fixed(segment.origin),
             excluded_origins: segment.void_batches.clone(),
         });
         Some(Part { step_key: segment.step_key, segment_ids: vec![segment.id], inputs: inputs.collect() })

@@ -11,7 +11,7 @@ use super::Replicas;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::abandonment::{Deficit, ListDeficits};
 use crate::context::wait_for;
-use crate::slices::FetchError;
+use crate::load::FetchError;
 
 impl Replicas {
     pub(super) async fn serve_deficits(self: Arc<Self>, request: ListDeficits) -> Result<Vec<Deficit>> {
@@ -43,7 +43,7 @@ impl Replicas {
                 Commit::Load(load)
                     if load.dataset_id == dataset_id && !state.is_commit_lost(dataset_id, range, sequence) =>
                 {
-                    match self.files.fetch_load(load, range).await {
+                    match self.staged.fetch_load(load, range).await {
                         Ok(_) => {}
                         // The replicas have flushed the load meanwhile, and its slices were deleted.
                         Err(FetchError::Missing(_)) if self.context.refresh_state().await?.is_load_garbage(load.id) => {

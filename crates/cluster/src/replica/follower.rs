@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Sequence};
 use userseq_model::{DeletionFilter, Error, HashRange, Result};
-use userseq_storage::{MergeInput, Slice, StorageError};
+use userseq_storage::{MergeInput, Origins, Slice, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
@@ -222,10 +222,10 @@ fn plan_action(
 
 /// Returns slices that hold the rows of `inputs` in `range` in commit order, without those of void batches. Blocks.
 fn order_rows(mut inputs: Vec<MergeInput>, range: HashRange) -> Result<Vec<Slice>, StorageError> {
-    let is_merged = |input: &MergeInput| input.origin.is_none();
+    let is_merged = |input: &MergeInput| input.origins == Origins::Stored;
     if inputs.iter().any(|input| !input.excluded_origins.is_empty() || is_merged(input) && inputs.len() > 1) {
         return Ok(vec![Slice::merge(&inputs, &[range])?]);
     }
-    inputs.sort_by_key(|input| input.origin);
+    inputs.sort_by(|left, right| left.origins.cmp(&right.origins));
     Ok(inputs.into_iter().map(|input| input.slice).collect())
 }

@@ -46,6 +46,7 @@ use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::abandonment::ListDeficits;
 use crate::context::{Context, wait_for};
 use crate::download::{Offers, Throttle};
+use crate::load::StagedLoads;
 use crate::log::LogReader;
 use crate::multicast::register_relay;
 use crate::pins::PinSnapshot;
@@ -96,7 +97,7 @@ struct Limits {
 
 pub(crate) struct Replicas {
     context: Arc<Context>,
-    files: Arc<SliceFiles>,
+    staged: Arc<StagedLoads>,
     log_reader: Arc<LogReader>,
     offers: Arc<Offers>,
     directories: Directories,
@@ -114,6 +115,7 @@ impl Replicas {
     pub fn start(
         context: &Arc<Context>,
         files: Arc<SliceFiles>,
+        staged: Arc<StagedLoads>,
         offers: Arc<Offers>,
         throttle: Arc<Throttle>,
     ) -> Arc<Self> {
@@ -131,8 +133,8 @@ impl Replicas {
         };
         let replicas = Arc::new(Self {
             context: context.clone(),
-            log_reader: LogReader::start(context, files.clone()),
-            files,
+            log_reader: LogReader::start(context, files),
+            staged,
             offers,
             directories: Directories::default(),
             limits,

@@ -11,14 +11,14 @@ use serde::{Deserialize, Serialize};
 use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
-use userseq_storage::{PreparedLoad, Slice, StorageError};
+use userseq_storage::{PreparedLoad, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use crate::context::{Context, wait_for};
+use crate::load::{FetchError, Selection};
 use crate::multicast::Multicast;
 use crate::query::predict_scanned_ranges;
-use crate::slices::FetchError;
 use crate::space::Reservation;
 
 /// Asks how far the recipient's replicas have come with a sealed load. It waits briefly for all of them to finish.
@@ -82,47 +82,50 @@ impl Replicas {
     /// Fails only if the store or the disk is unusable. A load that cannot be prepared must not stop the follower.
     async fn prepare_load(&self, store: &Arc<OpenStore>, load: &Load) -> Result<Preparation, StorageError> {
         let _permit = self.limits.preparations.acquire().await;
-        let (slices, _reservation) = match self.gather_slices(store, load).await {
-            Ok(input) => input,
-            Err(error) => return Ok(Preparation::Failed(error)),
-        };
-        let state = self.context.catalog.get_state();
-        let dataset = match state.get_dataset_by_id(load.dataset_id) {
-            Ok(dataset) => dataset.clone(),
-            Err(error) => return Ok(Preparation::Failed(error.into())),
-        };
-        let (environment, node_id) = (self.context.environment().clone(), self.context.node_id());
-        let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
-            let scanned_ranges = predict_scanned_ranges(&state, node_id);
-            drop(state);
-            let load = store.prepare_load(&dataset.schema, &slices)?;
-            store.warm_up_load(&load, &scanned_ranges)?;
-            let latest_timestamp = load.find_latest_timestamp(environment.get_wall_time())?;
-            Ok((load, PreparationSummary { latest_timestamp }))
-        });
-        match preparation.await {
-            Ok((load, summary)) => {
-                Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes, summary })
-            }
-            Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
-            Err(error) => Ok(Preparation::Failed(Error::from(error).into())),
+        loop {
+            let (selection, _reservation) = match self.select_rows(store, load).await {
+                Ok((selection, reservation)) => (Arc::new(selection), reservation),
+                Err(error) => return Ok(Preparation::Failed(error)),
+            };
+            let dataset = match self.context.catalog.get_state().get_dataset_by_id(load.dataset_id) {
+                Ok(dataset) => dataset.clone(),
+                Err(error) => return Ok(Preparation::Failed(error.into())),
+            };
+            let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
+            let job_count =
+                selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
+            let (environment, staged, rows) =
+                (self.context.environment().clone(), self.staged.clone(), selection.clone());
+            let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
+                let read_inputs = |range| staged.read_inputs(&rows, range);
+                let load =
+                    store.prepare_load_in_jobs(&dataset.schema, job_count.next_power_of_two() as usize, read_inputs)?;
+                store.warm_up_load(&load, &scanned_ranges)?;
+                let latest_timestamp = load.find_latest_timestamp(environment.get_wall_time())?;
+                Ok((load, PreparationSummary { latest_timestamp }))
+            });
+            return match preparation.await {
+                Ok((load, summary)) => {
+                    Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes, summary })
+                }
+                // The store is intact, and the next selection copies the damaged rows from a peer.
+                Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
+                Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
+                Err(error) => Ok(Preparation::Failed(Error::from(error).into())),
+            };
         }
     }
 
-    /// Returns the slices of `load` for `store`, and the disk space for their runs.
-    async fn gather_slices(&self, store: &OpenStore, load: &Load) -> Result<(Vec<Slice>, Reservation), FetchError> {
+    /// Returns the rows of `load` for `store`, and the disk space for their runs.
+    async fn select_rows(&self, store: &OpenStore, load: &Load) -> Result<(Selection, Reservation), FetchError> {
         let range = store.hash_range();
-        let slices_with_room = async {
-            let slices = self.files.fetch_load(load, range).await?;
-            let estimate_bytes = |slice: &Slice| {
-                let share = range.width() as f64 / slice.hash_range().width() as f64;
-                (slice.as_bytes().len() as f64 * share.min(1.0)) as u64
-            };
-            let byte_count = slices.iter().map(estimate_bytes).sum();
+        let rows_with_room = async {
+            let selection = self.staged.fetch_load(load, range).await?;
+            let byte_count = selection.estimate_bytes(range);
             self.context.check_disk_space(byte_count).await?;
-            Ok((slices, byte_count))
+            Ok((selection, byte_count))
         };
-        let (slices, byte_count) = slices_with_room.await.inspect_err(|error| match (error, load.status) {
+        let (selection, byte_count) = rows_with_room.await.inspect_err(|error| match (error, load.status) {
             (FetchError::Failed(error), LoadStatus::Committed(sequence))
                 if error.code == ErrorCode::Overloaded && sequence == store.applied_sequence() + 1 =>
             {
@@ -130,7 +133,7 @@ impl Replicas {
             }
             _ => {}
         })?;
-        Ok((slices, self.context.reserve_disk_space(byte_count).await?))
+        Ok((selection, self.context.reserve_disk_space(byte_count).await?))
     }
 
     /// Probes the layers that flushes and merges have written while a prepared load waits for the other partitions.

@@ -18,7 +18,7 @@ use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 use super::directories::Directory;
 use super::idle::IdleInterval;
 use crate::context::Context;
-use crate::slices::FetchError;
+use crate::load::FetchError;
 
 /// The events that a replica holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

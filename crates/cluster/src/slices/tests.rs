@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use userseq_catalog::{LeaseId, LoadId, SegmentId};
+use userseq_catalog::{LeaseId, SegmentId};
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
 use userseq_runtime::frame;
 use userseq_storage::Slice;
@@ -7,7 +7,6 @@ use userseq_testkit::mutation::mutate_bytes;
 use userseq_testkit::random::create_random;
 
 use super::file::{FileKey, Piece, decode_file, encode_file};
-use crate::SliceAddress;
 
 fn create_pieces(user_count: u64, piece_count: usize) -> Vec<Piece> {
     let create_event = |user: u64| Event {
@@ -19,7 +18,9 @@ fn create_pieces(user_count: u64, piece_count: usize) -> Vec<Piece> {
     };
     let events: Vec<Event> = (0..user_count).map(create_event).collect();
     let slice = Slice::from_batches(&[EventBatch::from_events(&Schema::default(), &events)]).unwrap();
-    HashRange::FULL.split(piece_count).map(|range| Piece::cut(&slice, range).unwrap()).collect()
+    let cut_piece =
+        |range| Piece { range, slice: Some(slice.cut(range).unwrap()).filter(|slice| slice.row_count() > 0) };
+    HashRange::FULL.split(piece_count).map(cut_piece).collect()
 }
 
 fn count_rows(pieces: &[Piece]) -> usize {
@@ -29,10 +30,7 @@ fn count_rows(pieces: &[Piece]) -> usize {
 #[test]
 fn keys_round_trip_through_file_names() {
     let segment = FileKey::Segment(SegmentId { lease_id: LeaseId(7), number: 0 });
-    let staged = FileKey::Staged(LoadId(9), SliceAddress { part: 3, attempt: u64::MAX, slice_index: 12 });
-    for key in [segment, staged] {
-        assert_eq!(FileKey::parse(&key.to_string()), Some(key));
-    }
+    assert_eq!(FileKey::parse(&segment.to_string()), Some(segment));
     assert_eq!(FileKey::parse("segment-7"), None);
 }
 
@@ -42,8 +40,6 @@ fn format_version_1_stays_readable() {
     let file = Bytes::from_static(&[13, 0, 0, 0, 1, 2, 0, 100, 0, 101, 232, 7, 0, 157, 21, 120, 209]);
     let ranges: Vec<HashRange> = decode_file("file", &file).unwrap().iter().map(|piece| piece.range).collect();
     assert_eq!(ranges, [HashRange::new(0, 100), HashRange::new(101, 1000)]);
-    let address = SliceAddress { part: 1, attempt: 2, slice_index: 3 };
-    assert_eq!(FileKey::parse("load-9-1-2-3"), Some(FileKey::Staged(LoadId(9), address)));
     assert_eq!(FileKey::parse("segment-7-8"), Some(FileKey::Segment(SegmentId { lease_id: LeaseId(7), number: 8 })));
 }
 

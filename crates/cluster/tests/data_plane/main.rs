@@ -13,3 +13,4 @@ mod loads;
 mod queries;
 mod repair;
 mod scale;
+mod staging;

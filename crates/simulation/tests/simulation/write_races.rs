@@ -61,7 +61,9 @@ fn a_batch_whose_replies_are_lost_counts_once_across_a_swap_and_a_new_leader() {
 fn one_copy_is_never_acknowledged() {
     check_script(async |simulation| {
         let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
-        cluster.network.interfere("slices.write_file", Interference::HoldRequests);
+        for service in ["slices.write_file", "slices.stage_rows"] {
+            cluster.network.interfere(service, Interference::HoldRequests);
+        }
         let (live_client, load_client) = (client.clone(), client.clone());
         simulation.spawn(async move { live_client.ingest(5).await });
         simulation.spawn(async move { load_client.load(20).await });

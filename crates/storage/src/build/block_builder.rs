@@ -98,7 +98,9 @@ fn resolve_ties(keys: &mut [SortKey], table: &mut Table, policy: DuplicatePolicy
         let end = start + keys[start..].iter().take_while(|key| key.0 == keys[start].0).count();
         if end - start > 1 {
             keys[start..end].sort_unstable_by(|left, right| {
-                compare_rows(table, left.1, right.1, policy).then(left.1.cmp(&right.1))
+                let get_position = |row| (table.get_origin(row), row);
+                compare_rows(table, left.1, right.1, policy)
+                    .then_with(|| get_position(left.1).cmp(&get_position(right.1)))
             });
         }
         keys[kept_count] = keys[start];

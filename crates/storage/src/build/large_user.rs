@@ -17,7 +17,8 @@ pub(super) struct UserRows<'a> {
     pub group: RowGroup<'a>,
     pub type_codes: PackedColumn<'a>,
     timestamps: PackedColumn<'a>,
-    hidden: Option<PackedColumn<'a>>,
+    /// A column, and its values that mark a row as hidden.
+    hidden: Option<(PackedColumn<'a>, &'a [u32])>,
     rows: Range<usize>,
     /// Bounds on the timestamps of `rows`.
     time_range: (i64, i64),
@@ -37,8 +38,8 @@ impl UserRows<'_> {
             count += usize::from((*window.start() <= timestamp) & (timestamp <= *window.end()));
         }
         selected.truncate(count);
-        if let Some(hidden) = self.hidden {
-            selected.retain(|&row| hidden.get_raw(row) == 0);
+        if let Some((column, hidden_values)) = self.hidden {
+            selected.retain(|&row| !hidden_values.contains(&(column.get(row) as u32)));
         }
         selected
     }
@@ -53,9 +54,10 @@ pub(super) fn list_user_rows<'a>(
     let Some(range) = source.hash_range().intersect(HashRange::new(hash, hash)) else { return Ok(Vec::new()) };
     let mut parts = Vec::new();
     match *source {
-        Source::Slice { slice, .. } => {
+        Source::Slice { slice, excluded_origins, .. } => {
             let (container, footer) = (&*slice.container, &*slice.footer);
             let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice));
+            let origins = container.read_column(&footer.rows.origins)?;
             for user in users.find(range) {
                 parts.push(UserRows {
                     hash,
@@ -63,7 +65,7 @@ pub(super) fn list_user_rows<'a>(
                     group,
                     type_codes: container.read_column(&footer.type_codes)?,
                     timestamps: container.read_column(&footer.rows.timestamps)?,
-                    hidden: None,
+                    hidden: (!excluded_origins.is_empty()).then_some((origins, excluded_origins)),
                     rows: group.find_rows(user..user + 1)?,
                     time_range: (i64::MIN, i64::MAX),
                 });
@@ -80,7 +82,7 @@ pub(super) fn list_user_rows<'a>(
                         group,
                         type_codes: PackedColumn::constant(section.row_count(), section.type_code().into()),
                         timestamps: section.timestamps()?,
-                        hidden: view.hidden_rows(block.index(), section.type_code()),
+                        hidden: view.hidden_rows(block.index(), section.type_code()).map(|hidden| (hidden, &[1][..])),
                         rows: group.find_rows(entry..entry + 1)?,
                         time_range: (section.first_timestamps()?.get(entry), section.last_timestamps()?.get(entry)),
                     });

@@ -28,21 +28,18 @@ use userseq_model::{HashRange, Property, Schema};
 pub(crate) use block_builder::DuplicatePolicy;
 pub(crate) use export::read_batches;
 use run_writer::DictionaryWriter;
-pub use slice_merge::MergeInput;
+pub use slice_merge::{MergeInput, Origins};
 pub(crate) use sort::sort_by_spread_key;
 use source::Source;
 
 use crate::format::TextOrder;
-use crate::parallel::map_in_parallel;
 use crate::store::{Directory, RunFile};
 use crate::{Result, RunView, Slice, StoreOptions};
 
-/// A build is divided for idle threads only down to this fraction of `run_rows`, because scans prefer large runs.
-const MIN_RUN_FRACTION: usize = 8;
 /// Blocks get fewer rows where the decoded properties of one would exceed this size.
 const MAX_DECODED_PROPERTY_BYTES: usize = 192 << 20;
 
-/// The inputs of a build. Among rows of one identity, that of the earliest source and row wins.
+/// The inputs of a build. Among rows of one identity, that of the lowest origin, then source, then row wins.
 pub(crate) struct BuildPlan<'a> {
     sources: Vec<Source<'a>>,
     properties: Vec<Property>,
@@ -51,9 +48,17 @@ pub(crate) struct BuildPlan<'a> {
 
 impl<'a> BuildPlan<'a> {
     pub fn for_slices(schema: &Schema, slices: &'a [Slice], duplicate_policy: DuplicatePolicy) -> Self {
-        let sources =
-            slices.iter().map(|slice| Source::Slice { slice, origin: Some(0), excluded_origins: &[] }).collect();
+        let sources = slices
+            .iter()
+            .map(|slice| Source::Slice { slice, origins: &Origins::Fixed(0), excluded_origins: &[] })
+            .collect();
         Self { sources, properties: schema.properties.clone(), duplicate_policy }
+    }
+
+    /// Plans a bulk load. The new origins of `inputs` give the input order, and are not stored.
+    pub fn for_load(schema: &Schema, inputs: &'a [MergeInput]) -> Self {
+        let (sources, properties) = (inputs.iter().map(MergeInput::as_source).collect(), schema.properties.clone());
+        Self { sources, properties, duplicate_policy: DuplicatePolicy::RenumberDerived }
     }
 
     /// Plans a merge of runs, each with the table that maps its origins to the output's (all 0 if it is empty).
@@ -78,12 +83,9 @@ impl<'a> BuildPlan<'a> {
     ) -> Result<Vec<(RunView, Option<Arc<RunFile>>)>> {
         let row_count = self.estimate_rows(range)?;
         let run_rows = options.run_rows.max(1);
-        let parallel_job_count = options.parallelism.min(row_count * MIN_RUN_FRACTION / run_rows);
         let dictionary_job_count = self.estimate_dictionary_bytes(range)?.div_ceil(options.max_dictionary_bytes.max(1));
         let job_count = row_count.div_ceil(run_rows).max(dictionary_job_count);
-        let jobs: Vec<HashRange> = range.split(job_count.max(parallel_job_count)).collect();
-        let runs = map_in_parallel(options.parallelism, &jobs, |&job| self.build_run(job, options, directory))?;
-        Ok(runs.into_iter().flatten().collect())
+        range.split(job_count).filter_map(|job| self.build_run(job, options, directory).transpose()).collect()
     }
 
     fn estimate_rows(&self, range: HashRange) -> Result<usize> {
@@ -99,6 +101,7 @@ impl<'a> BuildPlan<'a> {
         let mut writer = DictionaryWriter::new(directory, self.estimate_rows(hash_range)?)?;
         let (mut table, mut readers) =
             self.open_readers(&[hash_range], TextOrder::Sorted, |texts| writer.write(&texts))?;
+        table.stores_origins = self.duplicate_policy == DuplicatePolicy::KeepFirst;
         let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
         let block_rows = options.block_rows.min(max_block_rows).max(1);
         let mut writer = writer.start_blocks(&table, options, self.duplicate_policy);

@@ -69,7 +69,7 @@ impl OrderedRows {
             Some(descriptor)
         };
         let properties = table.name_order.iter().filter_map(write_property).collect();
-        let origins = if table.origins.is_empty() {
+        let origins = if table.origins.is_empty() || !table.stores_origins {
             ColumnDescriptor::constant(rows.len(), 0)
         } else {
             writer.write_column(rows.iter().map(|&row| table.get_origin(row).into()))

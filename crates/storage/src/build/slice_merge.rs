@@ -1,5 +1,7 @@
 //! Merges hash ranges of several slices into one slice.
 
+use std::sync::Arc;
+
 use userseq_model::{HashRange, Schema};
 
 use super::ordered_rows::OrderedRows;
@@ -16,10 +18,32 @@ use crate::{MAX_SLICE_ROWS, Result, Slice, StorageError};
 pub struct MergeInput {
     /// The rows.
     pub slice: Slice,
-    /// Replaces the origin of every row. Without one, they keep their stored origins.
-    pub origin: Option<u32>,
+    /// The new origins of the rows.
+    pub origins: Origins,
     /// The rows that have one of these stored origins are left out.
     pub excluded_origins: Vec<u32>,
+}
+
+/// Determines the origin of each row of a [`MergeInput`] in the result.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origins {
+    /// Each row keeps its stored origin.
+    Stored,
+    /// All rows get this origin.
+    Fixed(u32),
+    /// The new origin for each stored one.
+    Mapped(Arc<[u32]>),
+}
+
+impl MergeInput {
+    /// Returns all rows of `slice` as an input.
+    pub fn new(slice: Slice, origins: Origins) -> Self {
+        Self { slice, origins, excluded_origins: Vec::new() }
+    }
+
+    pub(super) fn as_source(&self) -> Source<'_> {
+        Source::Slice { slice: &self.slice, origins: &self.origins, excluded_origins: &self.excluded_origins }
+    }
 }
 
 impl Slice {
@@ -38,13 +62,8 @@ impl Slice {
                 }
             }
         }
-        let sources = inputs.iter().map(|MergeInput { slice, origin, excluded_origins }| Source::Slice {
-            slice,
-            origin: *origin,
-            excluded_origins,
-        });
         let plan = BuildPlan {
-            sources: sources.collect(),
+            sources: inputs.iter().map(MergeInput::as_source).collect(),
             properties: schema.properties,
             duplicate_policy: DuplicatePolicy::KeepFirst,
         };

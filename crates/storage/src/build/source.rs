@@ -5,13 +5,12 @@ use std::ops::Range;
 use userseq_model::HashRange;
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
-use crate::{PackedColumn, Result, RunReader, RunView, Slice};
+use crate::{Origins, PackedColumn, Result, RunReader, RunView, Slice};
 
 /// A slice or a run.
 pub(super) enum Source<'a> {
-    /// A slice whose rows all get `origin`, or without one keep theirs. Rows whose stored origin is among
-    /// `excluded_origins` are left out.
-    Slice { slice: &'a Slice, origin: Option<u32>, excluded_origins: &'a [u32] },
+    /// A slice whose rows get `origins`. Those whose stored origin is among `excluded_origins` are left out.
+    Slice { slice: &'a Slice, origins: &'a Origins, excluded_origins: &'a [u32] },
     /// The visible rows of a run. `origins` maps their origins; those past its end become 0.
     Run { view: &'a RunView, origins: &'a [u32] },
 }

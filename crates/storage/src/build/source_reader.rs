@@ -11,7 +11,7 @@ use super::table::{Table, TableProperty};
 use super::users::User;
 use crate::format::{CodeMap, Container, IdColumns};
 use crate::packed::Rows;
-use crate::{Block, PackedColumn, Result, RunView, Slice};
+use crate::{Block, Origins, PackedColumn, Result, RunView, Slice};
 
 /// Reads one source into one table, chunk by chunk.
 pub(super) struct SourceReader<'a> {
@@ -183,17 +183,21 @@ impl<'a> SourceReader<'a> {
         table_rows: Range<usize>,
         output: &mut Vec<u32>,
     ) -> Result<()> {
-        if matches!(self.source, Source::Slice { origin: Some(0), .. } | Source::Run { origins: [], .. }) {
+        if matches!(self.source, Source::Slice { origins: Origins::Fixed(0), .. } | Source::Run { origins: [], .. }) {
             return Ok(());
         }
         output.resize(table_rows.start, 0);
         let stored = group.container.read_column(&group.columns.origins)?;
+        let map_origin = |origins: &[u32], origin| origins.get(origin as usize).copied().unwrap_or(0);
         match *self.source {
-            Source::Slice { origin: Some(origin), .. } => output.resize(table_rows.end, origin),
-            Source::Slice { origin: None, .. } => rows.append_values(stored, output, |origin| origin as u32),
-            Source::Run { origins, .. } => {
-                rows.append_values(stored, output, |origin| origins.get(origin as usize).copied().unwrap_or(0));
+            Source::Slice { origins: Origins::Fixed(origin), .. } => output.resize(table_rows.end, *origin),
+            Source::Slice { origins: Origins::Stored, .. } => {
+                rows.append_values(stored, output, |origin| origin as u32)
             }
+            Source::Slice { origins: Origins::Mapped(origins), .. } => {
+                rows.append_values(stored, output, |origin| map_origin(origins, origin));
+            }
+            Source::Run { origins, .. } => rows.append_values(stored, output, |origin| map_origin(origins, origin)),
         }
         Ok(())
     }

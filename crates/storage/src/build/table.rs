@@ -34,6 +34,8 @@ pub(crate) struct Table {
     pub(super) timestamps: Vec<i64>,
     /// Rows past its end have origin 0.
     pub(super) origins: Vec<u32>,
+    /// Whether the output keeps `origins`. Otherwise they only order the rows of one identity.
+    pub(super) stores_origins: bool,
     /// The words of `event_id_pool`.
     pub(super) event_ids: Vec<u64>,
     pub(super) event_id_pool: IdPool,
@@ -60,6 +62,7 @@ impl Table {
             type_codes: Vec::new(),
             timestamps: Vec::new(),
             origins: Vec::new(),
+            stores_origins: true,
             event_ids: Vec::new(),
             event_id_pool: IdPool::default(),
             properties: properties.iter().zip(value_counts).map(create_column).collect(),

@@ -5,15 +5,11 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use memmap2::Mmap;
 use rustix::process::{Resource, getrlimit};
 
 use super::local_reader::{Readers, evict_pages};
 use super::{Disk, DiskFile, DiskReader, split_path};
 
-/// Smaller files are copied into memory, because the number of mappings per process is limited.
-const MIN_MAPPED_BYTES: u64 = 16 << 10;
 /// Readers keep at most this fraction of the process's file descriptors open.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
 /// Without the page cache, written bytes are evicted in multiples of this size. Most smaller files are short-lived.
@@ -113,17 +109,6 @@ impl Disk for LocalDisk {
 
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
         Ok(Arc::new(self.readers.open(self.root.join(path), self.uses_page_cache)?))
-    }
-
-    fn read(&self, path: &str) -> io::Result<Bytes> {
-        let path = self.root.join(path);
-        let file = File::open(&path)?;
-        let metadata = file.metadata()?;
-        if metadata.len() < MIN_MAPPED_BYTES {
-            return Ok(fs::read(path)?.into());
-        }
-        // SAFETY: this process owns the directory, and `Disk` has no operation that truncates or overwrites a file.
-        Ok(Bytes::from_owner(unsafe { Mmap::map(&file)? }))
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {

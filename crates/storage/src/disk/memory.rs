@@ -272,11 +272,6 @@ impl Disk for MemoryDisk {
         Ok(Arc::new(MemoryReader { disk: self.clone(), inode, opened_bytes: state.files[&inode].share_bytes() }))
     }
 
-    fn read(&self, path: &str) -> io::Result<Bytes> {
-        let state = self.begin_read()?;
-        Ok(state.files[&state.find_inode(path)?].share_bytes())
-    }
-
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
         let state = self.begin_read()?;
         let files = state.names.range(get_descendant_range(path)).map(|(name, _)| name);

@@ -65,8 +65,11 @@ pub trait Disk: Debug + Send + Sync {
     /// Opens a file for reading.
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>>;
 
-    /// Returns the file's current content without copying it. The bytes stay valid after the file is removed.
-    fn read(&self, path: &str) -> io::Result<Bytes>;
+    /// Returns a copy of the file's content.
+    fn read(&self, path: &str) -> io::Result<Bytes> {
+        let reader = self.open_file(path)?;
+        reader.read_range(0..reader.byte_count())
+    }
 
     /// Returns the sorted names of the files and directories in `path`; none if the directory is missing.
     fn list(&self, path: &str) -> io::Result<Vec<String>>;

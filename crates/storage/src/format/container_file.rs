@@ -1,13 +1,11 @@
 //! Copies the bytes of a container from its file and verifies them, by column or by page.
 
 use std::cell::Cell;
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crc32c::crc32c;
-use rustix::io::Errno;
 
 use super::container::PAGE_BYTES;
 use crate::cache::{CacheOwner, Pins};
@@ -60,15 +58,7 @@ impl ContainerFile {
         let start = Instant::now();
         let outcome = self.reader.read_exact_at(&mut buffer[..range.len()], range.start);
         READ_TIME.set(READ_TIME.get() + start.elapsed());
-        match outcome {
-            // A truncated file and an unreadable sector are damage. A lack of memory or descriptors is not.
-            Err(error)
-                if error.kind() == ErrorKind::UnexpectedEof || Errno::from_io_error(&error) == Some(Errno::IO) =>
-            {
-                Err(StorageError::corrupt(name, format!("bytes {range:?} cannot be read: {error}")))
-            }
-            outcome => outcome.with_path(name).map(|()| buffer),
-        }
+        outcome.with_read_path(name).map(|()| buffer)
     }
 
     /// Returns the bytes of `range`, whose CRC-32C must be `checksum`.

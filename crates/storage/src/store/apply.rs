@@ -10,7 +10,7 @@ use super::state::{MissedCommit, State};
 use crate::build::{BuildPlan, DuplicatePolicy};
 use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
-use crate::{Result, RunView, Slice, StorageError};
+use crate::{MergeInput, Origins, Result, RunView, Slice, StorageError};
 
 /// The runs of a bulk load that is not committed yet. Dropping it deletes them; they do not survive a restart.
 #[derive(Debug)]
@@ -36,10 +36,10 @@ impl PreparedLoad {
         self.runs.iter().map(|run| run.get_view(0)).collect()
     }
 
-    fn probe_layers(&mut self, layers: Vec<Layer>, parallelism: usize) -> Result<()> {
+    fn probe_layers(&mut self, layers: Vec<Layer>) -> Result<()> {
         let views = self.list_views();
         for layer in layers {
-            self.replaced_rows.insert(layer.id, layer.find_copies(&views, parallelism)?);
+            self.replaced_rows.insert(layer.id, layer.find_copies(&views)?);
         }
         Ok(())
     }
@@ -64,7 +64,7 @@ impl Store {
         drop(state);
 
         // Hiding the duplicates is cheaper than encoding again. The layer's first merge drops them.
-        layer.hide_rows(sequence, layer.find_copies(&older_runs, self.options.parallelism)?);
+        layer.hide_rows(sequence, layer.find_copies(&older_runs)?);
         let has_changes = layer.estimate_visible_rows() > 0;
         let mut state = self.state.lock();
         state.sequences.advance(sequence, has_changes);
@@ -81,16 +81,34 @@ impl Store {
 
     /// Does the slow part of a bulk load before its commit: writes its runs and finds the rows that it replaces.
     ///
-    /// `slices` are in input order and may be mapped files that exceed memory. Identical rows without an event id are
-    /// numbered across all slices; of other rows with one identity the first is kept.
+    /// `slices` are in input order. Identical rows without an event id are numbered across all slices; of other rows
+    /// with one identity the first is kept.
     pub fn prepare_load(&self, schema: &Schema, slices: &[Slice]) -> Result<PreparedLoad> {
-        let plan = BuildPlan::for_slices(schema, slices, DuplicatePolicy::RenumberDerived);
-        let runs = plan.build_runs(self.hash_range, &self.options, Some(&self.directory))?;
+        let create_input = |slice: &Slice| MergeInput::new(slice.clone(), Origins::Fixed(0));
+        self.prepare_load_in_jobs(schema, 1, |_| Ok(slices.iter().map(create_input).collect()))
+    }
+
+    /// Like [`Self::prepare_load`], for input that exceeds memory. The store's hash range is split into `job_count`
+    /// ranges, and `read_inputs` returns the rows of each in turn. Their new origins give the input order.
+    pub fn prepare_load_in_jobs(
+        &self,
+        schema: &Schema,
+        job_count: usize,
+        mut read_inputs: impl FnMut(HashRange) -> Result<Vec<MergeInput>>,
+    ) -> Result<PreparedLoad> {
         let mut load = PreparedLoad {
             directory_path: self.directory.path.clone(),
-            runs: runs.into_iter().map(LayerRun::new).collect(),
+            runs: Vec::new(),
             replaced_rows: BTreeMap::new(),
         };
+        for range in self.hash_range.split(job_count) {
+            let runs = BuildPlan::for_load(schema, &read_inputs(range)?).build_runs(
+                range,
+                &self.options,
+                Some(&self.directory),
+            )?;
+            load.runs.extend(runs.into_iter().map(LayerRun::new));
+        }
         self.update_load(&mut load)?;
         Ok(load)
     }
@@ -99,7 +117,7 @@ impl Store {
     /// Calling it after flushes and merges keeps [`Self::apply_load`] short however long the commit takes to come.
     pub fn update_load(&self, load: &mut PreparedLoad) -> Result<()> {
         let layers = self.state.lock().list_layers_without(&load.replaced_rows);
-        load.probe_layers(layers, self.options.parallelism)
+        load.probe_layers(layers)
     }
 
     /// Commits `load` at `sequence`, after all earlier commits were applied. From that snapshot on its events replace
@@ -124,7 +142,7 @@ impl Store {
                 return Ok(());
             }
             drop(state);
-            load.probe_layers(layers, self.options.parallelism)?;
+            load.probe_layers(layers)?;
         }
     }
 }

@@ -16,7 +16,6 @@ use super::Store;
 use super::layer::Layer;
 use super::state::{MissedCommit, State};
 use crate::mask::Mask;
-use crate::parallel::map_in_parallel;
 use crate::{Result, RunView};
 
 /// The rows that an expiry will hide.
@@ -36,8 +35,7 @@ impl Store {
             prepared.get_or_insert_with(|| PreparedExpiry { cutoff, masks_by_layer: BTreeMap::new() });
         let layers = self.state.lock().list_layers_without(masks_by_layer);
         for layer in layers {
-            masks_by_layer
-                .insert(layer.id, layer.find_deleted_rows(&DeletionFilter::Before(cutoff), self.options.parallelism)?);
+            masks_by_layer.insert(layer.id, layer.find_deleted_rows(&DeletionFilter::Before(cutoff))?);
         }
         Ok(())
     }
@@ -64,7 +62,7 @@ impl Store {
             }
             drop(state);
             for layer in layers {
-                masks_by_layer.insert(layer.id, layer.find_deleted_rows(filter, self.options.parallelism)?);
+                masks_by_layer.insert(layer.id, layer.find_deleted_rows(filter)?);
             }
         }
     }
@@ -115,17 +113,17 @@ impl Layer {
     }
 
     /// Returns, for each of [`Self::list_all_runs`], its rows that match `filter`.
-    pub fn find_deleted_rows(&self, filter: &DeletionFilter, parallelism: usize) -> Result<Vec<Mask>> {
+    pub fn find_deleted_rows(&self, filter: &DeletionFilter) -> Result<Vec<Mask>> {
         let runs = self.list_all_runs();
         match filter {
             DeletionFilter::Users(user_ids) => {
                 let mut users: Vec<_> =
                     user_ids.iter().map(|id| Id::parse(id)).map(|id| (id.hash_user(), id)).collect();
                 users.sort_unstable_by_key(|(hash, _)| *hash);
-                map_in_parallel(parallelism, &runs, |run| find_user_rows(&run.get_view(0), &users))
+                runs.iter().map(|run| find_user_rows(&run.get_view(0), &users)).collect()
             }
             DeletionFilter::Before(cutoff) => {
-                map_in_parallel(parallelism, &runs, |run| find_expired_rows(&run.get_view(0), *cutoff))
+                runs.iter().map(|run| find_expired_rows(&run.get_view(0), *cutoff)).collect()
             }
         }
     }

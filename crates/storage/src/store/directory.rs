@@ -3,14 +3,13 @@
 //! A run file is unlinked when its last [`RunFile`] handle is dropped, unless a manifest that may be on disk lists it.
 //! Readers hold open files rather than handles, so the space is released only after the last reader finishes.
 
-use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 
 use crate::error::WithPath;
-use crate::{ColumnCache, Disk, DiskFile, Result, Run, StorageError};
+use crate::{ColumnCache, Disk, DiskFile, Result, Run};
 
 pub(super) const MANIFEST_NAME: &str = "manifest";
 
@@ -20,13 +19,6 @@ pub(super) fn format_run_name(number: u64) -> String {
 
 pub(super) fn parse_run_name(name: &str) -> Option<u64> {
     name.strip_suffix(".run")?.parse().ok()
-}
-
-fn require_file<T>(outcome: io::Result<T>, path: &str) -> Result<T> {
-    match outcome {
-        Err(error) if error.kind() == ErrorKind::NotFound => Err(StorageError::corrupt(path, "the file is missing")),
-        outcome => outcome.with_path(path),
-    }
 }
 
 /// The ownership of one run file.
@@ -86,11 +78,11 @@ impl Directory {
 
     /// Reads a file that must exist, so that its absence is corruption.
     pub(super) fn read_required(&self, path: &str) -> Result<Bytes> {
-        require_file(self.disk.read(path), path)
+        self.disk.read(path).with_read_path(path)
     }
 
     fn open_unchecked_run(&self, path: &str) -> Result<Run> {
-        Run::open_file(require_file(self.disk.open_file(path), path)?, &self.cache, path)
+        Run::open_file(self.disk.open_file(path).with_read_path(path)?, &self.cache, path)
     }
 
     /// Opens the run in `file` and checks that it is the one with the footer checksum `checksum`.

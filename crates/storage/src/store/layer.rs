@@ -7,7 +7,6 @@ use userseq_model::HashRange;
 
 use super::RunFile;
 use crate::mask::Mask;
-use crate::parallel::map_in_parallel;
 use crate::probe::find_copies;
 use crate::{Result, Run, RunView};
 
@@ -168,8 +167,8 @@ impl Layer {
     }
 
     /// Returns, for each of [`Self::list_all_runs`], its rows whose identity is also in `others`.
-    pub fn find_copies(&self, others: &[RunView], parallelism: usize) -> Result<Vec<Mask>> {
-        map_in_parallel(parallelism, &self.list_all_runs(), |run| find_copies(&run.get_view(0), others))
+    pub fn find_copies(&self, others: &[RunView]) -> Result<Vec<Mask>> {
+        self.list_all_runs().iter().map(|run| find_copies(&run.get_view(0), others)).collect()
     }
 
     /// Hides the rows of `masks`, one for each of [`Self::list_all_runs`], from `sequence` on, which must not precede

@@ -148,10 +148,9 @@ impl<'a> Merge<'a> {
             }
             drop(state);
             for (sequence, commit) in commits {
-                let parallelism = self.store.options.parallelism;
                 let masks = match commit {
-                    MissedCommit::Load(runs) => output.find_copies(&runs, parallelism)?,
-                    MissedCommit::Deletion(filter) => output.find_deleted_rows(&filter, parallelism)?,
+                    MissedCommit::Load(runs) => output.find_copies(&runs)?,
+                    MissedCommit::Deletion(filter) => output.find_deleted_rows(&filter)?,
                 };
                 output.hide_rows(sequence, masks);
             }

@@ -6,11 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use anyhow::Result;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use userseq_model::HashRange;
-use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk, Store, StoreOptions};
+use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk, Store};
 
 use crate::model::{DIRECTORY, Model, create_populated_store, create_rng, create_small_options, open_store};
 
@@ -41,10 +40,6 @@ impl Disk for InterruptingDisk {
 
     fn open_file(&self, path: &str) -> io::Result<Arc<dyn DiskReader>> {
         self.inner.open_file(path)
-    }
-
-    fn read(&self, path: &str) -> io::Result<Bytes> {
-        self.inner.read(path)
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
@@ -134,7 +129,7 @@ fn floor_may_pass_a_running_merge() -> Result<()> {
 #[test]
 fn concurrent_maintenance_never_changes_a_snapshot() -> Result<()> {
     let (disk, mut model, mut rng) = (MemoryDisk::new(), Model::new(), create_rng(1));
-    let options = StoreOptions { parallelism: 3, ..create_small_options() };
+    let options = create_small_options();
     let store = Store::open(Arc::new(disk.clone()), DIRECTORY, HashRange::FULL, options)?;
     let is_done = AtomicBool::new(false);
     let tasks: [fn(&Store); 4] =

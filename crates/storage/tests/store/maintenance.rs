@@ -179,7 +179,7 @@ fn large_user_is_stored_as_time_slices_of_bounded_size() -> Result<()> {
 #[test]
 fn run_that_is_written_in_several_appends_is_intact() -> Result<()> {
     let (schema, directory) = (Schema::default(), tempfile::tempdir()?);
-    let options = StoreOptions { block_rows: 50_000, parallelism: 2, ..StoreOptions::default() };
+    let options = StoreOptions { block_rows: 50_000, ..StoreOptions::default() };
     let store = Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, options)?;
     store.apply_load(1, store.prepare_load(&schema, &create_slices(0..300_000, 200_000)?)?)?;
     store.flush()?;

@@ -37,7 +37,6 @@ pub fn create_rng(seed: u64) -> ChaCha8Rng {
 /// Returns sizes at which a few dozen events span several blocks, time slices and runs.
 pub fn create_small_options() -> StoreOptions {
     StoreOptions {
-        parallelism: 1,
         indexes_all_properties: true,
         max_dictionary_bytes: 1 << 20,
         block_rows: 12,

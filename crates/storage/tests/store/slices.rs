@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema};
-use userseq_storage::{MemoryDisk, MergeInput, Slice, Snapshot};
+use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Snapshot};
 
 use crate::model::{Commit, DIRECTORY, Model, create_full_schema, create_rng, open_store};
 use crate::scan::scan_snapshot;
@@ -24,7 +24,7 @@ fn cut_and_filtered_slices_hold_exactly_the_remaining_rows() -> Result<()> {
             assert_eq!((part.hash_range(), part.row_count()), (range, slice.count_rows(range)?));
             part.validate(&schema)?;
             parts.push(Slice::merge(
-                &[MergeInput { slice: part, origin: None, excluded_origins: vec![0] }],
+                &[MergeInput { slice: part, origins: Origins::Stored, excluded_origins: vec![0] }],
                 &[HashRange::FULL],
             )?);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::Rng;
 use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
-use userseq_storage::{MemoryDisk, MergeInput, RunReader, Slice, Snapshot, Store, StoreOptions};
+use userseq_storage::{MemoryDisk, MergeInput, Origins, RunReader, Slice, Snapshot, Store, StoreOptions};
 
 use crate::model::{DIRECTORY, create_rng, get_identity};
 use crate::scan::scan_with_schema;
@@ -106,8 +106,9 @@ fn check_events(snapshot: &Snapshot, mut expected: Vec<Event>) -> Result<()> {
 fn wide_events_survive_cuts_loads_slice_merges_and_compaction() -> Result<()> {
     let (loaded, live) = (generate_events(1, USER_COUNT / 2), generate_events(2, USER_COUNT / 20));
     let store = load_store(&loaded)?;
-    let create_input =
-        |events: &[Event]| Ok(MergeInput { slice: create_slice(events)?, origin: None, excluded_origins: Vec::new() });
+    let create_input = |events: &[Event]| {
+        Ok(MergeInput { slice: create_slice(events)?, origins: Origins::Stored, excluded_origins: Vec::new() })
+    };
     let inputs =
         [&live[..100], &live[100..], &loaded[..500]].map(create_input).into_iter().collect::<Result<Vec<_>>>()?;
     let merged = Slice::merge(&inputs, &Vec::from_iter(HashRange::FULL.split(4)))?;

@@ -1,0 +1,140 @@
+//! Gathers the rows of a sealed load for one hash range, from this node's files and from those of its peers.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use serde::{Deserialize, Serialize};
+use userseq_catalog::{Load, LoadId, LoadPart};
+use userseq_model::{Error, HashRange, Result};
+use userseq_runtime::{NodeId, Request};
+use userseq_storage::{MergeInput, Slice, StorageError};
+
+use super::file::{StoredPart, StoredRowSet, cut_slice};
+use super::{RowSet, Selection, StageRows, StagedLoads};
+use crate::SliceAddress;
+use crate::multicast::Multicast;
+
+/// A response to [`ReadRows`] takes no further row set once it has this size.
+const RESPONSE_BYTES: usize = 16 << 20;
+
+/// Returns intact rows in `range` of some of the ascending `addresses`, and none only if the recipient has none.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadRows {
+    load_id: LoadId,
+    addresses: Vec<SliceAddress>,
+    range: HashRange,
+}
+
+impl Request for ReadRows {
+    const SERVICE: &'static str = "slices.read_staged_rows";
+    type Response = Result<Vec<RowSet>>;
+}
+
+/// Why the rows of a load cannot be read.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub(crate) enum FetchError {
+    /// Every member answered and none has the rows.
+    #[error("no node has slice {} of part {}", .0.slice_index, .0.part)]
+    Missing(SliceAddress),
+    /// A later attempt may succeed.
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+impl StagedLoads {
+    /// Selects the slices of the finished parts of `load` for `range`. Those that this node lacks are copied from peers
+    /// first, so afterwards it is a durable copy of the range.
+    pub async fn fetch_load(self: &Arc<Self>, load: &Load, range: HashRange) -> Result<Selection, FetchError> {
+        let list_part = |(&part, &LoadPart { attempt, slice_count, .. })| {
+            (0..slice_count).map(move |slice_index| SliceAddress { part, attempt, slice_index })
+        };
+        let addresses: Vec<SliceAddress> = load.parts.iter().flat_map(list_part).collect();
+        let (mut peers, mut failure) = (self.list_peers(range).into_iter().peekable(), None);
+        loop {
+            let selection = self.select_rows(load.id, &addresses, range);
+            let Some(&address) = selection.missing_addresses.first() else { return Ok(selection) };
+            let Some(&peer) = peers.peek() else {
+                let reason = format!("no reachable node has slice {} of part {}", address.slice_index, address.part);
+                return Err(
+                    failure.map_or(FetchError::Missing(address), |error: Error| error.with_context(reason).into())
+                );
+            };
+            let request = ReadRows { load_id: load.id, addresses: selection.missing_addresses, range };
+            match self.context.call(peer, &request, StageRows::get_timeout(&self.context, peer)).await {
+                Ok(row_sets) if !row_sets.is_empty() => self.write_file(load.id, row_sets).await?,
+                outcome => {
+                    failure = outcome.err().or(failure);
+                    peers.next();
+                }
+            }
+        }
+    }
+
+    /// Returns the nodes of the partition, then every other member, which may have been a replica during the staging.
+    fn list_peers(&self, range: HashRange) -> Vec<NodeId> {
+        let state = self.context.catalog.get_state();
+        let partitions = state.placement.find_partitions(range);
+        let node_ids = state.members.values().filter(|member| member.is_present()).map(|member| member.peer.id);
+        let mut peers = self.context.order_peers(&state, node_ids);
+        peers.sort_by_key(|&node_id| {
+            let is_replica = partitions.iter().any(|partition| partition.is_stored_on(node_id));
+            (!state.is_up(node_id), self.context.is_suspected(node_id), !is_replica)
+        });
+        peers
+    }
+
+    fn select_rows(&self, load_id: LoadId, addresses: &[SliceAddress], range: HashRange) -> Selection {
+        Selection::new(self.list_files(load_id).iter().flat_map(|file| &file.row_sets), addresses, range)
+    }
+
+    pub(super) async fn serve_rows(self: Arc<Self>, request: ReadRows) -> Result<Vec<RowSet>> {
+        let (ReadRows { load_id, addresses, range }, loads) = (request, self.clone());
+        let read_rows = move || {
+            let (mut row_sets, mut byte_count) = (Vec::new(), 0);
+            let mut sources = loads.select_rows(load_id, &addresses, range).sources.into_iter();
+            while let Some((set, _)) = sources.next().filter(|_| byte_count < RESPONSE_BYTES) {
+                let parts = set.index.parts.iter().filter(|part| part.range.intersect(range).is_some());
+                match parts.filter_map(|part| loads.read_part(&set, part, range, true).transpose()).collect() {
+                    Ok(parts) => row_sets.push(RowSet { range, addresses: set.index.addresses.clone(), parts }),
+                    // Another set may have the same slices.
+                    Err(_) if set.is_damaged() && row_sets.is_empty() => {
+                        sources = loads.select_rows(load_id, &addresses, range).sources.into_iter();
+                    }
+                    Err(_) if set.is_damaged() => {}
+                    Err(error) => return Err(Error::from(error)),
+                }
+                byte_count += row_sets.last().map_or(0, RowSet::count_bytes);
+            }
+            Ok(row_sets)
+        };
+        let _permit = self.disk_slots.acquire().await;
+        self.context.environment().run_blocking(read_rows).await
+    }
+
+    /// Reads the rows of `selection` in `range`, and perhaps others, into memory. Blocks.
+    pub fn read_inputs(&self, selection: &Selection, range: HashRange) -> Result<Vec<MergeInput>, StorageError> {
+        self.was_read.store(true, Ordering::Relaxed);
+        selection.read_inputs(range, |set, part| self.read_part(set, part, range, false))
+    }
+
+    /// Returns the rows of `part` in `range`, and unless `is_exact` perhaps others. A part that is wider than `range` is
+    /// kept for the jobs of the other ranges while memory allows.
+    fn read_part(
+        &self,
+        set: &StoredRowSet,
+        part: &StoredPart,
+        range: HashRange,
+        is_exact: bool,
+    ) -> Result<Option<Slice>, StorageError> {
+        let mut shared_slice = part.shared_slice.lock();
+        let slice = shared_slice.as_ref().map_or_else(|| set.read_part(part), |(slice, _)| Ok(slice.clone()))?;
+        if shared_slice.is_none() && !range.covers(part.range) {
+            let permit =
+                self.shared_bytes.clone().try_acquire_many_owned(part.byte_count.try_into().unwrap_or(u32::MAX));
+            *shared_slice = permit.ok().map(|permit| (slice.clone(), permit));
+        }
+        let is_shared = shared_slice.is_some();
+        drop(shared_slice);
+        if is_shared && !is_exact { Ok(Some(slice)) } else { cut_slice(&slice, range) }
+    }
+}
