@@ -71,11 +71,16 @@ impl Client {
     pub async fn ingest_via(&self, mut index: usize, row_count: usize) -> u64 {
         let batches = self.generate_batches(self.cluster.random.pick([1, 1, 1, 2]), row_count);
         let write_index = self.begin_write(CommitKind::Live, batches);
+        let mut acknowledged_sequence = None;
         loop {
-            match self.send_live_batch(index, write_index).await {
-                Ok(sequence) if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) => return sequence,
-                _ => index = self.choose_retry_machine().await,
+            match (self.send_live_batch(index, write_index).await, acknowledged_sequence) {
+                (Ok(sequence), _) if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) => return sequence,
+                (Ok(sequence), _) => acknowledged_sequence = Some(sequence),
+                // Back-pressure also refuses a repetition, for as long as a scenario holds the replicas back.
+                (Err(error), Some(sequence)) if error.code == ErrorCode::Overloaded => return sequence,
+                (Err(_), _) => {}
             }
+            index = self.choose_retry_machine().await;
         }
     }
 
