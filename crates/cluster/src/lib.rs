@@ -39,4 +39,5 @@ pub use export::Export;
 pub use load::{LoadHandle, SliceAddress};
 pub use log::IngestTicket;
 pub use node::{CommitReceipt, Node};
+pub use query::Answer;
 pub use status::{ClusterStatus, NodeStatus};

@@ -8,7 +8,7 @@ use userseq_catalog::{
     Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, OFFSET_CONFLICT, Progress,
     PutDataset, PutProvisionalDataset, Sequence,
 };
-use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, QueryResponse, Result, fingerprint_events};
+use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 
@@ -17,7 +17,7 @@ use crate::download::{Offers, Throttle};
 use crate::export::ExportService;
 use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
-use crate::query::Coordinator;
+use crate::query::{Answer, Coordinator};
 use crate::replica::Replicas;
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
@@ -168,7 +168,7 @@ impl Node {
     }
 
     /// Answers `query_json` over a dataset. Dropping the future cancels the query on every node.
-    pub async fn query(&self, dataset_name: &str, query_json: &str) -> Result<Arc<QueryResponse>> {
+    pub async fn query(&self, dataset_name: &str, query_json: &str) -> Result<Arc<Answer>> {
         self.coordinator.query(dataset_name, query_json).await
     }
 

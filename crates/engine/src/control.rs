@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
-use userseq_model::{Error, ErrorCode, HashRange};
+use userseq_model::{Error, HashRange};
 use userseq_storage::{Snapshot, StorageError};
 
+use crate::memory::{Reservation, describe_exceeded_budget};
 use crate::tail::Tail;
 
 /// Why a scan produced no partial aggregate.
@@ -47,6 +48,8 @@ struct State {
     memory_budget_bytes: usize,
     extension: LazyLock<Extension, Box<dyn FnOnce() -> Extension + Send>>,
     memory_bytes: AtomicUsize,
+    /// The charges that were accepted, as a part of the memory of the node.
+    reservation: Mutex<Reservation>,
     cpu_nanos: AtomicU64,
     is_cancelled: AtomicBool,
     arrival_time: OnceLock<Duration>,
@@ -67,11 +70,12 @@ impl ScanControl {
         extend_budget: impl FnOnce() -> Option<(usize, G)> + Send + 'static,
     ) -> Self {
         let extension = Box::new(|| extend_budget().map(|(byte_count, guard)| (byte_count, Box::new(guard) as _)));
-        let (memory_bytes, cpu_nanos, is_cancelled, arrival_time, pool_usage, tail) = Default::default();
+        let (memory_bytes, reservation, cpu_nanos, is_cancelled, arrival_time, pool_usage, tail) = Default::default();
         Self(Arc::new(State {
             memory_budget_bytes,
             extension: LazyLock::new(extension),
             memory_bytes,
+            reservation,
             cpu_nanos,
             is_cancelled,
             arrival_time,
@@ -141,19 +145,29 @@ impl ScanControl {
         if total_bytes > budget {
             budget = self.0.extension.as_ref().map_or(budget, |(extended_budget, _)| *extended_budget);
         }
-        if total_bytes <= budget {
-            return Ok(());
+        if total_bytes > budget {
+            return Err(describe_exceeded_budget(budget).into());
         }
-        let message = format!(
-            "the query exceeds its memory budget of {budget} bytes on one node; \
-             use fewer breakdown properties, a shorter range or more filters"
-        );
-        Err(Error::new(ErrorCode::TooLarge, message).into())
+        let mut reservation = self.lock_reservation();
+        let reserved_bytes = reservation.byte_count() + byte_count;
+        Ok(reservation.resize(reserved_bytes)?)
     }
 
     /// Undoes charges of `byte_count` bytes.
     pub(crate) fn release_memory(&self, byte_count: usize) {
         self.0.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        self.lock_reservation().split_off(byte_count);
+    }
+
+    /// Returns the reservation of `byte_count` bytes that outlive the scan, most of which it was charged for.
+    pub(crate) fn transfer_memory(&self, byte_count: usize) -> Result<Reservation, ScanError> {
+        let mut reservation = self.lock_reservation().split_off(byte_count);
+        reservation.resize(byte_count)?;
+        Ok(reservation)
+    }
+
+    pub(crate) fn lock_reservation(&self) -> MutexGuard<'_, Reservation> {
+        self.0.reservation.lock()
     }
 
     /// Runs `work` and adds the CPU time that it used on this thread.

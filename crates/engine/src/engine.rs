@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use userseq_model::{HashRange, catch_panic};
 use userseq_storage::Snapshot;
 
@@ -15,14 +16,22 @@ use crate::scan::Plan;
 use crate::scan_output::ScanOutput;
 use crate::tasks::Tasks;
 use crate::top_groups::GroupRound;
-use crate::{Partial, ScanControl, ScanError, ScanRequest};
+use crate::{MemoryPool, Partial, Reservation, ScanControl, ScanError, ScanRequest};
 
 /// The scan threads and caches of one node.
 pub struct Engine {
     pool: Pool,
     dictionaries: DictionaryCache,
-    outputs: RoundCache<(ScanOutput, ScanSummary)>,
-    max_cache_bytes: usize,
+    outputs: RoundCache<KeptOutput>,
+    memory: MemoryPool,
+    max_dictionary_bytes: usize,
+    dictionary_memory: Mutex<Reservation>,
+}
+
+struct KeptOutput {
+    output: ScanOutput,
+    summary: ScanSummary,
+    memory: Reservation,
 }
 
 impl Engine {
@@ -32,14 +41,22 @@ impl Engine {
             pool: Pool::new(thread_count),
             dictionaries: DictionaryCache::default(),
             outputs: RoundCache::new(usize::MAX),
-            max_cache_bytes: usize::MAX,
+            memory: MemoryPool::default(),
+            max_dictionary_bytes: usize::MAX,
+            dictionary_memory: Mutex::default(),
         }
     }
 
-    /// Limits the memory of the dictionaries, and that of the scan outputs that are kept for later rounds. The newest
-    /// output is kept in any case.
-    pub fn with_cache_limit(self, max_byte_count: usize) -> Self {
-        Self { outputs: RoundCache::new(max_byte_count), max_cache_bytes: max_byte_count, ..self }
+    /// Limits the memory of all queries together. The dictionaries may keep a quarter of it, and so may the scan
+    /// outputs for later rounds, though the newest is kept in any case.
+    pub fn with_memory_limit(self, byte_count: usize) -> Self {
+        let (outputs, memory) = (RoundCache::new(byte_count / 4), MemoryPool::new(byte_count));
+        Self { outputs, memory, max_dictionary_bytes: byte_count / 4, ..self }
+    }
+
+    /// Returns the memory that scans, aggregates and results share.
+    pub fn memory_pool(&self) -> &MemoryPool {
+        &self.memory
     }
 
     /// Sets the size up to which the dictionary of a run is translated whole before a scan. No answer depends on it.
@@ -61,9 +78,24 @@ impl Engine {
         inputs: &[(Snapshot, HashRange)],
         control: &ScanControl,
     ) -> Result<Partial, ScanError> {
+        *control.lock_reservation() = self.memory.reserve(0)?;
         let outcome = control.measure_cpu(|| catch_panic(|| self.answer_round(request, inputs, control))?);
-        self.dictionaries.trim(self.max_cache_bytes);
+        control.lock_reservation().shrink_to(0);
+        self.trim_dictionaries();
         outcome
+    }
+
+    fn trim_dictionaries(&self) {
+        let mut memory = self.dictionary_memory.lock();
+        let byte_count = self.dictionaries.trim(self.max_dictionary_bytes);
+        memory.shrink_to(byte_count);
+        match self.memory.reserve(byte_count - memory.byte_count()) {
+            Ok(growth) => memory.merge(growth),
+            Err(_) => {
+                let byte_count = self.dictionaries.trim(memory.byte_count());
+                memory.shrink_to(byte_count);
+            }
+        }
     }
 
     fn answer_round(
@@ -77,16 +109,17 @@ impl Engine {
             let kept_inputs = control.list_kept_inputs(inputs);
             (request.query_id, kept_inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect())
         };
-        let run_scan = || self.run_scan(request, inputs, control).map(Arc::new);
-        let keep_output = |output: Arc<(ScanOutput, _)>| {
-            let byte_count = output.0.memory_bytes();
-            Ok((output, byte_count))
+        let run_scan = || -> Result<_, ScanError> {
+            let (output, summary) = self.run_scan(request, inputs, control)?;
+            let memory = control.transfer_memory(output.memory_bytes())?;
+            Ok(Arc::new(KeptOutput { output, summary, memory }))
         };
+        let keep_output = |entry: Arc<KeptOutput>| Ok((entry.clone(), entry.memory.byte_count()));
         let entry = match round {
             Round::First => run_scan()?,
             _ => self.outputs.get_or_compute(&get_key(), || keep_output(run_scan()?))?,
         };
-        let aggregate = entry.0.answer_round(tasks, round)?;
+        let aggregate = entry.output.answer_round(tasks, round)?;
         match round {
             Round::First if aggregate.is_incomplete() => {
                 _ = self.outputs.get_or_compute(&get_key(), || keep_output(entry.clone()))?
@@ -96,7 +129,10 @@ impl Engine {
             _ => {}
         }
         let carries_totals = round.as_group_round().is_none_or(GroupRound::carries_totals);
-        Ok(Partial { aggregate, summary: if carries_totals { entry.1.clone() } else { ScanSummary::default() } })
+        let summary = if carries_totals { entry.summary.clone() } else { ScanSummary::default() };
+        let mut partial = Partial { aggregate, summary, memory: Reservation::default() };
+        partial.memory = control.transfer_memory(partial.get_peak_bytes())?;
+        Ok(partial)
     }
 
     fn run_scan(

@@ -28,5 +28,6 @@ mod top_groups;
 
 pub use control::{PoolUsage, ScanControl, ScanError};
 pub use engine::Engine;
+pub use memory::{MemoryPool, Reservation};
 pub use partial::Partial;
 pub use request::{Outcome, ScanRequest};

@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::Timestamp;
+use userseq_model::{Result, Timestamp};
 
+use crate::Reservation;
 use crate::analyses::paths::PathPartial;
 use crate::lookups::{Page, UserRanking};
 use crate::top_groups::GroupPartial;
 
 /// The aggregate of the users in some hash ranges.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Partial {
     pub(crate) aggregate: Aggregate,
     pub(crate) summary: ScanSummary,
+    #[serde(skip)]
+    pub(crate) memory: Reservation,
 }
 
 /// What every scan reports, whatever its analysis.
@@ -50,13 +53,29 @@ impl Partial {
         self.summary.latest_timestamp
     }
 
-    /// Returns the size in memory of the parts that grow with the number of groups or paths.
+    /// Returns the size in memory of the parts that grow with the number of groups, paths or events.
     pub fn byte_count(&self) -> usize {
         match &self.aggregate {
             Aggregate::Groups(groups) => groups.byte_count(),
             Aggregate::Paths(paths) => paths.byte_count(),
-            Aggregate::Empty | Aggregate::Users(_) | Aggregate::Page(_) => 0,
+            Aggregate::Page(page) => page.byte_count(),
+            Aggregate::Empty | Aggregate::Users(_) => 0,
         }
+    }
+
+    /// Merging or encoding the aggregate may copy it.
+    pub(crate) fn get_peak_bytes(&self) -> usize {
+        2 * self.byte_count()
+    }
+
+    /// Makes `memory` the reservation of an aggregate that was received, and fits it to that.
+    pub fn with_reservation(self, memory: Reservation) -> Result<Self> {
+        Self { memory, ..self }.fit_reservation()
+    }
+
+    pub(crate) fn fit_reservation(mut self) -> Result<Self> {
+        self.memory.resize(self.get_peak_bytes())?;
+        Ok(self)
     }
 
     /// Adds the aggregate of other users for the same request. A malformed reply cannot panic: counters wrap, and an
@@ -73,6 +92,8 @@ impl Partial {
             (empty @ Aggregate::Empty, other) => *empty = other,
             _ => {}
         }
+        self.memory.merge(other.memory);
+        self.memory.shrink_to(self.get_peak_bytes());
     }
 }
 

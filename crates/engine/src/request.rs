@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Query, QueryResult, Result, Schema, Timestamp, catch_panic};
+use userseq_model::{Error, Query, QueryResult, Result, Schema, Timestamp, catch_panic};
 
-use crate::Partial;
 use crate::analyses::paths::{self, PathRound};
 use crate::analysis::{Conclusion, get_analysis};
 use crate::completeness::mark_rows;
+use crate::memory::run_reserved;
 use crate::partial::Aggregate;
 use crate::top_groups::{GroupRound, GroupSearch, select_result_groups};
+use crate::{Partial, Reservation};
 
 /// One round of a query, as sent to every node that scans.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub enum Outcome {
         warnings: Vec<String>,
         /// The number of events in the snapshot.
         event_count: u64,
+        /// The memory of `result`.
+        memory: Reservation,
     },
     /// Scan the same snapshot again with this request, and call [`ScanRequest::finish`] on it.
     NextRound(ScanRequest),
@@ -117,21 +120,22 @@ impl ScanRequest {
             }
             _ => {}
         }
-        Ok(partial)
+        partial.fit_reservation()
     }
 
     /// Drops the groups that cannot affect the result from `partial`, which aggregates some slices over all users.
     pub fn keep_top_groups(&self, partial: Partial) -> Result<Partial> {
         let query = self.parse_query()?;
         let Some(analysis) = get_analysis(query).as_grouped() else { return Ok(partial) };
-        catch_panic(|| {
-            let mut groups = partial.aggregate.into_groups();
-            // One more group shows that the result is truncated. No rank depends on `complete_until`.
-            let result =
-                analysis.build_result(&Query { limit: query.limit + 1, ..query.clone() }, groups.clone(), 0)?;
-            groups.groups = select_result_groups(&groups.groups, query.breakdown.len(), &result);
-            Ok(Partial { aggregate: Aggregate::Groups(groups), summary: partial.summary })
-        })?
+        let Partial { aggregate, summary, mut memory } = partial;
+        let mut groups = aggregate.into_groups();
+        // One more group shows that the result is truncated. No rank depends on `complete_until`.
+        let longer_query = Query { limit: query.limit + 1, ..query.clone() };
+        groups.groups = run_reserved(&mut memory, || {
+            let result = analysis.build_result(&longer_query, groups.clone(), 0)?;
+            Ok::<_, Error>(select_result_groups(&groups.groups, query.breakdown.len(), &result))
+        })??;
+        Partial { aggregate: Aggregate::Groups(groups), summary, memory }.fit_reservation()
     }
 
     /// Returns a short number that identifies the query in the logs of all nodes.
@@ -155,8 +159,8 @@ impl ScanRequest {
 
     /// Concludes a round from the aggregate of all users.
     pub fn finish(&self, partial: Partial, complete_until: Timestamp) -> Result<Outcome> {
-        let (query, Partial { aggregate, summary }) = (self.parse_query()?, partial);
-        let conclusion = catch_panic(|| match query.sample {
+        let (query, Partial { aggregate, summary, mut memory }) = (self.parse_query()?, partial);
+        let conclusion = run_reserved(&mut memory, || match query.sample {
             Some(_) => Ok(Conclusion::Done(aggregate.into_users().build_result(|_| None))),
             None => get_analysis(query).conclude_round(self, aggregate, complete_until),
         })??;
@@ -166,7 +170,7 @@ impl ScanRequest {
         Ok(match conclusion {
             Conclusion::Done(mut result) => {
                 mark_rows(query, &mut result, complete_until);
-                Outcome::Done { result, warnings, event_count: summary.event_count }
+                Outcome::Done { result, warnings, event_count: summary.event_count, memory }
             }
             Conclusion::NextRound(request) => Outcome::NextRound(request),
         })

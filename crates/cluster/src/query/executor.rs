@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
-use userseq_model::{Error, ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result};
+use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result};
 use userseq_runtime::{NodeId, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::admission::{Admission, Grant, Permit};
+use super::answer::{Answer, EncodedAnswer};
 use super::health::FAILOVER_SILENCE;
 use super::protocol::{CALL_TIMEOUT, Cost, Round};
 use super::reducers::gather_slices;
@@ -47,8 +48,7 @@ struct ForwardedQuery {
 
 impl Request for ForwardedQuery {
     const SERVICE: &'static str = "query.execute";
-    /// The JSON of a [`QueryResponse`].
-    type Response = Result<String>;
+    type Response = Result<EncodedAnswer>;
 }
 
 pub(super) struct Executor {
@@ -74,7 +74,7 @@ impl Executor {
 
     /// Returns an answer whose snapshot `pinned` accepts and this node knows to be published. The caller fills in the
     /// elapsed time and the lag.
-    pub async fn execute_query(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<QueryResponse> {
+    pub async fn execute_query(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<Answer> {
         if pinned.first_request.query().cache {
             let response = self.share_execution(pinned).await?;
             let is_published = self.context.catalog.wait_until(|state| state.published >= get_snapshot(&response));
@@ -90,7 +90,7 @@ impl Executor {
         self.admission.create_permit(query_hash, self.tree.planner.divides_partitions(pinned.dataset_id))
     }
 
-    async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<QueryResponse> {
+    async fn share_execution(self: &Arc<Self>, pinned: &PinnedQuery) -> Result<Answer> {
         let (mut permit, start) = (self.create_permit(pinned, true), Instant::now());
         if let Some(coordinator) = permit.enqueue_unless_duplicate().await?
             && coordinator != self.context.node_id()
@@ -98,16 +98,11 @@ impl Executor {
         {
             return outcome;
         }
-        self.run_shared_rounds(pinned, permit).await.map(Arc::unwrap_or_clone)
+        self.run_shared_rounds(pinned, permit).await.and_then(Answer::unwrap_or_clone)
     }
 
     /// Returns `None` if `coordinator` failed in a way that this node might not.
-    async fn forward_query(
-        &self,
-        coordinator: NodeId,
-        pinned: &PinnedQuery,
-        age: Duration,
-    ) -> Option<Result<QueryResponse>> {
+    async fn forward_query(&self, coordinator: NodeId, pinned: &PinnedQuery, age: Duration) -> Option<Result<Answer>> {
         let peer = &self.context.catalog.get_state().get_peer(coordinator)?.clone();
         let request = ForwardedQuery { pinned: pinned.clone(), age };
         let reply = tokio::select! {
@@ -117,25 +112,28 @@ impl Executor {
         };
         let query_type = pinned.first_request.query().query_type();
         match reply {
-            Ok(json) => {
-                Some(self.context.environment().run_blocking(move || QueryResponse::from_json(query_type, &json)).await)
+            Ok(answer) => {
+                let pool = self.tree.scanner.memory_pool().clone();
+                Some(self.context.environment().run_blocking(move || answer.decode(query_type, &pool)).await)
             }
             Err(error) if matches!(error.code, ErrorCode::PartitionUnavailable | ErrorCode::NoQuorum) => None,
             Err(error) => Some(Err(error)),
         }
     }
 
-    async fn serve_forwarded_query(self: Arc<Self>, ForwardedQuery { pinned, age }: ForwardedQuery) -> Result<String> {
+    async fn serve_forwarded_query(
+        self: Arc<Self>,
+        ForwardedQuery { pinned, age }: ForwardedQuery,
+    ) -> Result<EncodedAnswer> {
         self.context.catalog.check_ready()?;
         let response = match self.recent_answers.find_answer(&pinned, age) {
             Some(response) => response,
             None => self.run_shared_rounds(&pinned, self.create_permit(&pinned, true)).await?,
         };
-        let json = self.context.environment().run_blocking(move || serde_json::to_string(&response)).await;
-        json.map_err(|error| Error::new(ErrorCode::Internal, format!("cannot encode the response: {error}")))
+        self.context.environment().run_blocking(move || response.encode()).await
     }
 
-    async fn run_shared_rounds(self: &Arc<Self>, pinned: &PinnedQuery, permit: Permit) -> Result<Arc<QueryResponse>> {
+    async fn run_shared_rounds(self: &Arc<Self>, pinned: &PinnedQuery, permit: Permit) -> Result<Arc<Answer>> {
         let (executor, query) = (Arc::clone(self), pinned.clone());
         let execution = permit.run_when_admitted(|grant| async move {
             let response = Arc::new(executor.run_rounds(&query, grant).await?);
@@ -153,7 +151,7 @@ impl Executor {
         counter
     }
 
-    async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<QueryResponse> {
+    async fn run_rounds(&self, pinned: &PinnedQuery, grant: Grant) -> Result<Answer> {
         let PublishedSnapshot { sequence, watermark } = pinned.snapshot;
         let (rotation_counter, state) = (self.get_rotation_counter(), self.context.catalog.get_state());
         let mut round = Round {
@@ -191,12 +189,12 @@ impl Executor {
             let complete_until = latest_timestamp.min(Some(watermark));
             let finish = move || request.finish(partial, complete_until.unwrap_or(MIN_TIMESTAMP));
             match self.context.environment().run_blocking(finish).await? {
-                Outcome::Done { result, mut warnings, event_count } => {
+                Outcome::Done { result, mut warnings, event_count, memory } => {
                     warnings.extend(crate::describe_losses(&self.context.catalog.get_state(), pinned.dataset_id));
                     stats.event_count = event_count;
                     stats.critical_path.merge_seconds += stats.critical_path.get_remaining_seconds(start.elapsed());
                     stats.critical_path.admission_seconds = grant.wait_time.as_secs_f64();
-                    return Ok(QueryResponse {
+                    let response = QueryResponse {
                         snapshot: sequence,
                         watermark,
                         complete_until,
@@ -204,7 +202,8 @@ impl Executor {
                         result,
                         warnings,
                         stats,
-                    });
+                    };
+                    return Ok(Answer { response, memory });
                 }
                 Outcome::NextRound(request) => {
                     round = Round { request: Arc::new(request), priority: Priority::LaterRound, ..round };

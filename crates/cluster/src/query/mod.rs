@@ -8,6 +8,7 @@
 
 mod admission;
 mod admission_queue;
+mod answer;
 mod balancer;
 mod calls;
 mod executor;
@@ -31,8 +32,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{CatalogState, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
-use userseq_model::{Error, ErrorCode, Query, QueryResponse, Result, get_lag_seconds};
+use userseq_model::{Error, ErrorCode, Query, Result, get_lag_seconds};
 
+pub use self::answer::Answer;
 pub(crate) use self::balancer::predict_scanned_ranges;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
 use self::retention::SnapshotRetainer;
@@ -75,7 +77,7 @@ impl Coordinator {
     }
 
     /// Answers `query_json` over `dataset`. Dropping the future cancels the query on every node.
-    pub async fn query(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<Arc<QueryResponse>> {
+    pub async fn query(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
         let start = Instant::now();
         self.context.catalog.check_ready()?;
         let query_json = Arc::from(query_json);
@@ -162,7 +164,7 @@ impl Coordinator {
         })
     }
 
-    async fn join_or_execute(self: &Arc<Self>, pinned: PinnedQuery, start: Instant) -> Result<Arc<QueryResponse>> {
+    async fn join_or_execute(self: &Arc<Self>, pinned: PinnedQuery, start: Instant) -> Result<Arc<Answer>> {
         let execution = Box::pin(Arc::clone(self).execute_with_restarts(pinned.clone(), start));
         if !pinned.first_request.query().cache {
             return execution.await;
@@ -171,11 +173,7 @@ impl Coordinator {
     }
 
     /// A query that outlives its snapshot also finds its partitions unavailable, and so restarts at a newer one.
-    async fn execute_with_restarts(
-        self: Arc<Self>,
-        mut pinned: PinnedQuery,
-        start: Instant,
-    ) -> Result<Arc<QueryResponse>> {
+    async fn execute_with_restarts(self: Arc<Self>, mut pinned: PinnedQuery, start: Instant) -> Result<Arc<Answer>> {
         let mut restart_delays = RESTART_DELAYS.into_iter();
         let mut response = loop {
             match (self.executor.execute_query(&pinned).await, restart_delays.next()) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
-use userseq_engine::{Partial, ScanRequest};
+use userseq_engine::{Partial, Reservation, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{Request, frame};
 
@@ -178,8 +178,10 @@ impl Aggregate {
 }
 
 impl Aggregate<Bytes> {
-    pub fn decode(self) -> std::result::Result<Aggregate, Failure> {
-        let partial = frame::decode(&self.partial).map_err(Failure::from_unavailable_node)?;
+    /// `memory` is the estimated size of the decoded partial result.
+    pub fn decode(self, memory: Reservation) -> std::result::Result<Aggregate, Failure> {
+        let partial: Partial = frame::decode(&self.partial).map_err(Failure::from_unavailable_node)?;
+        let partial = partial.with_reservation(memory).map_err(Failure::Final)?;
         Ok(Aggregate { partial, ranges: self.ranges, cost: self.cost })
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use userseq_engine::{Engine, Partial, PoolUsage, ScanControl, ScanError};
+use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ScanControl, ScanError};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange};
 use userseq_runtime::{Environment, NodeId};
 use userseq_storage::Snapshot;
@@ -60,7 +60,7 @@ impl Drop for RunningScan<'_> {
 impl Scanner {
     pub fn new(context: &Context, replicas: Arc<Replicas>) -> Self {
         let memory_bytes = context.config.get_scan_byte_limit() as usize;
-        let engine = Arc::new(Engine::new(context.config.thread_count).with_cache_limit(memory_bytes / 4));
+        let engine = Arc::new(Engine::new(context.config.thread_count).with_memory_limit(memory_bytes));
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         Self {
             environment: context.environment().clone(),
@@ -73,6 +73,10 @@ impl Scanner {
             memory_bytes,
             large_scan_slot: Arc::new(Semaphore::new(1)),
         }
+    }
+
+    pub fn memory_pool(&self) -> &MemoryPool {
+        self.engine.memory_pool()
     }
 
     pub fn count_running_scans(&self) -> usize {

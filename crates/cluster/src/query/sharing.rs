@@ -11,15 +11,16 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, PublishedSnapshot};
-use userseq_model::{QueryResponse, Result};
+use userseq_model::Result;
 use userseq_runtime::Environment;
 
+use super::Answer;
 use super::executor::PinnedQuery;
 
 /// Outlasts the way of a query from the admission queue to the coordinator of its duplicate.
 const ANSWER_RETENTION: Duration = Duration::from_millis(500);
 
-type Execution = BoxFuture<'static, Result<Arc<QueryResponse>>>;
+type Execution = BoxFuture<'static, Result<Arc<Answer>>>;
 type Key = ((DatasetId, Arc<str>), PublishedSnapshot);
 
 #[derive(Default)]
@@ -50,10 +51,10 @@ impl SharedExecutions {
 
 /// The answers of executions that have just finished, for the copies that were forwarded while they still ran.
 #[derive(Default)]
-pub(super) struct RecentAnswers(Mutex<VecDeque<(PinnedQuery, Instant, Arc<QueryResponse>)>>);
+pub(super) struct RecentAnswers(Mutex<VecDeque<(PinnedQuery, Instant, Arc<Answer>)>>);
 
 impl RecentAnswers {
-    pub fn add_answer(self: &Arc<Self>, environment: &Environment, pinned: PinnedQuery, response: Arc<QueryResponse>) {
+    pub fn add_answer(self: &Arc<Self>, environment: &Environment, pinned: PinnedQuery, response: Arc<Answer>) {
         self.0.lock().push_back((pinned, Instant::now(), response));
         let answers = Arc::clone(self);
         environment.spawn(async move {
@@ -63,7 +64,7 @@ impl RecentAnswers {
     }
 
     /// Returns the answer of an execution that `pinned` could have joined `age` ago.
-    pub fn find_answer(&self, pinned: &PinnedQuery, age: Duration) -> Option<Arc<QueryResponse>> {
+    pub fn find_answer(&self, pinned: &PinnedQuery, age: Duration) -> Option<Arc<Answer>> {
         self.0.lock().iter().find_map(|(other, end_time, response)| {
             let is_same_query = other.dataset_id == pinned.dataset_id && other.query_json == pinned.query_json;
             let was_joinable = other.snapshot >= pinned.oldest_snapshot && end_time.elapsed() <= age;

@@ -143,7 +143,9 @@ impl Tree {
         let reply = self.context.rpc.call(peer, &request, CALL_TIMEOUT).await;
         let encoded = reply.map_err(Failure::from_unavailable_node)??;
         let encoded = encoded.charge_phase(start, |path| &mut path.network_seconds);
-        let aggregate = self.run_sized_job(encoded.partial.len() * DECODING_GROWTH, || encoded.decode()).await?;
+        let memory =
+            self.scanner.memory_pool().reserve(encoded.partial.len() * DECODING_GROWTH).map_err(Failure::Final)?;
+        let aggregate = self.run_sized_job(memory.byte_count(), || encoded.decode(memory)).await?;
         Ok(aggregate.charge_phase(start, |path| &mut path.merge_seconds))
     }
 }

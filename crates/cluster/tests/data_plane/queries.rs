@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
-use userseq_cluster::NodeConfig;
-use userseq_model::{ErrorCode, Query, QueryResponse, Result, compare_results};
+use userseq_cluster::{Answer, NodeConfig};
+use userseq_model::{ErrorCode, Query, Result, compare_results};
 use userseq_reference::Dataset;
 
 use crate::harness::{Cluster, DATASET, create_config, create_schema, wait_until};
@@ -30,7 +30,7 @@ async fn start_cluster_with(node_count: usize, config: NodeConfig) -> Cluster {
 }
 
 /// Runs the query with `fields` on node `index`, and compares an answer with the reference at its snapshot.
-async fn run_query(cluster: &Cluster, index: usize, fields: &str) -> Result<Arc<QueryResponse>> {
+async fn run_query(cluster: &Cluster, index: usize, fields: &str) -> Result<Arc<Answer>> {
     let query_json = format!("{{{fields}}}");
     let response = cluster.node(index).query(DATASET, &query_json).await?;
     let query = Query::parse(&query_json, &create_schema()).unwrap();
@@ -277,6 +277,33 @@ async fn a_query_does_not_join_an_execution_older_than_a_returned_snapshot() {
     run_query(&cluster, 0, &format!(r#"{PATHS}, "min_snapshot": {sequence}"#)).await.unwrap();
     assert_eq!(run_query(&cluster, 0, COUNT).await.unwrap().snapshot, sequence);
     assert!(suspended.await.unwrap().snapshot < sequence);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_and_their_json_count_against_the_memory_of_their_node() {
+    let mut cluster = Cluster::start(3, NodeConfig { memory_limit: Some(4 << 20), ..create_config() }).await;
+    // Each batch has its own user and version, and so its own row of 32 KB.
+    for id in 0..40 {
+        cluster.ingest(0, id..id + 1).await;
+    }
+    cluster.wait_until_log_is_truncated().await;
+    let describe_retention = |limit: usize| {
+        format!(
+            r#""type": "retention", "start": {{}}, "return": {{}}, "periods": 4000, "limit": {limit}, "cache": false, "breakdown": ["version"]"#
+        )
+    };
+    let (large_query, small_query) = (describe_retention(1_000_000), describe_retention(1));
+    for outcome in join_all((0..8).map(|_| run_query(&cluster, 0, &large_query))).await {
+        assert_eq!(outcome.unwrap_err().code, ErrorCode::TooLarge);
+    }
+
+    let answer = run_query(&cluster, 0, &small_query).await.unwrap();
+    let unsent_bodies = Vec::from_iter(std::iter::from_fn(|| answer.encode_json().ok()).take(10_000));
+    assert!(unsent_bodies.iter().map(|body| body.len()).sum::<usize>() <= 2 << 20);
+    assert_eq!(run_query(&cluster, 0, &small_query).await.unwrap_err().code, ErrorCode::Overloaded);
+    drop(unsent_bodies);
+    run_query(&cluster, 0, &small_query).await.unwrap();
     cluster.shut_down().await;
 }
 

@@ -10,6 +10,7 @@ use super::grow_to;
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
+use crate::memory::charge_growth;
 use crate::scan::{Batch, Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
@@ -131,6 +132,7 @@ impl GroupedAnalysis for Frequency {
         }
         let (rows, truncated) =
             table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[1..].iter().sum()));
+        charge_growth(rows.len() * count_counters(max_frequency) * size_of::<u64>());
         let rows = rows.into_iter().map(|row| {
             let get_count = |index: usize| row.counters.get(index).map_or(0, |count| *count as u64);
             let converters: Vec<u64> = (1..=max_frequency).map(|index| get_count(max_frequency + index)).collect();

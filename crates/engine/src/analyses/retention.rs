@@ -13,6 +13,7 @@ use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
+use crate::memory::charge_growth;
 use crate::scan::{
     Batch, BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe,
     Reads, Selection, Series, simd,
@@ -238,6 +239,7 @@ impl GroupedAnalysis for Retention {
         let complete_until = complete_until.clamp(MIN_TIMESTAMP, MAX_TIMESTAMP);
         let open_period = find_ordinal(self.interval, &query.timezone, complete_until);
         let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[0]));
+        charge_growth(rows.len() * period_count * size_of::<u64>());
         let rows = rows.into_iter().map(|row| {
             let cohort = row.period.expect("retention rows have a period");
             let mut users = match self.mode {

@@ -11,11 +11,13 @@ use userseq_model::Value;
 use userseq_model::query::Field;
 
 use crate::group_key::{decode_key, split_key};
-use crate::memory::{reserve_charged, write_charged};
+use crate::memory::{charge_growth, reserve_charged, write_charged};
 use crate::scan::simd::prefetch_address;
 
 /// Up to this many rows are sorted by comparing their whole keys.
 const MAX_COMPARISON_SORT_LEN: usize = 4;
+/// A [`RankedRow`] and the row of any result that is made of it, without their lists.
+const RESULT_ROW_BYTES: usize = 256;
 const TYPICAL_KEY_BYTES: usize = 32;
 /// How many rows ahead their keys and counters are prefetched while they are copied in sorted order.
 const PREFETCH_DISTANCE: usize = 12;
@@ -261,6 +263,7 @@ impl GroupTable {
     /// Returns the rows of the `limit` largest groups, and whether there were more groups.
     ///
     /// `get_size` gives the size of a row, or `None` to omit it. The size of a group is the sum over its periods.
+    /// The rows of the result are charged, but for their lists of numbers.
     pub fn rank_rows(
         &self,
         breakdown: &[Field],
@@ -280,7 +283,10 @@ impl GroupTable {
             ranking.truncate(limit);
         }
         ranking.sort_unstable();
-        let ranked_rows = ranking.iter().flat_map(|(_, index)| groups[*index]).map(|(key, counters, _)| {
+        let ranked_rows = ranking.iter().flat_map(|(_, index)| groups[*index]);
+        let row_bytes = RESULT_ROW_BYTES + breakdown.len() * size_of::<Value>();
+        charge_growth(ranked_rows.clone().map(|(key, ..)| row_bytes + key.len()).sum());
+        let ranked_rows = ranked_rows.map(|(key, counters, _)| {
             let (group, period) = decode_key(key, breakdown);
             RankedRow { group, period, counters }
         });

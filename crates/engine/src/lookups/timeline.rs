@@ -39,6 +39,11 @@ struct DecodedEvent {
 }
 
 impl Page {
+    /// A value takes a few times its encoded size in a result.
+    pub fn byte_count(&self) -> usize {
+        self.events.iter().map(|event| size_of_val(event) + 2 * event.memory_bytes()).sum()
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.total_events = self.total_events.wrapping_add(other.total_events);
         self.events.extend(other.events);

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use super::bounds::Bounds;
 use super::rows::{ALL_HASHES, TopGroups};
 use super::{GroupFilter, GroupPartial, GroupRound, GroupRows, GroupSearch, Ranking};
-use crate::ScanError;
 use crate::group_table::GroupTable;
 use crate::tasks::Tasks;
+use crate::{Reservation, ScanError};
 
 /// Scans again, for the complete rows of at least the groups that pass a filter, or else of all groups.
 type SecondPass = Box<dyn Fn(Tasks, Option<Arc<GroupFilter>>) -> Result<Arc<GroupRows>, ScanError> + Send + Sync>;
@@ -23,7 +23,7 @@ pub(crate) struct GroupOutput {
     /// Present if `rows` has only sizes.
     second_pass: Option<SecondPass>,
     /// The output of `second_pass` for all groups, which the slices share.
-    complete_rows: Mutex<Option<Arc<GroupRows>>>,
+    complete_rows: Mutex<Option<(Arc<GroupRows>, Reservation)>>,
 }
 
 impl GroupOutput {
@@ -105,8 +105,12 @@ impl GroupOutput {
     fn get_complete_rows(&self, tasks: Tasks) -> Result<Arc<GroupRows>, ScanError> {
         let Some(scan) = &self.second_pass else { return Ok(self.rows.clone()) };
         let mut complete_rows = self.complete_rows.lock();
-        let rows = complete_rows.take().map_or_else(|| scan(tasks, None), Ok)?;
-        Ok(complete_rows.insert(rows).clone())
+        if let Some((rows, _)) = &*complete_rows {
+            return Ok(rows.clone());
+        }
+        let rows = scan(tasks, None)?;
+        *complete_rows = Some((rows.clone(), tasks.control.transfer_memory(rows.memory_bytes())?));
+        Ok(rows)
     }
 
     fn select_hashes(&self, tasks: Tasks, hashes: std::ops::Range<u64>) -> Result<GroupTable, ScanError> {

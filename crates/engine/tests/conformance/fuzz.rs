@@ -87,7 +87,7 @@ fn a_mutated_scan_request_fails_at_most_its_scan() -> Result<()> {
 fn a_mutated_partial_fails_at_most_its_query() -> Result<()> {
     let check = |sample: &Sample, bytes: &[u8]| {
         let Ok(mut partial) = postcard::from_bytes::<Partial>(bytes) else { return Ok(false) };
-        partial.merge(partial.clone());
+        partial.merge(postcard::from_bytes(bytes)?);
         Ok(sample.create_request()?.finish(partial, 0).is_ok())
     };
     fuzz_decoder(|sample| Ok(postcard::to_vec(&sample.scan(&sample.create_request()?)?)?), check)

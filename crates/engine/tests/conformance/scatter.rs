@@ -78,7 +78,7 @@ pub fn scatter_query(
         let partial =
             top_groups.map_or_else(|| gather_partials(&request, &mut assignments, round_index == 0, random), Ok)?;
         match request.finish(partial, case.watermark)? {
-            Outcome::Done { result, warnings, event_count } => return Ok(Answer { result, warnings, event_count }),
+            Outcome::Done { result, warnings, event_count, .. } => return Ok(Answer { result, warnings, event_count }),
             Outcome::NextRound(next_request) => request = next_request,
         }
         record_round(&request);

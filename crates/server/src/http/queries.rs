@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use parking_lot::Mutex;
@@ -94,7 +95,8 @@ pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body:
     let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
     let response = outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))??;
     api.metrics.record_query(&response, start.elapsed().as_secs_f64());
-    Ok(api.environment.run_blocking(|| Json(response).into_response()).await)
+    let json = api.environment.run_blocking(move || response.encode_json()).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }
 
 /// Returns the queries that this node is coordinating.

@@ -11,7 +11,7 @@ pub(super) async fn check_reload(api: &Api, dataset: &Dataset, batches: &[EventB
     let Some(upgrade_time) = api.node.catalog().get_state().find_upgrade_time(dataset) else { return Ok(()) };
     for check in list_reload_checks(batches).iter().filter(|check| check.timestamp <= upgrade_time) {
         let response = api.node.query(&dataset.name, &check.format_query()).await?;
-        check.verify(&serde_json::to_string(&*response).expect("a response serializes"))?;
+        check.verify(&serde_json::to_string(&**response).expect("a response serializes"))?;
     }
     Ok(())
 }

@@ -27,7 +27,7 @@ mod sweep;
 mod ties;
 
 use userseq_model::query::{Funnel, MAX_FUNNEL_STEPS, StepOrder};
-use userseq_model::{FunnelRow, Query, QueryResult, Result, Timestamp};
+use userseq_model::{DurationBucket, FunnelRow, Query, QueryResult, Result, Timestamp};
 
 use self::batch_search::BatchFunnelScanner;
 use self::forward_join::ForwardJoinScanner;
@@ -36,6 +36,7 @@ use self::steps::{Roles, Steps, get_shared_hold, list_selections};
 use super::{accumulate_from_end, name_period};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
+use crate::memory::charge_growth;
 use crate::scan::{Reads, Selection};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
@@ -81,6 +82,14 @@ impl GroupedAnalysis for Funnel {
         let step_count = self.steps.len();
         let (rows, truncated) =
             table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters.iter().take(step_count).sum()));
+        charge_growth(
+            rows.len()
+                * (step_count * size_of::<u64>()
+                    + self
+                        .time_to_convert
+                        .as_ref()
+                        .map_or(0, |bounds| (bounds.len() + 1) * size_of::<DurationBucket>())),
+        );
         let rows = rows.into_iter().map(|row| {
             let (depth_counts, duration_counters) = row.counters.split_at(step_count.min(row.counters.len()));
             FunnelRow {

@@ -15,6 +15,7 @@ use super::buckets::{BucketCount, BucketList};
 use super::partial::{FIRST_ROUND_BITS, PathPartial, get_user_count};
 use crate::group_key::decode_texts;
 use crate::group_table::GroupTable;
+use crate::memory::charge_growth;
 
 /// The assumed size in memory of a listed path.
 const PATH_BYTES: usize = 256;
@@ -124,6 +125,8 @@ impl PathSearch {
 
     /// Takes the aggregate of `round`, which is `None` for the first. Returns the result or the next round.
     pub fn conclude_round(mut self, round: Option<&PathRound>, partial: PathPartial) -> Conclusion<Self> {
+        // The search and its copy.
+        charge_growth(2 * self.top_paths.byte_count());
         let PathPartial { total_users, mut listed_paths, bucket_counts, .. } = partial;
         let is_last_round = match round {
             None => bucket_counts.0.is_empty(),
@@ -182,8 +185,11 @@ impl PathSearch {
     }
 
     fn build_result(&self, total_users: u64) -> QueryResult {
-        let create_row =
-            |(key, counters)| PathRow { path: decode_texts(key).collect(), users: get_user_count(counters) };
+        let create_row = |(key, counters): (&[u8], _)| {
+            let path = Vec::from_iter(decode_texts(key));
+            charge_growth(size_of::<PathRow>() + size_of_val(&path[..]) + key.len());
+            PathRow { path, users: get_user_count(counters) }
+        };
         let mut rows: Vec<PathRow> = self.top_paths.iter().map(create_row).collect();
         rows.sort_by_key(|row| Reverse(row.users));
         let truncated = rows.iter().map(|row| row.users).sum::<u64>() < total_users;

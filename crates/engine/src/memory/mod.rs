@@ -1,13 +1,19 @@
-//! Enforces a scan's memory budget where its state grows.
+//! Enforces a query's memory budget where its state grows.
 //!
 //! State grows deep in loops that cannot afford to return errors. So growth is charged to the account of the current
 //! thread, and a refused charge unwinds to [`MemoryAccount::run_charged`] before anything is allocated.
+
+mod pool;
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use userseq_model::{Error, ErrorCode, catch_panic};
+
+pub(crate) use self::pool::describe_exceeded_budget;
+pub use self::pool::{MemoryPool, Reservation};
 use crate::{ScanControl, ScanError};
 
 thread_local! {
@@ -41,6 +47,18 @@ impl MemoryAccount {
         self.control.release_memory(charged_bytes.saturating_sub(byte_count));
         self.control.charge_memory(byte_count.saturating_sub(charged_bytes))
     }
+}
+
+/// Runs `work` outside a scan, and adds its charges to `memory`. A panic becomes an error too.
+pub(crate) fn run_reserved<T>(memory: &mut Reservation, work: impl FnOnce() -> T) -> Result<T, Error> {
+    let control = ScanControl::new(usize::MAX);
+    *control.lock_reservation() = std::mem::take(memory);
+    let outcome = catch_panic(|| MemoryAccount::new(&control).run_charged(work));
+    *memory = std::mem::take(&mut control.lock_reservation());
+    outcome?.map_err(|error| match error {
+        ScanError::Query(error) => error,
+        error => Error::new(ErrorCode::Internal, error.to_string()),
+    })
 }
 
 /// Charges `byte_count` bytes that are about to be allocated to the thread's account, if it has one.

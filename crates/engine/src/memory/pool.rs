@@ -1,0 +1,126 @@
+//! The memory that all queries of a node share: scans, caches, aggregates, results and their JSON.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use userseq_model::{Error, ErrorCode, Result};
+
+/// Clones share their state. The default has no limit.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryPool(Option<Arc<State>>);
+
+#[derive(Debug)]
+struct State {
+    capacity_bytes: usize,
+    reserved_bytes: AtomicUsize,
+}
+
+/// Bytes of a [`MemoryPool`], which return to it when this is dropped.
+#[derive(Debug, Default)]
+pub struct Reservation {
+    pool: MemoryPool,
+    byte_count: usize,
+}
+
+impl MemoryPool {
+    /// Creates a pool of `capacity_bytes`, of which one reservation may take half.
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self(Some(Arc::new(State { capacity_bytes, reserved_bytes: 0.into() })))
+    }
+
+    /// Fails like [`Reservation::resize`].
+    pub fn reserve(&self, byte_count: usize) -> Result<Reservation> {
+        let mut reservation = Reservation { pool: self.clone(), byte_count: 0 };
+        reservation.resize(byte_count)?;
+        Ok(reservation)
+    }
+
+    /// Returns the sum of the reservations.
+    pub fn reserved_bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |state| state.reserved_bytes.load(Ordering::Relaxed))
+    }
+}
+
+impl Reservation {
+    /// Returns the pool that the bytes belong to.
+    pub fn pool(&self) -> &MemoryPool {
+        &self.pool
+    }
+
+    /// Returns the size.
+    pub fn byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Changes the size. Growth fails with [`ErrorCode::TooLarge`] beyond the limit of one reservation, and otherwise
+    /// with [`ErrorCode::Overloaded`] if other reservations leave no room.
+    pub fn resize(&mut self, byte_count: usize) -> Result<()> {
+        if let Some(state) = self.pool.0.as_ref().filter(|_| byte_count > self.byte_count) {
+            let State { capacity_bytes, reserved_bytes } = &**state;
+            if byte_count > capacity_bytes / 2 {
+                return Err(describe_exceeded_budget(capacity_bytes / 2));
+            }
+            let add = |bytes: usize| Some(bytes + byte_count - self.byte_count).filter(|sum| sum <= capacity_bytes);
+            reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).map_err(|_| {
+                let message = format!("the running queries use all {capacity_bytes} bytes that a node has for them");
+                Error::new(ErrorCode::Overloaded, message)
+            })?;
+            self.byte_count = byte_count;
+        }
+        self.shrink_to(byte_count);
+        Ok(())
+    }
+
+    /// Does nothing unless `byte_count` is less than the size.
+    pub(crate) fn shrink_to(&mut self, byte_count: usize) {
+        drop(self.split_off(self.byte_count.saturating_sub(byte_count)));
+    }
+
+    /// Moves up to `byte_count` bytes to a new reservation.
+    pub(crate) fn split_off(&mut self, byte_count: usize) -> Self {
+        let byte_count = byte_count.min(self.byte_count);
+        self.byte_count -= byte_count;
+        Self { pool: self.pool.clone(), byte_count }
+    }
+
+    /// Takes over the bytes of `other`, which must belong to the same pool if both have a limit.
+    pub(crate) fn merge(&mut self, mut other: Self) {
+        if self.pool.0.is_none() {
+            std::mem::swap(self, &mut other);
+        }
+        self.byte_count += std::mem::take(&mut other.byte_count);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.pool.0.as_ref().inspect(|state| _ = state.reserved_bytes.fetch_sub(self.byte_count, Ordering::Relaxed));
+    }
+}
+
+pub(crate) fn describe_exceeded_budget(budget_bytes: usize) -> Error {
+    let message = format!(
+        "the query exceeds its memory budget of {budget_bytes} bytes on one node; \
+         use a smaller limit, fewer breakdown properties or periods, a shorter range or more filters"
+    );
+    Error::new(ErrorCode::TooLarge, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reservation_is_limited_by_its_half_and_by_the_others() {
+        let pool = MemoryPool::new(100);
+        let (mut first, second) = (pool.reserve(40).unwrap(), pool.reserve(40).unwrap());
+        assert_eq!(first.resize(51).unwrap_err().code, ErrorCode::TooLarge);
+        assert_eq!(pool.reserve(21).unwrap_err().code, ErrorCode::Overloaded);
+        let mut merged = Reservation::default();
+        merged.merge(second);
+        merged.merge(first.split_off(5));
+        assert_eq!((merged.byte_count(), pool.reserved_bytes()), (45, 80));
+        drop((first, merged));
+        assert_eq!(pool.reserved_bytes(), 0);
+    }
+}
