@@ -1,12 +1,11 @@
 //! The uncompressed columns of an [`EventBatch`](crate::EventBatch).
 
 use std::borrow::Cow;
-use std::hash::BuildHasher;
+use std::hint::black_box;
 
-use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
-use crate::{PropertyType, StoredDecimal, Value};
+use crate::{DictionaryBuilder, PropertyType, StoredDecimal, Value};
 
 /// A list of strings in one buffer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +37,27 @@ impl TextColumn {
         self.end_offsets.push(self.text.len());
     }
 
+    /// Returns the concatenated strings, and the offset at which each ends.
+    pub fn as_parts(&self) -> (&str, &[usize]) {
+        (&self.text, &self.end_offsets)
+    }
+
+    /// Removes all strings and keeps the memory.
+    pub fn clear(&mut self) {
+        self.text.clear();
+        self.end_offsets.clear();
+    }
+
+    /// Reads the first and the last byte of the strings at `indexes` without a branch, so that the cache misses overlap.
+    #[inline]
+    pub fn load_into_cache(&self, indexes: impl Iterator<Item = usize>) {
+        let read_byte = |offset: usize| self.text.as_bytes().get(offset).copied().unwrap_or(0);
+        let read_bytes = |index: usize| {
+            read_byte(self.end_offsets[index.saturating_sub(1)]) ^ read_byte(self.end_offsets[index].saturating_sub(1))
+        };
+        black_box(indexes.map(read_bytes).fold(0, |bits, byte| bits ^ byte));
+    }
+
     /// Returns the string at `index`.
     #[inline]
     pub fn get(&self, index: usize) -> &str {
@@ -56,40 +76,6 @@ impl<S: AsRef<str>> FromIterator<S> for TextColumn {
         let mut column = Self::default();
         strings.into_iter().for_each(|text| column.push(text.as_ref()));
         column
-    }
-}
-
-/// Assigns dictionary codes to strings in order of first appearance, starting at 1.
-#[derive(Clone, Debug, Default)]
-pub struct DictionaryBuilder {
-    entries: TextColumn,
-    codes: HashTable<u32>,
-    hasher: foldhash::fast::RandomState,
-}
-
-impl DictionaryBuilder {
-    /// Returns the code of `text`, adding an entry if it is new.
-    #[inline]
-    pub fn intern(&mut self, text: &str) -> u32 {
-        let Self { entries, codes, hasher } = self;
-        let hash = hasher.hash_one(text);
-        if let Some(&code) = codes.find(hash, |&code| entries.get(code as usize - 1) == text) {
-            return code;
-        }
-        entries.push(text);
-        let code = entries.len() as u32;
-        codes.insert_unique(hash, code, |&code| hasher.hash_one(entries.get(code as usize - 1)));
-        code
-    }
-
-    /// Returns the entries so far; code `c` is entry `c - 1`.
-    pub fn entries(&self) -> &TextColumn {
-        &self.entries
-    }
-
-    /// Returns the entries; code `c` is entry `c - 1`.
-    pub fn into_entries(self) -> TextColumn {
-        self.entries
     }
 }
 

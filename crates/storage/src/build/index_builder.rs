@@ -7,11 +7,13 @@
 use userseq_model::PropertyType;
 
 use super::sort::sort_by_spread_key;
-use crate::format::{AscendingDescriptor, Cells, ContainerWriter, Pages, StoredProperty};
+use crate::format::{AscendingDescriptor, Cells, ContainerWriter, Pages, StoredProperty, append_copies};
 use crate::run::{IndexDescriptor, KeyMap};
 
 /// The indexes take at most one byte for this many bytes of blocks.
 const MIN_BLOCK_BYTES_PER_INDEX_BYTE: usize = 12;
+/// Sorting a pair costs about as much CPU as building this much of a block, so no pair is counted as smaller.
+const MIN_CHARGED_BITS_PER_PAIR: usize = 32;
 /// With fewer distinct values, a list would have most users.
 const MIN_KEY_COUNT: usize = 64;
 /// Nearly unique values get no index, which would be as large as their column. Dictionaries rule out most runs.
@@ -62,7 +64,8 @@ impl IndexBuilder {
         self.row_entries.clear();
         if self.indexes.iter().any(Option::is_some) {
             for (&end, entry) in entry_offsets[1..].iter().zip(self.entry_count as u32..) {
-                self.row_entries.resize(end as usize, entry);
+                let row_count = end as usize - self.row_entries.len();
+                append_copies(&mut self.row_entries, entry, row_count);
             }
         }
         self.row_count += self.row_entries.len();
@@ -156,6 +159,8 @@ impl PropertyIndex {
 
     fn estimate_bytes(&self, entry_count: usize) -> usize {
         let span = (u64::from(self.key_bounds.1.saturating_sub(self.key_bounds.0)) + 1) * entry_count as u64;
-        self.pairs.len() * AscendingDescriptor::estimate_bits_per_value(self.pairs.len(), span) / 8
+        self.pairs.len()
+            * AscendingDescriptor::estimate_bits_per_value(self.pairs.len(), span).max(MIN_CHARGED_BITS_PER_PAIR)
+            / 8
     }
 }

@@ -7,6 +7,8 @@
 //! | bitmap position of every 64th value, u32 each | bitmap, in u64 words | low bits |
 //! ```
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ColumnDescriptor, Container, ContainerWriter};
@@ -120,7 +122,7 @@ pub(crate) struct AscendingCursor<'a> {
 
 impl AscendingCursor<'_> {
     /// Makes the value at `index` the next one, and returns it. A short step forward is cheapest.
-    #[inline]
+    #[inline(always)]
     pub fn seek(&mut self, index: usize) -> Option<u64> {
         if index < self.index || index / SAMPLE_INTERVAL > self.index / SAMPLE_INTERVAL {
             let sample = self.column.samples.get(index / SAMPLE_INTERVAL);
@@ -133,14 +135,16 @@ impl AscendingCursor<'_> {
             skip_count -= std::mem::take(&mut self.word).count_ones();
             self.skip_empty_words()?;
         }
-        if skip_count > 0 {
+        if skip_count == 1 {
             self.skip_empty_words()?;
-            (0..skip_count).for_each(|_| self.word &= self.word - 1);
+            self.word &= self.word - 1;
+        } else if skip_count > 1 {
+            self.word = clear_lowest_ones(self.word, skip_count);
         }
         self.peek_value()
     }
 
-    #[inline]
+    #[inline(always)]
     fn peek_value(&mut self) -> Option<u64> {
         if self.index >= self.column.len() {
             return None;
@@ -150,7 +154,7 @@ impl AscendingCursor<'_> {
         Some(self.column.first.wrapping_add(high << self.column.lows.width() | self.column.lows.get_raw(self.index)))
     }
 
-    #[inline]
+    #[inline(always)]
     fn skip_empty_words(&mut self) -> Option<()> {
         while self.word == 0 {
             self.word_index += 1;
@@ -159,7 +163,7 @@ impl AscendingCursor<'_> {
         Some(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_word(&self) -> Option<u64> {
         self.column.words.get(self.word_index).map(|&bytes| u64::from_le_bytes(bytes))
     }
@@ -168,10 +172,20 @@ impl AscendingCursor<'_> {
 impl Iterator for AscendingCursor<'_> {
     type Item = u64;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<u64> {
         let value = self.peek_value()?;
         (self.index, self.word) = (self.index + 1, self.word & (self.word - 1));
         Some(value)
     }
+}
+
+/// Clears the lowest `count` ones of `word`, which has more, by bisection without a branch.
+#[inline(always)]
+fn clear_lowest_ones(word: u64, count: u32) -> u64 {
+    let clear_below = |position: u32| word & u64::MAX << position;
+    let kept_count = word.count_ones() - count;
+    clear_below([32, 16, 8, 4, 2, 1].into_iter().fold(0, |position, step| {
+        select_unpredictable(clear_below(position + step).count_ones() >= kept_count, position + step, position)
+    }))
 }

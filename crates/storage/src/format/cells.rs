@@ -77,6 +77,7 @@ impl Cells {
     pub fn start_rows(&mut self, rows: Range<usize>) {
         match &mut self.rows {
             Some(cell_rows) => cell_rows.extend(rows.start as u32..rows.end as u32),
+            None if self.codes.len() == rows.start => {}
             None => self.resize(rows.start, Cell::default()),
         }
     }
@@ -85,7 +86,10 @@ impl Cells {
     #[inline]
     pub fn push(&mut self, rows: Range<usize>, cell: Cell) {
         self.start_rows(rows.clone());
-        self.resize(self.codes.len() + rows.len(), cell);
+        append_copies(&mut self.codes, cell.code, rows.len());
+        if !self.is_string {
+            append_copies(&mut self.numbers, cell.number, rows.len());
+        }
     }
 
     #[inline]
@@ -124,4 +128,12 @@ impl Cells {
         }
         self.resize(row_count, Cell::default());
     }
+}
+
+/// Appends `count` copies of `value`. Most counts are small and unpredictable, so those take no branch.
+#[inline]
+pub(crate) fn append_copies<T: Copy>(output: &mut Vec<T>, value: T, count: usize) {
+    let len = output.len() + count;
+    output.extend_from_slice(&[value; 16]);
+    output.resize(len, value);
 }

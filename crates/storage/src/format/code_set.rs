@@ -9,6 +9,8 @@ use crate::Result;
 
 /// A [`CodeMap`] is indexed directly by code unless its dictionary has this many entries for each used one.
 const MAX_DIRECT_ENTRIES_PER_CODE: usize = 8;
+/// A whole dictionary is decompressed at once unless it has this many entries for each used one.
+const MAX_BULK_ENTRIES_PER_CODE: usize = 2;
 
 /// The codes of one dictionary that some rows use. It always has code 0, which is null.
 pub(crate) struct CodeSet {
@@ -29,6 +31,11 @@ impl CodeSet {
         if code <= self.max_code {
             self.words[code / 64] |= 1 << (code % 64);
         }
+    }
+
+    #[inline]
+    fn contains(&self, code: usize) -> bool {
+        self.words[code / 64] >> (code % 64) & 1 == 1
     }
 
     /// Counts the codes other than null.
@@ -97,36 +104,40 @@ impl CodeMap {
 #[derive(Default)]
 pub(crate) struct DictionaryMerger {
     sorter: TextSorter,
-    /// Their codes are tokens of `sorter` until it is finished.
-    maps: Vec<CodeMap>,
+    /// The entries that were added from each dictionary.
+    used_sets: Vec<CodeSet>,
 }
 
 impl DictionaryMerger {
     /// Adds the entries of `texts` that are `used`.
     pub fn add_column(&mut self, used: CodeSet, texts: &TextColumn) {
-        let mut tokens = Self::create_tokens(&used);
-        tokens.extend(used.iter_entries().map(|index| self.sorter.add(texts.get(index).into())));
-        self.maps.push(used.into_map(tokens));
+        used.iter_entries().for_each(|index| self.sorter.add(texts.get(index).into()));
+        self.used_sets.push(used);
     }
 
-    /// Adds the entries of `used` from a stored dictionary.
+    /// Adds the entries of a stored dictionary that are `used`.
     pub fn add_stored(&mut self, used: CodeSet, texts: Texts) -> Result<()> {
-        let mut tokens = Self::create_tokens(&used);
-        texts.visit(used.iter_entries(), |text| tokens.push(self.sorter.add(text)))?;
-        self.maps.push(used.into_map(tokens));
+        if used.count_entries() * MAX_BULK_ENTRIES_PER_CODE > texts.len() {
+            texts.visit_decompressed(0..texts.len(), |index, text| {
+                if used.contains(index + 1) {
+                    self.sorter.add(text);
+                }
+            })?;
+        } else {
+            texts.visit(used.iter_entries(), |text| self.sorter.add(text))?;
+        }
+        self.used_sets.push(used);
         Ok(())
     }
 
-    fn create_tokens(used: &CodeSet) -> Vec<u32> {
-        let mut tokens = Vec::with_capacity(used.count_entries() + 1);
-        tokens.push(0);
-        tokens
-    }
-
     /// Returns the merged dictionary, and the map into it from each dictionary that was added.
-    pub fn finish(mut self, order: TextOrder) -> (SortedTexts, Vec<CodeMap>) {
+    pub fn finish(self, order: TextOrder) -> (SortedTexts, Vec<CodeMap>) {
         let (texts, codes) = self.sorter.finish(order);
-        self.maps.iter_mut().flat_map(|map| &mut map.codes).for_each(|token| *token = codes.get(*token));
-        (texts, self.maps)
+        let mut remaining_codes = &codes[..];
+        let create_map = |used: CodeSet| {
+            let codes = remaining_codes.split_off(..used.count_entries()).expect("each used entry was added");
+            used.into_map([&[0], codes].concat())
+        };
+        (texts, self.used_sets.into_iter().map(create_map).collect())
     }
 }

@@ -99,8 +99,15 @@ impl IdPool {
     }
 
     pub fn clear(&mut self) {
-        self.texts = TextColumn::default();
+        self.texts.clear();
         self.uuids.clear();
+    }
+
+    /// Like [`Self::add`], but a UUID becomes a number.
+    #[inline]
+    pub fn parse_and_add(&mut self, id: Id) -> u64 {
+        let id = StoredId::from(id);
+        self.add(id.to_uuid().map_or(id, StoredId::Uuid))
     }
 
     /// Returns a word for `id`.
@@ -118,6 +125,13 @@ impl IdPool {
                 Self::UUID_TAG | (self.uuids.len() - 1) as u64
             }
         }
+    }
+
+    /// Returns the UUIDs of `words`, if they all refer to one. The loop has no other branch, so its cache misses overlap.
+    #[inline]
+    pub fn gather_uuids(&self, words: impl Iterator<Item = u64> + Clone) -> Option<Vec<StyledUuid>> {
+        let are_uuids = words.clone().all(|word| (Self::UUID_TAG..IdColumn::DERIVED_TAG).contains(&word));
+        are_uuids.then(|| words.map(|word| self.uuids[(word - Self::UUID_TAG) as usize]).collect())
     }
 
     /// Returns the id of a word from [`Self::add`].

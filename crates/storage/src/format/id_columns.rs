@@ -7,7 +7,7 @@ use userseq_model::IdColumn;
 
 use super::texts::{PlainTexts, PlainTextsDescriptor};
 use super::uuids::{Uuids, UuidsDescriptor};
-use super::{ColumnDescriptor, Container, ContainerWriter, IdBuffer, IdPool, Pages, StoredId};
+use super::{ColumnDescriptor, Container, ContainerWriter, IdBuffer, IdPool, Pages, StoredId, StyledUuid};
 use crate::{PackedColumn, Result};
 
 /// Event ids are read only for ties and duplicates, so a page is the unit that those read from disk.
@@ -36,13 +36,18 @@ impl IdsDescriptor {
         if pool.is_empty() {
             return Self { words: writer.write_column(words.map(|word| word as i64)), texts: IdTexts::None };
         }
-        Self::write(writer, words.map(|word| pool.get(word)))
+        let uuids = pool.gather_uuids(words.clone());
+        Self::write_uuids(writer, uuids).unwrap_or_else(|| Self::write(writer, words.map(|word| pool.get(word))))
     }
 
-    pub fn write<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = StoredId<'a>> + Clone) -> Self {
-        let uuids: Option<Vec<_>> = ids.clone().map(StoredId::to_uuid).collect();
-        if let Some(uuids) = uuids.and_then(|uuids| UuidsDescriptor::write(writer, &uuids)) {
-            return Self { words: ColumnDescriptor::constant(0, 0), texts: IdTexts::Uuids(uuids) };
+    fn write_uuids(writer: &mut ContainerWriter, uuids: Option<Vec<StyledUuid>>) -> Option<Self> {
+        let texts = IdTexts::Uuids(UuidsDescriptor::write(writer, &uuids?)?);
+        Some(Self { words: ColumnDescriptor::constant(0, 0), texts })
+    }
+
+    fn write<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = StoredId<'a>> + Clone) -> Self {
+        if let Some(uuids) = Self::write_uuids(writer, ids.clone().map(StoredId::to_uuid).collect()) {
+            return uuids;
         }
         let mut column = IdColumn::default();
         ids.for_each(|id| column.push(id.spell(&mut IdBuffer::default())));

@@ -20,7 +20,7 @@ mod texts;
 mod uuids;
 
 pub(crate) use ascending::AscendingDescriptor;
-pub(crate) use cells::{Cell, Cells};
+pub(crate) use cells::{Cell, Cells, append_copies};
 pub(crate) use code_set::{CodeMap, CodeSet, DictionaryMerger};
 pub(crate) use container::{ColumnDescriptor, ContainerWriter, Magic};
 pub use container_file::get_thread_read_time;

@@ -9,14 +9,14 @@ use userseq_model::{
     DictionaryColumn, EventBatch, HashRange, IdColumn, NumberColumn, Property, PropertyColumn, PropertyType, Schema,
 };
 
-use super::order::RowOrder;
+use super::order::{RowOrder, RowUsers};
 use super::{MAX_SLICE_ROWS, Slice, SliceFooter};
 use crate::format::{
     Cell, Cells, CodeMap, CodeSet, ColumnDescriptor, ContainerWriter, Dictionaries, DictionaryMerger, IdPool,
     IdsDescriptor, Pages, PropertyDescriptor, PropertyIndexes, RowColumns, SortedTexts, StoredProperty, TextOrder,
     TextsDescriptor,
 };
-use crate::{Result, StorageError, StoredId};
+use crate::{Result, StorageError};
 
 const TYPICAL_ROW_BYTES: usize = 20;
 
@@ -26,13 +26,12 @@ type Input<'a, T> = (&'a T, &'a [u32]);
 /// Encodes `batches`. With `has_origins`, each row keeps the index of its batch.
 pub(super) fn encode_batches(batches: &[EventBatch], has_origins: bool) -> Result<Slice> {
     let schema = check_batches(batches)?;
-    let user_ids = concatenate_ids(batches.iter().map(|batch| &batch.user_ids));
-    let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&user_ids, |id| id.hash_user());
+    let users = RowUsers::new(batches.iter().map(|batch| &batch.user_ids), |id| id.hash_user());
+    let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&users);
     let mut writer = ContainerWriter::with_capacity(positions.len() * TYPICAL_ROW_BYTES);
     let user_offset_column = writer.write_column(user_offsets.iter().map(|&offset| offset.into()));
-    let decode_user = |&word: &u64| IdColumn::decode_word(word, |index| user_ids.texts.get(index)).into();
-    let user_id_column = IdsDescriptor::write(&mut writer, user_words.iter().map(decode_user));
-    drop(user_ids);
+    let user_id_column = IdsDescriptor::write_words(&mut writer, user_words.into_iter(), &users.pool);
+    drop(users);
 
     let mut encoder = Encoder { writer, inputs: split_positions(batches, &positions), row_count: positions.len() };
     let (type_codes, event_types) = encoder.write_event_types();
@@ -68,19 +67,6 @@ fn check_batches(batches: &[EventBatch]) -> Result<Schema> {
         }
     }
     Ok(schema)
-}
-
-fn concatenate_ids<'a>(columns: impl Iterator<Item = &'a IdColumn> + Clone) -> IdColumn {
-    let mut ids = IdColumn::default();
-    ids.words.reserve(columns.clone().map(IdColumn::len).sum());
-    for column in columns {
-        if column.texts.is_empty() {
-            ids.words.extend(&column.words);
-        } else {
-            (0..column.len()).for_each(|row| ids.push(column.get(row)));
-        }
-    }
-    ids
 }
 
 fn split_positions<'a>(batches: &'a [EventBatch], mut positions: &'a [u32]) -> Vec<Input<'a, EventBatch>> {
@@ -127,8 +113,7 @@ impl<'a> Encoder<'a> {
             if ids.texts.is_empty() {
                 scatter_values(ids.words.iter().copied(), positions, &mut words);
             } else {
-                let ids = (0..ids.len()).map(|row| StoredId::from(ids.get(row)));
-                scatter_values(ids.map(|id| pool.add(id.to_uuid().map_or(id, StoredId::Uuid))), positions, &mut words);
+                scatter_values((0..ids.len()).map(|row| pool.parse_and_add(ids.get(row))), positions, &mut words);
             }
         }
         Pages::write_words(&mut self.writer, &words, &pool)

@@ -9,6 +9,9 @@ mod tests;
 mod text;
 mod write;
 
+use std::iter::Peekable;
+
+use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use plain::{PlainTexts, PlainTextsDescriptor};
@@ -118,7 +121,16 @@ impl<'a> Texts<'a> {
     /// Calls `visit` with the string at each of `indexes`. Ascending ones are cheapest.
     #[inline]
     pub fn visit(&self, indexes: impl Iterator<Item = usize>, mut visit: impl FnMut(StoredText<'a>)) -> Result<()> {
-        let mut indexes = indexes.peekable();
+        // The dispatch lets the compiler count bits with the instructions of this CPU.
+        dispatch!(Level::new(), _ => self.visit_pages(indexes.peekable(), &mut visit))
+    }
+
+    #[inline(always)]
+    fn visit_pages(
+        &self,
+        mut indexes: Peekable<impl Iterator<Item = usize>>,
+        visit: &mut impl FnMut(StoredText<'a>),
+    ) -> Result<()> {
         while let Some(&index) = indexes.peek() {
             let (page, page_indexes) = self.descriptor.pages.find(index).ok_or_else(|| self.report_missing(index))?;
             let mut page = self.read_page(page)?;
@@ -170,7 +182,7 @@ struct CompressedPage<'a> {
 
 impl<'a> Page<'a> {
     /// Returns the string at `index` in the page, unless the page is malformed.
-    #[inline]
+    #[inline(always)]
     fn get(&mut self, index: usize) -> Option<StoredText<'a>> {
         Some(StoredText(match self {
             Self::Plain(texts) => TextForm::Plain(texts.get(index)?),
@@ -185,7 +197,7 @@ impl<'a> Page<'a> {
 
 impl<'a> CompressedPage<'a> {
     /// Returns the codes of the strings at `indexes`.
-    #[inline]
+    #[inline(always)]
     fn get_codes(&mut self, indexes: std::ops::Range<usize>) -> Option<&'a [u8]> {
         self.codes.get(self.offsets.seek(indexes.start)? as usize..self.offsets.seek(indexes.end)? as usize)
     }

@@ -20,12 +20,9 @@ pub(crate) struct PlainTextsDescriptor {
 
 impl PlainTextsDescriptor {
     pub fn write(writer: &mut ContainerWriter, texts: &TextColumn) -> Self {
-        let end_offsets = texts.iter().scan(0, |offset, text| {
-            *offset += text.len() as i64;
-            Some(*offset)
-        });
-        let offsets = writer.write_column(iter::once(0).chain(end_offsets));
-        let bytes = writer.write_bytes(|output| texts.iter().for_each(|text| output.extend(text.as_bytes())));
+        let (text, end_offsets) = texts.as_parts();
+        let offsets = writer.write_column(iter::once(0).chain(end_offsets.iter().map(|&offset| offset as i64)));
+        let bytes = writer.write_bytes(|output| output.extend_from_slice(text.as_bytes()));
         Self { offsets, bytes, is_utf8: false.into() }
     }
 

@@ -11,8 +11,8 @@ use crate::build::sort_by_spread_key;
 use crate::format::uuids::UuidStyle;
 use crate::format::{IdBuffer, StyledUuid};
 
-/// Marks a token that is an index into the UUIDs. Other tokens are the codes of interned text.
-const UUID_TOKEN_FLAG: u32 = 1 << 31;
+const PENDING_CODE: u32 = u32::MAX;
+const MAX_PENDING_TEXT_COUNT: usize = 256;
 /// Shorter lists are sorted by comparing their strings.
 const MIN_RADIX_SORT_LEN: usize = 8;
 
@@ -25,31 +25,20 @@ pub(crate) enum TextOrder {
     Arbitrary,
 }
 
-/// Collects strings. Each gets a *token*, which [`Self::finish`] maps to the string's code.
+/// Collects strings, to each of which [`Self::finish`] gives a code.
 #[derive(Default)]
 pub(crate) struct TextSorter {
     texts: DictionaryBuilder,
+    /// Text that is not interned yet.
+    pending_texts: TextColumn,
+    /// For each string that was added, its code in `texts`, or else 0 or [`PENDING_CODE`].
+    codes: Vec<u32>,
+    first_pending_index: usize,
     /// That of the first UUID with a letter. UUIDs of other styles, and those without a letter, count as text.
     style: Option<UuidStyle>,
-    /// The halves of each UUID, and its index.
+    /// The halves of each UUID, and its index in `codes`.
     uuids: Vec<([u64; 2], u32)>,
     buffer: TextBuffer,
-}
-
-/// Maps the tokens of a [`TextSorter`] to codes. Token 0 and code 0 are null.
-pub(crate) struct TokenCodes {
-    by_text_code: Vec<u32>,
-    by_uuid_index: Vec<u32>,
-}
-
-impl TokenCodes {
-    #[inline]
-    pub fn get(&self, token: u32) -> u32 {
-        match token.checked_sub(UUID_TOKEN_FLAG) {
-            Some(index) => self.by_uuid_index[index as usize],
-            None => self.by_text_code[token as usize],
-        }
-    }
 }
 
 /// Distinct strings in a [`TextOrder`].
@@ -63,9 +52,8 @@ pub(crate) struct SortedTexts {
 }
 
 impl TextSorter {
-    /// Returns a token for `text`. Equal strings may get different tokens.
     #[inline]
-    pub fn add(&mut self, text: StoredText) -> u32 {
+    pub fn add(&mut self, text: StoredText) {
         let text = match text.0 {
             TextForm::Uuid(uuid) if Some(uuid.style) == self.style && uuid.has_letters() => return self.add_uuid(uuid),
             _ => text.spell(&mut self.buffer),
@@ -74,30 +62,50 @@ impl TextSorter {
             Some(uuid) if uuid.has_letters() && *self.style.get_or_insert(uuid.style) == uuid.style => {
                 self.add_uuid(uuid)
             }
-            _ => self.texts.intern(text),
+            _ if self.texts.fits_cache() => {
+                self.codes.push(self.texts.intern(text));
+                self.first_pending_index = self.codes.len();
+            }
+            _ => {
+                self.pending_texts.push(text);
+                self.codes.push(PENDING_CODE);
+                if self.pending_texts.len() == MAX_PENDING_TEXT_COUNT {
+                    self.intern_pending_texts();
+                }
+            }
         }
     }
 
     #[inline]
-    fn add_uuid(&mut self, uuid: StyledUuid) -> u32 {
-        let index = self.uuids.len() as u32;
-        self.uuids.push((uuid.halves, index));
-        UUID_TOKEN_FLAG | index
+    fn add_uuid(&mut self, uuid: StyledUuid) {
+        self.uuids.push((uuid.halves, self.codes.len() as u32));
+        self.codes.push(0);
     }
 
-    pub fn finish(self, order: TextOrder) -> (SortedTexts, TokenCodes) {
-        let (texts, style, mut uuids) =
-            (self.texts.into_entries(), self.style.unwrap_or(UuidStyle::Lowercase), self.uuids);
+    fn intern_pending_texts(&mut self) {
+        let mut pending_codes = self.codes[self.first_pending_index..].iter_mut().filter(|code| **code == PENDING_CODE);
+        self.texts
+            .intern_column(&self.pending_texts, |code| *pending_codes.next().expect("each text has a code") = code);
+        self.pending_texts.clear();
+        self.first_pending_index = self.codes.len();
+    }
+
+    /// Returns the distinct strings, and the code of each string that was added: 1 plus its index among them.
+    pub fn finish(mut self, order: TextOrder) -> (SortedTexts, Vec<u32>) {
+        self.intern_pending_texts();
+        let Self { texts, mut codes, style, mut uuids, .. } = self;
+        let (texts, style) = (texts.into_entries(), style.unwrap_or(UuidStyle::Lowercase));
         sort_by_spread_key(&mut uuids, &mut Vec::new(), |(halves, _)| halves[0]);
         uuids.chunk_by_mut(|left, right| left.0[0] == right.0[0]).for_each(<[_]>::sort_unstable);
 
-        let mut codes = TokenCodes { by_text_code: vec![0; texts.len() + 1], by_uuid_index: vec![0; uuids.len()] };
-        let mut text_order = Vec::with_capacity(texts.len());
-        let (mut start, mut distinct_count) = (0, 0);
         let text_indexes = match order {
             TextOrder::Sorted => sort_texts(&texts),
             TextOrder::Arbitrary => (0..texts.len() as u32).collect(),
         };
+        // The code of each UUID is its index among the distinct ones, plus the texts that precede it.
+        let mut uuid_codes = Vec::with_capacity(uuids.len());
+        let (mut text_order, mut text_codes) = (Vec::with_capacity(texts.len()), vec![0; texts.len() + 1]);
+        let (mut start, mut distinct_count) = (0, 0);
         for text_index in text_indexes.into_iter().map(Some).chain([None]) {
             let end = text_index.map_or(uuids.len(), |index| {
                 let precedes = |&(halves, _): &_| {
@@ -106,20 +114,18 @@ impl TextSorter {
                 if order == TextOrder::Sorted { start + uuids[start..].partition_point(precedes) } else { 0 }
             });
             for index in start..end {
-                let uuid = uuids[index];
-                if distinct_count == 0 || uuids[distinct_count - 1].0 != uuid.0 {
-                    uuids[distinct_count] = uuid;
-                    distinct_count += 1;
-                }
-                codes.by_uuid_index[uuid.1 as usize] = (distinct_count + text_order.len()) as u32;
+                distinct_count += u32::from(index == 0 || uuids[index - 1].0 != uuids[index].0);
+                uuid_codes.push(distinct_count + text_order.len() as u32);
             }
             start = end;
             if let Some(index) = text_index {
-                text_order.push((index, distinct_count as u32));
-                codes.by_text_code[index as usize + 1] = (distinct_count + text_order.len()) as u32;
+                text_order.push((index, distinct_count));
+                text_codes[index as usize + 1] = distinct_count + text_order.len() as u32;
             }
         }
-        uuids.truncate(distinct_count);
+        codes.iter_mut().for_each(|code| *code = text_codes[*code as usize]);
+        uuids.iter().zip(uuid_codes).for_each(|(&(_, index), code)| codes[index as usize] = code);
+        uuids.dedup_by_key(|uuid| uuid.0);
         (SortedTexts { texts, text_order, uuids, style }, codes)
     }
 }
@@ -141,6 +147,11 @@ impl SortedTexts {
                 StoredText(TextForm::Uuid(StyledUuid { halves: self.uuids[uuid_count - 1].0, style: self.style }))
             }
         })
+    }
+
+    /// Returns the strings, if they are already a column in this order.
+    pub(super) fn as_column(&self) -> Option<&TextColumn> {
+        (self.uuids.is_empty() && self.text_order.is_sorted()).then_some(&self.texts)
     }
 
     pub fn to_column(&self) -> TextColumn {

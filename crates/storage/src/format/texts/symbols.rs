@@ -14,6 +14,11 @@ const MAX_SYMBOL_BYTES: usize = 8;
 /// The library draws 16 kB from the sample.
 const SAMPLE_TEXT_COUNT: usize = 2048;
 
+#[inline]
+pub(super) fn has_terminator(text: &str) -> bool {
+    memchr::memchr(TERMINATOR, text.as_bytes()).is_some()
+}
+
 /// The substring of each code.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(try_from = "Vec<Vec<u8>>", into = "Vec<Vec<u8>>")]

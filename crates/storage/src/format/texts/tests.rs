@@ -30,7 +30,7 @@ fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Resu
         let inputs = Vec::from_iter((0..12_000).map(|index| generate_text(rng, kinds[index % kinds.len()])));
         let mut sorter = TextSorter::default();
         let repeated_inputs = || inputs.iter().chain(&inputs[..100]);
-        let tokens = Vec::from_iter(repeated_inputs().map(|text| sorter.add(text.as_str().into())));
+        repeated_inputs().for_each(|text| sorter.add(text.as_str().into()));
         let ((sorted, codes), mut expected) = (sorter.finish(TextOrder::Sorted), inputs.clone());
         expected.sort();
         expected.dedup();
@@ -47,8 +47,8 @@ fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Resu
         let container = open_columns(writer)?;
         let texts = descriptor.bind(&container);
         assert_eq!(list_texts(texts)?, expected);
-        for (text, token) in repeated_inputs().zip(tokens) {
-            assert_eq!(texts.get(codes.get(token) as usize - 1)?.spell(buffer), text);
+        for (text, code) in repeated_inputs().zip(codes) {
+            assert_eq!(texts.get(code as usize - 1)?.spell(buffer), text);
         }
         for needle in ["", "a", "\0", "ö", "1h", "-12", "e/1"] {
             let (range, mut found) = (expected.len() / 7..expected.len() - 1, Vec::new());

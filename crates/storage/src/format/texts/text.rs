@@ -2,14 +2,14 @@
 
 use std::cmp::Ordering;
 
-use super::symbols::{SymbolTable, TERMINATOR};
+use super::symbols::{SymbolTable, TERMINATOR, has_terminator};
 use crate::format::{IdBuffer, StyledUuid};
 
 /// Room for a string that is not stored as it is spelled. Reusing it saves allocations.
 #[derive(Debug, Default)]
 pub struct TextBuffer {
-    pub(super) bytes: Vec<u8>,
-    pub(super) uuid: IdBuffer,
+    bytes: Vec<u8>,
+    uuid: IdBuffer,
 }
 
 /// A string that is not decoded yet. It compares like its text.
@@ -33,7 +33,7 @@ impl<'a> StoredText<'a> {
     /// Returns whether the stored form is well-formed.
     #[inline]
     pub(crate) fn is_valid(self, buffer: &'a mut TextBuffer) -> bool {
-        !matches!(self.0, TextForm::Compressed(..)) || self.try_spell(buffer).is_some()
+        !matches!(self.0, TextForm::Compressed(..)) || self.try_spell(buffer).is_some_and(|text| !has_terminator(text))
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use std::mem::take;
 
 use userseq_model::TextColumn;
 
-use super::symbols::{TERMINATOR, TextCompressor};
+use super::symbols::{TextCompressor, has_terminator};
 use super::text::TextForm;
 use super::{
     PageDescriptor, PlainTextsDescriptor, SortedTexts, StoredText, TextBuffer, Texts, TextsDescriptor, UUID_MIDDLE_BITS,
@@ -91,8 +91,11 @@ impl TextsDescriptor {
     /// Writes `sorted`. Text is compressed only if `may_compress`, and if there is enough of it.
     pub fn write(writer: &mut ContainerWriter, sorted: &SortedTexts, may_compress: bool) -> Self {
         let is_compressed = may_compress && sorted.texts.byte_count() >= MIN_COMPRESSED_BYTES;
+        if let Some(texts) = sorted.as_column().filter(|texts| !is_compressed && (1..=PAGE_LEN).contains(&texts.len()))
+        {
+            return PlainTextsDescriptor::write(writer, texts).into();
+        }
         let mut compressor = is_compressed.then(|| TextCompressor::train(&sorted.texts));
-        let has_terminator = |text: &str| text.as_bytes().contains(&TERMINATOR);
         let (mut pages, buffer) = (PageWriter::new(writer), &mut TextBuffer::default());
         let (mut texts, mut page) = (sorted.iter(), Vec::new());
         loop {
