@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::local::LocalFileSystem;
@@ -20,13 +21,13 @@ pub struct Location {
 
 impl Location {
     /// Opens `s3://BUCKET/PREFIX`, which the `AWS_*` environment variables configure, or a directory. A missing
-    /// directory is created by the first write.
-    pub fn open(name: &str) -> Result<Self> {
+    /// directory is created by the first write. A request to S3 is repeated for `retry_timeout`.
+    pub fn open(name: &str, retry_timeout: Duration) -> Result<Self> {
         let refuse = |reason: &dyn fmt::Display| BackupError::Refused(format!("invalid location {name:?}: {reason}"));
         let store: Arc<dyn ObjectStore> = match name.split_once("://") {
             Some(("s3", _)) => {
                 let url: S3Url = name.parse()?;
-                Arc::new(PrefixStore::new(url.open_bucket()?, url.path))
+                Arc::new(PrefixStore::new(url.open_bucket(retry_timeout)?, url.path))
             }
             Some(_) => return Err(refuse(&"expected a directory or s3://BUCKET/PREFIX")),
             None => {

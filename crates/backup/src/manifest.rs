@@ -11,7 +11,7 @@ use crate::{BackupError, Location, Result, SnapshotPlan};
 
 /// Written last. A location without it holds no usable backup.
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
-/// Written first, and removed once the manifest exists.
+/// Written first, and removed if possible once the manifest exists.
 pub(crate) const PLAN_NAME: &str = "in-progress.json";
 const VERSION: u32 = 1;
 

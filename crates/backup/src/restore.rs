@@ -83,8 +83,12 @@ async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySour
         }
     }
     for (source, offsets) in missing_offsets {
-        let ranges =
-            Vec::from_iter(offsets.into_iter().map(|(partition, to)| OffsetRange { partition, from: None, to }));
+        let ranges = Vec::from_iter(offsets.into_iter().map(|(partition, to)| OffsetRange {
+            partition,
+            from: None,
+            to,
+            checksum: None,
+        }));
         for partitions in ranges.chunks(OffsetUpdate::MAX_PARTITION_COUNT) {
             let update = OffsetUpdate { source: source.clone(), partitions: partitions.to_vec() };
             client.send_events_with_offsets(dataset, Format::Ndjson.content_type(), Bytes::new(), &update).await?;

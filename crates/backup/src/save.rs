@@ -70,7 +70,8 @@ pub async fn save_backup(
     let manifest = Manifest { plan: plan.clone(), files: files.into_values().collect() };
     write_document(location, MANIFEST_NAME, &manifest).await?;
     downloader.release_pin().await;
-    location.remove_file(PLAN_NAME).await?;
+    // The credentials may not allow deletion, and the manifest alone makes the backup complete.
+    let _ = location.remove_file(PLAN_NAME).await;
     Ok(manifest)
 }
 

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-const MAX_SOURCE_NAME_BYTES: usize = 256;
+const MAX_SOURCE_NAME_BYTES: usize = 512;
+const CHECKSUM_SOURCE_SUFFIX: &str = "#checksum";
 
 /// A compare-and-set of a dataset's offsets, which commits atomically with a live batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,23 +29,33 @@ pub struct OffsetRange {
     pub from: Option<u64>,
     /// The offset to store: that of the next message to read.
     pub to: u64,
+    /// Identifies the message before `to`, by which a consumer can tell that the stream has reused its offsets.
+    #[serde(default)]
+    pub checksum: Option<u32>,
 }
 
 impl OffsetUpdate {
     /// The most partitions in one update, which keeps it within the size of an HTTP header.
     pub const MAX_PARTITION_COUNT: usize = 128;
 
+    /// Returns the source whose offsets are the checksums of `source`. So snapshots and backups hold those too.
+    pub fn name_checksum_source(source: &str) -> String {
+        format!("{source}{CHECKSUM_SOURCE_SUFFIX}")
+    }
+
     /// Checks the limits, and that each partition occurs once and advances.
     pub fn validate(&self) -> Result<()> {
         let refuse = |message: String| Err(Error::invalid_request(message));
-        if !(1..=MAX_SOURCE_NAME_BYTES).contains(&self.source.len()) {
+        if !(1..=MAX_SOURCE_NAME_BYTES)
+            .contains(&self.source.strip_suffix(CHECKSUM_SOURCE_SUFFIX).unwrap_or(&self.source).len())
+        {
             return refuse(format!("source must be 1 to {MAX_SOURCE_NAME_BYTES} bytes"));
         }
         if !(1..=Self::MAX_PARTITION_COUNT).contains(&self.partitions.len()) {
             return refuse(format!("partitions must have 1 to {} entries", Self::MAX_PARTITION_COUNT));
         }
         let mut seen_partitions = BTreeSet::new();
-        for &OffsetRange { partition, from, to } in &self.partitions {
+        for &OffsetRange { partition, from, to, .. } in &self.partitions {
             if !seen_partitions.insert(partition) {
                 return refuse(format!("partition {partition} is listed twice"));
             }

@@ -3,11 +3,21 @@
 //! Invariant: the endpoint and the credentials come from the `AWS_*` variables of this process, never from a URL or a
 //! request, and no source of credentials is contacted unless a variable names it.
 
+mod transport;
+
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
+use object_store::{BackoffConfig, RetryConfig};
+
+use self::transport::{Connector, escape_key, unescape_key};
+
+const DEFAULT_REGION: &str = "us-east-1";
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Each entry is a set of options that selects a source of credentials.
 const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = [
@@ -22,7 +32,7 @@ const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = [
 #[derive(Debug, thiserror::Error)]
 pub enum S3Error {
     /// The text is not an S3 URL.
-    #[error("invalid location {0:?}: expected s3://BUCKET/KEY, without empty, `.` or `..` segments")]
+    #[error("invalid location {0:?}: expected s3://BUCKET/KEY, without `.` or `..` segments")]
     Url(String),
     /// No variable selects a source of credentials.
     #[error("S3 requires AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_METADATA_ENDPOINT for an instance role")]
@@ -54,13 +64,21 @@ impl S3Url {
         Self { bucket: self.bucket.clone(), path }
     }
 
-    /// Creates a client of the whole bucket. It does not connect yet.
-    pub fn open_bucket(&self) -> Result<AmazonS3, S3Error> {
+    /// Creates a client of the whole bucket. It does not connect yet. A request that is throttled or fails is repeated
+    /// for `retry_timeout`.
+    pub fn open_bucket(&self, retry_timeout: Duration) -> Result<AmazonS3, S3Error> {
         let builder = AmazonS3Builder::from_env().with_bucket_name(&self.bucket);
         if !has_credentials(&builder) {
             return Err(S3Error::MissingCredentials);
         }
-        builder.build().map_err(|error| S3Error::Configuration(Box::new(error)))
+        let region = builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| DEFAULT_REGION.to_owned());
+        let connector = Connector { region, credentials: Arc::default() };
+        let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
+        let builder = builder.with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout });
+        let bucket = builder.with_http_connector(connector.clone()).build();
+        let bucket = bucket.map_err(|error| S3Error::Configuration(Box::new(error)))?;
+        connector.credentials.get_or_init(|| bucket.credentials().clone());
+        Ok(bucket)
     }
 }
 
@@ -78,7 +96,7 @@ impl FromStr for S3Url {
             let (bucket, key) = address.split_once('/').unwrap_or((address, ""));
             let is_valid_bucket = bucket.starts_with(|character: char| character.is_ascii_alphanumeric())
                 && bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-            is_valid_bucket.then_some(Self { bucket: bucket.to_owned(), path: Path::parse(key).ok()? })
+            is_valid_bucket.then_some(Self { bucket: bucket.to_owned(), path: Path::parse(escape_key(key)).ok()? })
         };
         parse().ok_or_else(|| S3Error::Url(text.to_owned()))
     }
@@ -86,7 +104,9 @@ impl FromStr for S3Url {
 
 impl fmt::Display for S3Url {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}{}/{}", Self::SCHEME, self.bucket, self.path)
+        // The empty last segment of `a//` leaves `a/`, which is another prefix.
+        let key = unescape_key(self.path.as_ref());
+        write!(formatter, "{}{}/{key}{}", Self::SCHEME, self.bucket, if key.ends_with('/') { "/" } else { "" })
     }
 }
 
@@ -104,7 +124,7 @@ mod tests {
 
     #[test]
     fn malformed_urls_are_refused() {
-        for text in ["logs/ads", "s3://", "s3://../a", "s3://a@b/c", "s3://a:1/c", "s3://a/b/../c", "s3://a/b//c"] {
+        for text in ["logs/ads", "s3://", "s3://../a", "s3://a@b/c", "s3://a:1/c", "s3://a/b/../c"] {
             assert!(text.parse::<S3Url>().is_err(), "{text}");
         }
     }

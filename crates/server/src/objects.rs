@@ -4,11 +4,12 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryError};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
 use userseq_client::sources::StoredObject;
 use userseq_formats::{TABLE_LOGS, describe_table_format, is_hidden_name};
@@ -18,6 +19,8 @@ use userseq_s3::{S3Error, S3Url};
 const MAX_OBJECT_COUNT: usize = 100_000;
 /// The first page of a listing.
 const MAX_LOG_ENTRY_COUNT: usize = 1_000;
+/// After this the client gets `overloaded`, and decides how long to go on.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RANGE_BYTES: u64 = 8 << 20;
 const CONCURRENT_RANGE_COUNT: usize = 4;
 
@@ -29,7 +32,7 @@ pub(crate) struct ObjectReader {
 
 impl ObjectReader {
     pub fn new(allowed_locations: &[S3Url], download_directory: PathBuf) -> Result<Self, S3Error> {
-        let locations = allowed_locations.iter().map(|url| Ok((url.clone(), url.open_bucket()?)));
+        let locations = allowed_locations.iter().map(|url| Ok((url.clone(), url.open_bucket(RETRY_TIMEOUT)?)));
         Ok(Self { locations: locations.collect::<Result<_, S3Error>>()?, download_directory })
     }
 
@@ -80,10 +83,14 @@ impl ObjectReader {
         for (length, (log_name, _)) in (0..segments.len()).flat_map(|length| TABLE_LOGS.map(|log| (length, log))) {
             let log = url.with_path(segments[..length].iter().cloned().chain([log_name.into()]).collect());
             if self.authorize_url(&log.to_string()).is_ok() {
-                // Credentials that may list only `url` must suffice, so a failure counts as no log.
+                // Credentials that may list only `url` must suffice, so a refusal counts as no log.
                 let mut entries = bucket.list(Some(&log.path)).take(MAX_LOG_ENTRY_COUNT);
-                while let Some(Ok(object)) = entries.next().await {
-                    check_object(url, &object)?;
+                while let Some(entry) = entries.next().await {
+                    match entry {
+                        Ok(object) => check_object(url, &object)?,
+                        Err(object_store::Error::PermissionDenied { .. }) => break,
+                        Err(error) => return Err(convert_error(url, error)),
+                    }
                 }
             }
         }
@@ -134,6 +141,11 @@ fn create_change_error(url: &S3Url) -> Error {
     Error::invalid_request(format!("{url} has changed since it was listed"))
 }
 
+/// A failure without a status is one of the connection.
+fn is_temporary(error: Option<&RetryError>) -> bool {
+    error.and_then(RetryError::status).is_none_or(|status| matches!(status.as_u16(), 408 | 429 | 500..))
+}
+
 fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
     let code = match error {
         object_store::Error::Precondition { .. } => return create_change_error(url),
@@ -141,6 +153,7 @@ fn convert_error(url: &S3Url, error: object_store::Error) -> Error {
         object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. } => {
             ErrorCode::Forbidden
         }
+        object_store::Error::Generic { ref source, .. } if is_temporary(source.downcast_ref()) => ErrorCode::Overloaded,
         _ => ErrorCode::Internal,
     };
     Error::new(code, format!("cannot read {url}: {error}"))

@@ -36,7 +36,11 @@ impl ClientArguments {
 
     /// Creates a client for writes. It retries for long enough to outlast a failover.
     pub fn create_writer(&self) -> Result<Client> {
-        self.create_client(ClientOptions::default().retry_timeout)
+        self.create_client(self.get_write_retry_timeout())
+    }
+
+    pub fn get_write_retry_timeout(&self) -> Duration {
+        self.retry_timeout.unwrap_or(ClientOptions::default().retry_timeout)
     }
 
     /// Returns these arguments with only `url`, so that a client cannot fail over.

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
+use userseq_client::ClientError;
 use userseq_client::wire::{Commit, FinishedPart, ReadReport};
 use userseq_formats::Input;
 use userseq_loader::{Loader, draw_attempt, group_into_slices};
@@ -76,14 +77,19 @@ impl Part {
     }
 }
 
-/// Commits a load once `upload` has finished its parts and counted their rounded values. If that fails or is interrupted, the load is aborted.
+/// Commits a load once `upload` has finished its parts and counted their rounded values. If that fails or is
+/// interrupted, the load is aborted, unless the failure is temporary and the load `is_resumable`.
 pub async fn complete_load(
     loader: &Loader<'_>,
+    is_resumable: bool,
     upload: impl Future<Output = Result<u64>>,
 ) -> Result<ReadReport<Commit>> {
     let mut signals = TerminationSignals::install()?;
-    let outcome = signals.run_interruptibly(upload).await;
-    if outcome.is_err() {
+    let mut outcome = signals.run_interruptibly(upload).await;
+    if is_resumable && outcome.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(ClientError::is_retryable))
+    {
+        outcome = outcome.context("the finished parts stay; repeat the command to resume");
+    } else if outcome.is_err() {
         // If the cluster is unreachable, it discards the load by itself once the load has been idle.
         let _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
     }

@@ -18,6 +18,9 @@ use crate::Rejection;
 
 /// How long a deletion is listed, and answers retries with its idempotency key.
 pub const DELETION_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// How long after an erasure the snapshots that precede it can be pinned. It is below [`DELETION_RETENTION`] by more
+/// than a pin lasts, so that no renewal misses the erasure.
+const MAX_PIN_TIME_AFTER_ERASURE: Duration = Duration::from_secs(12 * 3600);
 const MIN_TIME_TO_LIVE: Duration = Duration::from_secs(60);
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The number of expiry commits in one time to live. Each makes the replicas rewrite the dataset.
@@ -143,6 +146,15 @@ impl CatalogState {
         let sequence = self.commit_deletion(dataset, None, key);
         self.datasets.remove(&name);
         sequence
+    }
+
+    /// Returns whether a pin may go on keeping `snapshot` of a dataset, and with it the users that were erased since.
+    pub fn is_pin_allowed(&self, dataset_id: DatasetId, snapshot: Sequence) -> bool {
+        !self.deletions.range(snapshot.saturating_add(1)..).any(|(_, deletion)| {
+            deletion.dataset_id == dataset_id
+                && matches!(deletion.kind, DeletionKind::Erasure(_))
+                && self.clock > deletion.committed_at + MAX_PIN_TIME_AFTER_ERASURE
+        })
     }
 
     /// Forgets the filter of the deletion `sequence`, which the log floor has passed.

@@ -1,7 +1,7 @@
 //! The commands that Raft logs of formats 1 and 2 hold in another encoding. They are only ever decoded.
 
 use serde::{Deserialize, Serialize};
-use userseq_model::OffsetUpdate;
+use userseq_model::{OffsetRange, OffsetUpdate};
 use userseq_runtime::NodeId;
 
 use super::*;
@@ -28,14 +28,29 @@ struct NewBatchV2 {
     event_count: u64,
     key: Option<IdempotencyKey>,
     first_sequence: Option<Sequence>,
-    offsets: Option<OffsetUpdate>,
+    offsets: Option<OffsetUpdateV2>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct OffsetUpdateV2 {
+    source: String,
+    partitions: Vec<(u32, Option<u64>, u64)>,
+}
+
+impl OffsetUpdateV2 {
+    fn convert(&self) -> OffsetUpdate {
+        let ranges =
+            self.partitions.iter().map(|&(partition, from, to)| OffsetRange { partition, from, to, checksum: None });
+        OffsetUpdate { source: self.source.clone(), partitions: ranges.collect() }
+    }
 }
 
 impl CommitSegmentsV2 {
     /// Returns the equivalent current command.
     pub(crate) fn convert(&self) -> CommitSegments {
         let convert_batch = |batch: &NewBatchV2| {
-            NewBatch::new(batch.dataset_id, batch.event_count, batch.key).with_offsets(batch.offsets.clone())
+            NewBatch::new(batch.dataset_id, batch.event_count, batch.key)
+                .with_offsets(batch.offsets.as_ref().map(OffsetUpdateV2::convert))
         };
         let convert_segment = |segment: &NewSegmentV2| NewSegment {
             number: segment.number,

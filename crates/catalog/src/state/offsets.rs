@@ -43,8 +43,24 @@ impl CatalogState {
         let is_current = update.partitions.iter().all(|range| offsets.insert(range.partition, range.to) == range.from);
         if is_current {
             self.earlier_offsets.entry(self.closed_sequence).or_insert_with(|| self.offsets.clone());
-            self.offsets.entry(dataset_id).or_default().insert(update.source.clone(), offsets);
+            let sources = self.offsets.entry(dataset_id).or_default();
+            sources.insert(update.source.clone(), offsets);
+            store_checksums(sources, update);
         }
         is_current
+    }
+}
+
+fn store_checksums(sources: &mut SourceOffsets, update: &OffsetUpdate) {
+    let source = OffsetUpdate::name_checksum_source(&update.source);
+    let mut checksums = sources.remove(&source).unwrap_or_default();
+    for range in &update.partitions {
+        match range.checksum {
+            Some(checksum) => checksums.insert(range.partition, checksum.into()),
+            None => checksums.remove(&range.partition),
+        };
+    }
+    if !checksums.is_empty() {
+        sources.insert(source, checksums);
     }
 }

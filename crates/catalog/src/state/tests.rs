@@ -1,4 +1,4 @@
-use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate, Property, PropertyType};
+use userseq_model::{DeletionFilter, ErrorCode, OffsetRange, OffsetUpdate, Property, PropertyType};
 use userseq_runtime::Peer;
 
 use super::*;
@@ -304,7 +304,10 @@ fn an_event_order_past_the_limit_is_refused() {
 fn each_readable_snapshot_has_the_offsets_of_exactly_its_commits() {
     let mut fixture = Fixture::new();
     let advance_offset = |fixture: &mut Fixture, number, from, to| {
-        let update = OffsetUpdate { source: "topic".into(), partitions: vec![OffsetRange { partition: 0, from, to }] };
+        let update = OffsetUpdate {
+            source: "topic".into(),
+            partitions: vec![OffsetRange { partition: 0, from, to, checksum: None }],
+        };
         let mut command = fixture.create_commit(number, &[]);
         command.segments[0].batches.push(NewBatch::new(fixture.dataset_id, 1, None).with_offsets(Some(update)));
         fixture.state.apply(&command).unwrap();
@@ -367,4 +370,17 @@ fn an_expiry_has_the_cutoff_that_replicas_have_prepared_unless_it_is_late() {
     assert_eq!(policy.find_upcoming_cutoff(due_clock - Duration::from_millis(100)), Some(420_000_000));
     let times = [1_019_900_000, 1_020_100_000, 1_030_000_000].map(|time| policy.choose_expiry_time(due_clock, time));
     assert_eq!(times, [None, Some(1_020_000_000), Some(1_030_000_000)]);
+}
+
+#[test]
+fn a_snapshot_cannot_stay_pinned_long_after_an_erasure() {
+    let mut fixture = Fixture::new();
+    let dataset_id = fixture.dataset_id;
+    fixture.commit(0, &[None]).unwrap();
+    let (filter, key) = (DeletionFilter::Users(["ann".into()].into()).into(), IdempotencyKey::new(dataset_id, "erase"));
+    assert_eq!(fixture.state.apply(&DeleteEvents { dataset_id, filter, key }), Ok(2));
+    for expected in [[true, true], [false, true]] {
+        fixture.state.clock += Duration::from_secs(7 * 3600);
+        assert_eq!([1, 2].map(|snapshot| fixture.state.is_pin_allowed(dataset_id, snapshot)), expected);
+    }
 }

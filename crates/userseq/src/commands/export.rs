@@ -35,7 +35,8 @@ pub struct ExportArguments {
 
 impl ExportArguments {
     pub async fn run_export(self, arguments: &ClientArguments) -> Result<()> {
-        let (client, location) = (arguments.create_reader()?, Location::open(&self.location)?);
+        let (client, location) =
+            (arguments.create_reader()?, Location::open(&self.location, arguments.get_write_retry_timeout())?);
         self.warn_about_losses(&client).await?;
         let report_progress = create_reporter(start_bar("Exporting", 1));
         let export = export_snapshot(&client, &self.dataset, &location, self.get_options(), &report_progress);
@@ -47,7 +48,8 @@ impl ExportArguments {
     }
 
     pub async fn run_backup(self, arguments: &ClientArguments) -> Result<()> {
-        let (client, location) = (arguments.create_writer()?, Location::open(&self.location)?);
+        let (client, location) =
+            (arguments.create_writer()?, Location::open(&self.location, arguments.get_write_retry_timeout())?);
         self.warn_about_losses(&client).await?;
         let report_progress = create_reporter(start_bar("Backing up", 1));
         let plan = save_backup(&client, &self.dataset, &location, self.get_options(), &report_progress).await?.plan;
@@ -85,7 +87,8 @@ pub struct RestoreArguments {
 
 impl RestoreArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let (client, location) = (arguments.create_writer()?, Location::open(&self.location)?);
+        let (client, location) =
+            (arguments.create_writer()?, Location::open(&self.location, arguments.get_write_retry_timeout())?);
         let (manifest, concurrency) = (Manifest::read(&location).await?, self.threads.get());
         let report_progress = create_reporter(start_bar("Restoring", 1));
         let commit =

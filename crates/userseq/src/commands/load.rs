@@ -77,7 +77,7 @@ impl LoadArguments {
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
         let upload = part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options));
-        complete_load(&loader, async { Ok(upload.await?.rounded_value_count) }).await
+        complete_load(&loader, false, async { Ok(upload.await?.rounded_value_count) }).await
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {

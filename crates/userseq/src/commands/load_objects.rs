@@ -49,23 +49,21 @@ impl ObjectLoad<'_> {
             Some(schema) => DatasetDefinition::from_schema(&schema),
             None => self.infer_definition(client, &inputs, arguments).await?,
         };
-        // The abort below may drop a dataset that an earlier run created, so every request can create it.
+        // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
         let request = LoadRequest { dataset: Some(definition), fingerprint: Some(fingerprint_value(&inputs)?) };
-        let mut load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
-        if load.committed.is_none() && !load.finished_parts.is_empty() {
-            // The parts of an earlier run are numbered by its own listing, which may differ from this one.
-            client.abort_load(self.dataset, load.load_id).await?;
-            load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
-        }
+        let load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
         }
         let loader = Loader { client, dataset: self.dataset, load_id: load.load_id };
         let load_object = async |client: &Client, part, input: &ObjectInput| {
+            if load.finished_parts.binary_search(&part).is_ok() {
+                return Ok(0);
+            }
             Ok(client.load_object(self.dataset, loader.load_id, part, input).await?.rounded_value_count)
         };
         let upload = self.distribute_objects("Loading", client, &inputs, arguments, load_object);
-        complete_load(&loader, async { Ok(upload.await?.into_iter().sum()) }).await
+        complete_load(&loader, self.idempotency_key.is_some(), async { Ok(upload.await?.into_iter().sum()) }).await
     }
 
     /// Returns the properties of all `inputs`. One whose types conflict is a `string`.

@@ -4,32 +4,42 @@
 //! - The catalog alone stores offsets. Each batch commits only if they are still those at which it was read, so a
 //!   consumer that was paused, duplicated or restarted cannot commit a message again.
 //! - An offset passes an invalid message only after the dead-letter topic has acknowledged its copy.
+//!
+//! Any assignment of partitions is therefore safe, and workers may be cancelled and restarted at any point.
 
+mod connection;
 mod dead_letter;
 mod decode;
+mod metrics;
 mod reader;
+mod worker;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use rdkafka::Message;
-use rdkafka::message::OwnedMessage;
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
-use userseq_client::{Client, ClientError};
-use userseq_formats::{Format, ReadOptions, encode_live_body};
+use tokio::task::JoinSet;
+use userseq_client::Client;
+use userseq_formats::{Format, ReadOptions};
 use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate};
 
+use self::connection::TopicConnection;
+pub use self::connection::{Topic, create_client_config};
 pub use self::dead_letter::DeadLetterTopic;
-use self::decode::{InvalidMessage, decode_messages};
-use self::reader::TopicReader;
-pub use self::reader::{Subscription, create_client_config};
+pub use self::metrics::serve_metrics;
+use self::reader::{Position, Positions};
+use self::worker::{Stop, Worker};
 
 /// Lets the consumer that won a conflict get ahead, so that two consumers do not keep repeating each other's work.
 const CONFLICT_DELAY: Duration = Duration::from_secs(2);
+const METADATA_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What this process has committed.
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Summary {
     /// The sequence of the last batch.
     pub sequence: Option<u64>,
@@ -43,80 +53,100 @@ pub struct Consumer {
     pub dataset: String,
     /// The name under which the offsets are stored.
     pub source: String,
-    pub subscription: Subscription,
+    pub topic: Topic,
+    /// Empty for all partitions.
+    pub partitions: BTreeSet<u32>,
+    pub worker_count: usize,
     pub options: ReadOptions,
     pub dead_letter_topic: Option<DeadLetterTopic>,
     pub stops_at_end: bool,
-    pub summary: Summary,
+    pub summary: Mutex<Summary>,
 }
 
 impl Consumer {
     /// Consumes the topic. It may be cancelled at any point.
-    pub async fn run(&mut self) -> Result<()> {
+    pub async fn run(self: &Arc<Self>) -> Result<()> {
+        let connection = TopicConnection::open(&self.topic)?;
+        let mut topic_partitions = connection.list_partitions()?;
+        if let Some(partition) = self.partitions.difference(&topic_partitions).next() {
+            bail!("topic {:?} has no partition {partition}", self.topic.name);
+        }
+        let first_count = self.fetch_first_partition_count(topic_partitions.len()).await?;
+        // An added partition that another consumer turns out to read is left to it.
+        let mut contested_partitions = BTreeSet::new();
         loop {
-            match self.consume_from_stored_offsets().await {
-                Err(error) if error.downcast_ref().and_then(ClientError::code) == Some(ErrorCode::Conflict) => {
+            let is_assigned = |partition: &u32| {
+                let is_inherited =
+                    self.partitions.contains(&(partition % first_count)) && !contested_partitions.contains(partition);
+                self.partitions.is_empty() || self.partitions.contains(partition) || is_inherited
+            };
+            let partitions = topic_partitions.iter().copied().filter(is_assigned).collect();
+            tokio::select! {
+                stop = self.run_workers(partitions) => {
+                    let Stop::Conflict(partitions) = stop? else { return Ok(()) };
                     eprintln!("warning: another consumer has committed these messages; resuming at its offsets");
+                    contested_partitions.extend(partitions);
                     tokio::time::sleep(CONFLICT_DELAY).await;
                 }
-                outcome => return outcome,
+                partitions = wait_for_other_partitions(&connection, &topic_partitions) => topic_partitions = partitions,
             }
         }
     }
 
-    async fn consume_from_stored_offsets(&mut self) -> Result<()> {
-        let mut offsets = self.client.get_offsets(&self.dataset, &self.source).await?;
-        let mut reader = TopicReader::open(self.subscription.clone(), offsets.clone()).await?;
-        while !(self.stops_at_end && reader.has_reached_end()) {
-            let messages = reader.read_batch().await?;
-            if !messages.is_empty() {
-                let update = self.describe_offsets(&offsets, &messages)?;
-                self.commit_messages(&messages, &update).await?;
-                offsets.extend(update.partitions.iter().map(|range| (range.partition, range.to)));
+    /// Returns once every worker has reached the end, or one has stopped for another reason.
+    async fn run_workers(self: &Arc<Self>, partitions: Vec<u32>) -> Result<Stop> {
+        let mut workers = JoinSet::new();
+        for index in 0..self.worker_count.min(partitions.len()) {
+            let partitions = partitions.iter().copied().skip(index).step_by(self.worker_count).collect();
+            workers.spawn(Worker { consumer: Arc::clone(self), index, partitions }.run());
+        }
+        while let Some(outcome) = workers.join_next().await {
+            if let conflict @ Stop::Conflict(_) = outcome?? {
+                return Ok(conflict);
             }
         }
-        Ok(())
+        Ok(Stop::ReachedEnd)
     }
 
-    fn describe_offsets(&self, offsets: &BTreeMap<u32, u64>, messages: &[OwnedMessage]) -> Result<OffsetUpdate> {
-        let mut next_offsets = BTreeMap::new();
-        for message in messages {
-            next_offsets.insert(u32::try_from(message.partition())?, u64::try_from(message.offset())? + 1);
+    /// Returns the number of partitions that the topic had when consumers first divided it, which is `count` if this is
+    /// the first. A partition that is added later belongs to whoever reads its number modulo that.
+    async fn fetch_first_partition_count(&self, count: usize) -> Result<u32> {
+        let source = format!("{}#partitions", self.source);
+        loop {
+            let stored_count = self.client.get_offsets(&self.dataset, &source).await?.get(&0).copied();
+            if self.partitions.is_empty() || stored_count.is_some() {
+                return Ok(u32::try_from(stored_count.unwrap_or(count as u64).max(1))?);
+            }
+            let range = OffsetRange { partition: 0, from: None, to: count as u64, checksum: None };
+            let update = OffsetUpdate { source: source.clone(), partitions: vec![range] };
+            match self
+                .client
+                .send_events_with_offsets(&self.dataset, Format::Ndjson.content_type(), Bytes::new(), &update)
+                .await
+            {
+                Err(error) if error.code() != Some(ErrorCode::Conflict) => return Err(error.into()),
+                _ => {}
+            }
         }
-        let describe_range = |(partition, to)| OffsetRange { partition, from: offsets.get(&partition).copied(), to };
-        let partitions = next_offsets.into_iter().map(describe_range).collect();
-        let update = OffsetUpdate { source: self.source.clone(), partitions };
-        update.validate().context("cannot store the offsets; if the topic was recreated, pass a new --source")?;
-        Ok(update)
     }
 
-    async fn commit_messages(&mut self, messages: &[OwnedMessage], update: &OffsetUpdate) -> Result<()> {
-        // Fetched after the messages were read, so it has every property that was declared before they were produced.
-        let schema = self.client.get_dataset(&self.dataset).await?.to_schema();
-        let (batches, invalid_messages) =
-            tokio::task::block_in_place(|| decode_messages(messages, &self.options, &schema));
-        self.reject_messages(&invalid_messages).await?;
-        // The explicit occurrence keeps an event's identity independent of where the batch was cut.
-        let body = encode_live_body(&batches)?;
-        let content_type = Format::Arrow.content_type();
-        let commit = self.client.send_events_with_offsets(&self.dataset, content_type, body.into(), update).await?;
-        self.summary.sequence = Some(commit.sequence);
-        self.summary.event_count += commit.event_count;
-        self.summary.dead_letter_count += invalid_messages.len() as u64;
-        Ok(())
+    async fn fetch_positions(&self) -> Result<Positions> {
+        let mut sources = self.client.list_offsets(&self.dataset, None).await?;
+        let checksums = sources.remove(&OffsetUpdate::name_checksum_source(&self.source)).unwrap_or_default();
+        let positions = sources.remove(&self.source).into_iter().flatten().map(|(partition, next_offset)| {
+            (partition, Position { next_offset, checksum: checksums.get(&partition).map(|checksum| *checksum as u32) })
+        });
+        Ok(positions.collect())
     }
+}
 
-    async fn reject_messages(&self, invalid_messages: &[InvalidMessage<'_>]) -> Result<()> {
-        let Some(first) = invalid_messages.first() else { return Ok(()) };
-        let Some(topic) = &self.dead_letter_topic else {
-            bail!("{first}; its batch is not committed, and --dead-letter-topic would skip it");
-        };
-        topic.send_messages(invalid_messages).await?;
-        let description = crate::render::escape_text(&first.to_string());
-        eprintln!(
-            "warning: {} messages went to the dead-letter topic; the first: {description}",
-            invalid_messages.len()
-        );
-        Ok(())
+async fn wait_for_other_partitions(connection: &TopicConnection, known_partitions: &BTreeSet<u32>) -> BTreeSet<u32> {
+    loop {
+        tokio::time::sleep(METADATA_INTERVAL).await;
+        match connection.list_partitions() {
+            Ok(partitions) if partitions != *known_partitions => return partitions,
+            Ok(_) => {}
+            Err(error) => eprintln!("warning: {error:#}"),
+        }
     }
 }

@@ -58,3 +58,18 @@ fn tables_mark_what_can_still_grow_and_what_the_range_cuts() {
     assert_contains(&render(retention("on")), &["0.0%   100.0%   100.0%*\n"]);
     assert_contains(&render(retention("on_or_after")), &["100.0%*  100.0%*  100.0%*\n", "* A lower bound"]);
 }
+
+/// Nodes with different databases would otherwise cut the days of one answer differently.
+#[test]
+fn the_time_zone_database_of_the_machine_is_ignored() {
+    let mut shell = Shell::create_offline();
+    // A valid TZif file with one local time type: UTC.
+    let counts = [0u32, 0, 0, 0, 1, 4].map(u32::to_be_bytes).concat();
+    std::fs::create_dir_all(shell.get_path("zones/Asia")).unwrap();
+    shell.write_file("zones/Asia/Tokyo", [&b"TZif"[..], &[0; 16], &counts, &[0; 6], b"UTC\0"].concat());
+    shell.variables.push(("TZDIR", shell.get_path("zones").display().to_string()));
+    let _nodes = shell.start_nodes(1, "");
+    commit_clicks(&shell, "load", &["2024-03-01T20:00:00Z"]);
+    let rows = shell.query_rows("ads", json!({"type": "count", "interval": "day", "timezone": "Asia/Tokyo"}));
+    assert_eq!(rows[0]["period"], "2024-03-02");
+}

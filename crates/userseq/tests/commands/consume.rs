@@ -7,16 +7,18 @@ use std::ops::Range;
 use std::process::{Child, Command, Stdio};
 
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::bindings::{rd_kafka_handle_mock_cluster, rd_kafka_mock_partition_delete_records};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::Headers;
 use rdkafka::mocking::MockCluster;
-use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use rdkafka::producer::{BaseProducer, BaseRecord, DefaultProducerContext, Producer};
+use rdkafka::types::{RDKafkaApiKey, RDKafkaRespErr};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use userseq_testkit::cluster::{WAIT_TIMEOUT, reserve_ports, wait_until};
 
-use crate::shell::{Background, Shell, assert_contains, format_purchases};
+use crate::shell::{Background, Shell, assert_contains, format_purchases, wait_for_success};
 
 const PARTITION_COUNT: i32 = 3;
 const TOPICS: [(&str, i32); 2] = [("events", PARTITION_COUNT), ("invalid", 1)];
@@ -25,14 +27,39 @@ const TOPICS: [(&str, i32); 2] = [("events", PARTITION_COUNT), ("invalid", 1)];
 struct Broker {
     address: String,
     producer: BaseProducer,
-    _server: Box<dyn Any>,
+    server: Box<dyn Any>,
 }
 
 impl Broker {
     fn start() -> Self {
-        let cluster = MockCluster::new(1).unwrap();
-        TOPICS.iter().for_each(|(name, partition_count)| cluster.create_topic(name, *partition_count, 1).unwrap());
-        Self::connect(cluster.bootstrap_servers(), cluster)
+        Self::start_with(TOPICS)
+    }
+
+    fn start_with(topics: [(&str, i32); 2]) -> Self {
+        let owner: BaseProducer = ClientConfig::new().set("test.mock.num.brokers", "1").create().unwrap();
+        let cluster = owner.client().mock_cluster().unwrap();
+        topics.iter().for_each(|(name, partition_count)| cluster.create_topic(name, *partition_count, 1).unwrap());
+        let address = cluster.bootstrap_servers();
+        drop(cluster);
+        Self::connect(address, owner)
+    }
+
+    fn get_owner(&self) -> &rdkafka::client::Client<DefaultProducerContext> {
+        self.server.downcast_ref::<BaseProducer>().unwrap().client()
+    }
+
+    fn get_mock(&self) -> MockCluster<'_, DefaultProducerContext> {
+        self.get_owner().mock_cluster().unwrap()
+    }
+
+    /// Does what retention does to partition 0.
+    fn delete_messages_before(&self, offset: i64) {
+        // SAFETY: the owner and its cluster outlive the call, and the name ends with a zero byte.
+        let outcome = unsafe {
+            let cluster = rd_kafka_handle_mock_cluster(self.get_owner().native_ptr());
+            rd_kafka_mock_partition_delete_records(cluster, c"events".as_ptr(), 0, offset)
+        };
+        assert_eq!(outcome, RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR);
     }
 
     fn start_tansu() -> Self {
@@ -59,8 +86,12 @@ impl Broker {
     }
 
     fn connect(address: String, server: impl Any) -> Self {
-        let producer = create_config(&address).set("compression.type", "zstd").create().unwrap();
-        Self { address, producer, _server: Box::new(server) }
+        let producer = create_config(&address)
+            .set("compression.type", "zstd")
+            .set("message.max.bytes", "10000000")
+            .create()
+            .unwrap();
+        Self { address, producer, server: Box::new(server) }
     }
 
     fn produce(&self, messages: impl IntoIterator<Item = (i32, String)>) {
@@ -72,6 +103,14 @@ impl Broker {
 
     fn produce_events(&self, ids: Range<i32>) {
         self.produce(ids.map(|id| (id % PARTITION_COUNT, format_event(id))));
+    }
+
+    fn read_dead_letters(&self) -> BaseConsumer {
+        let consumer: BaseConsumer = create_config(&self.address).set("group.id", "test").create().unwrap();
+        let mut assignment = TopicPartitionList::new();
+        assignment.add_partition_offset("invalid", 0, Offset::Beginning).unwrap();
+        consumer.assign(&assignment).unwrap();
+        consumer
     }
 
     fn format_command(&self, options: &str) -> String {
@@ -160,10 +199,7 @@ fn invalid_messages_stop_the_consumer_or_go_to_the_dead_letter_topic() {
     let command = broker.format_command("--until-end --dead-letter-topic invalid");
     assert_eq!(shell.run_json(&command)["dead_letter_count"], 5);
     assert_eq!(shell.count_events("ads"), 6);
-    let consumer: BaseConsumer = create_config(&broker.address).set("group.id", "test").create().unwrap();
-    let mut assignment = TopicPartitionList::new();
-    assignment.add_partition_offset("invalid", 0, Offset::Beginning).unwrap();
-    consumer.assign(&assignment).unwrap();
+    let consumer = broker.read_dead_letters();
     for (index, expected_value) in invalid_values.iter().enumerate() {
         let message = consumer.poll(WAIT_TIMEOUT).unwrap().unwrap();
         assert_eq!(message.payload().unwrap_or_default(), expected_value.as_bytes());
@@ -189,6 +225,118 @@ fn an_offset_that_the_topic_lacks_is_an_error() {
 }
 
 #[test]
+fn a_recreated_topic_that_has_passed_the_offsets_is_an_error() {
+    let (shell, broker, recreated_broker) = (start_cluster(1), Broker::start(), Broker::start());
+    broker.produce_events(0..30);
+    shell.run(&broker.format_command("--until-end"));
+    recreated_broker.produce_events(100..200);
+    let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
+    assert_contains(&error, &["recreated or truncated", "offset 9 ", "--source"]);
+    assert_eq!(shell.count_events("ads"), 31);
+}
+
+#[test]
+fn a_consumer_outlasts_an_outage_of_the_broker() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let _consumer = Background::discard_log(shell.spawn(&broker.format_command("")));
+    for round in 1..=2 {
+        broker.produce_events(round * 100..round * 100 + 30);
+        wait_for_event_count(&shell, 1 + 30 * round as u64);
+        broker.get_mock().broker_down(1).and_then(|()| broker.get_mock().broker_up(1)).unwrap();
+    }
+}
+
+#[test]
+fn retention_is_a_loss_only_if_it_deleted_unread_messages() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let command = broker.format_command("--until-end");
+    let producer: BaseProducer = create_config(&broker.address).set("transactional.id", "test").create().unwrap();
+    producer.init_transactions(WAIT_TIMEOUT).and_then(|()| producer.begin_transaction()).unwrap();
+    producer.send(BaseRecord::<(), _>::to("events").partition(0).payload(&format_event(1))).unwrap();
+    producer.commit_transaction(WAIT_TIMEOUT).unwrap();
+    assert_eq!(shell.run_json(&command)["event_count"], 1);
+    broker.delete_messages_before(2);
+    assert_eq!(shell.run_json(&command)["event_count"], 0);
+
+    broker.produce([(0, format_event(2))]);
+    broker.produce([(0, format_event(3))]);
+    broker.delete_messages_before(3);
+    assert_contains(&shell.run_failing(&command), &["deleted offsets 2 to 2 of partition 0", "auto.offset.reset"]);
+    shell.write_file("kafka.properties", "auto.offset.reset=earliest");
+    assert_eq!(shell.run_json(&format!("{command} --kafka-config kafka.properties"))["event_count"], 1);
+}
+
+#[test]
+fn a_tombstone_is_skipped() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    broker.producer.send(BaseRecord::<_, ()>::to("events").partition(0).key("deleted")).unwrap();
+    broker.produce_events(0..3);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 3);
+}
+
+#[test]
+fn a_large_invalid_message_is_a_dead_letter_and_is_cut_if_the_broker_refuses_it() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let value = format_event(1).replace("2026-11-01T10:00:00Z", &"x".repeat(2_000_000));
+    let dead_letters = broker.read_dead_letters();
+    for errors in [&[][..], &[RDKafkaRespErr::RD_KAFKA_RESP_ERR_MSG_SIZE_TOO_LARGE]] {
+        broker.produce([(0, value.clone())]);
+        broker.get_mock().request_errors(RDKafkaApiKey::Produce, errors);
+        let summary = shell.run_json(&broker.format_command("--until-end --dead-letter-topic invalid"));
+        assert_eq!(summary["dead_letter_count"], 1);
+        let message = dead_letters.poll(WAIT_TIMEOUT).unwrap().unwrap();
+        let is_cut = message.headers().unwrap().iter().any(|header| header.key == "userseq-original-bytes");
+        assert!(value.as_bytes().starts_with(message.payload().unwrap()));
+        assert_eq!([is_cut, message.payload().unwrap().len() < value.len()], [!errors.is_empty(); 2]);
+    }
+}
+
+#[test]
+fn no_permission_for_a_consumer_group_is_needed() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    broker.produce_events(0..30);
+    let errors = [RDKafkaRespErr::RD_KAFKA_RESP_ERR_GROUP_AUTHORIZATION_FAILED; 1000];
+    broker.get_mock().request_errors(RDKafkaApiKey::FindCoordinator, &errors);
+    assert_eq!(shell.run_json(&broker.format_command("--until-end"))["event_count"], 30);
+}
+
+#[test]
+fn a_failed_authentication_is_explained() {
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    let properties = "security.protocol=sasl_plaintext\nsasl.mechanism=PLAIN\nsasl.username=a\nsasl.password=b";
+    shell.write_file("kafka.properties", properties);
+    assert_contains(&shell.run_failing(&broker.format_command("--kafka-config kafka.properties")), &["SASL"]);
+}
+
+/// The mock cannot add partitions, so a second broker stands for the grown topic.
+#[test]
+fn consumers_that_divide_a_topic_read_its_added_partitions() {
+    let (shell, broker, grown_broker) =
+        (start_cluster(1), Broker::start(), Broker::start_with([("events", 7), ("invalid", 1)]));
+    shell.run(&broker.format_command("--until-end --partitions 0"));
+    grown_broker.produce((0..7).map(|partition| (partition, format_event(partition))));
+    for (partitions, expected_count) in [("0", 3), ("1,2", 4)] {
+        let summary = shell.run_json(&grown_broker.format_command(&format!("--until-end --partitions {partitions}")));
+        assert_eq!(summary["event_count"], expected_count);
+    }
+}
+
+#[test]
+fn the_lag_metric_covers_partitions_that_nobody_reads() {
+    let (shell, broker, mut port_reservations) = (start_cluster(1), Broker::start(), Vec::new());
+    let address = format!("127.0.0.1:{}", reserve_ports(1, &mut port_reservations));
+    broker.produce_events(0..30);
+    let _consumer =
+        Background(shell.spawn(&broker.format_command(&format!("--partitions 0,1 --metrics-listen {address}"))));
+    wait_for_event_count(&shell, 21);
+    let metrics = wait_for_success(shell.spawn_script(&format!("curl --silent --fail {address}/metrics")));
+    for (partition, lag) in [(0, 0), (1, 0), (2, 10)] {
+        let labels = format!(r#"dataset="ads",topic="events",partition="{partition}""#);
+        assert_contains(&metrics, &[&format!("userseq_consumer_lag_messages{{{labels}}} {lag}\n")]);
+    }
+}
+
+#[test]
 fn a_restored_dataset_resumes_at_the_offsets_of_its_snapshot() {
     let (shell, broker) = (start_cluster(1), Broker::start());
     let consume = broker.format_command("--until-end");
@@ -206,6 +354,14 @@ fn a_restored_dataset_resumes_at_the_offsets_of_its_snapshot() {
     // Reading from the start would bring user 7 back, and reading from the newest offsets would lose ten events.
     assert_eq!(shell.run_json(&consume)["event_count"], 10);
     assert_eq!(shell.count_events("ads"), 40);
+
+    let recreated_broker = Broker::start();
+    recreated_broker.produce_events(100..200);
+    shell.run("restore copy backup");
+    assert_contains(
+        &shell.run_failing(&recreated_broker.format_command("--until-end").replace("consume ads", "consume copy")),
+        &["recreated"],
+    );
 }
 
 /// Tansu 0.6.0 skips the rest of a producer's batch if a fetch starts inside it, so no consumer is killed here.

@@ -11,6 +11,7 @@ mod documentation;
 mod files;
 mod ingest;
 mod load;
+mod object_faults;
 mod objects;
 mod offline;
 mod operations;

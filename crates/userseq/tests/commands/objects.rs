@@ -71,7 +71,7 @@ impl ObjectServer {
 }
 
 /// Starts nodes that may read `s3://logs/ads` at `endpoint`. The commands of the shell have no credentials.
-fn start_cluster(endpoint: &str, node_count: u16) -> (Shell, Vec<Background>) {
+pub fn start_cluster(endpoint: &str, node_count: u16) -> (Shell, Vec<Background>) {
     let mut shell = Shell::create_offline();
     shell.variables = list_variables(endpoint);
     let nodes = shell.start_nodes(node_count, "--allow-location s3://logs/ads");
@@ -79,7 +79,7 @@ fn start_cluster(endpoint: &str, node_count: u16) -> (Shell, Vec<Background>) {
     (shell, nodes)
 }
 
-fn list_variables(endpoint: &str) -> Vec<(&'static str, String)> {
+pub fn list_variables(endpoint: &str) -> Vec<(&'static str, String)> {
     let variables = [
         ("AWS_ENDPOINT", endpoint),
         ("AWS_ALLOW_HTTP", "true"),

@@ -43,15 +43,21 @@ fn a_revoked_token_is_refused_by_every_node_and_after_a_restart() {
     }
     use_token(&mut shell, &other_token);
     assert_eq!(shell.count_events("ads"), 1);
+    shell.run(r#"query ads {"type":"timeline","user_id":"private-id"}"#);
 
     let read_file = |name: &str| fs::read_to_string(shell.get_path(name)).unwrap();
     let output =
         ["node-0.log", "node-1.log", "node-2.log", "cluster.json"].map(|name| read_file(&format!("data/{name}")));
     let output = output.concat();
-    for parts in [["\"leaked\"", "/commit"], ["\"operator\"", "revoked a token"], ["\"other\"", "count"]] {
+    for parts in [
+        ["\"leaked\"", "/commit"],
+        ["\"operator\"", "revoked a token"],
+        ["\"other\"", "count"],
+        ["\"other\"", "timeline"],
+    ] {
         assert!(output.lines().any(|line| parts.iter().all(|part| line.contains(part))), "{parts:?} in:\n{output}");
     }
-    for secret in [read_file("cluster.secret").trim(), &admin_token, &leaked_token] {
+    for secret in [read_file("cluster.secret").trim(), &admin_token, &leaked_token, "private-id"] {
         assert!(!output.contains(secret));
     }
 }

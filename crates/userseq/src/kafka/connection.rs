@@ -1,0 +1,147 @@
+//! A connection to one topic, which joins no consumer group and stores nothing in Kafka.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
+
+use crate::inputs::read_text_file;
+use crate::render::escape_text;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const ERROR_DRAIN_TIME: Duration = Duration::from_millis(200);
+const DEFAULT_PROPERTIES: [(&str, &str); 2] = [
+    // librdkafka would stop fetching for a second whenever its queue is full (`journal/source-offsets.md`).
+    ("fetch.queue.backoff.ms", "10"),
+    // Required, though no group is joined.
+    ("group.id", "userseq"),
+];
+
+/// Returns the settings of both consumer and producer: `brokers`, and the properties in the file at `path`.
+pub fn create_client_config(brokers: &str, path: Option<&Path>) -> Result<ClientConfig> {
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", brokers).set("client.id", "userseq");
+    let Some(path) = path else { return Ok(config) };
+    for (index, line) in read_text_file(path)?.lines().map(str::trim).enumerate() {
+        if !line.is_empty() && !line.starts_with('#') {
+            // The line may hold a password, so the error does not quote it.
+            let describe_error = || format!("{}: line {} is not NAME=VALUE", path.display(), index + 1);
+            let (name, value) = line.split_once('=').with_context(describe_error)?;
+            config.set(name.trim(), value.trim());
+        }
+    }
+    Ok(config)
+}
+
+/// Keeps librdkafka's explanation of its last error, such as why a TLS handshake failed. The error has only a code.
+#[derive(Default)]
+pub(super) struct LastReason(Mutex<Option<String>>);
+
+impl ClientContext for LastReason {
+    fn error(&self, error: KafkaError, reason: &str) {
+        use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
+        if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
+            *self.0.lock() = Some(escape_text(reason));
+        }
+    }
+}
+
+impl ConsumerContext for LastReason {}
+
+impl LastReason {
+    pub fn explain_error(&self, error: KafkaError) -> anyhow::Error {
+        match self.0.lock().take() {
+            Some(reason) => anyhow!("{error}: {reason}"),
+            None => error.into(),
+        }
+    }
+}
+
+/// Where a topic is.
+#[derive(Clone)]
+pub struct Topic {
+    pub config: ClientConfig,
+    pub name: String,
+}
+
+pub(super) struct TopicConnection {
+    pub consumer: StreamConsumer<LastReason>,
+    topic: String,
+}
+
+impl TopicConnection {
+    /// Creates the client, which connects in the background.
+    pub fn open(topic: &Topic) -> Result<Self> {
+        let mut config = topic.config.clone();
+        for (name, default_value) in DEFAULT_PROPERTIES {
+            config.set(name, topic.config.get(name).unwrap_or(default_value));
+        }
+        // The reader itself decides where to go on if its offset is gone.
+        config.set("auto.offset.reset", "error").set("enable.auto.commit", "false").set("enable.partition.eof", "true");
+        let consumer = config.create_with_context(LastReason::default()).context("invalid Kafka configuration")?;
+        Ok(Self { consumer, topic: topic.name.clone() })
+    }
+
+    pub fn list_partitions(&self) -> Result<BTreeSet<u32>> {
+        let topic = &self.topic;
+        let metadata = self.send_request(|| self.consumer.fetch_metadata(Some(topic), REQUEST_TIMEOUT));
+        let metadata = metadata.with_context(|| format!("cannot list the partitions of topic {topic:?}"))?;
+        let partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+        let partitions: BTreeSet<u32> = partitions.map(|partition| partition.id().cast_unsigned()).collect();
+        ensure!(!partitions.is_empty(), "topic {topic:?} does not exist or may not be read");
+        Ok(partitions)
+    }
+
+    /// Returns the offsets that each of `partitions` holds.
+    pub fn fetch_offset_ranges(&self, partitions: &BTreeSet<u32>) -> Result<BTreeMap<u32, Range<u64>>> {
+        let fetch_offsets = |position| -> Result<_> {
+            let request = self.list_offsets(partitions.iter().map(|partition| (*partition, position)))?;
+            let reply = self.send_request(|| self.consumer.offsets_for_times(request, REQUEST_TIMEOUT));
+            let offsets =
+                read_offsets(&reply.with_context(|| format!("cannot list the offsets of topic {:?}", self.topic))?);
+            ensure!(
+                offsets.len() == partitions.len(),
+                "a partition of topic {:?} did not report its offsets",
+                self.topic
+            );
+            Ok(offsets)
+        };
+        let (starts, ends) = (fetch_offsets(Offset::Beginning)?, fetch_offsets(Offset::End)?);
+        Ok(starts.into_iter().map(|(partition, start)| (partition, start..ends[&partition])).collect())
+    }
+
+    pub fn list_offsets(&self, offsets: impl IntoIterator<Item = (u32, Offset)>) -> Result<TopicPartitionList> {
+        let mut list = TopicPartitionList::new();
+        for (partition, offset) in offsets {
+            list.add_partition_offset(&self.topic, partition.cast_signed(), offset)?;
+        }
+        Ok(list)
+    }
+
+    fn send_request<T>(&self, request: impl FnOnce() -> KafkaResult<T>) -> Result<T> {
+        tokio::task::block_in_place(request).map_err(|error| {
+            // The reasons wait in the queue of messages, which may be drained only while nothing is assigned.
+            if self.consumer.assignment().is_ok_and(|assignment| assignment.count() == 0) {
+                let drain = tokio::time::timeout(ERROR_DRAIN_TIME, self.consumer.stream().count());
+                let _ = tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(drain));
+            }
+            self.consumer.context().explain_error(error)
+        })
+    }
+}
+
+/// Returns the entries of `list` that are numbers.
+pub(super) fn read_offsets(list: &TopicPartitionList) -> BTreeMap<u32, u64> {
+    let entries = list.elements().into_iter().filter_map(|entry| match entry.offset() {
+        Offset::Offset(offset) => Some((entry.partition().cast_unsigned(), offset.cast_unsigned())),
+        _ => None,
+    });
+    entries.collect()
+}

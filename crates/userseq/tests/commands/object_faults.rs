@@ -1,0 +1,155 @@
+//! Loads and backups against a loopback stand-in for S3 that refuses, throttles and stalls.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+
+use crate::objects::{list_variables, start_cluster};
+use crate::shell::{assert_contains, format_purchases};
+
+enum Fault {
+    Status(StatusCode),
+    Delay(Duration),
+}
+
+/// Chooses the fault of a request from its method and key.
+type FaultPlan = Box<dyn FnMut(&Method, &str) -> Option<Fault> + Send>;
+
+#[derive(Default)]
+struct Bucket {
+    objects: BTreeMap<String, Bytes>,
+    fault_plan: Option<FaultPlan>,
+}
+
+/// Serves the bucket `logs`. A range request gets the whole object, so objects to load must be small.
+struct FaultyServer {
+    endpoint: String,
+    bucket: Arc<Mutex<Bucket>>,
+    _runtime: Runtime,
+}
+
+impl FaultyServer {
+    fn start(keys: &[&str]) -> Self {
+        let objects = keys.iter().zip(1..).map(|(key, id)| (key.to_string(), format_purchases(&[(id, "1")]).into()));
+        let (runtime, bucket) =
+            (Runtime::new().unwrap(), Arc::new(Mutex::new(Bucket { objects: objects.collect(), fault_plan: None })));
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let router =
+            Router::new().fallback(handle_request).layer(DefaultBodyLimit::disable()).with_state(bucket.clone());
+        runtime.spawn(axum::serve(listener, router).into_future());
+        Self { endpoint, bucket, _runtime: runtime }
+    }
+
+    fn plan_faults(&self, plan: impl FnMut(&Method, &str) -> Option<Fault> + Send + 'static) {
+        self.bucket.lock().fault_plan = Some(Box::new(plan));
+    }
+}
+
+async fn handle_request(
+    State(bucket): State<Arc<Mutex<Bucket>>>,
+    Query(parameters): Query<BTreeMap<String, String>>,
+    method: Method,
+    uri: Uri,
+    body: Bytes,
+) -> Response {
+    let key = uri.path().strip_prefix("/logs/").unwrap_or_default();
+    let fault = bucket.lock().fault_plan.as_mut().and_then(|plan| plan(&method, key));
+    match fault {
+        Some(Fault::Status(status)) => return status.into_response(),
+        Some(Fault::Delay(delay)) => tokio::time::sleep(delay).await,
+        None => {}
+    }
+    let objects = &mut bucket.lock().objects;
+    match (method, objects.get(key).cloned()) {
+        (Method::GET, _) if key.is_empty() => format_listing(objects, &parameters["prefix"]).into_response(),
+        (Method::PUT, _) => {
+            objects.insert(key.to_owned(), body);
+            [("etag", "1")].into_response()
+        }
+        (Method::GET | Method::HEAD, Some(content)) => {
+            let range = format!("bytes 0-{}/{}", content.len() - 1, content.len());
+            (StatusCode::PARTIAL_CONTENT, [("etag", "1"), ("content-range", &range)], content).into_response()
+        }
+        (_, None) => StatusCode::NOT_FOUND.into_response(),
+        _ => StatusCode::FORBIDDEN.into_response(),
+    }
+}
+
+fn format_listing(objects: &BTreeMap<String, Bytes>, prefix: &str) -> String {
+    let entries = objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(|(key, content)| {
+        let fields = format!("<Key>{key}</Key><Size>{}</Size><ETag>1</ETag>", content.len());
+        format!("<Contents>{fields}<LastModified>2026-11-01T00:00:00Z</LastModified></Contents>")
+    });
+    format!("<ListBucketResult>{}</ListBucketResult>", entries.collect::<String>())
+}
+
+/// Answers 503 to the requests that `is_affected` selects, for `duration` from the first of them.
+fn throttle_requests(
+    duration: Duration,
+    is_affected: fn(&Method, &str) -> bool,
+) -> impl FnMut(&Method, &str) -> Option<Fault> {
+    let mut start = None;
+    move |method, key| {
+        let is_throttled = is_affected(method, key) && start.get_or_insert_with(Instant::now).elapsed() < duration;
+        is_throttled.then_some(Fault::Status(StatusCode::SERVICE_UNAVAILABLE))
+    }
+}
+
+#[test]
+fn a_load_outlasts_throttling_and_keeps_its_finished_parts() {
+    let server = FaultyServer::start(&["ads/a.csv", "ads/b.csv"]);
+    let (shell, _nodes) = start_cluster(&server.endpoint, 1);
+    server.plan_faults(throttle_requests(Duration::from_secs(15), |_, key| key == "ads/b.csv"));
+    assert_eq!(shell.run_json("load ads s3://logs/ads/")["event_count"], 2);
+
+    let command = "load ads s3://logs/ads/ --threads 1 --idempotency-key second";
+    server.plan_faults(throttle_requests(Duration::MAX, |_, key| key == "ads/b.csv"));
+    assert_contains(&shell.run_failing(&format!("{command} --retry-timeout 1s")), &["ads/b.csv", "503"]);
+    server.plan_faults(|_, key| (key == "ads/a.csv").then_some(Fault::Status(StatusCode::FORBIDDEN)));
+    assert_eq!(shell.run_json(command)["event_count"], 2);
+}
+
+#[test]
+fn a_load_repeats_a_request_that_hangs() {
+    let server = FaultyServer::start(&["ads/a.csv"]);
+    let (shell, _nodes) = start_cluster(&server.endpoint, 1);
+    let mut delay = Some(Fault::Delay(Duration::from_secs(3600)));
+    server.plan_faults(move |_, key| delay.take_if(|_| key == "ads/a.csv"));
+    assert_eq!(shell.run_json("load ads s3://logs/ads/")["event_count"], 1);
+}
+
+#[test]
+fn keys_with_empty_segments_are_loaded() {
+    let server = FaultyServer::start(&["ads/a.csv", "ads//a.csv", "ads/day///b.csv"]);
+    let (shell, _nodes) = start_cluster(&server.endpoint, 1);
+    for (location, expected_count) in [("ads", 3), ("ads//a.csv", 1), ("ads/day//", 1)] {
+        assert_eq!(shell.run_json(&format!("load ads s3://logs/{location}"))["event_count"], expected_count);
+    }
+    assert_eq!(shell.count_events("ads"), 3);
+}
+
+/// The stand-in never deletes.
+#[test]
+fn a_backup_outlasts_throttling_and_a_slow_link_and_needs_no_deletion() {
+    let server = FaultyServer::start(&[]);
+    let (mut shell, _nodes) = start_cluster(&server.endpoint, 1);
+    shell.run("generate events --events 300000 --ids uuid");
+    shell.run("load ads events");
+    shell.variables = list_variables(&server.endpoint);
+    let mut throttle = throttle_requests(Duration::from_secs(15), |_, key| key.ends_with("manifest.json"));
+    server.plan_faults(move |method, key| {
+        let is_large_upload = method == Method::PUT && key.ends_with(".parquet");
+        throttle(method, key).or(is_large_upload.then_some(Fault::Delay(Duration::from_secs(32))))
+    });
+    shell.run("backup ads s3://logs/backup");
+    assert_eq!(shell.run_json("restore copy s3://logs/backup")["event_count"], 300_000);
+}
