@@ -1,7 +1,14 @@
-# Example Prometheus rules for a scrape job named userseq. docs/operations.md says what to do about each.
+# Example Prometheus rules for the scrape jobs userseq (the nodes) and userseq-consumer. docs/operations.md says what to
+# do about each, and `promtool test rules alerts.test.yml` checks them.
 groups:
   - name: userseq
     rules:
+      # A node that is dead or has found no quorum since its start reports none of the series of the next two rules.
+      - alert: UserseqNoNodeReady
+        expr: absent(userseq_ready == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No node answers queries: all are down, or have no quorum"}
       - alert: UserseqPartitionsUnavailable
         expr: max(userseq_unavailable_partitions) > 0
         for: 1m
@@ -11,7 +18,7 @@ groups:
         expr: min(userseq_watermark_lag_seconds) > 60
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "New events are not becoming visible"}
+        annotations: {summary: "New events are not becoming visible: there is no quorum, or replicas lag"}
       - alert: UserseqServerErrors
         expr: sum(rate(userseq_http_requests_total{status=~"5.."}[5m])) > 0.01 * sum(rate(userseq_http_requests_total[5m]))
         for: 5m
@@ -42,3 +49,13 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The 95th percentile of query latency is above 10 s"}
+      - alert: UserseqConsumerStalled
+        expr: max by (dataset, topic) (userseq_consumer_lag_messages > 0 and changes(userseq_consumer_committed_offset[5m]) == 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A partition of {{ $labels.topic }} has unread messages and does not advance"}
+      - alert: UserseqConsumerDown
+        expr: up{job="userseq-consumer"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The consumer {{ $labels.instance }} is down, or cannot reach Kafka or the cluster"}
