@@ -1,5 +1,7 @@
 """Loading data frames, and the producer, against a real node."""
 
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -76,6 +78,18 @@ def test_producer_counts_identical_events_from_many_threads(client: Client, data
     assert (row["events"], row["sum"]) == (333, Decimal("33.3"))
     with pytest.raises(ValueError, match="closed"):
         producer.send(CLICK)
+
+
+def test_producer_flushes_when_the_interpreter_exits(client: Client, node_url: str, dataset: str) -> None:
+    client.put_dataset(dataset, {})
+    event = {**CLICK, "timestamp": "2024-03-01"}
+    program = (
+        f"import userseq; userseq.Client({node_url!r}).create_producer({dataset!r}, linger_seconds=3600).send({event})"
+    )
+    subprocess.run([sys.executable, "-c", program], check=True)
+    with client.create_producer(dataset) as producer:
+        producer.send(CLICK)
+        assert count_events(client, dataset, producer.flush()) == 2
 
 
 def test_producer_returns_the_events_of_a_rejected_batch(client: Client, dataset: str) -> None:

@@ -108,7 +108,10 @@ impl Node {
             if outcomes.is_empty() || outcomes.values().any(Result::is_err) {
                 return create_unavailable_error(format!("no reachable node has pin {pin_id}"));
             }
-            Error::new(ErrorCode::SnapshotExpired, format!("pin {pin_id} has expired, or its nodes have restarted"))
+            Error::new(
+                ErrorCode::SnapshotExpired,
+                format!("pin {pin_id} has expired, precedes an old erasure, or its nodes have restarted"),
+            )
         })
     }
 }

@@ -3,6 +3,7 @@
 Invariant: an event that `send` accepted is either acknowledged or listed in exactly one `DeliveryError`.
 """
 
+import atexit
 import json
 import threading
 import time
@@ -18,8 +19,8 @@ from userseq.errors import DeliveryError
 class Producer:
     """Batches events and commits them in order from a background thread. Thread-safe.
 
-    `Client.create_producer` creates it. Use it in a `with` block or call `close`: events that are still buffered
-    when the interpreter exits are lost.
+    `Client.create_producer` creates it. Use it in a `with` block or call `close`. Otherwise it is closed when the
+    interpreter exits, and a failure is only printed.
     """
 
     def __init__(self, commit_batch: Callable[[bytes], int], batch_size: int, linger_seconds: float) -> None:
@@ -39,6 +40,7 @@ class Producer:
         self._failure: Exception | None = None
         self._is_closed = False
         threading.Thread(target=self._commit_batches, name="userseq-producer", daemon=True).start()
+        atexit.register(self.close)
 
     def __enter__(self) -> Self:
         return self
@@ -78,6 +80,7 @@ class Producer:
 
     def close(self) -> None:
         """Flush, and stop the background thread."""
+        atexit.unregister(self.close)
         with self._condition:
             self._is_closed = True
             self.flush()

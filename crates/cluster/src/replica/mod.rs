@@ -237,6 +237,10 @@ impl Replicas {
     ) -> Option<Sequence> {
         let mut pins = self.pins.lock();
         let sequence = sequence.or_else(|| Some(pins.get(&(dataset_id, pin_id))?.0))?;
+        if !self.context.catalog.get_state().is_pin_allowed(dataset_id, sequence) {
+            pins.remove(&(dataset_id, pin_id));
+            return None;
+        }
         pins.insert((dataset_id, pin_id), (sequence, Instant::now() + duration));
         Some(sequence)
     }

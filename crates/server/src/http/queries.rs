@@ -1,5 +1,6 @@
 //! Runs, lists and cancels queries.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use parking_lot::Mutex;
+use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
 use userseq_client::wire::{Empty, QueryList, RunningQuery};
 use userseq_model::{Error, ErrorCode, QueryResponse};
@@ -89,7 +91,8 @@ pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body:
         cancellation: CancellationToken::new(),
     });
     let QueryEntry { id, dataset, caller, query_json, start, cancellation } = &*registration.entry;
-    let query = &query_json[..query_json.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
+    let query = redact_user_id(query_json);
+    let query = &query[..query.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
     tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);
 
     let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
@@ -97,6 +100,15 @@ pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body:
     api.metrics.record_query(&response, start.elapsed().as_secs_f64());
     let json = api.environment.run_blocking(move || response.encode_json()).await?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+/// Returns `query_json` without the user that it names, whom an erasure could not remove from a log.
+fn redact_user_id(query_json: &str) -> Cow<'_, str> {
+    let Ok(mut fields) = serde_json::from_str::<BTreeMap<String, &RawValue>>(query_json) else {
+        return "(invalid JSON)".into();
+    };
+    let redacted_json = fields.remove("user_id").and_then(|_| serde_json::to_string(&fields).ok());
+    redacted_json.map_or(query_json.into(), Cow::Owned)
 }
 
 /// Returns the queries that this node is coordinating.

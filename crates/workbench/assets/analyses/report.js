@@ -123,9 +123,9 @@ export class Report {
    * Returns `{period, open, partial}` for the last `limit` periods from the start of the range to its end or that of the
    * data, those without rows included.
    */
-  listAllPeriods(limit = MAX_CHARTED_PERIODS) {
+  listAllPeriods(limit, rows = this.rows) {
     const { from, to, interval, timezone } = this.query;
-    const rowsByPeriod = new Map(this.rows.map((row) => [row.period, row]));
+    const rowsByPeriod = new Map(rows.map((row) => [row.period, row]));
     const lastDataDate = this.response.complete_until && getLocalTime(this.response.complete_until, timezone).date;
     const lastDate = isDate(to) && lastDataDate ? [addPeriods(to, -1), lastDataDate].sort()[0] : lastDataDate;
     const bounds = [from, (!to || isDate(to)) && lastDate].filter((date) => isDate(date) && !(date < from));
@@ -153,7 +153,11 @@ export class Report {
 
   /** One line per group of `rows` over the query's periods. A period without a row has `emptyValue`. */
   createTrendChart({ label, rows = this.rows, getValue, getAction, emptyValue = 0, formatValue, formatTick }) {
-    const [groups, periods] = [this.listGroups(rows).slice(0, MAX_SERIES), this.listAllPeriods()];
+    const groups = this.listGroups(rows).slice(0, MAX_SERIES);
+    // An event in a far future would push all others out of the chart.
+    const horizon = addPeriods(new Date(), MAX_CHARTED_PERIODS / 2);
+    const nearRows = this.rows.filter((row) => row.period < horizon);
+    const periods = this.listAllPeriods(MAX_CHARTED_PERIODS, nearRows.length > 0 ? nearRows : this.rows);
     const series = groups.map((group) => {
       const rowsByPeriod = new Map(group.rows.map((row) => [row.period, row]));
       const points = periods.map(({ period }) => rowsByPeriod.get(period));
