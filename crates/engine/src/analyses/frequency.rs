@@ -109,11 +109,9 @@ impl Scanner for FrequencyScanner {
 
 impl GroupedAnalysis for Frequency {
     fn describe_reads(&self, query: &Query) -> Reads {
-        let matchers = std::iter::once(&self.events).chain(&self.conversion);
-        Reads {
-            selections: matchers.map(|matcher| Selection::new(matcher, query.range.clone())).collect(),
-            ..Reads::default()
-        }
+        let conversions = self.conversion.iter().map(|matcher| Selection::new(matcher, query.range.clone()));
+        let events = Selection::new_required(&self.events, query.range.clone());
+        Reads { selections: std::iter::once(events).chain(conversions).collect(), ..Reads::default() }
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {

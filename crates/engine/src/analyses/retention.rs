@@ -220,7 +220,7 @@ impl BatchScanner for RetentionScanner {
 
 impl GroupedAnalysis for Retention {
     fn describe_reads(&self, query: &Query) -> Reads {
-        let start = Selection::new(&self.start, query.range.clone());
+        let start = Selection::new_required(&self.start, query.range.clone());
         let returning = Selection::new(&self.returning, query.range.start..UNBOUNDED_RANGE.end);
         Reads { selections: vec![start, returning], interval: Some(self.interval), ..Reads::default() }
     }

@@ -17,5 +17,5 @@ use crate::scan::{Reads, Selection};
 const EVENTS: usize = 0;
 
 fn describe_reads(query: &Query, events: &Matcher) -> Reads {
-    Reads { selections: vec![Selection::new(events, query.range.clone())], ..Reads::default() }
+    Reads { selections: vec![Selection::new_required(events, query.range.clone())], ..Reads::default() }
 }

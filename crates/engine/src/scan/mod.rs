@@ -42,3 +42,4 @@ pub(crate) use search::seeker::{Seek, seek_all, seek_near_ends};
 pub(crate) use search::work_list::WorkList;
 pub(crate) use users::User;
 pub(crate) use users::batch::Batch;
+pub(crate) use users::user_set::UserSet;

@@ -9,7 +9,7 @@ use userseq_model::{HashRange, PropertyType, Query, Schema, Timestamp};
 use userseq_storage::{RunView, Snapshot, StorageError};
 
 use super::IdSet;
-use super::conditions::filter::ConditionPlan;
+use super::conditions::matcher::{ConditionPlan, MatcherPlan};
 use super::numbers::NumberCoding;
 use crate::calendar::Calendar;
 use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
@@ -34,11 +34,17 @@ pub(crate) struct Selection {
     pub excluded: Vec<Matcher>,
     /// The analysis reads no event outside these times, so pieces that lie outside them are dropped.
     pub times: Range<Timestamp>,
+    /// Whether a user who has no such event cannot affect the result, and so need not be scanned.
+    pub is_required: bool,
 }
 
 impl Selection {
     pub fn new(matcher: &Matcher, times: Range<Timestamp>) -> Self {
-        Self { matcher: matcher.clone(), excluded: Vec::new(), times }
+        Self { matcher: matcher.clone(), excluded: Vec::new(), times, is_required: false }
+    }
+
+    pub fn new_required(matcher: &Matcher, times: Range<Timestamp>) -> Self {
+        Self { is_required: true, ..Self::new(matcher, times) }
     }
 }
 
@@ -55,6 +61,7 @@ pub(crate) struct Plan {
     pub(super) runs: Vec<RunPlan>,
     /// The selections of the analysis, then one for each user filter.
     pub(super) selections: Vec<SelectionPlan>,
+    pub(super) required_selections: Vec<usize>,
     /// The match counts that each user filter accepts.
     pub(super) user_filter_counts: Vec<RangeInclusive<u64>>,
 }
@@ -82,16 +89,10 @@ pub(crate) struct FieldPlan {
     pub(super) code_maps: Vec<Arc<CodeMap>>,
 }
 
-pub(super) struct SelectionPlan {
+pub(crate) struct SelectionPlan {
     pub matcher: MatcherPlan,
     pub excluded: Vec<MatcherPlan>,
     pub times: Range<Timestamp>,
-}
-
-pub(super) struct MatcherPlan {
-    /// Indexed by type id.
-    pub accepts_type: Vec<bool>,
-    pub conditions: Vec<ConditionPlan>,
 }
 
 impl FieldPlan {
@@ -125,9 +126,17 @@ impl Plan {
         dictionaries: &DictionaryCache,
     ) -> Result<Self, StorageError> {
         let (event_types, runs) = plan_runs(schema, inputs);
-        let mut planner = Planner { runs: &runs, event_types: &event_types, dictionaries, fields: Vec::new() };
-        let filter_selections =
-            query.user_filters.iter().map(|filter| Selection::new(&filter.matcher, query.range.clone()));
+        let mut planner = Planner {
+            runs: &runs,
+            event_types: &event_types,
+            dictionaries,
+            fields: Vec::new(),
+            conditions: Vec::new(),
+        };
+        let filter_selections = query.user_filters.iter().map(|filter| Selection {
+            is_required: *filter.counts.start() > 0,
+            ..Selection::new(&filter.matcher, query.range.clone())
+        });
         reads.selections.extend(filter_selections);
         let time_ranges = || runs.iter().map(|run| run.view.run().time_range());
         let span = time_ranges().map(|times| times.0).min().unwrap_or(0)
@@ -138,11 +147,10 @@ impl Plan {
             key: reads.key.map(|field| planner.plan_field(&field)).transpose()?,
             operand: reads.operand.map(|field| planner.plan_field(&field)).transpose()?,
             calendar: reads.interval.map(|interval| Calendar::new(interval, &query.timezone, span)),
-            selections: reads
-                .selections
-                .iter()
-                .map(|selection| planner.plan_selection(selection))
-                .collect::<Result<_, _>>()?,
+            selections: reads.selections.iter().map(|selection| planner.plan_selection(selection)).collect(),
+            required_selections: (0..reads.selections.len())
+                .filter(|index| reads.selections[*index].is_required)
+                .collect(),
             user_filter_counts: query.user_filters.iter().map(|filter| filter.counts.clone()).collect(),
             inputs: inputs.to_vec(),
             event_types,
@@ -202,6 +210,7 @@ struct Planner<'a> {
     dictionaries: &'a DictionaryCache,
     /// The fields planned so far, so that every use of a field sees the same ids.
     fields: Vec<FieldPlan>,
+    conditions: Vec<Arc<ConditionPlan>>,
 }
 
 impl Planner<'_> {
@@ -232,25 +241,13 @@ impl Planner<'_> {
         Ok(plan)
     }
 
-    fn plan_selection(&mut self, selection: &Selection) -> Result<SelectionPlan, StorageError> {
-        Ok(SelectionPlan {
-            matcher: self.plan_matcher(&selection.matcher)?,
-            excluded: selection.excluded.iter().map(|matcher| self.plan_matcher(matcher)).collect::<Result<_, _>>()?,
+    fn plan_selection(&mut self, selection: &Selection) -> SelectionPlan {
+        let mut plan_matcher =
+            |matcher| MatcherPlan::new(matcher, self.event_types, self.runs.len(), &mut self.conditions);
+        SelectionPlan {
+            matcher: plan_matcher(&selection.matcher),
+            excluded: selection.excluded.iter().map(plan_matcher).collect(),
             times: selection.times.clone(),
-        })
-    }
-
-    fn plan_matcher(&mut self, matcher: &Matcher) -> Result<MatcherPlan, StorageError> {
-        let is_accepted = |name| matcher.event_types.as_ref().is_none_or(|names| names.contains(name));
-        let accepts_type = std::iter::once(false).chain(self.event_types.iter().map(is_accepted)).collect();
-        let mut conditions = Vec::new();
-        for condition in &matcher.conditions {
-            let field = self.plan_field(&condition.field)?;
-            for code_map in &field.code_maps {
-                (0..code_map.code_count()).for_each(|code| _ = code_map.get_id(code));
-            }
-            conditions.push(ConditionPlan::new(condition, field, self.runs.len()));
         }
-        Ok(MatcherPlan { accepts_type, conditions })
     }
 }

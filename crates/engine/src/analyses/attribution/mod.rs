@@ -22,7 +22,7 @@ mod windows;
 
 use std::ops::Range;
 
-use userseq_model::query::Attribution;
+use userseq_model::query::{Attribution, AttributionModel};
 use userseq_model::{Query, QueryResult, Result, Timestamp};
 
 use self::scanner::AttributionScanner;
@@ -41,7 +41,11 @@ impl GroupedAnalysis for Attribution {
     fn describe_reads(&self, query: &Query) -> Reads {
         let (Range { start, end }, touches) = (query.range.clone(), sort_touches(self));
         let reset_lookback = touches.iter().map(|touch| touch.lookback).max().filter(|_| self.reset_on_conversion);
-        let conversions = Selection::new(&self.conversion, start - reset_lookback.unwrap_or(0)..end);
+        let conversions = Selection {
+            // Journeys that end without a conversion count too.
+            is_required: !self.models.contains(&AttributionModel::Markov),
+            ..Selection::new(&self.conversion, start - reset_lookback.unwrap_or(0)..end)
+        };
         let classes = touches.iter().enumerate().map(|(index, touch)| {
             let longer_touches = touches[..index].iter().filter(|other| other.priority == touch.priority);
             Selection {

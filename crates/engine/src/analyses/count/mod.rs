@@ -70,7 +70,7 @@ impl BatchScanner for CountScanner {
 
 impl GroupedAnalysis for Count {
     fn describe_reads(&self, query: &Query) -> Reads {
-        let selections = vec![Selection::new(&self.events, query.range.clone())];
+        let selections = vec![Selection::new_required(&self.events, query.range.clone())];
         Reads { selections, key: None, operand: self.sum.clone(), interval: self.interval }
     }
 

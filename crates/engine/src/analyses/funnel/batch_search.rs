@@ -10,7 +10,7 @@ use std::sync::Arc;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x4};
 use userseq_model::Timestamp;
-use userseq_model::query::{Attempts, Funnel, StepOrder};
+use userseq_model::query::Funnel;
 
 use super::Steps;
 use crate::ScanError;
@@ -35,27 +35,13 @@ pub(crate) struct BatchFunnelScanner {
 }
 
 impl BatchFunnelScanner {
-    /// Returns the scanner, unless the funnel has other rules than those about time, or too many groups.
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Option<Self> {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
         let steps = Steps::new(plan, funnel);
-        let has_few_groups = match &plan.breakdown[..] {
-            [] => true,
-            [field] => field.fits_id_set(),
-            _ => false,
-        };
-        let is_supported = (funnel.order, funnel.attempts) == (StepOrder::Sequential, Attempts::All)
-            && has_few_groups
-            && funnel.breakdown_step_index == 0
-            && funnel.interval.is_none()
-            && funnel.time_to_convert.is_none()
-            && funnel.exclusions.is_empty()
-            && steps.held.is_empty()
-            && !steps.overlaps_other.contains(&true);
-        is_supported.then(|| Self {
+        Self {
             grouper: Grouper::for_breakdown(plan, steps.count * size_of::<u64>()),
             user_counts: vec![[0; _]; steps.count],
             steps: Arc::new(steps),
-        })
+        }
     }
 
     fn count_users(&mut self, mut search: BatchSearch, mut starts: Vec<Probe>) {

@@ -11,7 +11,11 @@ use super::super::{grow_to, swap_states};
 use super::Steps;
 use super::steps::iter_steps;
 use crate::control::get_heap_bytes;
+use crate::scan::simd::vectorize;
 use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, Series, User};
+
+/// With few groups, one vector pass per depth costs less than an update per chain, from this many chains per pass on.
+const MIN_CHAINS_PER_PASS: usize = 8;
 
 /// Events that fill the first `depth` steps. The times matter only if they fill all.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +31,14 @@ impl Chain {
     pub fn is_better(&self, other: &Self) -> bool {
         (Reverse(self.depth), self.start, self.finish) < (Reverse(other.depth), other.start, other.finish)
     }
+}
+
+/// Many chains in the order of their starts. `finishes` matters only where the depth is complete.
+pub(super) struct ChainColumns<'a> {
+    pub groups: Groups<'a>,
+    pub depths: &'a [u32],
+    pub starts: &'a [Timestamp],
+    pub finishes: &'a [Timestamp],
 }
 
 #[derive(Clone)]
@@ -98,6 +110,17 @@ impl FunnelCounts {
         {
             durations.add_chain(group, chain);
         }
+    }
+
+    /// Records many chains of the current user.
+    pub fn add_chains(&mut self, ChainColumns { groups, depths, starts, finishes }: ChainColumns) {
+        self.user_depths.raise_each_depth(groups, depths, self.step_count);
+        let Some(durations) = &mut self.durations else { return };
+        groups.for_each_with(depths.iter().zip(starts).zip(finishes), |group, ((&depth, &start), &finish)| {
+            if depth as usize == self.step_count {
+                durations.add_chain(group, Chain { depth: depth as usize, start, finish });
+            }
+        });
     }
 
     /// Records a chain of `depth` that ends at `finish` for every match among `rows`.
@@ -196,17 +219,57 @@ fn list_user_groups(steps: &Steps, user: User, grouper: &mut Grouper) -> u64 {
 }
 
 impl UserDepths {
-    /// Whether a group is new is unpredictable, so both cases take the same instructions.
     #[inline(always)]
     fn raise_depths(&mut self, groups: Groups, depth: usize) {
-        let depths = grow_to(&mut self.depths, groups.group_count);
-        let (user_groups, mut group_count) = (grow_to(&mut self.groups, depths.len() + 1), self.group_count);
-        groups.for_each_distinct(|group| {
-            user_groups[group_count] = group as u32;
-            group_count += usize::from((depths[group] == 0) & (depth > 0));
-            depths[group] = depths[group].max(depth as u8);
+        self.update_depths(groups.group_count, |raiser| {
+            groups.for_each_distinct(|group| raiser.raise_depth(group, depth as u8))
         });
-        self.group_count = group_count;
+    }
+
+    /// Raises each of `groups` to its element of `depths`, which are at most `max_depth`.
+    fn raise_each_depth(&mut self, groups: Groups, depths: &[u32], max_depth: usize) {
+        if groups.group_count > u32::BITS as usize || depths.len() < MIN_CHAINS_PER_PASS * max_depth {
+            return self.update_depths(groups.group_count, |raiser| {
+                groups.for_each_with(depths, |group, depth| raiser.raise_depth(group, *depth as u8));
+            });
+        }
+        for depth in 1..=max_depth as u32 {
+            let pairs = groups.as_slice().iter().zip(depths);
+            let deep_groups = vectorize(
+                #[inline(always)]
+                || pairs.fold(0, |set, (group, other)| set | u32::from(*other == depth).wrapping_shl(*group)),
+            );
+            self.update_depths(groups.group_count, |raiser| {
+                iter_steps(deep_groups).for_each(|group| raiser.raise_depth(group, depth as u8));
+            });
+        }
+    }
+
+    /// Passes to `update` a view that has room for groups below `group_bound`.
+    #[inline(always)]
+    fn update_depths(&mut self, group_bound: usize, update: impl FnOnce(&mut DepthRaiser)) {
+        let depths = grow_to(&mut self.depths, group_bound);
+        let groups = grow_to(&mut self.groups, depths.len() + 1);
+        let mut raiser = DepthRaiser { depths, groups, group_count: self.group_count };
+        update(&mut raiser);
+        self.group_count = raiser.group_count;
+    }
+}
+
+/// The fields of [`UserDepths`], in a form that stays in registers.
+struct DepthRaiser<'a> {
+    depths: &'a mut [u8],
+    groups: &'a mut [u32],
+    group_count: usize,
+}
+
+impl DepthRaiser<'_> {
+    /// Whether a group is new is unpredictable, so both cases take the same instructions.
+    #[inline(always)]
+    fn raise_depth(&mut self, group: usize, depth: u8) {
+        self.groups[self.group_count] = group as u32;
+        self.group_count += usize::from((self.depths[group] == 0) & (depth > 0));
+        self.depths[group] = self.depths[group].max(depth);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::control::get_heap_bytes;
 use crate::scan::simd::vectorize;
 
 /// The time of a step that no chain reaches. A window can be subtracted from it, and it stays unreachable.
-const UNREACHABLE: Timestamp = i64::MAX;
+pub(super) const UNREACHABLE: Timestamp = i64::MAX;
 
 /// A time per step. `N` is at least the number of steps; a fixed size turns the loops over it into vector operations.
 #[derive(Clone, Copy)]
@@ -28,7 +28,7 @@ impl<const N: usize> Default for StepTimes<N> {
 
 impl<const N: usize> StepTimes<N> {
     #[inline(always)]
-    fn from_fn(get_time: impl Fn(usize) -> Timestamp) -> Self {
+    pub fn from_fn(get_time: impl Fn(usize) -> Timestamp) -> Self {
         let mut times = [0; N];
         for (step, time) in times.iter_mut().enumerate() {
             *time = get_time(step);
@@ -37,15 +37,20 @@ impl<const N: usize> StepTimes<N> {
     }
 
     #[inline(always)]
-    fn min(&self, other: &Self) -> Self {
+    pub fn min(&self, other: &Self) -> Self {
         Self::from_fn(|step| self.0[step].min(other.0[step]))
+    }
+
+    /// Returns the number of times up to `max_time`.
+    #[inline(always)]
+    pub fn count_until(&self, max_time: Timestamp) -> usize {
+        self.0.iter().map(|time| usize::from(*time <= max_time)).sum()
     }
 
     /// Returns the chain from `start` that has those of these times that lie in its window.
     #[inline(always)]
     pub fn build_chain(&self, steps: &Steps, start: Timestamp) -> Chain {
-        let depth = self.0.iter().map(|time| usize::from(*time <= start + steps.window)).sum();
-        Chain { depth, start, finish: self.0[steps.count - 1] }
+        Chain { depth: self.count_until(start + steps.window), start, finish: self.0[steps.count - 1] }
     }
 }
 

@@ -9,18 +9,19 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::Timestamp;
-use userseq_model::query::{Attempts, Funnel, StepOrder, UNBOUNDED_RANGE};
+use userseq_model::query::{Funnel, UNBOUNDED_RANGE};
 
 use super::super::{grow_to, swap_states};
+use super::Steps;
+use super::scanner::FunnelScanner;
 use super::start_stamps::StartStamps;
-use super::{FunnelScanner, Steps};
 use crate::control::get_heap_bytes;
 use crate::scan::{Batch, ChunkBuffer, GroupSums, Grouper, Piece, Plan, Scanner, Series, SortedRuns, User};
 
 /// The deadline of an event that no start precedes.
 const NO_START: Timestamp = Timestamp::MIN;
 
-const MAX_STEPS: usize = 8;
+pub(super) const MAX_STEPS: usize = 8;
 /// The join needs about 100 bytes for each event of the later held steps. A user with more of them is swept instead.
 const MAX_LISTED_ROWS: usize = 1 << 20;
 
@@ -59,21 +60,9 @@ pub(crate) struct ForwardJoinScanner {
 }
 
 impl ForwardJoinScanner {
-    /// Returns `None` if the funnel needs another algorithm.
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Option<Self> {
-        let (steps, key) = (Steps::new(plan, funnel), plan.key.as_ref()?);
-        let is_supported = steps.held.start == 0
-            && steps.count <= MAX_STEPS
-            && (funnel.order, funnel.attempts) == (StepOrder::Sequential, Attempts::All)
-            && funnel.breakdown_step_index == 0
-            && funnel.step_limits.iter().all(Option::is_none)
-            && funnel.time_to_convert.is_none()
-            && funnel.exclusions.is_empty()
-            && !steps.overlaps_other.contains(&true)
-            && plan.calendar.is_none()
-            && plan.breakdown.len() <= 1
-            && plan.breakdown.iter().all(|field| field.is_same_field(key));
-        is_supported.then(|| Self {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+        let steps = Steps::new(plan, funnel);
+        Self {
             plan: plan.clone(),
             held_grouper: Grouper::for_key(plan, (steps.count + 1) * size_of::<u64>()),
             latest: StartStamps::default(),
@@ -88,7 +77,7 @@ impl ForwardJoinScanner {
             funnel: Arc::new(funnel.clone()),
             sweep_scanner: None,
             steps: Arc::new(steps),
-        })
+        }
     }
 
     /// Sets `events` to those of `series` in `times`.
@@ -229,7 +218,7 @@ impl Scanner for ForwardJoinScanner {
 
     fn scan_user(&mut self, user: User) {
         if user.get_union(1..self.steps.held.end).count_rows() > MAX_LISTED_ROWS {
-            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel));
+            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, false));
             return self.sweep_scanner.get_or_insert_with(create_scanner).scan_user(user);
         }
         let (starts, range) = (user.get_series(0), &self.steps.start_times);

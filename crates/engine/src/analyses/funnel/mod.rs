@@ -1,8 +1,10 @@
 //! Funnels. The *depth* of a user is the number of steps reached, and steps are indexed from 0.
 //!
-//! [`FunnelScanner`] takes every funnel. If one chain decides a user's depth, [`search`] jumps from step to step and
-//! reads few events. Otherwise, or where that turns out to cost more, [`sweep`] finds all chains in one pass.
-//! [`adjacent`] and [`any_order`] have the same two forms for the other orders of steps.
+//! [`first_step`] counts the users who cannot get past the first step, and a [`strategy`] takes the others.
+//!
+//! The general [`scanner`] takes every funnel. If one chain decides a user's depth, [`search`] jumps from step to step
+//! and reads few events. Otherwise, or where that turns out to cost more, [`step_passes`] or the [`sweep`] find all
+//! chains. [`adjacent`] and [`any_order`] have a search and a pass for the other orders of steps.
 //!
 //! Two scanners are faster for the most common options: [`batch_search`] and [`forward_join`].
 
@@ -11,7 +13,9 @@ mod any_order;
 mod batch_search;
 mod costs;
 mod counts;
+mod event_lists;
 mod finish_times;
+mod first_step;
 mod forward_join;
 mod items;
 mod latest_starts;
@@ -22,17 +26,18 @@ mod search;
 mod slab;
 mod start_stamps;
 mod starts;
+mod step_join;
+mod step_passes;
 mod steps;
+mod strategy;
 mod sweep;
 mod ties;
 
-use userseq_model::query::{Funnel, MAX_FUNNEL_STEPS, StepOrder};
+use userseq_model::query::{Funnel, StepOrder};
 use userseq_model::{DurationBucket, FunnelRow, Query, QueryResult, Result, Timestamp};
 
-use self::batch_search::BatchFunnelScanner;
-use self::forward_join::ForwardJoinScanner;
-use self::scanner::FunnelScanner;
 use self::steps::{Roles, Steps, get_shared_hold, list_selections};
+use self::strategy::Strategy;
 use super::{accumulate_from_end, name_period};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
@@ -45,7 +50,10 @@ impl GroupedAnalysis for Funnel {
     fn describe_reads(&self, query: &Query) -> Reads {
         let selections = list_selections(self).into_iter().map(|(matcher, roles)| {
             let is_only_start = roles == Roles::for_step(0) && self.order != StepOrder::Any;
-            Selection::new(&matcher, query.range.start..query.range.end + if is_only_start { 0 } else { self.window })
+            let times = query.range.start..query.range.end + if is_only_start { 0 } else { self.window };
+            let is_required =
+                self.order != StepOrder::Any && (0..=self.breakdown_step_index).any(|step| roles.has_step(step));
+            Selection { is_required, ..Selection::new(&matcher, times) }
         });
         Reads {
             selections: selections.collect(),
@@ -56,17 +64,7 @@ impl GroupedAnalysis for Funnel {
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        if let Some(scanner) = BatchFunnelScanner::new(scan.plan, self) {
-            return scan.scan_groups(scanner);
-        }
-        if let Some(scanner) = ForwardJoinScanner::new(scan.plan, self) {
-            return scan.scan_groups(scanner);
-        }
-        match self.steps.len() {
-            ..=4 => scan.scan_groups(FunnelScanner::<4>::new(scan.plan, self)),
-            5..=8 => scan.scan_groups(FunnelScanner::<8>::new(scan.plan, self)),
-            _ => scan.scan_groups(FunnelScanner::<MAX_FUNNEL_STEPS>::new(scan.plan, self)),
-        }
+        Strategy::list_applicable(scan.plan, self)[0].scan(self, scan)
     }
 
     /// Builds the rows from the number of users at each depth, from 1.

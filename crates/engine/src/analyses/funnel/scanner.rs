@@ -8,6 +8,7 @@ use super::any_order::AnyOrderSearch;
 use super::counts::FunnelCounts;
 use super::search::ChainSearch;
 use super::slab::SlabReader;
+use super::step_passes::StepPasses;
 use super::sweep::Sweep;
 use super::{Steps, adjacent};
 use crate::scan::{Batch, GroupSums, Plan, Scanner, User};
@@ -22,12 +23,14 @@ pub(crate) struct FunnelScanner<const N: usize> {
     counts: FunnelCounts,
     slabs: SlabReader,
     search: ChainSearch,
+    passes: Option<StepPasses<N>>,
     sweep: Sweep<N>,
     any_order: AnyOrderSearch,
 }
 
 impl<const N: usize> FunnelScanner<N> {
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+    /// With `uses_passes`, only the users whom [`StepPasses`] cannot take are swept.
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, uses_passes: bool) -> Self {
         let (steps, counts) = (Arc::new(Steps::new(plan, funnel)), FunnelCounts::new(plan, funnel));
         Self {
             attempts: funnel.attempts,
@@ -35,6 +38,7 @@ impl<const N: usize> FunnelScanner<N> {
             counts,
             slabs: SlabReader::new(plan, &steps),
             search: ChainSearch::default(),
+            passes: uses_passes.then(|| StepPasses::new(plan, &steps)),
             sweep: Sweep::new(plan, funnel, &steps),
             any_order: AnyOrderSearch::default(),
             steps,
@@ -60,7 +64,8 @@ impl<const N: usize> FunnelScanner<N> {
                 {
                     let group = only_start.map_or(0, |start| counts.grouper.get_group(&start));
                     counts.add_chain(group, chain);
-                } else {
+                } else if !self.passes.as_mut().is_some_and(|passes| passes.add_chains(steps, user, only_start, counts))
+                {
                     self.sweep.add_chains(steps, user, only_start, slabs, counts);
                 }
             }
@@ -98,7 +103,10 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.counts.memory_bytes() + self.slabs.memory_bytes() + self.sweep.memory_bytes()
+        self.counts.memory_bytes()
+            + self.slabs.memory_bytes()
+            + self.passes.as_ref().map_or(0, StepPasses::memory_bytes)
+            + self.sweep.memory_bytes()
     }
 
     fn finish(self, output: &mut GroupSums) {

@@ -110,6 +110,8 @@ pub(super) struct Steps {
     pub roles: Vec<Roles>,
     /// Whether an event of each step can also match another step.
     pub overlaps_other: Vec<bool>,
+    /// Per step: whether an event can match both an earlier step, and this or a later one.
+    pub may_repeat_event: Vec<bool>,
 }
 
 impl Steps {
@@ -134,6 +136,13 @@ impl Steps {
             exclusions: (0..count).map(|step| find_selections(Roles::for_exclusion(step))).collect(),
             overlaps_other: (0..count)
                 .map(|step| (0..count).any(|other| other != step && may_overlap(selections[other], selections[step])))
+                .collect(),
+            may_repeat_event: (0..count)
+                .map(|step| {
+                    selections[..step]
+                        .iter()
+                        .any(|left| selections[step..].iter().any(|right| may_overlap(*left, *right)))
+                })
                 .collect(),
             selections,
             roles,
@@ -190,6 +199,12 @@ impl Steps {
             return min_time;
         }
         self.get_exclusions(user, step).find_last(min_time..next_time).map_or(min_time, |exclusion| exclusion.time)
+    }
+
+    /// Returns whether only their ids tell if events of one time at `step` and the step before it are the same event.
+    #[inline]
+    pub fn needs_event_ids(&self, step: usize) -> bool {
+        self.may_repeat_event.get(step) == Some(&true) && self.selections[step] != self.selections[step - 1]
     }
 
     /// Returns whether `step` and the one before it share the held value.

@@ -50,7 +50,7 @@ impl Analysis for Paths {
             Direction::Forward => query.range.start..query.range.end + self.window,
             Direction::Backward => query.range.start - self.window..query.range.end,
         };
-        let mut selections = vec![Selection::new(&self.anchor, query.range.clone())];
+        let mut selections = vec![Selection::new_required(&self.anchor, query.range.clone())];
         selections.extend(
             std::iter::once(&self.events).chain(&self.end).map(|matcher| Selection::new(matcher, event_times.clone())),
         );

@@ -65,10 +65,11 @@ fn look_up<S: Simd>(table: &[u8; TABLE_LEN], indexes: u8x32<S>) -> u8x32<S> {
 
 /// Iterates over the value of each raw value that `column` can hold.
 fn list_values(column: &PackedColumn) -> impl Iterator<Item = usize> {
-    (column.base() as usize..).step_by(column.scale() as usize).take(1 << column.width())
+    (0..1 << column.width()).map(|raw| column.scale().wrapping_mul(raw).wrapping_add(column.base() as u64) as usize)
 }
 
 /// Tests whether the codes of a column are in a set.
+#[derive(Clone)]
 pub(crate) struct ByteCodeTest<'a> {
     pub codes: PackedColumn<'a>,
     /// One bit per raw value.
@@ -76,11 +77,11 @@ pub(crate) struct ByteCodeTest<'a> {
 }
 
 impl<'a> ByteCodeTest<'a> {
-    /// Accepts the rows whose code indexes a true entry of `is_accepted`. `codes` has at most [`MAX_WIDTH`] bits.
-    pub fn new(codes: PackedColumn<'a>, is_accepted: &[bool]) -> Self {
+    /// Accepts the rows whose value passes `is_accepted`. `codes` has at most [`MAX_WIDTH`] bits.
+    pub fn new(codes: PackedColumn<'a>, is_accepted: impl Fn(i64) -> bool) -> Self {
         let mut accepted = [0; _];
         for (raw, code) in list_values(&codes).enumerate() {
-            accepted[raw / 8] |= u8::from(is_accepted.get(code) == Some(&true)) << (raw % 8);
+            accepted[raw / 8] |= u8::from(is_accepted(code as i64)) << (raw % 8);
         }
         Self { codes, accepted }
     }

@@ -1,52 +1,31 @@
-//! Turns the conditions of a query into tests on packed columns.
+//! Tests the rows of a section, a vector at a time.
 
-use std::cmp::Ordering;
 use std::ops::{Range, RangeInclusive};
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use fearless_simd::{Level, Simd, dispatch};
-use foldhash::HashSet;
-use userseq_model::query::{Condition, Predicate};
-use userseq_model::{Amount, PropertyType, Value};
-use userseq_storage::{PackedColumn, PropertyView, Section, StorageError};
+use userseq_storage::{PackedColumn, PropertyView};
 
 use super::byte_codes::{self, ByteCodeTest};
 use crate::scan::events::chunk::{CHUNK_ROWS, split_rows};
-use crate::scan::plan::FieldPlan;
 use crate::scan::simd;
 
+/// More ranges are searched for each row, instead of being compared one by one with a vector of rows.
+const MAX_COMPARED_RANGES: usize = 16;
 /// The number of rows in one word of a mask.
 pub(crate) const MASK_ROWS: usize = 64;
 /// Most searches for a match end within this many rows, so they are tested before a full mask is.
 pub(crate) const FIRST_PROBE_ROWS: usize = 16;
 
-/// A condition, evaluated in advance as far as possible.
-pub(crate) struct ConditionPlan {
-    field: FieldPlan,
-    accepted: AcceptedValues,
-}
-
-enum AcceptedValues {
-    Text {
-        by_id: Vec<bool>,
-        by_run_and_code: Vec<OnceLock<Box<[bool]>>>,
-    },
-    /// The values in the sorted `ranges`; or, if `is_negated`, all others and null.
-    Numbers {
-        ranges: Vec<RangeInclusive<i64>>,
-        /// The same ranges in trillionths, for decimals that have extensions.
-        amount_ranges: Vec<RangeInclusive<i128>>,
-        is_negated: bool,
-    },
-}
-
 /// A test of the rows of one section.
+#[derive(Clone)]
 pub(crate) enum RowTest<'a> {
     Constant(bool),
     ByteCodes(ByteCodeTest<'a>),
+    /// Passes the codes whose bit is set in `accepted`.
     Codes {
         codes: PackedColumn<'a>,
-        accepted: &'a [bool],
+        accepted: &'a [AtomicU64],
     },
     Numbers {
         values: PackedColumn<'a>,
@@ -63,123 +42,30 @@ pub(crate) enum RowTest<'a> {
     Not(Box<RowTest<'a>>),
 }
 
-impl ConditionPlan {
-    pub fn new(condition: &Condition, field: FieldPlan, run_count: usize) -> Self {
-        let accepted = match field.dictionary() {
-            Some(dictionary) => AcceptedValues::Text {
-                by_id: evaluate_texts(&condition.predicate, dictionary.read().entries().iter()),
-                by_run_and_code: (0..run_count).map(|_| OnceLock::new()).collect(),
-            },
-            None => AcceptedValues::Numbers {
-                ranges: build_stored_ranges(&condition.predicate, condition.field.property_type),
-                amount_ranges: build_number_ranges(&condition.predicate, 1),
-                is_negated: matches!(condition.predicate, Predicate::NotIn(_) | Predicate::IsNull),
-            },
-        };
-        Self { field, accepted }
-    }
-
-    /// Returns the test for a section of the run `run_index` whose type has the id `type_id`.
-    pub fn bind<'a>(
-        &'a self,
-        run_index: usize,
-        section: &Section<'a>,
-        type_id: u32,
-    ) -> Result<RowTest<'a>, StorageError> {
-        let Some(property_index) = self.field.property_index else {
-            let is_accepted = matches!(&self.accepted, AcceptedValues::Text { by_id, .. } if by_id[type_id as usize]);
-            return Ok(RowTest::Constant(is_accepted));
-        };
-        let property = section.property_as(property_index, self.field.property_type)?;
-        Ok(match &self.accepted {
-            AcceptedValues::Text { by_id, by_run_and_code } => {
-                let ids = &self.field.code_maps[run_index];
-                let translate = || (0..ids.code_count()).map(|code| by_id[ids.get_id(code) as usize]).collect();
-                RowTest::from_codes(property.values, by_run_and_code[run_index].get_or_init(translate))
-            }
-            AcceptedValues::Numbers { ranges, amount_ranges, is_negated } => {
-                let test = if property.has_extensions() {
-                    RowTest::Decimals { decimals: property, ranges: amount_ranges }
-                } else {
-                    let is_valid = RowTest::from_codes(property.validity, &[false, true]);
-                    RowTest::all([is_valid, RowTest::Numbers { values: property.values, ranges }])
-                };
-                if *is_negated { test.negate() } else { test }
-            }
-        })
-    }
-}
-
-/// Evaluates `predicate` on null and then on each of `texts`.
-fn evaluate_texts<'a>(predicate: &Predicate, texts: impl Iterator<Item = &'a str>) -> Vec<bool> {
-    let operands: HashSet<String> = match predicate {
-        Predicate::In(values) | Predicate::NotIn(values) => values.iter().map(Value::to_string).collect(),
-        _ => HashSet::default(),
-    };
-    let compare = |text: &str, operand: &Value| match operand {
-        Value::String(operand) => text.cmp(operand),
-        _ => Ordering::Equal,
-    };
-    let results = texts.map(|text| match predicate {
-        Predicate::In(_) => operands.contains(text),
-        Predicate::NotIn(_) => !operands.contains(text),
-        Predicate::Less(operand) => compare(text, operand).is_lt(),
-        Predicate::LessOrEqual(operand) => compare(text, operand).is_le(),
-        Predicate::Greater(operand) => compare(text, operand).is_gt(),
-        Predicate::GreaterOrEqual(operand) => compare(text, operand).is_ge(),
-        Predicate::Contains(part) => text.contains(part.as_str()),
-        Predicate::StartsWith(prefix) => text.starts_with(prefix.as_str()),
-        Predicate::Regex(regex) => regex.is_match(text),
-        Predicate::IsNull => false,
-        Predicate::IsNotNull => true,
-    });
-    std::iter::once(matches!(predicate, Predicate::NotIn(_) | Predicate::IsNull)).chain(results).collect()
-}
-
-/// Returns the stored values that pass `predicate`, or for `NotIn` and `IsNull` those that fail it.
-fn build_stored_ranges(predicate: &Predicate, property_type: PropertyType) -> Vec<RangeInclusive<i64>> {
-    let unit = if property_type == PropertyType::Decimal { Amount::from_millionths(1).0 } else { Amount::SCALE };
-    let clamp = |range: RangeInclusive<i128>| {
-        let (min, max) = (*range.start().max(&i64::MIN.into()), *range.end().min(&i64::MAX.into()));
-        (min <= max).then_some(min as i64..=max as i64)
-    };
-    build_number_ranges(predicate, unit).into_iter().filter_map(clamp).collect()
-}
-
-/// Like [`build_stored_ranges`], in multiples of `unit` trillionths.
-fn build_number_ranges(predicate: &Predicate, unit: i128) -> Vec<RangeInclusive<i128>> {
-    let get_amount = |operand: &Value| {
-        operand.to_amount().map_or(i128::from(*operand == Value::Boolean(true)) * unit, |amount| amount.0)
-    };
-    let round_down = |operand: &Value| get_amount(operand).div_euclid(unit);
-    let round_up = |operand: &Value| -(-get_amount(operand)).div_euclid(unit);
-    let bounds = match predicate {
-        Predicate::In(operands) | Predicate::NotIn(operands) => {
-            operands.iter().map(|operand| (round_up(operand), round_down(operand))).collect()
-        }
-        Predicate::Less(operand) => vec![(i128::MIN, round_up(operand) - 1)],
-        Predicate::LessOrEqual(operand) => vec![(i128::MIN, round_down(operand))],
-        Predicate::Greater(operand) => vec![(round_down(operand) + 1, i128::MAX)],
-        Predicate::GreaterOrEqual(operand) => vec![(round_up(operand), i128::MAX)],
-        Predicate::IsNull | Predicate::IsNotNull => vec![(i128::MIN, i128::MAX)],
-        Predicate::Contains(_) | Predicate::StartsWith(_) | Predicate::Regex(_) => Vec::new(),
-    };
-    let mut ranges: Vec<_> = bounds.into_iter().filter(|(min, max)| min <= max).map(|(min, max)| min..=max).collect();
-    ranges.sort_by_key(|range| *range.start());
-    ranges
-}
-
 impl<'a> RowTest<'a> {
-    /// Accepts the rows whose code indexes a true entry of `accepted`.
-    pub fn from_codes(codes: PackedColumn<'a>, accepted: &'a [bool]) -> Self {
-        let largest_code = codes.base() as usize + (codes.scale() as usize).saturating_mul((1 << codes.width()) - 1);
-        let possible = &accepted[codes.base() as usize..=largest_code.min(accepted.len() - 1)];
-        if !possible.contains(&!possible[0]) {
-            Self::Constant(possible[0])
-        } else if codes.width() <= byte_codes::MAX_WIDTH {
-            Self::ByteCodes(ByteCodeTest::new(codes, accepted))
-        } else {
-            Self::Codes { codes, accepted }
+    /// Accepts the rows whose value is in the sorted `ranges`.
+    pub fn from_ranges(values: PackedColumn<'a>, ranges: &'a [RangeInclusive<i64>]) -> Self {
+        let max_offset = i128::from(values.scale()).saturating_mul((1 << values.width()) - 1);
+        let (min, max) = (values.base(), max_offset.saturating_add(values.base().into()).min(i64::MAX.into()) as i64);
+        let ranges = &ranges[ranges.partition_point(|range| *range.end() < min)..];
+        match &ranges[..ranges.partition_point(|range| *range.start() <= max)] {
+            [] => Self::Constant(false),
+            [range] if range.contains(&min) && range.contains(&max) => Self::Constant(true),
+            ranges if values.width() <= byte_codes::MAX_WIDTH => {
+                Self::ByteCodes(ByteCodeTest::new(values, |value| is_in_ranges(ranges, value)))
+            }
+            ranges => Self::Numbers { values, ranges },
+        }
+    }
+
+    /// Accepts the rows whose code has a bit set in `accepted`.
+    pub fn from_bits(codes: PackedColumn<'a>, accepted: &'a [AtomicU64]) -> Self {
+        match codes.width() {
+            0 => Self::Constant(has_bit(accepted, codes.base() as usize)),
+            1..=byte_codes::MAX_WIDTH => {
+                Self::ByteCodes(ByteCodeTest::new(codes, |code| has_bit(accepted, code as usize)))
+            }
+            _ => Self::Codes { codes, accepted },
         }
     }
 
@@ -245,6 +131,20 @@ impl<'a> RowTest<'a> {
         masks[0]
     }
 
+    /// Returns one bit for each of any number of `rows`, set if the row passes.
+    pub fn build_mask(&self, rows: Range<usize>) -> Vec<u64> {
+        let mut mask = Vec::new();
+        self.fill_mask(rows, &mut mask);
+        mask
+    }
+
+    /// Like [`Self::build_mask`], into `mask`.
+    pub fn fill_mask(&self, rows: Range<usize>, mask: &mut Vec<u64>) {
+        mask.resize(rows.len().div_ceil(MASK_ROWS), 0);
+        let chunks = split_rows(rows, CHUNK_ROWS).zip(mask.chunks_mut(CHUNK_ROWS / MASK_ROWS));
+        chunks.for_each(|(rows, masks)| self.match_rows(rows, masks));
+    }
+
     /// Sets one bit of `masks` for each of 1 to [`CHUNK_ROWS`] `rows` that passes, and clears all others.
     pub fn match_rows(&self, rows: Range<usize>, masks: &mut [u64]) {
         let unused_bit_count = masks.len() * MASK_ROWS - rows.len();
@@ -255,11 +155,15 @@ impl<'a> RowTest<'a> {
                 let mut buffer = [0; MASK_ROWS + simd::OUTPUT_SLACK];
                 for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
                     let count = simd::unpack_codes(codes, rows, None, &mut buffer);
-                    *mask =
-                        buffer[..count].iter().rfold(0, |bits, code| bits << 1 | u64::from(accepted[*code as usize]));
+                    *mask = buffer[..count]
+                        .iter()
+                        .rfold(0, |bits, code| bits << 1 | u64::from(has_bit(accepted, *code as usize)));
                 }
             }
-            Self::Numbers { values, ranges: [range] } => simd::match_number_range(values, rows, range, masks),
+            Self::Numbers { values, ranges } if ranges.len() <= MAX_COMPARED_RANGES => {
+                masks.fill(0);
+                ranges.iter().for_each(|range| simd::add_range_matches(values, rows.clone(), range, masks));
+            }
             Self::Numbers { values, ranges } => match_ranges(ranges, rows, masks, |row| Some(values.get(row))),
             Self::Decimals { decimals, ranges } => {
                 match_ranges(ranges, rows, masks, |row| Some(decimals.get_decimal(row)?.to_amount().0))
@@ -297,10 +201,18 @@ fn match_ranges<T: Ord>(
     masks: &mut [u64],
     get_value: impl Fn(usize) -> Option<T>,
 ) {
-    let is_accepted = |value| {
-        ranges.get(ranges.partition_point(|range| *range.end() < value)).is_some_and(|range| range.contains(&value))
-    };
+    let is_accepted = |value| is_in_ranges(ranges, value);
     for (mask, rows) in masks.iter_mut().zip(split_rows(rows, MASK_ROWS)) {
         *mask = rows.rfold(0, |bits, row| bits << 1 | u64::from(get_value(row).is_some_and(is_accepted)));
     }
+}
+
+#[inline]
+fn is_in_ranges<T: Ord>(ranges: &[RangeInclusive<T>], value: T) -> bool {
+    ranges.get(ranges.partition_point(|range| *range.end() < value)).is_some_and(|range| range.contains(&value))
+}
+
+#[inline(always)]
+fn has_bit(words: &[AtomicU64], index: usize) -> bool {
+    words.get(index / 64).is_some_and(|word| word.load(Ordering::Relaxed) >> (index % 64) & 1 != 0)
 }

@@ -13,10 +13,9 @@ use userseq_storage::StoredId;
 use self::unit::{Unit, plan_units};
 use crate::memory::MemoryAccount;
 use crate::pool::Pool;
-use crate::scan::users::UnitSources;
 use crate::scan::users::batch::UserList;
-use crate::scan::users::user_filter::apply_user_filters;
-use crate::scan::{Batch, BatchScanner, Plan, User};
+use crate::scan::users::sources::UnitSources;
+use crate::scan::{BatchScanner, Plan, User, UserSet};
 use crate::{ScanControl, ScanError};
 
 /// Passes every user who passes the user filters to a clone of `empty_scanner`, and returns their sum.
@@ -48,15 +47,15 @@ pub(crate) fn run_scanners<S: BatchScanner>(
     let scan_unit = move |unit: &OpenUnit| {
         let mut scanner = shared_scanners[unit.thread_index].lock();
         let scanner = scanner.get_or_insert_with(|| empty_scanner.clone());
-        scanner.scan_batch(unit.read_batch()?, &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
+        scanner.scan_set(unit.users.clone(), &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
         Ok(scanner.memory_bytes())
     };
     visit_units(pool, plan, control, |_| true, scan_unit)?;
     Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }
 
-/// Opens each unit whose hash range passes `is_needed` when its turn comes, and passes it to `visit`, which returns
-/// the bytes that its thread then uses.
+/// Opens each unit whose hash range passes `is_needed` when its turn comes, and passes its users to `visit` in
+/// batches. That returns the bytes that its thread then uses.
 pub(crate) fn visit_units(
     pool: &Pool,
     plan: &Arc<Plan>,
@@ -78,7 +77,7 @@ pub(crate) fn visit_units(
         let unit = &shared_scan.units[unit_index];
         let is_kept = shared_scan.control.lock_tail().claim_unit(unit.hash_range);
         if is_kept && is_needed(unit.hash_range) {
-            shared_scan.run_task(unit, thread_index, &visit);
+            shared_scan.run_task(unit, thread_index, (&is_needed, &visit));
         }
     });
     control.lock_tail().end_pass();
@@ -86,7 +85,8 @@ pub(crate) fn visit_units(
     scan.error.lock().take().map_or(Ok(()), Err)
 }
 
-type Visitor<'a> = &'a dyn Fn(&OpenUnit) -> Result<usize, ScanError>;
+/// The two callbacks of [`visit_units`].
+type Visitor<'a> = (&'a dyn Fn(HashRange) -> bool, &'a dyn Fn(&OpenUnit) -> Result<usize, ScanError>);
 
 struct Scan {
     plan: Arc<Plan>,
@@ -110,26 +110,33 @@ impl Scan {
         }
     }
 
-    fn visit_unit(&self, unit: &Unit, thread_index: usize, visit: Visitor) -> Result<(), ScanError> {
+    fn visit_unit(&self, unit: &Unit, thread_index: usize, (is_needed, visit): Visitor) -> Result<(), ScanError> {
         self.control.check_cancelled()?;
         let error = OnceCell::new();
         let runs = unit.blocks.iter().map(|address| self.plan.runs[address.run_index].view.run());
         let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
-        let sources = UnitSources::new(&self.plan, unit, &readers, &error)?;
-        let memory_bytes = visit(&OpenUnit { scan: self, sources: &sources, users: OnceCell::new(), thread_index })?;
-        drop(sources);
-        if let Some(error) = error.into_inner() {
-            return Err(error.into());
+        let sources = UnitSources::new(&self.plan, unit, &readers, &self.control, &error)?;
+        let batch_count =
+            sources.count_batches(unit).min(usize::try_from(unit.hash_range.width()).unwrap_or(usize::MAX));
+        for hash_range in (batch_count > 0).then(|| unit.hash_range.split(batch_count)).into_iter().flatten() {
+            if is_needed(hash_range)
+                && let users = UserSet::new(&sources, hash_range)?
+                && !users.is_empty()
+            {
+                let memory_bytes = visit(&OpenUnit { scan: self, users, pieces: OnceCell::new(), thread_index })?;
+                self.accounts[thread_index].set_usage(memory_bytes)?;
+            }
         }
-        self.accounts[thread_index].set_usage(memory_bytes)
+        drop(sources);
+        error.into_inner().map_or(Ok(()), |error| Err(error.into()))
     }
 }
 
-/// The users of one unit.
+/// A batch of the users of one unit.
 pub(crate) struct OpenUnit<'a> {
     scan: &'a Scan,
-    sources: &'a UnitSources<'a>,
-    users: OnceCell<UserList<'a>>,
+    users: UserSet<'a>,
+    pieces: OnceCell<UserList<'a>>,
     thread_index: usize,
 }
 
@@ -140,18 +147,11 @@ pub(crate) struct IdentifiedUser<'a> {
     pub events: User<'a>,
 }
 
-impl<'a> OpenUnit<'a> {
-    /// Returns the users who pass the user filters.
-    fn read_batch(&self) -> Result<Batch<'a>, ScanError> {
-        let mut batch = self.sources.read_batch()?;
-        apply_user_filters(&self.scan.plan, &mut batch);
-        Ok(batch)
-    }
-
+impl OpenUnit<'_> {
     /// Returns the users who pass the user filters, in no particular order.
     pub fn identify_users(&self) -> Result<Vec<IdentifiedUser<'_>>, ScanError> {
-        let (batch, ids) = (self.read_batch()?, self.sources.list_user_ids()?);
-        let users = self.users.get_or_init(|| batch.list_users());
+        let (batch, ids) = (self.users.read_batch()?, self.users.list_user_ids()?);
+        let users = self.pieces.get_or_init(|| batch.list_users());
         let ids = batch.users.iter().map(|user| ids[*user as usize]).enumerate();
         Ok(ids.map(|(index, (hash, id))| IdentifiedUser { hash, id, events: users.get_user(index) }).collect())
     }

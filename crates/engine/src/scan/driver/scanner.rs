@@ -1,7 +1,7 @@
 //! The two forms of an analysis: one user at a time, or a batch of users at once.
 
 use crate::ScanError;
-use crate::scan::{Batch, User};
+use crate::scan::{Batch, User, UserSet};
 
 /// How many users ahead of the scan [`Scanner::prefetch`] runs.
 const PREFETCH_DISTANCE: usize = 4;
@@ -18,6 +18,11 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
 
     /// Adds the users of `batch` to the state. A state that one user can grow by much must call `check_memory`.
     fn scan_batch(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError>;
+
+    /// Like [`Self::scan_batch`], for a scanner that can count some of `users` without their pieces.
+    fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        self.scan_batch(users.read_batch()?, check_memory)
+    }
 
     /// Returns the size of the state and of the buffers that grow with a user's events.
     fn memory_bytes(&self) -> usize;

@@ -9,8 +9,6 @@ use crate::scan::Plan;
 
 /// A unit ends at the first block boundary after this many events.
 const UNIT_EVENT_COUNT: u64 = 400_000;
-/// A unit with more users is divided, so that the lists of their pieces stay in the second-level cache.
-const UNIT_USER_COUNT: usize = 4096;
 
 /// The users of a hash range, and the blocks that may hold their events.
 pub(crate) struct Unit {
@@ -19,7 +17,7 @@ pub(crate) struct Unit {
     pub blocks: Vec<BlockAddress>,
     event_count: u64,
     /// Counts a user once per block.
-    user_count: usize,
+    pub user_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -106,15 +104,5 @@ fn cut_units(input_range: HashRange, blocks: &[ScannedBlock]) -> Vec<Unit> {
             }
         }
     }
-    let divide_unit = |unit: Unit| {
-        let part_count = unit.user_count.div_ceil(UNIT_USER_COUNT).max(1);
-        let (event_count, user_count) = (unit.event_count / part_count as u64, unit.user_count / part_count);
-        unit.hash_range.split(part_count).map(move |hash_range| Unit {
-            hash_range,
-            blocks: Vec::new(),
-            event_count,
-            user_count,
-        })
-    };
-    units.into_iter().flat_map(divide_unit).collect()
+    units
 }

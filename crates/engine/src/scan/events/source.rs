@@ -1,16 +1,19 @@
 //! The columns of one section, as one selection sees them.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::rc::Rc;
 
+use userseq_model::Timestamp;
 use userseq_storage::{PackedColumn, PropertyView, Section, StorageError};
 
+use crate::ScanError;
 use crate::dictionary::CodeMap;
 use crate::scan::conditions::filter::RowTest;
 use crate::scan::conditions::long_gaps::LongGaps;
-use crate::scan::driver::unit::BlockAddress;
+use crate::scan::conditions::matcher::{EntryMask, SectionInput};
 use crate::scan::numbers::{DecimalCodes, NumberCoding};
-use crate::scan::plan::{FieldPlan, MatcherPlan, Plan};
+use crate::scan::plan::{FieldPlan, Plan, SelectionPlan};
 
 pub(crate) struct Source<'a> {
     pub timestamps: PackedColumn<'a>,
@@ -71,70 +74,51 @@ impl FieldColumn<'_> {
 /// A section of a unit.
 pub(crate) struct SectionContext<'a> {
     pub plan: &'a Plan,
-    pub block: BlockAddress,
-    pub section: Section<'a>,
+    pub input: SectionInput<'a>,
     pub section_id: u32,
     pub error: &'a OnceCell<StorageError>,
 }
 
 impl<'a> SectionContext<'a> {
-    /// Returns the source of the selection `selection_index`, unless it matches no row of the section.
-    /// `hidden_rows` are left out.
-    pub fn bind_source(
-        &self,
-        selection_index: usize,
-        hidden_rows: Option<PackedColumn<'a>>,
-    ) -> Result<Option<Source<'a>>, StorageError> {
-        let Self { plan, section, section_id, error, .. } = *self;
-        let selection = &plan.selections[selection_index];
-        let matches = self.bind_matcher(&selection.matcher)?;
-        if matches.rejects_all() {
+    /// Returns the source of `selection` and the entries that it is valid for, unless no row of the section matches.
+    pub fn bind_source(&self, selection: &'a SelectionPlan) -> Result<Option<(EntryMask, Source<'a>)>, ScanError> {
+        let (&Self { plan, input, section_id, error }, type_id) = (self, self.get_type_id());
+        let (first_time, last_time) = input.section.time_range();
+        let overlaps_times = first_time < selection.times.end && last_time >= selection.times.start;
+        if !overlaps_times || !selection.matcher.accepts_type[type_id as usize] {
             return Ok(None);
         }
-        let mut tests = vec![matches];
-        for matcher in &selection.excluded {
-            tests.push(self.bind_matcher(matcher)?.negate());
+        let (entries, mut test) = selection.matcher.bind_entries(input)?;
+        for matcher in selection.excluded.iter().filter(|matcher| matcher.accepts_type[type_id as usize]) {
+            test = RowTest::all([test, matcher.bind_rows(input, &entries)?.negate()]);
         }
-        tests.extend(hidden_rows.map(|is_hidden| RowTest::from_codes(is_hidden, &[true, false])));
-        let test = RowTest::all(tests);
         if test.rejects_all() {
             return Ok(None);
         }
-        let fields = plan.iter_fields().map(|field| self.bind_field(field));
-        let (timestamps, type_id) = (section.timestamps()?, self.get_type_id());
-        Ok(Some(Source {
-            timestamps,
+        let source = Source {
+            timestamps: input.section.timestamps()?,
             type_id,
-            fields: fields.collect::<Result<_, _>>()?,
+            fields: plan.iter_fields().map(|field| self.bind_field(field)).collect::<Result<_, _>>()?,
             key_index: plan.breakdown.len(),
             test,
             long_gaps: LongGaps::default(),
-            section,
+            section: input.section,
             section_id,
             error,
-        }))
+        };
+        Ok(Some((entries, source)))
     }
 
     fn get_type_id(&self) -> u32 {
-        self.plan.runs[self.block.run_index].type_ids[self.section.type_code() as usize]
-    }
-
-    fn bind_matcher(&self, matcher: &'a MatcherPlan) -> Result<RowTest<'a>, StorageError> {
-        let type_id = self.get_type_id();
-        if !matcher.accepts_type[type_id as usize] {
-            return Ok(RowTest::Constant(false));
-        }
-        let tests =
-            matcher.conditions.iter().map(|condition| condition.bind(self.block.run_index, &self.section, type_id));
-        Ok(RowTest::all(tests.collect::<Result<Vec<_>, _>>()?))
+        self.plan.runs[self.input.run_index].type_ids[self.input.section.type_code() as usize]
     }
 
     fn bind_field(&self, field: &'a FieldPlan) -> Result<FieldColumn<'a>, StorageError> {
         let Some(property_index) = field.property_index else {
             return Ok(FieldColumn::ConstantText(self.get_type_id()));
         };
-        let property = self.section.property_as(property_index, field.property_type)?;
-        Ok(match field.code_maps.get(self.block.run_index) {
+        let property = self.input.section.property_as(property_index, field.property_type)?;
+        Ok(match field.code_maps.get(self.input.run_index) {
             Some(ids) if property.values.width() == 0 => {
                 FieldColumn::ConstantText(ids.get_id(property.values.base() as usize))
             }
@@ -151,6 +135,18 @@ impl<'a> Source<'a> {
     /// Returns the source with another test.
     pub fn with_test(&self, test: RowTest<'a>) -> Self {
         Self { test, long_gaps: LongGaps::default(), fields: self.fields.clone(), ..*self }
+    }
+
+    /// Returns the source without the rows in which `is_hidden` has a 1.
+    pub fn without_rows(&self, is_hidden: PackedColumn<'a>) -> Self {
+        self.with_test(RowTest::all([self.test.clone(), RowTest::from_ranges(is_hidden, &[0..=0])]))
+    }
+
+    /// Returns whether all rows lie in `times`.
+    #[inline]
+    pub fn is_within(&self, times: &Range<Timestamp>) -> bool {
+        let (first_time, last_time) = self.section.time_range();
+        times.start <= first_time && last_time < times.end
     }
 
     /// Returns the column of [`Plan::key`], which the plan must have.

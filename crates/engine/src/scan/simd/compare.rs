@@ -6,23 +6,21 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x8};
 use userseq_storage::PackedColumn;
 
-use super::unpack::WideUnpacker;
+use super::unpack::{MAX_NARROW_WIDTH, NarrowUnpacker, WideUnpacker};
 
 /// The number of rows that [`search_rows`] compares at once.
 const SEARCH_WINDOW: usize = 32;
 
-/// Sets `masks`, one bit per row, from `match_vector`, which returns the bits of the next `LANE_COUNT` rows.
+/// Adds to `masks` one bit per row from `match_vector`, which returns the bits of the next `LANE_COUNT` rows.
 #[inline(always)]
-fn fill_masks<const LANE_COUNT: usize>(row_count: usize, masks: &mut [u64], mut match_vector: impl FnMut() -> u64) {
+fn add_to_masks<const LANE_COUNT: usize>(row_count: usize, masks: &mut [u64], mut match_vector: impl FnMut() -> u64) {
     let (whole_masks, last_mask) = masks.split_at_mut(row_count / 64);
     for mask in whole_masks {
-        *mask = 0;
         for index in 0..64 / LANE_COUNT {
             *mask |= match_vector() << (index * LANE_COUNT);
         }
     }
     if let [mask] = last_mask {
-        *mask = 0;
         for index in 0..(row_count % 64).div_ceil(LANE_COUNT) {
             *mask |= match_vector() << (index * LANE_COUNT);
         }
@@ -30,16 +28,27 @@ fn fill_masks<const LANE_COUNT: usize>(row_count: usize, masks: &mut [u64], mut 
 }
 
 /// Sets a bit of `masks` for each of `rows` whose value is in `range`.
-pub(crate) fn match_number_range(
+pub(crate) fn add_range_matches(
     column: &PackedColumn,
     rows: Range<usize>,
     range: &RangeInclusive<i64>,
     masks: &mut [u64],
 ) {
     let (min, max) = (*range.start(), *range.end());
+    if column.width() <= MAX_NARROW_WIDTH && column.scale() == 1 {
+        let to_raw = |value: i64| value.saturating_sub(column.base()).clamp(-1, i32::MAX.into());
+        let (min, max) = (to_raw(min).max(0), to_raw(max));
+        let Ok(span) = u32::try_from(max - min) else { return };
+        return dispatch!(Level::new(), simd => {
+            let mut unpacker = NarrowUnpacker::new(simd, column, rows.start);
+            add_to_masks::<16>(rows.len(), masks, #[inline(always)] || {
+                (unpacker.read_next_raw() - min as u32).simd_le(span).to_bitmask()
+            });
+        });
+    }
     dispatch!(Level::new(), simd => {
         let mut unpacker = WideUnpacker::new(simd, column, rows.start);
-        fill_masks::<8>(rows.len(), masks, #[inline(always)] || {
+        add_to_masks::<8>(rows.len(), masks, #[inline(always)] || {
             let values: i64x8<_> = unpacker.read_next().bitcast();
             (values.simd_ge(min) & values.simd_le(max)).to_bitmask()
         });

@@ -11,7 +11,7 @@ use super::prefetch_address;
 /// Kernels write whole vectors, so an output needs this many elements beyond the rows asked for.
 pub(crate) const OUTPUT_SLACK: usize = 16;
 /// A value can start at any bit of a byte, so a lane holds up to 7 bits fewer than its size.
-const MAX_NARROW_WIDTH: u32 = 25;
+pub(super) const MAX_NARROW_WIDTH: u32 = 25;
 const MAX_WIDE_WIDTH: u32 = 57;
 /// Per byte of a lane. It is more than a chunk of ordinary codes or timestamps.
 const STREAM_PREFETCH_BYTES: usize = 768;

@@ -15,12 +15,16 @@ pub(crate) struct UserNumbering<'a> {
 }
 
 impl<'a> UserNumbering<'a> {
-    /// Returns the numbers of the users of `block` at `indexes`.
-    pub fn assign_numbers(&mut self, block: &Block<'a>, indexes: Range<usize>) -> Result<Vec<u32>, StorageError> {
+    /// Returns the numbers of the users of `block` at `indexes`, or `None` if they count from 0.
+    pub fn assign_numbers(
+        &mut self,
+        block: &Block<'a>,
+        indexes: Range<usize>,
+    ) -> Result<Option<Vec<u32>>, StorageError> {
         let Some((first_block, first_indexes)) = self.first_block.clone().filter(|_| !indexes.is_empty()) else {
             self.user_count += indexes.len() as u32;
             self.first_block = self.first_block.take().or((!indexes.is_empty()).then(|| (*block, indexes.clone())));
-            return Ok((0..indexes.len() as u32).collect());
+            return Ok(None);
         };
         let (first_hashes, first_ids) = (first_block.user_hashes()?, first_block.user_ids()?);
         let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
@@ -44,7 +48,7 @@ impl<'a> UserNumbering<'a> {
                 None => self.get_other_number(hash as u64, id),
             }
         });
-        Ok(numbers.collect())
+        Ok(Some(numbers.collect()))
     }
 
     fn get_other_number(&mut self, hash: u64, id: StoredId<'a>) -> u32 {

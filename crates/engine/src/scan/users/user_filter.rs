@@ -1,41 +1,84 @@
-//! Removes from a batch the users whom the query's user filters reject.
+//! Selects users by their number of events.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
-use userseq_model::Timestamp;
+use userseq_storage::StorageError;
 
-use crate::scan::search::work_list::WorkList;
-use crate::scan::{Batch, Cursors, Plan};
+use crate::scan::{Cursors, Probe, UserSet, WorkList};
 
-/// Also removes the selections of the filters, which are the last ones.
-pub(crate) fn apply_user_filters(plan: &Plan, batch: &mut Batch) {
-    let selections = batch.selections.split_off(plan.selections.len() - plan.user_filter_counts.len());
-    for (cursors, accepted_counts) in selections.into_iter().zip(&plan.user_filter_counts) {
-        apply_filter(batch, cursors, &plan.range, accepted_counts);
+impl UserSet<'_> {
+    /// Removes the users whom the query's user filters reject. Their selections are the last ones.
+    pub(super) fn apply_user_filters(&mut self) -> Result<(), StorageError> {
+        let plan = self.sources.plan;
+        let mut filters = plan.user_filter_counts.iter().zip(plan.selections.len() - plan.user_filter_counts.len()..);
+        filters.try_for_each(|(accepted, selection_index)| self.retain_by_count(selection_index, accepted))
+    }
+
+    /// Keeps the members whose number of events of the selection `selection_index` in the query's range is `accepted`.
+    pub fn retain_by_count(
+        &mut self,
+        selection_index: usize,
+        accepted: &RangeInclusive<u64>,
+    ) -> Result<(), StorageError> {
+        let (times, (min_count, max_count)) = (&self.sources.plan.range, (*accepted.start(), *accepted.end()));
+        let needs_only_one = max_count == 0 || (min_count, max_count) == (1, u64::MAX);
+        // The entries decide most small users. The rows of the other entries go to `cursors`.
+        let (mut counts, mut cursors) = (vec![0u64; self.is_member.len()], None);
+        self.visit_entries(selection_index, |bound, chunk| {
+            let (is_unfiltered, counts) = (bound.source.test.accepts_all(), &mut counts[..]);
+            if needs_only_one && is_unfiltered && bound.source.is_within(times) {
+                chunk.indexes.iter().for_each(|index| counts[chunk.users[usize::from(*index)] as usize] = 1);
+                return Ok(());
+            }
+            chunk.read_rows(bound, times)?;
+            if is_unfiltered || chunk.count_matches(bound) {
+                let mut indexes = std::mem::take(&mut chunk.indexes);
+                indexes.update_and_retain(|&mut index| {
+                    let (row_count, index) = (chunk.get_rows(index).len() as u32, usize::from(index));
+                    let match_count = if is_unfiltered { row_count } else { chunk.match_counts[index] };
+                    let (has_first, has_last) =
+                        (chunk.first_times[index] >= times.start, chunk.last_times[index] < times.end);
+                    let is_decided =
+                        (has_first & has_last) | (needs_only_one & (match_count == row_count) & (has_first | has_last));
+                    counts[chunk.users[index] as usize] += u64::from(is_decided) * u64::from(match_count);
+                    !is_decided
+                });
+                chunk.indexes = indexes;
+            }
+            if !chunk.indexes.is_empty() {
+                chunk.add_cursors(bound, |user| user, cursors.get_or_insert_with(|| Cursors::new(counts.len(), 0)));
+            }
+            Ok(())
+        })?;
+        if let Some(mut cursors) = cursors {
+            let mut probes = list_undecided_users(&cursors, &counts, accepted, times.start);
+            if needs_only_one {
+                cursors.find_first(&mut probes);
+                probes.iter().for_each(|probe| counts[probe.user as usize] += u64::from(probe.time < times.end));
+            } else {
+                cursors.skip_before(&probes);
+                probes.iter_mut().for_each(|probe| probe.time = times.end);
+                cursors.take_before(&probes, |cursor, rows| {
+                    counts[cursor.user as usize] += cursor.to_piece().count_matches(rows) as u64;
+                });
+            }
+        }
+        self.retain_users(&Vec::from_iter(counts.iter().map(|count| (min_count <= *count) & (*count <= max_count))));
+        Ok(())
     }
 }
 
-fn apply_filter(batch: &mut Batch, mut cursors: Cursors, times: &Range<Timestamp>, accepted: &RangeInclusive<u64>) {
-    let (min_count, max_count) = (*accepted.start(), *accepted.end());
-    let mut counts = vec![0; batch.user_count];
-    cursors.as_slice().iter().for_each(|cursor| counts[cursor.user as usize] += cursor.rows().len() as u64);
-    // The number of rows bounds the count, and often decides without reading a column.
-    let mut probes = batch.build_probes(times.start);
-    probes.update_and_retain(|probe| {
-        let row_count = counts[probe.user as usize];
-        (row_count >= min_count) & ((min_count > 0) | (row_count > max_count))
-    });
-    if max_count == 0 || (min_count, max_count) == (1, u64::MAX) {
-        cursors.find_first(&mut probes);
-        probes.iter().for_each(|probe| counts[probe.user as usize] = u64::from(probe.time < times.end));
-    } else {
-        cursors.skip_before(&probes);
-        for probe in &mut probes {
-            (counts[probe.user as usize], probe.time) = (0, times.end);
-        }
-        cursors.take_before(&probes, |cursor, rows| {
-            counts[cursor.user as usize] += cursor.to_piece().count_matches(rows) as u64;
-        });
+/// Returns a probe at `time` for each user whose rows in `cursors` can move `counts` into or out of `accepted`.
+fn list_undecided_users(cursors: &Cursors, counts: &[u64], accepted: &RangeInclusive<u64>, time: i64) -> Vec<Probe> {
+    let (mut row_counts, mut probes) = (vec![0; counts.len()], Vec::new());
+    for cursor in cursors.as_slice().iter().filter(|cursor| !cursor.rows().is_empty()) {
+        probes.push_if(row_counts[cursor.user as usize] == 0, Probe { user: cursor.user, time });
+        row_counts[cursor.user as usize] += cursor.rows().len() as u64;
     }
-    batch.users.update_and_retain(|user| accepted.contains(&counts[*user as usize]));
+    probes.update_and_retain(|probe| {
+        let (low, high) = (counts[probe.user as usize], counts[probe.user as usize] + row_counts[probe.user as usize]);
+        ((low < *accepted.start()) & (high >= *accepted.start()))
+            | ((low <= *accepted.end()) & (high > *accepted.end()))
+    });
+    probes
 }

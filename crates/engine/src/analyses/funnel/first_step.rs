@@ -1,0 +1,102 @@
+//! Counts the users who have no event of the second step, without looking for chains.
+//!
+//! On logs in which few users ever click, that is nearly everyone, and it costs no more than a count of the first step.
+
+use std::sync::Arc;
+
+use userseq_model::query::{Attempts, Funnel, StepOrder};
+
+use super::super::count::EventCounter;
+use super::super::grow_to;
+use super::Steps;
+use crate::ScanError;
+use crate::control::get_heap_bytes;
+use crate::scan::{Batch, BatchScanner, GroupSums, Grouper, MemoryCheck, Plan, UserSet};
+
+/// Passes the other users to the scanner `S`.
+#[derive(Clone)]
+pub(super) struct FirstStepScanner<S> {
+    steps: Arc<Steps>,
+    /// `None` if a user can count without an event of the first step, or cannot without one of the second.
+    counter: Option<StartCounter>,
+    chains: S,
+}
+
+#[derive(Clone)]
+enum StartCounter {
+    /// A user counts once: in the group of their first start, if there are groups.
+    First { grouper: Box<Grouper>, user_counts: Vec<u64> },
+    /// A user counts in the group of each start.
+    Each(Box<EventCounter>),
+}
+
+impl<S> FirstStepScanner<S> {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S) -> Self {
+        let (steps, grouper) = (Arc::new(Steps::new(plan, funnel)), Grouper::for_breakdown(plan, size_of::<u64>()));
+        let is_applicable = steps.order != StepOrder::Any && steps.breakdown_step == 0 && steps.selections[1] != 0;
+        let counter = is_applicable.then(|| match grouper.is_trivial() || funnel.attempts == Attempts::First {
+            true => StartCounter::First { grouper: grouper.into(), user_counts: Vec::new() },
+            false => StartCounter::Each(EventCounter::new(plan).into()),
+        });
+        Self { steps, counter, chains }
+    }
+}
+
+impl StartCounter {
+    fn add_users(&mut self, steps: &Steps, mut users: UserSet) -> Result<(), ScanError> {
+        match self {
+            Self::First { grouper, user_counts } if grouper.is_trivial() => {
+                users.retain_by_count(0, &(1..=u64::MAX))?;
+                grow_to(user_counts, 1)[0] += users.len() as u64;
+            }
+            Self::First { grouper, user_counts } => {
+                let (mut batch, mut groups) = (users.read_selections(1)?, Vec::new());
+                let probes = batch.find_first_times(0, &steps.start_times);
+                grouper.list_groups(&batch.selections[0].list_found_events(&probes), &mut groups);
+                let user_counts = grow_to(user_counts, grouper.group_count());
+                groups.iter().for_each(|group| user_counts[*group as usize] += 1);
+            }
+            Self::Each(counter) => {
+                let mut batch = users.read_selections(1)?;
+                batch.narrow_to(0, &steps.start_times);
+                counter.add_batch(&batch, 0, &steps.start_times);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
+    type Output = GroupSums;
+
+    fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        if let Some(counter) = &mut self.counter {
+            counter.add_users(&self.steps, users.split_off_users_without(self.steps.selections[1])?)?;
+        }
+        if users.is_empty() { Ok(()) } else { self.scan_batch(users.read_batch()?, check_memory) }
+    }
+
+    fn scan_batch(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        let counter_bytes = self.memory_bytes() - self.chains.memory_bytes();
+        self.chains.scan_batch(batch, &|byte_count| check_memory(counter_bytes + byte_count))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.chains.memory_bytes()
+            + self.counter.as_ref().map_or(0, |counter| match counter {
+                StartCounter::First { grouper, user_counts } => grouper.memory_bytes() + get_heap_bytes(user_counts),
+                StartCounter::Each(counter) => counter.memory_bytes(),
+            })
+    }
+
+    fn finish(self, output: &mut GroupSums) {
+        self.chains.finish(output);
+        match self.counter {
+            Some(StartCounter::First { grouper, user_counts }) => grouper.add_rows_to_sums(&user_counts, 1, output),
+            Some(StartCounter::Each(counter)) => {
+                counter.finish(output, |counts, row| row.push(counts.user_count.into()))
+            }
+            None => {}
+        }
+    }
+}

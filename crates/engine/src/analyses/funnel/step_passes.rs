@@ -1,0 +1,276 @@
+//! Finds the best chain through every event of the breakdown step, with one flat pass per step.
+//!
+//! It computes what the [`sweep`](super::sweep) does, several times faster, since it never merges the steps into one
+//! list. In exchange it holds a user's events in memory, and cannot decide which steps tied events fill if they compete.
+
+use std::sync::Arc;
+
+use userseq_model::Timestamp;
+
+use super::super::grow_to;
+use super::Steps;
+use super::counts::{ChainColumns, FunnelCounts};
+use super::event_lists::{Columns, EventList, ListReader};
+use super::finish_times::StepTimes;
+use super::latest_starts::NO_START;
+use super::step_join::{StepJoin, Transition};
+use crate::control::get_heap_bytes;
+use crate::scan::simd::vectorize;
+use crate::scan::{EventRef, Groups, Plan, User, WorkList, rank_times};
+
+/// A user whose rows, at one time per step each, would take more than this is swept instead.
+const MAX_USER_BYTES: usize = 32 << 20;
+/// A step is reduced to the successors of the previous step's events if it has this many events for each of them.
+const MIN_EVENTS_PER_SUCCESSOR: usize = 4;
+
+/// Takes sequential funnels of up to `N` steps.
+#[derive(Clone)]
+pub(super) struct StepPasses<const N: usize> {
+    reader: ListReader,
+    /// Indexed by step.
+    lists: Vec<EventList>,
+    exclusions: EventList,
+    join: StepJoin<N>,
+    /// Per event of the current step, and of the next one.
+    step_times: [Vec<StepTimes<N>>; 2],
+    /// Per event of the current step: the latest start that leads to it. It is unused for the first step.
+    starts: Vec<Timestamp>,
+    /// Per event of the current step: the earliest time of the previous step, or the latest of the next.
+    bounds: Vec<Timestamp>,
+    ranks: Vec<u32>,
+    depths: Vec<u32>,
+    finishes: Vec<Timestamp>,
+}
+
+impl<const N: usize> StepPasses<N> {
+    pub fn new(plan: &Arc<Plan>, steps: &Steps) -> Self {
+        let (exclusions, join, step_times, starts, bounds, ranks, depths, finishes) = Default::default();
+        let (reader, lists) = (ListReader::new(plan), vec![EventList::default(); steps.count]);
+        Self { reader, lists, exclusions, join, step_times, starts, bounds, ranks, depths, finishes }
+    }
+
+    /// Records the chains of `user`: all of them, or those from `only_start`. Returns false, having recorded nothing,
+    /// if the user needs the sweep.
+    pub fn add_chains(
+        &mut self,
+        steps: &Steps,
+        user: User,
+        only_start: Option<EventRef>,
+        counts: &mut FunnelCounts,
+    ) -> bool {
+        if user.get_union(0..steps.roles.len()).count_rows() * size_of::<StepTimes<N>>() > MAX_USER_BYTES {
+            return false;
+        }
+        let Some(max_depth) = self.read_lists(steps, user, only_start, counts) else { return false };
+        if max_depth > steps.breakdown_step {
+            (1..=steps.breakdown_step).for_each(|step| self.find_starts(steps, user, step));
+            (steps.breakdown_step..max_depth).rev().for_each(|step| self.join_step(steps, user, step, max_depth));
+            let events = &self.lists[steps.breakdown_step];
+            let groups = Groups::new(&events.groups, counts.grouper.group_count());
+            let (depths, starts, finishes) = (&self.depths[..events.len()], &events.times[..], &self.finishes[..]);
+            counts.add_chains(ChainColumns { groups, depths, starts, finishes });
+        }
+        true
+    }
+
+    /// Reads the events of each step until one has none, and returns the number of steps that have some. Returns `None`
+    /// if distinct events of one timestamp may compete for steps.
+    fn read_lists(
+        &mut self,
+        steps: &Steps,
+        user: User,
+        only_start: Option<EventRef>,
+        counts: &mut FunnelCounts,
+    ) -> Option<usize> {
+        let mut times = steps.start_times.clone();
+        for step in 0..steps.count {
+            let (earlier_lists, [list, ..]) = self.lists.split_at_mut(step) else {
+                unreachable!("each step has a list")
+            };
+            let columns = Columns {
+                has_ids: steps.needs_event_ids(step) || steps.needs_event_ids(step + 1),
+                has_values: steps.held.contains(&step),
+                grouper: (step == steps.breakdown_step).then_some(&mut counts.grouper),
+            };
+            match only_start.filter(|_| step == 0) {
+                Some(start) => self.reader.read_event(&start, columns, list),
+                None => self.reader.read_list(steps.get_series(user, step), &times, columns, list),
+            }
+            let (Some(&first_time), Some(&last_time)) = (list.times.first(), list.times.last()) else {
+                return Some(step);
+            };
+            times = first_time..if step == 0 { last_time + steps.window + 1 } else { times.end };
+            let Some(previous) = earlier_lists.last() else { continue };
+            if steps.may_repeat_event[step..].iter().take(2).any(|may_repeat| *may_repeat) && has_ties(&list.times) {
+                return None;
+            }
+            let is_first_best = !steps.held.contains(&step) && !steps.restricts_entry(step + 1);
+            if step > steps.breakdown_step && is_first_best && previous.len() * MIN_EVENTS_PER_SUCCESSOR < list.len() {
+                list_successors(previous, list, steps.may_repeat_event[step], &mut self.ranks);
+                self.reader.retain_indexes(list, &self.ranks);
+            }
+            if steps.needs_event_ids(step) && has_distinct_tied_events(previous, list) {
+                return None;
+            }
+        }
+        Some(steps.count)
+    }
+
+    /// Sets `starts` for `step`, given those of the step before it.
+    fn find_starts(&mut self, steps: &Steps, user: User, step: usize) {
+        let [previous, events] = self.lists.get_disjoint_mut([step - 1, step]).expect("the steps differ");
+        if step > 1 {
+            let mut starts = self.starts.iter();
+            previous.times.update_and_retain(|_| starts.next() != Some(&NO_START));
+            self.starts.update_and_retain(|start| *start != NO_START);
+        }
+        let (limit, min_gap) = (steps.limits[step].unwrap_or(steps.window), i64::from(steps.may_repeat_event[step]));
+        let ranks = &mut grow_to(&mut self.ranks, events.len())[..events.len()];
+        self.bounds.clear();
+        self.bounds.extend(events.times.iter().map(|time| time - limit));
+        if !steps.exclusions[step - 1].is_empty() {
+            let times = self.bounds[0]..events.times[events.len() - 1];
+            self.reader.read_list(
+                steps.get_exclusions(user, step - 1),
+                &times,
+                Columns::default(),
+                &mut self.exclusions,
+            );
+            rank_times(&self.exclusions.times, &events.times, |time| *time, ranks);
+            for (bound, rank) in self.bounds.iter_mut().zip(&*ranks) {
+                *bound =
+                    self.exclusions.times.get((*rank as usize).wrapping_sub(1)).map_or(*bound, |time| *time.max(bound));
+            }
+        }
+        rank_times(&previous.times, &events.times, |time| time + 1 - min_gap, ranks);
+        let starts = if step > 1 { &self.starts } else { &previous.times };
+        for (bound, rank) in self.bounds.iter_mut().zip(&*ranks) {
+            let index = (*rank as usize).wrapping_sub(1);
+            *bound = if previous.times.get(index).is_some_and(|time| time >= bound) { starts[index] } else { NO_START };
+        }
+        std::mem::swap(&mut self.starts, &mut self.bounds);
+    }
+
+    /// Sets `bounds` to the latest time at which each event of `step` can move to the next step.
+    fn find_deadlines(&mut self, steps: &Steps, user: User, step: usize) {
+        let (events, limit) = (&self.lists[step].times, steps.limits[step + 1].unwrap_or(steps.window));
+        self.bounds.extend(events.iter().map(|time| time + limit));
+        if !steps.exclusions[step].is_empty() {
+            let times = events[0] + 1..events[events.len() - 1] + limit;
+            self.reader.read_list(steps.get_exclusions(user, step), &times, Columns::default(), &mut self.exclusions);
+            let (mut exclusions, mut next_time) = (self.exclusions.times.iter(), Timestamp::MIN);
+            for (time, deadline) in events.iter().zip(&mut self.bounds) {
+                while next_time <= *time {
+                    next_time = exclusions.next().copied().unwrap_or(Timestamp::MAX);
+                }
+                *deadline = next_time.min(*deadline);
+            }
+        }
+    }
+
+    /// Computes the times of the chains through each event of `step` or, for the breakdown step, their depths.
+    fn join_step(&mut self, steps: &Steps, user: User, step: usize, max_depth: usize) {
+        let has_next_step = step + 1 < max_depth;
+        self.bounds.clear();
+        if has_next_step && steps.restricts_entry(step + 1) {
+            self.find_deadlines(steps, user, step);
+        }
+        self.step_times.swap(0, 1);
+        let Self {
+            step_times: [step_times, next_times], join, lists, bounds, reader, starts, depths, finishes, ..
+        } = self;
+        let (events, no_events) = (&lists[step], EventList::default());
+        let is_held = has_next_step && steps.continues_hold(step + 1);
+        let transition = Transition {
+            step,
+            events,
+            next_events: if has_next_step { &lists[step + 1] } else { &no_events },
+            next_times,
+            deadlines: bounds,
+            min_gap: i64::from(has_next_step && steps.may_repeat_event[step + 1]),
+            value_count: is_held.then(|| reader.held_grouper.group_count()),
+            is_earliest_best: step >= steps.held.start
+                && !(step + 2..max_depth).any(|step| steps.restricts_entry(step)),
+        };
+        if step > steps.breakdown_step {
+            let step_times = grow_to(step_times, events.len());
+            return vectorize(
+                #[inline(always)]
+                || {
+                    join.join_steps(
+                        &transition,
+                        #[inline(always)]
+                        |index, times| step_times[index] = times,
+                    )
+                },
+            );
+        }
+        let starts = if step == 0 { &events.times[..] } else { &starts[..events.len()] };
+        let (depths, finishes) =
+            (&mut grow_to(depths, starts.len())[..starts.len()], &mut grow_to(finishes, starts.len())[..starts.len()]);
+        let (window, last_step) = (steps.window, (steps.count - 1) % N);
+        vectorize(
+            #[inline(always)]
+            || {
+                join.join_steps(
+                    &transition,
+                    #[inline(always)]
+                    |index, times| {
+                        let reached_count = times.count_until(starts[index] + window) as u32;
+                        depths[index] = if reached_count == 0 { 0 } else { step as u32 + reached_count };
+                        finishes[index] = times.0[last_step];
+                    },
+                )
+            },
+        );
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.reader.memory_bytes()
+            + self.lists.iter().chain([&self.exclusions]).map(EventList::memory_bytes).sum::<usize>()
+            + self.join.memory_bytes()
+            + self.step_times.iter().map(get_heap_bytes).sum::<usize>()
+            + [&self.starts, &self.bounds, &self.finishes].into_iter().map(get_heap_bytes).sum::<usize>()
+            + get_heap_bytes(&self.ranks)
+            + get_heap_bytes(&self.depths)
+    }
+}
+
+fn has_ties(times: &[Timestamp]) -> bool {
+    vectorize(
+        #[inline(always)]
+        || times.iter().zip(&times[1..]).fold(false, |has_ties, (left, right)| has_ties | (left == right)),
+    )
+}
+
+/// Returns whether an event of `previous` has the time of another event in `events`, whose times are distinct.
+fn has_distinct_tied_events(previous: &EventList, events: &EventList) -> bool {
+    let (mut previous_index, mut index, mut is_found) = (0, 0, false);
+    while let (Some(previous_time), Some(time)) = (previous.times.get(previous_index), events.times.get(index)) {
+        is_found |= (previous_time == time) & (previous.ids[previous_index] != events.ids[index]);
+        previous_index += usize::from(previous_time <= time);
+        index += usize::from(previous_time > time);
+    }
+    is_found
+}
+
+/// Sets `indexes` to those of the `events` that are the first at or after an event of `previous` and, if they
+/// `may_be_same`, also the first after it.
+fn list_successors(previous: &EventList, events: &EventList, may_be_same: bool, indexes: &mut Vec<u32>) {
+    indexes.resize(previous.len(), 0);
+    rank_times(&events.times, &previous.times, |time| *time, indexes);
+    if may_be_same {
+        indexes.extend_from_within(..);
+        for (offset, time) in previous.times.iter().enumerate() {
+            let index = indexes[previous.len() + offset];
+            indexes[2 * offset] = index;
+            indexes[2 * offset + 1] = index + u32::from(events.times.get(index as usize) == Some(time));
+        }
+    }
+    let mut end = 0;
+    indexes.update_and_retain(|index| {
+        let is_new = (*index >= end) & ((*index as usize) < events.len());
+        end = end.max(*index + 1);
+        is_new
+    });
+}

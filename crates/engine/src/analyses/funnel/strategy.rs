@@ -1,0 +1,89 @@
+//! Chooses the algorithm of a funnel.
+
+use userseq_model::query::{Attempts, Funnel, MAX_FUNNEL_STEPS, StepOrder};
+
+use super::Steps;
+use super::batch_search::BatchFunnelScanner;
+use super::first_step::FirstStepScanner;
+use super::forward_join::{self, ForwardJoinScanner};
+use super::scanner::FunnelScanner;
+use crate::ScanError;
+use crate::analysis::Scan;
+use crate::scan::{BatchScanner, GroupSums, Plan};
+use crate::scan_output::ScanOutput;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Strategy {
+    /// [`batch_search`](super::batch_search).
+    BatchSearch,
+    /// [`forward_join`].
+    ForwardJoin,
+    /// [`step_passes`](super::step_passes), and [`Self::General`] for the users that those cannot take.
+    StepPasses,
+    /// Takes every funnel and every user.
+    General,
+}
+
+impl Strategy {
+    /// Returns the strategies that can answer `funnel`, the fastest first.
+    pub fn list_applicable(plan: &Plan, funnel: &Funnel) -> Vec<Self> {
+        // Every field is named, so that a new option does not compile until each strategy accounts for it.
+        let Funnel {
+            steps: _,
+            window: _,
+            interval,
+            exclusions,
+            hold_constant: _,
+            step_limits,
+            order,
+            attempts,
+            breakdown_step_index,
+            time_to_convert,
+        } = funnel;
+        let steps = Steps::new(plan, funnel);
+        let is_sequential = *order == StepOrder::Sequential;
+        let has_only_time_rules = is_sequential
+            && *attempts == Attempts::All
+            && *breakdown_step_index == 0
+            && interval.is_none()
+            && time_to_convert.is_none()
+            && exclusions.is_empty()
+            && !steps.overlaps_other.contains(&true)
+            && plan.breakdown.len() <= 1;
+        let is_batch_search =
+            has_only_time_rules && steps.held.is_empty() && plan.breakdown.iter().all(|field| field.fits_id_set());
+        let is_forward_join = has_only_time_rules
+            && steps.held.start == 0
+            && steps.count <= forward_join::MAX_STEPS
+            && step_limits.iter().all(Option::is_none)
+            && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
+        // Before the first held step a later event can beat an earlier one, so an exclusion needs the chains of both.
+        let is_step_passes = is_sequential && !(1..=steps.held.start).any(|step| steps.restricts_entry(step));
+        let strategies = [
+            (Self::BatchSearch, is_batch_search),
+            (Self::ForwardJoin, is_forward_join),
+            (Self::StepPasses, is_step_passes),
+            (Self::General, true),
+        ];
+        strategies.into_iter().filter_map(|(strategy, is_applicable)| is_applicable.then_some(strategy)).collect()
+    }
+
+    pub fn scan(self, funnel: &Funnel, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        let (plan, uses_passes) = (scan.plan, self == Self::StepPasses);
+        match (self, funnel.steps.len()) {
+            (Self::BatchSearch, _) => run_scanner(funnel, scan, BatchFunnelScanner::new(plan, funnel)),
+            (Self::ForwardJoin, _) => run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
+            (_, ..=4) => run_scanner(funnel, scan, FunnelScanner::<4>::new(plan, funnel, uses_passes)),
+            (_, 5..=8) => run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, uses_passes)),
+            _ => run_scanner(funnel, scan, FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, uses_passes)),
+        }
+    }
+}
+
+fn run_scanner(
+    funnel: &Funnel,
+    scan: &Scan,
+    scanner: impl BatchScanner<Output = GroupSums>,
+) -> Result<ScanOutput, ScanError> {
+    scan.scan_groups(FirstStepScanner::new(scan.plan, funnel, scanner))
+}
