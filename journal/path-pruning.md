@@ -39,3 +39,11 @@ events went from 105, 111 and 118 ms to 100, 96 and 104.
 Proving that no two nodes share a path needs some bits for every path. A round takes at most a million counters, so memory
 is bounded, but a billion unique paths would take a thousand rounds, one after the other. Reducers could run them in
 parallel; that was not built.
+
+## Flows
+
+The workbench drew its Sankey diagram from the top 5,000 paths, so with 300 pages and three steps a node had about half its
+users. Counting every pair of labels in one round would be exact, but its size grows with the square of the labels, and a
+million URLs make even single labels exceed a partial aggregate. The top labels of a step are the top paths once each path
+is cut down to that step, so the search above finds them, with its bounds, from the same cached scan. One more round counts
+the links among at most 102 nodes a step. With few labels that is `depth` + 2 further rounds and no further scan.

@@ -218,6 +218,7 @@ def test_tables_mark_open_rows_and_cut_periods(client: Client) -> None:
     for window, is_complete in [("6h", True), ("7h", False)]:
         funnel = Funnel([click, purchase], window=window, to="2024-03-02")
         assert get_columns(client, funnel, "is_complete") == [(is_complete,)] * 2
+        assert set(get_columns(client, Paths(click, window=window, to="2024-03-02"), "is_complete")) == {(is_complete,)}
     retention = Retention(click, purchase, periods=0, mode="on_or_after", to="2024-03-02")
     assert get_columns(client, retention, *marks) == [(False, False)]
 

@@ -3,46 +3,42 @@
 use std::ops::Range;
 
 use jiff::civil::Date;
-use userseq_model::query::{Analysis, Funnel, Interval, RetentionMode};
+use userseq_model::query::{Analysis, RetentionMode};
 use userseq_model::{Query, QueryResult, Timestamp};
 
 use crate::calendar::get_period_times;
 
 /// Sets `open` and `partial` in the rows of `result`, the answer to `query`.
 pub(crate) fn mark_rows(query: &Query, result: &mut QueryResult, complete_until: Timestamp) {
-    // A row depends on the events up to `window` after the end of its part of the range.
-    let get_marks = |interval: Option<Interval>, period: Option<Date>, window: i64| {
-        let Range { start, end } = match interval.zip(period) {
-            Some((interval, first_date)) => get_period_times(interval, &query.timezone, first_date),
-            None => query.range.clone(),
-        };
-        (end.min(query.range.end) + window > complete_until, start < query.range.start || end > query.range.end)
+    let interval = match &query.analysis {
+        Analysis::Count(count) => count.interval,
+        Analysis::Funnel(funnel) => funnel.interval,
+        Analysis::Attribution(attribution) => attribution.interval,
+        Analysis::Retention(retention) => Some(retention.interval),
+        _ => None,
+    };
+    let get_marks = |period: Option<Date>| {
+        let Some((interval, first_date)) = interval.zip(period) else { return (false, false) };
+        let Range { start, end } = get_period_times(interval, &query.timezone, first_date);
+        let is_open = end.min(query.range.end) + query.find_forward_window().unwrap_or(0) > complete_until;
+        (is_open, start < query.range.start || end > query.range.end)
     };
     match (&query.analysis, result) {
-        (Analysis::Count(count), QueryResult::Count { rows, .. }) if count.interval.is_some() => {
-            rows.iter_mut().for_each(|row| (row.open, row.partial) = get_marks(count.interval, row.period, 0));
+        (_, QueryResult::Count { rows, .. }) => {
+            rows.iter_mut().for_each(|row| (row.open, row.partial) = get_marks(row.period))
         }
-        (Analysis::Attribution(attribution), QueryResult::Attribution { rows, .. })
-            if attribution.interval.is_some() =>
-        {
-            rows.iter_mut().for_each(|row| (row.open, row.partial) = get_marks(attribution.interval, row.period, 0));
+        (_, QueryResult::Funnel { rows, .. }) => {
+            rows.iter_mut().for_each(|row| (row.open, row.partial) = get_marks(row.period))
         }
-        (Analysis::Funnel(funnel), QueryResult::Funnel { rows, .. }) => {
-            let window = get_longest_attempt(funnel);
-            rows.iter_mut().for_each(|row| (row.open, row.partial) = get_marks(funnel.interval, row.period, window));
+        (_, QueryResult::Attribution { rows, .. }) => {
+            rows.iter_mut().for_each(|row| (row.open, row.partial) = get_marks(row.period))
         }
         (Analysis::Retention(retention), QueryResult::Retention { rows, .. }) => {
             for row in rows {
                 row.open = retention.mode == RetentionMode::OnOrAfter;
-                (_, row.partial) = get_marks(Some(retention.interval), Some(row.cohort), 0);
+                (_, row.partial) = get_marks(Some(row.cohort));
             }
         }
         _ => {}
     }
-}
-
-/// Returns the longest time from the first step of an attempt to its last.
-fn get_longest_attempt(funnel: &Funnel) -> i64 {
-    let step_limits = funnel.step_limits[1..].iter().map(|limit| limit.unwrap_or(funnel.window));
-    step_limits.fold(0, |sum, limit| (sum + limit).min(funnel.window))
 }

@@ -351,6 +351,9 @@ pub struct QueryResponse {
     #[serde(serialize_with = "serialize_optional_timestamp")]
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = DateTime, required))]
     pub complete_until: Option<Timestamp>,
+    /// Whether the window of the last funnel attempts or forward paths ends after `complete_until`.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub open: bool,
     /// The time of the response minus the watermark.
     pub lag_seconds: f64,
     /// The rows and totals.
@@ -394,6 +397,8 @@ struct ResponseFields {
     snapshot: u64,
     watermark: String,
     complete_until: Option<String>,
+    #[serde(default)]
+    open: bool,
     lag_seconds: f64,
     warnings: Vec<String>,
     stats: QueryStats,
@@ -430,13 +435,15 @@ impl QueryResponse {
 
     /// Parses the JSON of a response to a query of `query_type`.
     pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
-        let ResponseFields { snapshot, watermark, complete_until, lag_seconds, warnings, stats } = decode_json(json)?;
+        let ResponseFields { snapshot, watermark, complete_until, open, lag_seconds, warnings, stats } =
+            decode_json(json)?;
         let result = QueryResult::from_json(query_type, json)?;
         let complete_until = complete_until.as_deref().map(parse_timestamp).transpose()?;
         Ok(Self {
             snapshot,
             watermark: parse_timestamp(&watermark)?,
             complete_until,
+            open,
             lag_seconds,
             result,
             warnings,

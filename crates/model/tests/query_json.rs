@@ -83,6 +83,7 @@ fn a_response_round_trips_through_json() {
         snapshot: 7,
         watermark: 1_500_000,
         complete_until: Some(1_000_000),
+        open: true,
         lag_seconds: 0.5,
         result: build_attribution(AttributionModel::Linear, Amount::from_billionths(333_333_333)),
         warnings: Vec::new(),

@@ -23,6 +23,9 @@ def test_a_funnel_marks_the_days_whose_window_is_open(workbench: Workbench) -> N
     header, *rows = workbench.download_csv()
     assert header[-3:] == ["conversion_rate", "is_complete", "is_partial"]
     assert [rows[0][-3:], rows[-1][-3:]] == [["0.5", "true", "true"], ["0", "false", "false"]]
+    for to, expected_rate in [("2025-06-04", "50.0%"), ("2025-06-05", "50.0%*")]:
+        workbench.open_query({**query, "interval": None, "to": to}, "buyers")
+        expect(workbench.page.locator(".tile strong").first).to_have_text(expected_rate)
 
 
 def test_a_constant_chance_of_converting_is_a_flat_rate(workbench: Workbench) -> None:

@@ -80,7 +80,11 @@ class Result:
     def _list_marked_rows(self, allow_truncated: bool) -> list[dict[str, Any]]:
         if self.truncated and not allow_truncated and self.query.get("limit") is None and self.query["type"] != "paths":
             raise TruncatedResultError("the default limit removed groups; set limit, or pass allow_truncated=True")
-        return [{**row, "is_complete": not row.get("open"), "is_partial": "partial" in row} for row in self.rows]
+        # Rows without a period have the mark of the whole response.
+        is_open = "open" in self.response and not self.query.get("interval")
+        return [
+            {**row, "is_complete": not row.get("open", is_open), "is_partial": "partial" in row} for row in self.rows
+        ]
 
     def _list_breakdown(self) -> list[str]:
         breakdown = self.query.get("breakdown") or []
@@ -130,7 +134,7 @@ def _get_period_type(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
 def _get_mark_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
     if query.get("interval") or query["type"] == "retention":
         return {"is_complete": pa.bool_(), "is_partial": pa.bool_()}
-    return {"is_complete": pa.bool_()} if query["type"] == "funnel" else {}
+    return {"is_complete": pa.bool_()} if query["type"] in ("funnel", "paths") else {}
 
 
 def _get_column_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:

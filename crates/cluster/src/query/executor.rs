@@ -198,6 +198,7 @@ impl Executor {
                         snapshot: sequence,
                         watermark,
                         complete_until,
+                        open: pinned.first_request.query().has_open_window(complete_until),
                         lag_seconds: 0.0,
                         result,
                         warnings,

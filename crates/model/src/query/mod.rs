@@ -234,6 +234,23 @@ impl Query {
         }
     }
 
+    /// Returns how long after its start a funnel attempt or a forward path can go on. Other analyses have no such window.
+    pub fn find_forward_window(&self) -> Option<i64> {
+        match &self.analysis {
+            Analysis::Funnel(funnel) => {
+                let step_limits = funnel.step_limits[1..].iter().map(|limit| limit.unwrap_or(funnel.window));
+                Some(step_limits.fold(0, |sum, limit| (sum + limit).min(funnel.window)))
+            }
+            Analysis::Paths(paths) if paths.direction == Direction::Forward => Some(paths.window),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the [window](Self::find_forward_window) at the end of the range ends after `complete_until`.
+    pub fn has_open_window(&self, complete_until: Option<Timestamp>) -> bool {
+        self.find_forward_window().is_some_and(|window| Some(self.range.end + window) > complete_until)
+    }
+
     /// Returns every matcher of the query, those of the user filters included.
     pub fn list_matchers(&self) -> Vec<&Matcher> {
         let mut matchers: Vec<&Matcher> = match &self.analysis {

@@ -19,6 +19,7 @@ fn create_read(second: i64, snapshot: u64, event_count: u64) -> Read {
         snapshot,
         watermark: (second - 1) * MICROS_PER_SECOND,
         complete_until: None,
+        open: false,
         lag_seconds: 1.0,
         result: QueryResult::Count { rows: vec![row], truncated: false },
         warnings: Vec::new(),

@@ -162,6 +162,7 @@ fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: T
         snapshot,
         watermark,
         complete_until,
+        open: query.has_open_window(complete_until),
         lag_seconds: 0.0,
         result,
         warnings: unknown_types.iter().map(|name| format!("no event has the type {name:?}")).collect(),

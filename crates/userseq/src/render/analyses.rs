@@ -3,7 +3,7 @@
 use userseq_model::query::{Attribution, AttributionModel, Count, CreditMeasure, Direction, Funnel, Paths, StepOrder};
 use userseq_model::{AttributionRow, CountRow, Credit, FlowNodeKind, Flows, FunnelRow, PathRow, Query, Value};
 
-use super::marks::{format_period, mark_open};
+use super::marks::{format_period, is_funnel_row_open, mark_open};
 use super::matcher::describe_matcher;
 use super::table::Table;
 use super::text::{escape_text, format_amount, format_bar, format_count, format_percentage, group_digits};
@@ -49,7 +49,7 @@ pub fn build_count_table(query: &Query, count: &Count, rows: &[CountRow]) -> Tab
 }
 
 /// One row for each step of each group and period.
-pub fn build_funnel_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow]) -> Table {
+pub fn build_funnel_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow], has_open_window: bool) -> Table {
     let mut table = create_group_table(query, funnel.interval.map(|_| "period"));
     table.add_text_columns(["step"]);
     table.add_number_columns(["users", "of previous", "of first"]);
@@ -65,7 +65,7 @@ pub fn build_funnel_table(query: &Query, funnel: &Funnel, rows: &[FunnelRow]) ->
                 _ => format!("{}. {}", index + 1, describe_matcher(step)),
             };
             let step_cells = [
-                mark_open(name, row.open && index > 0),
+                mark_open(name, is_funnel_row_open(row, has_open_window) && index > 0),
                 format_count(user_count),
                 previous_count
                     .replace(reached)

@@ -1,7 +1,7 @@
 //! The marks of rows that can still change, or whose period the range cuts.
 
 use jiff::civil::Date;
-use userseq_model::QueryResult;
+use userseq_model::{FunnelRow, QueryResult};
 
 pub const OPEN_MARK: char = '*';
 const PARTIAL_MARK: char = '~';
@@ -16,8 +16,13 @@ pub fn format_period(period: Option<Date>, is_open: bool, is_partial: bool) -> O
     Some(mark_open(period?.to_string(), is_open) + &String::from_iter(is_partial.then_some(PARTIAL_MARK)))
 }
 
+/// A row without a period has the mark of the whole response.
+pub fn is_funnel_row_open(row: &FunnelRow, has_open_window: bool) -> bool {
+    row.open || (row.period.is_none() && has_open_window)
+}
+
 /// Explains the marks that the rows of `result` have.
-pub fn describe_marks(result: &QueryResult) -> Vec<String> {
+pub fn describe_marks(result: &QueryResult, has_open_window: bool) -> Vec<String> {
     const OPEN_PERIOD_NOTE: &str = "The data ends before this period does, so it can still grow.";
     let (marks, open_note): (Vec<_>, _) = match result {
         QueryResult::Count { rows, .. } => (rows.iter().map(|row| (row.open, row.partial)).collect(), OPEN_PERIOD_NOTE),
@@ -25,9 +30,14 @@ pub fn describe_marks(result: &QueryResult) -> Vec<String> {
             (rows.iter().map(|row| (row.open, row.partial)).collect(), OPEN_PERIOD_NOTE)
         }
         QueryResult::Funnel { rows, .. } => (
-            rows.iter().map(|row| (row.open, row.partial)).collect(),
+            rows.iter().map(|row| (is_funnel_row_open(row, has_open_window), row.partial)).collect(),
             "The data ends before the window of the last attempts does, so later steps can still grow.",
         ),
+        QueryResult::Paths { .. } if has_open_window => {
+            return vec![
+                "The data ends before the window of the last paths does, so those can still grow longer.".to_owned(),
+            ];
+        }
         QueryResult::Retention { rows, .. } => (
             rows.iter().map(|row| (row.open, row.partial)).collect(),
             "A lower bound: any later return raises every earlier period.",

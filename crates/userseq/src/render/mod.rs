@@ -24,13 +24,13 @@ pub use text::{escape_text, format_count};
 const SUMMARY_ROW_COUNT: usize = 50;
 
 /// Renders `result` as tables. Unless `is_full`, long tables are cut short, and say so.
-pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> String {
+pub fn render_result(query: &Query, result: &QueryResult, has_open_window: bool, is_full: bool) -> String {
     let (tables, notes, is_truncated) = match (&query.analysis, result) {
         (Analysis::Count(count), QueryResult::Count { rows, truncated }) => {
             (vec![analyses::build_count_table(query, count, rows)], Vec::new(), truncated)
         }
         (Analysis::Funnel(funnel), QueryResult::Funnel { rows, truncated }) => {
-            let mut tables = vec![analyses::build_funnel_table(query, funnel, rows)];
+            let mut tables = vec![analyses::build_funnel_table(query, funnel, rows, has_open_window)];
             tables.extend(funnel.time_to_convert.is_some().then(|| histograms::build_time_table(query, funnel, rows)));
             (tables, Vec::new(), truncated)
         }
@@ -60,7 +60,7 @@ pub fn render_result(query: &Query, result: &QueryResult, is_full: bool) -> Stri
     };
     let row_limit = if is_full { usize::MAX } else { SUMMARY_ROW_COUNT };
     let mut text = tables.into_iter().map(|table| render_table(table, row_limit)).collect::<Vec<_>>().join("\n");
-    text.extend(marks::describe_marks(result).into_iter().chain(notes).map(|note| note + "\n"));
+    text.extend(marks::describe_marks(result, has_open_window).into_iter().chain(notes).map(|note| note + "\n"));
     if *is_truncated {
         let limit = query.sample.as_ref().map_or(query.limit, |sample| sample.limit);
         text += &format!("Only the top {limit} are included; raise \"limit\" for more.\n");
@@ -81,7 +81,7 @@ fn render_table(mut table: Table, row_limit: usize) -> String {
 
 /// Renders the result of `response`, followed by its warnings, snapshot, completeness and cost.
 pub fn render_response(query: &Query, response: &QueryResponse, is_full: bool) -> String {
-    let mut text = render_result(query, &response.result, is_full);
+    let mut text = render_result(query, &response.result, response.open, is_full);
     for warning in &response.warnings {
         text += &format!("{} {}\n", style("warning:").yellow(), escape_text(warning));
     }

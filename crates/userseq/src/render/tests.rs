@@ -8,7 +8,7 @@ fn render_rows(query: Value, mut result: Value) -> String {
     let query = Query::parse(&query.to_string(), &Schema::with_properties(properties).unwrap()).unwrap();
     result["truncated"] = json!(false);
     let result = QueryResult::from_json(query.query_type(), &result.to_string()).unwrap();
-    console::strip_ansi_codes(&render_result(&query, &result, false)).into_owned()
+    console::strip_ansi_codes(&render_result(&query, &result, false, false)).into_owned()
 }
 
 #[test]

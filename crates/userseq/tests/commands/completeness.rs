@@ -53,6 +53,13 @@ fn tables_mark_what_can_still_grow_and_what_the_range_cuts() {
     let second_steps = text.lines().filter(|line| line.contains("2. any event"));
     assert_eq!(Vec::from_iter(second_steps.map(|line| line.contains("event*"))), [false, true, true], "{text}");
 
+    for (to, is_open) in [("2024-03-02T10:00:00Z", false), ("2024-03-02T10:00:01Z", true)] {
+        let text = render(json!({"type": "funnel", "steps": [{}, {"within": "1d"}], "to": to}));
+        assert_eq!([text.contains("2. any event*"), text.contains("* The data ends")], [is_open; 2], "{text}");
+        let text = render(json!({"type": "paths", "anchor": {}, "window": "1d", "to": to}));
+        assert_eq!(text.contains("can still grow longer"), is_open, "{text}");
+    }
+
     let retention = |mode| json!({"type": "retention", "start": {}, "return": {}, "periods": 3, "mode": mode});
     assert_eq!(shell.query_rows("ads", retention("on"))[0]["complete_periods"], 2);
     assert_contains(&render(retention("on")), &["0.0%   100.0%   100.0%*\n"]);

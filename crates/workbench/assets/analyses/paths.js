@@ -10,6 +10,7 @@ import { html } from "../lib/dom.js";
 import { describeMatcher, findMax, formatCount, formatPercentage, sumBy } from "../lib/format.js";
 
 const DEFAULT_DEPTH = 4;
+const OPEN_NOTE = "The data ends before the window of the last paths does, so those can still grow longer.";
 const LABEL_COUNT_OPTIONS = [5, 10, 20].map((count) => [count, `Top ${count}`]);
 const DIRECTION_OPTIONS = [
   ["forward", "What follows it"],
@@ -87,7 +88,7 @@ export function createResult(report) {
     barRows: rows,
   });
   return [
-    createCard({ title: heading, actions }, sankey),
+    createCard({ title: heading, actions, note: response.open && OPEN_NOTE }, sankey),
     createCard({ note }, createTable([pathColumn, userColumn], rows)),
   ];
 }

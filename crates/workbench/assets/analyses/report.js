@@ -35,7 +35,10 @@ export function markPeriod(name, { open, partial }) {
 export class Report {
   /** `view` holds the display choices, and `onViewChange` follows each change to it. `signal` ends with the report. */
   constructor({ dataset, query, response, view, onViewChange, signal }) {
-    Object.assign(this, { dataset, query, response, rows: response.rows, view, onViewChange, signal });
+    // Rows without a period have the mark of the whole response.
+    const rows =
+      response.open && !query.interval ? response.rows.map((row) => ({ ...row, open: true })) : response.rows;
+    Object.assign(this, { dataset, query, response, rows, view, onViewChange, signal });
     this.breakdown = toList(query.breakdown);
   }
 
