@@ -6,7 +6,7 @@ use crate::binding::{Binding, Target};
 use crate::column_builders::{NumberBuilder, StringBuilder};
 use crate::error::RowProblem;
 use crate::names::{Reserved, describe_missing_columns};
-use crate::parse::{Cell, IdValue, Number, Problem};
+use crate::parse::{Cell, IdValue, Number, Problem, is_null_marker};
 use crate::respellings::{RespellingSampler, format_old_decimal};
 
 /// The values of one property. Rows after its last value are null, and are appended only when needed.
@@ -144,6 +144,10 @@ impl<'a> BatchBuilder<'a> {
         let value = if builder.numbers.property_type == PropertyType::String {
             let respelled = cell.respell_label(column, &binding.conventions)?;
             respelled.inspect(|_| self.respellings.add(binding, target, row, || cell.format_old_text()));
+            // Such a word was null while the property had no type.
+            if matches!(cell, Cell::Bare(text) if text.len() <= "<NA>".len() && is_null_marker(text)) {
+                self.respellings.add(binding, target, row, || None);
+            }
             let text = respelled.unwrap_or(cell).to_text()?;
             text.map(|text| Number::from_integer(builder.strings.add(&text).into()))
         } else {
@@ -180,7 +184,13 @@ impl<'a> BatchBuilder<'a> {
         };
         let mut get_key = |reserved: Reserved| {
             let cell = get_cell(reserved);
-            let respelled = cell.respell_key(reserved, &binding.conventions).map_err(describe(reserved))?;
+            let respelled = match (cell, get_cell(Reserved::Timestamp)) {
+                // A writer that quotes timestamps may quote floats and nulls too.
+                (Cell::Quoted(text), Cell::Quoted(_)) => {
+                    Cell::Bare(text).respell_key(reserved, &binding.conventions).unwrap_or(None)
+                }
+                _ => cell.respell_key(reserved, &binding.conventions).map_err(describe(reserved))?,
+            };
             let target = Target::Reserved(reserved);
             respelled.inspect(|_| self.respellings.add(binding, target, self.batch.len(), || cell.format_old_text()));
             Ok::<_, Box<RowProblem>>(respelled.unwrap_or(cell))

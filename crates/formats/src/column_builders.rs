@@ -14,9 +14,15 @@ pub(crate) struct StringBuilder {
     /// Replaces `dictionary` once each string gets an entry of its own.
     copies: Option<TextColumn>,
     string_count: usize,
+    /// The number and the total length of the strings that `copies` will get, as far as is known.
+    capacity: (usize, usize),
 }
 
 impl StringBuilder {
+    pub(crate) fn with_capacity(capacity: (usize, usize)) -> Self {
+        Self { capacity, ..Self::default() }
+    }
+
     /// Returns the code of `text`.
     #[inline(always)]
     pub(crate) fn add(&mut self, text: &str) -> u32 {
@@ -27,7 +33,8 @@ impl StringBuilder {
         let code = self.dictionary.intern(text);
         self.string_count += 1;
         if self.string_count == SAMPLED_STRING_COUNT && 2 * self.dictionary.entries().len() > SAMPLED_STRING_COUNT {
-            self.copies = Some(std::mem::take(&mut self.dictionary).into_entries());
+            let copies = self.copies.insert(std::mem::take(&mut self.dictionary).into_entries());
+            copies.reserve(self.capacity.0, self.capacity.1);
         }
         code
     }

@@ -1,4 +1,4 @@
-//! Keeps a reload from duplicating the events that release 0.2.0 stored with another spelling.
+//! Keeps a reload from duplicating events that were read otherwise: by release 0.2.0, or before a property had a type.
 //!
 //! Readers sample the values whose reading has changed, and a writer looks those events up before it commits. One that
 //! is stored with the old spelling would not be recognised as a copy, so the write is refused.
@@ -64,6 +64,8 @@ pub struct ReloadCheck {
     /// The time of the event.
     pub timestamp: Timestamp,
     user_id: String,
+    /// `None` if the type is what was respelled.
+    event_type: Option<String>,
     column: String,
     old_text: Option<String>,
     new_text: Option<String>,
@@ -89,7 +91,9 @@ fn list_batch_checks(batch: &EventBatch) -> impl Iterator<Item = ReloadCheck> {
             None => Some(batch.find_property(column)?.get(*row).to_string()),
         };
         let (timestamp, column, old_text) = (batch.timestamps[*row], column.clone(), old_text.clone());
-        Some(ReloadCheck { timestamp, user_id, column, old_text, new_text })
+        let event_type =
+            batch.event_types.get(*row).filter(|_| column != Reserved::EventType.name()).map(str::to_owned);
+        Some(ReloadCheck { timestamp, user_id, event_type, column, old_text, new_text })
     })
 }
 
@@ -104,7 +108,8 @@ impl ReloadCheck {
     pub fn verify(&self, response_json: &str) -> Result<()> {
         let describe = |cause| Error::new(ErrorCode::Internal, format!("invalid timeline: {cause}"));
         let Timeline { rows } = serde_json::from_str(response_json).map_err(describe)?;
-        let texts = Vec::from_iter(rows.iter().map(|row| self.get_text(row)));
+        let rows = rows.iter().filter(|row| self.event_type.as_ref().is_none_or(|name| *name == row.event_type));
+        let texts = Vec::from_iter(rows.map(|row| self.get_text(row)));
         let is_old = |text: &&Option<String>| match (text, &self.old_text) {
             (Some(text), Some(old_text)) => text.starts_with(old_text),
             (text, old_text) => *text == old_text,
@@ -114,8 +119,8 @@ impl ReloadCheck {
         };
         let [stored_text, new_text] = [stored_text, &self.new_text].map(|text| json!(text));
         Err(Error::invalid_request(format!(
-            "the event of user {:?} at {} is stored with {} {stored_text}, as release 0.2.0 read it, and is now read as \
-             {new_text}, so loading it again would duplicate it; load the files into a new dataset",
+            "the event of user {:?} at {} is stored with {} {stored_text}, as release 0.2.0 or a narrower type read it, and \
+             is now read as {new_text}, so loading it again would duplicate it; load the files into a new dataset",
             self.user_id,
             format_timestamp(self.timestamp),
             self.column

@@ -10,7 +10,7 @@ use crate::evidence::Evidence;
 use crate::limits::MAX_COLUMN_COUNT;
 use crate::names::{ColumnNames, Reserved, Role};
 use crate::parallel::map_in_parallel;
-use crate::parse::{Cell, DateReadings, LabelEvidence, parse_plain_date};
+use crate::parse::{Cell, DateReadings, LabelEvidence, MAX_NUMBER_LENGTH, is_null_key, parse_plain_date};
 use crate::reader::{Block, BlockReader, Descriptor};
 use crate::source::Source;
 use crate::unit::stop_after_error;
@@ -131,6 +131,12 @@ impl Survey {
     fn add_cell(&mut self, column_index: usize, cell: Cell<'_>, row: u64) {
         let column = &mut self.columns[column_index];
         match (&column.role, cell) {
+            // Most values of a wide file are words in columns that are known to be text.
+            (Role::Property { .. }, Cell::Bare(text) | Cell::Quoted(text) | Cell::String(text))
+                if column.first_text.is_some() && is_plain_text(text) =>
+            {
+                column.label_evidence.observe(Cell::String(text));
+            }
             (Role::Property { .. }, _) => {
                 let evidence = Evidence::observe(cell, self.is_semicolon_delimited);
                 if evidence.has_text() && column.first_text.is_none() {
@@ -171,4 +177,11 @@ impl Survey {
             }
         }
     }
+}
+
+/// Returns whether `text` is certainly no number, version, date or word for null.
+#[inline]
+fn is_plain_text(text: &str) -> bool {
+    text.len() > MAX_NUMBER_LENGTH
+        || (text.as_bytes().first().is_some_and(u8::is_ascii_alphabetic) && !is_null_key(text))
 }

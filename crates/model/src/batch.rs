@@ -20,11 +20,11 @@ pub struct EventBatch {
     pub properties: Vec<(String, PropertyColumn)>,
     /// The number of decimals that had more than 12 places in the input.
     pub rounded_value_count: u64,
-    /// A sample of the values that release 0.2.0 read otherwise.
+    /// A sample of the values that an earlier load may have read otherwise.
     pub respellings: Vec<Respelling>,
 }
 
-/// A value that release 0.2.0 stored in another spelling, and so perhaps as another event.
+/// A value that release 0.2.0, or a property without a type, stored in another spelling, and so perhaps as another event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Respelling {
     /// The row in its batch.

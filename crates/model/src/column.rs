@@ -30,6 +30,12 @@ impl TextColumn {
         self.text.len()
     }
 
+    /// Reserves memory for `string_count` more strings of `byte_count` bytes in all.
+    pub fn reserve(&mut self, string_count: usize, byte_count: usize) {
+        self.end_offsets.reserve(string_count);
+        self.text.reserve(byte_count);
+    }
+
     /// Appends a string.
     #[inline]
     pub fn push(&mut self, text: &str) {

@@ -160,6 +160,13 @@ impl ArrowColumn {
         }
     }
 
+    /// Returns the number and the total length of the values of a plain string column, and zeros for any other.
+    pub(crate) fn measure_strings(&self) -> (usize, usize) {
+        let Self::String(array) = self else { return (0, 0) };
+        let offsets = array.value_offsets();
+        (array.len() - array.null_count(), (offsets[array.len()] - offsets[0]) as usize)
+    }
+
     pub(crate) fn get_cell(&self, row: usize) -> Cell<'_> {
         self.visit_cells(row..row + 1, Err).err().unwrap_or(Cell::Null)
     }

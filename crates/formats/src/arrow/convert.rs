@@ -124,6 +124,8 @@ impl Converter<'_> {
             return Ok(IdColumn { words, ..IdColumn::default() });
         }
         let mut ids = IdColumn { words: Vec::with_capacity(self.row_count), ..IdColumn::default() };
+        let (string_count, byte_count) = self.get_column(reserved).measure_strings();
+        ids.texts.reserve(string_count, byte_count);
         self.get_column(reserved).visit_cells(
             0..self.row_count,
             #[inline(always)]
@@ -215,7 +217,8 @@ impl Converter<'_> {
                 copy_used_entries(array)
             };
         }
-        let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(self.row_count));
+        let (mut strings, mut codes) =
+            (StringBuilder::with_capacity(column.measure_strings()), Vec::with_capacity(self.row_count));
         column.visit_cells(
             0..self.row_count,
             #[inline(always)]

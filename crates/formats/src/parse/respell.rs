@@ -14,6 +14,8 @@ use crate::names::Reserved;
 /// What programs write for a missing id. Letter case matters, since `Nan` and `na` are also names.
 const NULL_KEYS: [&str; 14] =
     ["NULL", "null", "Null", "(null)", "NA", "<NA>", "N/A", "n/a", "#N/A", "NaN", "nan", "None", "undefined", "\\N"];
+/// No longer text is a float, a version or a date.
+pub(crate) const MAX_NUMBER_LENGTH: usize = 32;
 /// With this many digits, `101.0` is far more often an id than a version.
 const MIN_ID_DIGIT_COUNT: usize = 3;
 
@@ -34,8 +36,10 @@ impl LabelEvidence {
             Cell::Null => self.has_null = true,
             Cell::Bare(text) => {
                 let (text, whole) = (text.trim_ascii(), strip_zero_fraction(text.trim_ascii()));
+                let starts_with_digit = text.starts_with(|first: char| first.is_ascii_digit());
                 self.has_long_whole_float |= whole.is_some_and(|whole| whole.len() >= MIN_ID_DIGIT_COUNT);
-                self.has_dotted_text = self.has_dotted_text || (whole.is_none() && text.contains('.'));
+                self.has_dotted_text = self.has_dotted_text
+                    || (whole.is_none() && text.len() <= MAX_NUMBER_LENGTH && starts_with_digit && text.contains('.'));
                 self.has_non_date = self.has_non_date || (parse_plain_date(text).is_none() && !is_null_key(text));
             }
             _ => self.has_non_date = true,
@@ -73,7 +77,9 @@ impl<'a> Cell<'a> {
                     Err(Problem::NullKey)
                 }
             }
-            Self::Bare(text) if text.len() <= 24 && is_float_spelling(text) => parse_float_id(text).map(Some),
+            Self::Bare(text) if text.len() <= MAX_NUMBER_LENGTH && is_float_spelling(text) => {
+                parse_float_id(text).map(Some)
+            }
             // One `event_id` for many events would drop them, so here even a string is null.
             Self::String(text) if is_event_id && is_null_key(text) && conventions.may_spell_null => {
                 Ok(Some(Self::Null))
@@ -88,7 +94,9 @@ impl<'a> Cell<'a> {
     pub(crate) fn respell_label(self, column: &str, conventions: &Conventions) -> Result<Option<Self>, Problem> {
         match self {
             Self::Bare(text) => match text.trim_ascii() {
-                text if text.len() <= 24 && text.starts_with(|first: char| first.is_ascii_digit() || first == '-') => {
+                text if text.len() <= MAX_NUMBER_LENGTH
+                    && text.starts_with(|first: char| first.is_ascii_digit() || first == '-') =>
+                {
                     respell_bare_label(text, column, conventions)
                 }
                 _ => Ok(None),

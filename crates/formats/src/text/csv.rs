@@ -213,9 +213,8 @@ impl RowSplitter {
     }
 
     fn split_quoted_field(&mut self, bytes: &[u8], opening_index: usize) -> usize {
-        self.may_span_lines = true;
         let Some((closing_index, is_escaped)) = find_closing_quote(bytes, opening_index, self.dialect.quoting) else {
-            self.problem = Some(Problem::UnclosedQuote);
+            (self.problem, self.may_span_lines) = (Some(Problem::UnclosedQuote), true);
             return bytes.len();
         };
         let end = self.find_field_end(bytes, closing_index + 1);
@@ -223,6 +222,7 @@ impl RowSplitter {
             self.problem = Some(Problem::TextAfterQuote);
         }
         let mut range = opening_index + 1..closing_index;
+        self.may_span_lines |= memchr2(b'\n', b'\r', &bytes[range.clone()]).is_some();
         if is_escaped {
             range = self.fields.store_unescaped(&unescape_field(&bytes[range], self.dialect.quoting));
         }

@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
 use userseq_client::wire::ReadReport;
-use userseq_formats::{Format, Input, ReadOptions, Units, encode_live_body, read_stream};
+use userseq_formats::{Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
 use userseq_loader::{BatchGroup, check_reload};
 use userseq_model::{EventBatch, OccurrenceCounter, Schema};
 
@@ -33,7 +33,7 @@ const QUEUED_BATCH_COUNT: usize = 64;
 pub struct IngestArguments {
     /// The name of an existing dataset
     dataset: String,
-    /// The events. A file is validated before any of it is sent; standard input is sent as it arrives
+    /// The events. A file or directory is validated before any of it is sent; standard input is sent as it arrives
     #[arg(default_value = "-")]
     file: PathBuf,
     #[command(flatten)]
@@ -58,8 +58,8 @@ impl IngestArguments {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
         let options = self.input.create_read_options()?;
-        let (units, progress) = open_units(&self.file, &options, &schema)?;
-        let batches = start_reader(units, progress.clone());
+        let (files, progress) = open_files(&self.file, &options, &schema)?;
+        let batches = start_reader(files, progress.clone());
         let mut summary = Summary::default();
         let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;
         progress.finish_and_clear();
@@ -74,27 +74,31 @@ impl IngestArguments {
     }
 }
 
-fn open_units(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Units, ProgressBar)> {
+/// The units of each file. A file is opened only when its turn comes.
+type Files = Box<dyn Iterator<Item = userseq_formats::Result<Units>> + Send>;
+
+fn open_files(path: &Path, options: &ReadOptions, schema: &Schema) -> Result<(Files, ProgressBar)> {
     if path == "-" {
         let units = read_stream("standard input", Box::new(std::io::stdin()), options, schema)?;
-        return Ok((units, start_spinner("Sending")));
+        return Ok((Box::new(iter::once(Ok(units))), start_spinner("Sending")));
     }
-    let inputs = vec![Input::open(path, options)?];
+    let inputs = open_inputs(&[path.to_owned()], options)?;
     if options.rejected_rows.is_none() {
         let progress = start_input_bar("Validating", &inputs);
         parse_inputs(inputs.clone(), schema.clone(), count_cores(), progress.clone())
             .try_for_each(|batch| batch.map(drop))?;
         progress.finish_and_clear();
     }
-    Ok((inputs[0].read_units(schema)?, start_input_bar("Sending", &inputs)))
+    let (progress, schema) = (start_input_bar("Sending", &inputs), schema.clone());
+    Ok((Box::new(inputs.into_iter().map(move |input| input.read_units(&schema))), progress))
 }
 
-/// Parses `units` on a thread, and numbers identical rows without an `event_id` over the whole input.
-fn start_reader(mut units: Units, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
+/// Parses `files` on a thread, and numbers identical rows without an `event_id` over the whole input.
+fn start_reader(mut files: Files, progress: ProgressBar) -> Receiver<Result<EventBatch>> {
     let (sender, receiver) = mpsc::sync_channel(QUEUED_BATCH_COUNT);
     thread::spawn(move || {
         let mut counter = OccurrenceCounter::default();
-        let mut forward_batches = || -> Result<()> {
+        let mut forward_batches = |mut units: Units| -> Result<()> {
             while let Some(unit) = units.next().transpose()? {
                 progress.inc(unit.byte_count());
                 for batch in unit.read_batches() {
@@ -107,7 +111,7 @@ fn start_reader(mut units: Units, progress: ProgressBar) -> Receiver<Result<Even
             }
             Ok(())
         };
-        if let Err(error) = forward_batches() {
+        if let Err(error) = files.try_for_each(|units| forward_batches(units?)) {
             // The receiver is gone only if the command has already failed.
             let _ = sender.send(Err(error));
         }

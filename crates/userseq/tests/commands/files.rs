@@ -102,6 +102,14 @@ fn files_of_other_writers_give_the_clean_result_and_reload_as_the_same_events() 
             "",
             r#""a":3/1"#,
         ),
+        (
+            text(
+                "a.csv",
+                "H,v\n\"101.0\",\"2026-03-01\",click,a\n101,2026-03-01,buy,a\n\"101.0\",2026-03-01,buy,b\n101,2026-03-02,buy,b",
+            ),
+            "",
+            r#""a":2/1 "b":2/2"#,
+        ),
         (text("a.csv", "H,v\nR,101.0\nR,101\nR,brand"), "", r#""101":2/1 "brand":1/1"#),
         (text("a.csv", "H,v\nR,2.0\nR,2.0.1"), "", r#""2.0":1/1 "2.0.1":1/1"#),
         (text("a.csv", "H,v\nR,7.0\nR,\nR,x"), "--float-labels integer", r#"null:1/1 "7":1/1 "x":1/1"#),
@@ -179,16 +187,18 @@ fn files_of_other_writers_give_the_clean_result_and_reload_as_the_same_events() 
                 assert_eq!(summarize_groups(shell, &name), *expected, "{name}");
                 let (last_file, _) = files.iter().rfind(|(file, _)| *file != "_SUCCESS").unwrap();
                 shell.run(&format!("load {name} {name}/{last_file} {options}"));
-                shell.run(&format!("ingest {name} {name}/{last_file} {options}"));
+                shell.run(&format!("ingest {name} {name} {options}"));
                 shell.run(&format!("export {name} {name}-export"));
                 shell.run(&format!("load {name} {name}-export"));
                 assert_eq!(summarize_groups(shell, &name), *expected, "{name}, loaded again");
             });
         }
     });
+    shell.write_file("date", encode_column(Date32Array::from(vec![MARCH_FIRST_DAY_NUMBER])));
+    shell.run("load dates date");
     for (operator, expected) in [("eq", 1), ("le", 1), ("gt", 0)] {
         let events = json!({"where": [{"property": "v", "op": operator, "value": "2026-03-01"}]});
-        assert_eq!(shell.query_rows("case13", json!({"type": "count", "events": events}))[0]["events"], expected);
+        assert_eq!(shell.query_rows("dates", json!({"type": "count", "events": events}))[0]["events"], expected);
     }
 }
 
@@ -273,6 +283,18 @@ fn types_widen_and_decimals_stay_exact() {
     shell.write_file("costs.csv", expand_text(&("H,v\nR,0.0000004\n".to_owned() + &"R,0.0000124\n".repeat(100_000))));
     shell.run("load costs costs.csv");
     assert_eq!(query_sum("costs", json!({})), "1.2400004");
+}
+
+#[test]
+fn words_for_null_give_no_type_and_are_not_loaded_again_as_text() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("1.csv", expand_text("H,v,w\nR,NA,NULL"));
+    shell.write_file("2.csv", expand_text("H,v,w\nu,2026-03-02,buy,19.99,brand"));
+    for file in ["1.csv", "1.csv", "2.csv"] {
+        shell.run(&format!("load ads {file}"));
+    }
+    assert_contains(&shell.run_failing("load ads 1.csv"), &["w null", "\"NULL\"", "duplicate"]);
+    assert_eq!(summarize_groups(&shell, "ads"), "null:1/1 19.99:1/1");
 }
 
 #[test]
