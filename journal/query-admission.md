@@ -45,6 +45,8 @@ three cores, one run each; the last three are consecutive:
 On 100 machines, 40 queries/s then gave a p99 of 3.1 s. Queries had also become cheaper, so that is not this change alone.
 
 ## Scheduling on a node
+This rule was later [replaced](query-balancing.md) by one order for the cluster.
+
 A scan's priority value is its arrival plus a weight times the service that it has had. The guess was that the weight of 2
 protected short queries from a huge one. But it leaves the huge one half of the threads' time, which overloads a node that
 was more than half busy. A queueing model with the costs of the ten shapes (mean 0.1 s), p99 in seconds:

@@ -3,7 +3,8 @@
 Unless they name separate machines, figures come from real node processes on one 32-core machine that other builds and
 benchmarks shared (load average 35 to 220), so wall times are noisy and CPU times are inflated by contention. Nodes had
 one scan thread. The data is 100 million generated events unless stated, and the queries are the ten standard shapes.
-[Admission](query-admission.md) and [partial aggregates](partial-aggregates.md) have their own entries.
+[Admission](query-admission.md) and [partial aggregates](partial-aggregates.md) have their own entries, and so
+do the [shares](query-balancing.md) that replaced fixed thirds.
 
 ## Shape of the tree
 **Problem.** A flat merge makes the coordinator's work grow with the node count: partial results of 5,000 groups are 70
