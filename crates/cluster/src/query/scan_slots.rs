@@ -2,21 +2,24 @@
 //!
 //! A node refuses only hedges: the query was [admitted](super::admission), and other nodes are already scanning for it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use userseq_model::{Error, ErrorCode, Result};
 
 /// Enough that a few long scans do not block short ones; few enough that each has a useful share of memory.
 pub(super) const MAX_RUNNING_SCANS: usize = 8;
-/// A node that runs this many scans refuses hedges. They would rarely win, and would lengthen the queue that caused them.
+/// A node refuses a hedge that this many scans would precede. It would rarely win, and would lengthen the queue that
+/// caused it.
 const BUSY_SCAN_COUNT: usize = 2;
 
 /// How a scan is treated on a busy node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Priority {
-    /// The share of another replica that is slow. It is refused.
+    /// The share of another replica that is slow. It runs at once or is refused.
     Hedge,
     /// The first round of a query. It waits for a slot.
     FirstRound,
@@ -26,27 +29,46 @@ pub(super) enum Priority {
     Takeover,
 }
 
-pub(super) struct ScanSlots(Arc<Semaphore>);
+pub(super) struct ScanSlots {
+    permits: Arc<Semaphore>,
+    /// The arrival time of the query of each running scan.
+    arrival_times: Mutex<Vec<Weak<Duration>>>,
+}
+
+/// Counts a scan as running until it is dropped.
+pub(super) struct Slot {
+    _permit: Option<OwnedSemaphorePermit>,
+    _arrival_time: Arc<Duration>,
+}
 
 impl ScanSlots {
     pub fn new() -> Self {
-        Self(Semaphore::new(MAX_RUNNING_SCANS).into())
+        Self { permits: Semaphore::new(MAX_RUNNING_SCANS).into(), arrival_times: Mutex::default() }
     }
 
     pub fn count_running_scans(&self) -> usize {
-        MAX_RUNNING_SCANS - self.0.available_permits()
+        self.count_scans_until(Duration::MAX)
     }
 
-    /// Waits until a scan may run. The slot, if the scan got one, is free again when the result is dropped.
-    pub async fn acquire_slot(&self, priority: Priority) -> Result<Option<OwnedSemaphorePermit>> {
-        let slots = Arc::clone(&self.0);
-        match priority {
-            Priority::Hedge if self.count_running_scans() >= BUSY_SCAN_COUNT => {
-                Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"))
+    /// Returns the number of running scans whose query arrived no later than `arrival_time`.
+    fn count_scans_until(&self, arrival_time: Duration) -> usize {
+        self.arrival_times.lock().iter().filter_map(Weak::upgrade).filter(|time| **time <= arrival_time).count()
+    }
+
+    /// Waits until a scan may run for the query that arrived at `arrival_time`.
+    pub async fn acquire_slot(&self, priority: Priority, arrival_time: Duration) -> Result<Slot> {
+        let permits = Arc::clone(&self.permits);
+        let permit = match priority {
+            Priority::Hedge if self.count_scans_until(arrival_time) >= BUSY_SCAN_COUNT => {
+                return Err(Error::new(ErrorCode::Overloaded, "the node is too busy for a hedge"));
             }
-            Priority::Hedge | Priority::FirstRound => Ok(slots.acquire_owned().await.ok()),
-            Priority::LaterRound | Priority::Takeover => Ok(slots.try_acquire_owned().ok()),
-        }
+            Priority::FirstRound => permits.acquire_owned().await.ok(),
+            Priority::Hedge | Priority::LaterRound | Priority::Takeover => permits.try_acquire_owned().ok(),
+        };
+        let (arrival_time, mut arrival_times) = (Arc::new(arrival_time), self.arrival_times.lock());
+        arrival_times.retain(|time| time.strong_count() > 0);
+        arrival_times.push(Arc::downgrade(&arrival_time));
+        Ok(Slot { _permit: permit, _arrival_time: arrival_time })
     }
 }
 
@@ -59,13 +81,15 @@ mod tests {
 
     #[tokio::test]
     async fn priority_decides_on_a_busy_node() {
-        let slots = ScanSlots::new();
-        let take_slots = |count, priority| try_join_all((0..count).map(|_| slots.acquire_slot(priority)));
-        let poll_slot = |priority| slots.acquire_slot(priority).now_or_never().map(|outcome| outcome.is_ok());
+        let (slots, arrival_time) = (ScanSlots::new(), Duration::from_secs(1));
+        let take_slots = |count, priority| try_join_all((0..count).map(|_| slots.acquire_slot(priority, arrival_time)));
+        let poll_slot =
+            |priority| slots.acquire_slot(priority, arrival_time).now_or_never().map(|outcome| outcome.is_ok());
         let _hedges = take_slots(BUSY_SCAN_COUNT, Priority::Hedge).await.unwrap();
         assert_eq!(poll_slot(Priority::Hedge), Some(false));
         let _scans = take_slots(MAX_RUNNING_SCANS - BUSY_SCAN_COUNT, Priority::FirstRound).await.unwrap();
         assert_eq!(poll_slot(Priority::FirstRound), None);
         assert_eq!(poll_slot(Priority::LaterRound), Some(true));
+        assert!(slots.acquire_slot(Priority::Hedge, Duration::ZERO).await.is_ok(), "an older query goes first");
     }
 }

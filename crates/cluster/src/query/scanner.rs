@@ -93,7 +93,7 @@ impl Scanner {
         let (start, ranges) = (Instant::now(), &share.ranges);
         let mut sources = self.pin_sources(round, ranges).await?;
         let snapshot_time = start.elapsed();
-        let slot = self.slots.acquire_slot(round.priority).await.map_err(Failure::Node)?;
+        let slot = self.slots.acquire_slot(round.priority, round.arrival_time).await.map_err(Failure::Node)?;
         let slot_time = start.elapsed() - snapshot_time;
         let large_budget = self.memory_bytes / 2;
         let (large_scan_slot, was_slot_taken) = (Arc::clone(&self.large_scan_slot), Arc::new(AtomicBool::new(false)));
