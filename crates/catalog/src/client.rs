@@ -15,17 +15,13 @@ use userseq_runtime::{Peer, Request, frame};
 
 use crate::context::Context;
 use crate::raft::{NotLeader, Outcome};
-use crate::{CatalogError, CatalogState, Command, Position, Proposal, tree};
+use crate::{CatalogError, CatalogState, Command, Position, Proposal, commit_rounds, tree};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Ends a cycle among nodes whose views of the tree differ.
 const MAX_RELAY_COUNT: u8 = 6;
 /// While a voter does not answer, the others are asked whether they lead at intervals of this many heartbeats.
 const LEADER_POLL_HEARTBEAT_COUNT: u32 = 3;
-/// The time between the Raft rounds that carry live commits grows by this for every [`MEMBERS_PER_COMMIT_ROUND_STEP`].
-const COMMIT_ROUND_STEP: Duration = Duration::from_millis(5);
-const MEMBERS_PER_COMMIT_ROUND_STEP: usize = 40;
-const MAX_COMMIT_ROUND_STEP_COUNT: usize = 6;
 
 /// A command for the leader, or a request for its position if `command` is `None`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,30 +47,18 @@ impl Request for Relay {
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
+    context.environment().spawn(commit_rounds::run_rounds(context.clone()));
     context.serve(|context, Relay { request, relay_count }| async move {
         submit(&context, request, relay_count, Instant::now() + context.config.proposal_timeout).await.ok()
     });
     context.serve(|context, request: Submit| async move {
         let voter = context.voter.get_running().map_err(|reason| NotLeader { leader: None, reason })?;
         match request.command {
-            Some(command) => {
-                if matches!(command, Command::CommitSegments(_)) {
-                    wait_for_commit_round(&context).await;
-                }
-                voter.write(command).await
-            }
+            Some(command @ Command::CommitSegments(_)) => context.commit_rounds.write(&context, &voter, command).await,
+            Some(command) => voter.write(command).await,
             None => voter.read_position().await.map(Outcome::from_position),
         }
     });
-}
-
-/// Lets the writers of a large cluster share Raft rounds, each of which costs every voter a message and a sync.
-async fn wait_for_commit_round(context: &Context) {
-    let step_count = context.feed.get_state().members.len() / MEMBERS_PER_COMMIT_ROUND_STEP;
-    let period = (COMMIT_ROUND_STEP * step_count.min(MAX_COMMIT_ROUND_STEP_COUNT) as u32).as_micros() as u64;
-    if let Some(phase) = context.environment().get_wall_time().unsigned_abs().checked_rem(period) {
-        sleep(Duration::from_micros(period - phase)).await;
-    }
 }
 
 pub(crate) async fn propose<P: Proposal>(context: &Context, command: P) -> Result<P::Reply, CatalogError> {

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use userseq_runtime::{Environment, NodeId, Peer, Request, Rpc};
 use userseq_storage::Disk;
 
+use crate::commit_rounds::CommitRounds;
 use crate::feed::Feed;
 use crate::identity::IdentityFile;
 use crate::raft::VoterSlot;
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub addresses: AddressBook,
     pub feed: Arc<Feed>,
     pub tree: Tree,
+    pub commit_rounds: CommitRounds,
     pub voter: VoterSlot,
     /// `Ok` once the node may answer; until then, the reason that it may not.
     pub readiness: watch::Sender<Result<(), String>>,

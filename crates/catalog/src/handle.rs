@@ -31,6 +31,7 @@ impl Catalog {
             addresses: AddressBook::default(),
             feed: Arc::default(),
             tree: tree::Tree::default(),
+            commit_rounds: Default::default(),
             voter: raft::VoterSlot::default(),
             readiness: watch::Sender::new(Err(join::describe_missing_cluster(&[]))),
             out_of_service_reason: OnceLock::new(),

@@ -6,12 +6,13 @@
 //! | module | runs on | job |
 //! |---|---|---|
 //! | `state` | every node | the state and the commands that change it |
-//! | `join`, `invitation`, `client` | every node | find the cluster, register, route commands to the leader |
+//! | `join`, `invitation`, `client`, `commit_rounds` | every node | find the cluster, register, route commands to the leader |
 //! | `tree` | every node | carry changes down, and health and progress up |
 //! | `raft` | 1 to 5 voters | order the commands |
 //! | `leader` | the Raft leader | close epochs, publish snapshots, detect failures, choose voters and placement |
 
 mod client;
+mod commit_rounds;
 mod config;
 mod context;
 mod error;

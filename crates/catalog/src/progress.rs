@@ -41,6 +41,20 @@ impl Progress {
             || self.available_bytes.abs_diff(previous.available_bytes) > previous.available_bytes / 100
     }
 
+    /// Returns whether the change may let the leader publish a snapshot or finish a move. Any other, such as one of
+    /// several ranges applying an epoch, can wait for the next heartbeat.
+    pub(crate) fn is_urgent_after(&self, previous: &Self) -> bool {
+        let list_sequences = |progress: &Self| {
+            Vec::from_iter(
+                progress.ranges.iter().filter(|range| !range.is_recovering).map(|range| range.applied_sequence),
+            )
+        };
+        let (sequences, previous_sequences) = (list_sequences(self), list_sequences(previous));
+        self.placement_version != previous.placement_version
+            || sequences.len() != previous_sequences.len()
+            || sequences.iter().min() != previous_sequences.iter().min()
+    }
+
     /// Returns the reported range that covers `range`.
     pub fn find_range(&self, range: HashRange) -> Option<&RangeProgress> {
         self.ranges.iter().find(|progress| progress.range.covers(range))

@@ -169,7 +169,7 @@ impl Default for Settings {
         Self {
             group_commit_interval: Duration::from_millis(10),
             segment_event_count: 128 << 10,
-            writer_event_count: 50_000,
+            writer_event_count: 60_000,
             max_pending_event_count: 2 << 20,
             max_commit_delay: Duration::from_millis(1500),
             max_visibility_lag: Duration::from_secs(15),

@@ -13,12 +13,19 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
 
 use crate::frame::{self, FrameError};
 use crate::{ClusterId, Environment, NodeId, Peer, Traffic, Transport};
 
 /// The version of all messages. A release that changes any of them raises it, and nodes refuse every other version.
 pub const WIRE_VERSION: u8 = 3;
+
+/// A timer that fires later than this shows that the node is short of CPU.
+const MIN_TIMER_LATENESS: Duration = Duration::from_millis(10);
+/// About this many threads must be scheduled in turn for a call on a new connection.
+const WAKEUPS_PER_CALL: u32 = 20;
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 /// A request type. It is encoded with postcard, so it cannot use untagged enums, `flatten` or skipped fields.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -188,7 +195,11 @@ impl Rpc {
                 .inspect(|response| self.count_received(R::SERVICE, response))
                 .map_err(|error| RpcError::Unreachable(error.0))
         };
-        let response = tokio::time::timeout(timeout, exchange).await.map_err(|_| RpcError::Timeout(timeout))??;
+        let response = tokio::select! {
+            biased;
+            response = exchange => response?,
+            () = wait_for_timeout(timeout) => return Err(RpcError::Timeout(timeout)),
+        };
         frame::decode_payload(frame::verify_with_version(WIRE_VERSION, &response)?)?
     }
 
@@ -205,6 +216,21 @@ impl Rpc {
             _ => return Ok(()),
         };
         Err(RpcError::Refused(reason))
+    }
+}
+
+/// Waits for `timeout`, and for longer while this node's timers fire late. A node that is starved of CPU cannot tell a
+/// slow peer from its own delay, and its retries and suspicions would add to the load.
+async fn wait_for_timeout(timeout: Duration) {
+    let mut deadline = Instant::now() + timeout;
+    let last_deadline = deadline + timeout * (MAX_TIMEOUT_FACTOR - 1);
+    loop {
+        sleep_until(deadline).await;
+        let lateness = deadline.elapsed();
+        if lateness < MIN_TIMER_LATENESS || Instant::now() >= last_deadline {
+            return;
+        }
+        deadline = (Instant::now() + lateness * WAKEUPS_PER_CALL).min(last_deadline);
     }
 }
 

@@ -53,6 +53,21 @@ async fn paused_node_times_out_and_killed_node_is_unreachable() {
     assert!(matches!(client.call(&peer, &request, TIMEOUT).await, Err(RpcError::Unreachable(_))));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_caller_whose_timers_fire_late_extends_its_timeout_up_to_a_limit() {
+    let network = MemoryNetwork::new(0);
+    let ((server, host), client) = (network.add_node("server"), network.add_node("client").0);
+    let (peer, request) = (serve_echo(&server), Echo(Bytes::new()));
+    client.set_identity(ClusterId(1), NodeId(2));
+    host.pause();
+    for (lateness_millis, expected_seconds) in [(5, 60), (1_000, 81), (30_000, 240)] {
+        let start_time = tokio::time::Instant::now();
+        let starve_caller = tokio::time::advance(TIMEOUT + Duration::from_millis(lateness_millis));
+        let (response, ()) = tokio::join!(biased; client.call(&peer, &request, TIMEOUT), starve_caller);
+        assert_eq!((response, start_time.elapsed().as_secs()), (Err(RpcError::Timeout(TIMEOUT)), expected_seconds));
+    }
+}
+
 #[tokio::test]
 async fn shutdown_drops_the_tasks_of_a_node_and_of_its_children() {
     let parent = Environment::from_system();

@@ -20,12 +20,12 @@ mod upload;
 
 use std::process::ExitCode;
 
-/// The limit of the blocking pool. Each kind of job has a lower limit of its own, and their sum stays below this.
-const BASE_BLOCKING_THREAD_COUNT: usize = 48;
-const BLOCKING_THREADS_PER_CORE: usize = 8;
+/// The limit of the blocking pool. It is above the sum of the limits of all long jobs, so a short one never waits long.
+const BASE_BLOCKING_THREAD_COUNT: usize = 12;
+const BLOCKING_THREADS_PER_CORE: usize = 6;
 
 fn main() -> ExitCode {
-    allocator::start_heap_in_small_pages();
+    allocator::start_heap_in_small_pages(count_cores());
     abort_on_panic();
     match commands::CommandLine::parse_with_config_file().and_then(run_command) {
         Ok(()) => ExitCode::SUCCESS,
@@ -48,12 +48,17 @@ fn abort_on_panic() {
     }));
 }
 
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, std::num::NonZero::get)
+}
+
 fn run_command(command_line: commands::CommandLine) -> anyhow::Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    if let Some(thread_count) = command_line.get_network_thread_count() {
+    let thread_count = command_line.get_network_thread_count();
+    if let Some(thread_count) = thread_count {
         builder.worker_threads(thread_count);
     }
-    let core_count = std::thread::available_parallelism().map_or(1, std::num::NonZero::get);
+    let core_count = count_cores().max(thread_count.unwrap_or(0));
     builder.max_blocking_threads(BASE_BLOCKING_THREAD_COUNT + BLOCKING_THREADS_PER_CORE * core_count);
     let runtime = builder.enable_all().build()?;
     let format = command_line.get_output_format();

@@ -92,7 +92,7 @@ impl Leader<'_> {
 /// parents report them again.
 async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>) -> Vec<NodeId> {
     let (state, failure_timeout) = (context.feed.get_state(), context.config.failure_timeout);
-    let children = context.tree.reports.list_live_children(failure_timeout / 2);
+    let children = context.tree.reports.list_live_children(failure_timeout * 3 / 4);
     let children: Vec<&Peer> = children.into_iter().filter_map(|node_id| state.get_peer(node_id)).collect();
     if suspects.len() <= MAX_OWN_SUSPECT_COUNT || children.len() < 2 {
         let probes = futures::stream::iter(suspects)

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
@@ -62,6 +63,13 @@ impl RunningVoter {
         Ok(self.raft.client_write(command).await.map_err(|_| self.describe_refusal())?.data)
     }
 
+    /// Appends `commands` together. Returns their outcomes in order, or fewer of them if Raft stops.
+    pub async fn write_many(&self, commands: Vec<Command>) -> Vec<Result<Outcome, NotLeader>> {
+        let Ok(results) = self.raft.client_write_many(commands, Default::default()).await else { return Vec::new() };
+        let outcomes = results.map(|result| result.ok().and_then(Result::ok).map(|response| response.response));
+        outcomes.map(|outcome| outcome.ok_or_else(|| self.describe_refusal())).collect().await
+    }
+
     /// Returns a position that includes every entry committed before the call.
     pub async fn read_position(&self) -> Result<Position, NotLeader> {
         let read = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| self.describe_refusal())?;
@@ -112,7 +120,7 @@ impl RunningVoter {
         Ok(())
     }
 
-    fn describe_refusal(&self) -> NotLeader {
+    pub fn describe_refusal(&self) -> NotLeader {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let leader = metrics.current_leader.and_then(|id| metrics.membership_config.get_node(&id));
@@ -127,6 +135,8 @@ fn create_raft_config(config: &CatalogConfig) -> Config {
     let heartbeat_interval = (config.heartbeat_interval.as_millis() as u64).max(1);
     Config {
         heartbeat_interval,
+        // An append that a follower has acknowledged stands in for a heartbeat.
+        heartbeat_min_interval: Some(heartbeat_interval),
         election_timeout_min: 3 * heartbeat_interval,
         election_timeout_max: 6 * heartbeat_interval,
         enable_pre_vote: Some(true),

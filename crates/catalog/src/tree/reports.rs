@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -19,6 +20,11 @@ use crate::{BootId, CatalogState, Progress};
 
 /// Bounds the calls per child under load.
 const MIN_SEND_INTERVAL: Duration = Duration::from_millis(20);
+/// The longest pause between two heartbeats, in failure timeouts. It exceeds an epoch, whose report then replaces them.
+const IDLE_HEARTBEAT_FRACTION: f64 = 0.55;
+/// How long a parent waits for further reports after the first.
+const LINGER_PER_MEMBER: Duration = Duration::from_millis(1);
+const MAX_LINGER: Duration = Duration::from_millis(100);
 /// An unchanged report is repeated after this many failure timeouts.
 const REFRESH_FACTOR: u32 = 10;
 
@@ -93,11 +99,13 @@ impl Reports {
     pub fn set_progress(&self, progress: Progress) {
         let mut own = self.own.lock();
         if own.as_ref().is_none_or(|report| progress.differs_from(&report.progress)) {
+            if own.as_ref().is_none_or(|report| progress.is_urgent_after(&report.progress)) {
+                self.send_request.notify_one();
+            }
             *own = Some(Report {
                 number: own.as_ref().map_or(0, |report| report.number + 1),
                 progress: Arc::new(progress),
             });
-            self.send_request.notify_one();
         }
     }
 
@@ -182,7 +190,12 @@ async fn send_heartbeats(context: Arc<Context>) {
         tokio::select! {
             biased;
             () = reports.send_request.notified() => {}
-            () = sleep(failure_timeout / 3) => {}
+            () = sleep(failure_timeout.mul_f64(IDLE_HEARTBEAT_FRACTION)) => continue,
+        }
+        // The children finish an epoch at about the same time, and one call carries all their reports.
+        if state.leader != Some(context.node_id) && !get_topology(&context, &state).children.is_empty() {
+            sleep((LINGER_PER_MEMBER * state.members.len() as u32).min(MAX_LINGER)).await;
+            reports.send_request.notified().now_or_never();
         }
     }
 }

@@ -17,11 +17,11 @@ use crate::multicast::get_affinity_rank;
 const MEASURED_EPOCH_COUNT: usize = 4;
 /// The writers are limited to twice the square root of the node count, but this many are always allowed.
 const MIN_WRITER_LIMIT: usize = 12;
-/// Limits the cluster to about 200 segments a second.
-const INTERVAL_PER_WRITER: Duration = Duration::from_millis(5);
+/// Limits the cluster to about 80 segments a second.
+const INTERVAL_PER_WRITER: Duration = Duration::from_millis(12);
 /// Every query waits for the busiest node, so the few writers of a large cluster must sync rarely even at a low rate.
-const INTERVAL_PER_MEMBER: Duration = Duration::from_micros(333);
-const MAX_INTERVAL_FOR_MEMBERS: Duration = Duration::from_millis(100);
+const INTERVAL_PER_MEMBER: Duration = Duration::from_millis(3);
+const MAX_INTERVAL_FOR_MEMBERS: Duration = Duration::from_millis(150);
 const MAX_INTERVAL_FOR_WRITERS: Duration = Duration::from_secs(1);
 
 /// One node's view of the writers.
@@ -73,6 +73,7 @@ fn get_min_interval(state: &CatalogState) -> Duration {
     let epoch = state.epochs.get(&state.closed_sequence).into_iter();
     let segments = epoch.flat_map(|epoch| iter_segments(state, epoch.previous_sequence, epoch.sequence));
     let writer_count = BTreeSet::from_iter(segments.map(|segment| segment.id.lease_id)).len();
-    let for_writers = (INTERVAL_PER_WRITER * writer_count.saturating_sub(1) as u32).min(MAX_INTERVAL_FOR_WRITERS);
+    let for_writers =
+        (INTERVAL_PER_WRITER * writer_count.saturating_sub(REPLICA_COUNT) as u32).min(MAX_INTERVAL_FOR_WRITERS);
     for_writers.max((INTERVAL_PER_MEMBER * state.members.len() as u32).min(MAX_INTERVAL_FOR_MEMBERS))
 }

@@ -29,7 +29,7 @@ pub(crate) use self::file::{FileKey, Piece, decode_sections, encode_file};
 use self::stored::{DIRECTORY, StoredFile, open_files, parse_file_name};
 use crate::context::{Context, create_unavailable_error};
 
-const MIN_SEGMENT_SLOT_COUNT: usize = 12;
+const MIN_SEGMENT_SLOT_COUNT: usize = 6;
 
 /// Durably stores a slice file.
 #[derive(Serialize, Deserialize)]

@@ -79,7 +79,9 @@ async fn the_messages_of_a_node_depend_on_neither_batches_nor_partitions_nor_dat
         while std::mem::replace(&mut placement_version, cluster.get_state().placement.version) != placement_version {
             send_batches(&mut cluster, 75, names).await;
         }
-        let [reads, polls] = ["slices.read", "catalog.follow"].map(|prefix| list_message_counts(&cluster, prefix));
+        let [reads, polls, heartbeats, appends] =
+            ["slices.read", "catalog.follow", "catalog.heartbeat", "catalog.append"]
+                .map(|prefix| list_message_counts(&cluster, prefix));
         send_batches(&mut cluster, batch_rate, names).await;
         let (read_rate, poll_rate) =
             (get_peak_rate(&cluster, "slices.read", &reads), get_peak_rate(&cluster, "catalog.follow", &polls));
@@ -88,6 +90,12 @@ async fn the_messages_of_a_node_depend_on_neither_batches_nor_partitions_nor_dat
         assert!(read_rate <= 5 * zone_root, "{read_rate}");
         // A parent has up to 16 children, and an epoch is closed and published.
         assert!(poll_rate <= 17 * 4, "{poll_rate}");
+        let heartbeat_rate = get_peak_rate(&cluster, "catalog.heartbeat", &heartbeats);
+        assert!(heartbeat_rate <= 17 * 2, "{heartbeat_rate}");
+        // A round calls each of four voters twice. There are 12 a second for segments, and a few for the epoch.
+        let append_rate = get_peak_rate(&cluster, "catalog.append", &appends);
+        println!("{heartbeat_rate} heartbeats/s, {append_rate} appends/s");
+        assert!(append_rate <= 8 * 18, "{append_rate}");
         cluster.shut_down().await;
     }
 }
