@@ -8,7 +8,7 @@ use crate::TextColumn;
 const MIN_SLOT_COUNT: usize = 64;
 /// The look-ups whose cache misses [`DictionaryBuilder::intern_column`] overlaps.
 const BATCH_LEN: usize = 32;
-/// A smaller table stays in the cache, so a look-up costs about as much as appending the string.
+/// A table with no more entries stays in the cache.
 const MAX_CACHED_ENTRY_COUNT: usize = 4096;
 
 /// A slot of the hash table. It is empty if `code` is 0.
@@ -27,8 +27,6 @@ pub struct DictionaryBuilder {
     /// A power of two, of which at most half are used.
     slots: Vec<Slot>,
     hasher: foldhash::quality::RandomState,
-    /// The calls of [`Self::add`] that found an entry.
-    hit_count: usize,
 }
 
 impl DictionaryBuilder {
@@ -37,20 +35,6 @@ impl DictionaryBuilder {
     pub fn intern(&mut self, text: &str) -> u32 {
         self.reserve(1);
         self.intern_hashed(text, self.hash_text(text))
-    }
-
-    /// Like [`Self::intern`] until most strings turn out to be distinct. From then on it adds an entry for each, so
-    /// entries may repeat. Do not mix it with the other methods.
-    #[inline]
-    pub fn add(&mut self, text: &str) -> u32 {
-        let entry_count = self.entries.len();
-        if entry_count > MAX_CACHED_ENTRY_COUNT.max(self.hit_count) {
-            self.entries.push(text);
-            return self.entries.len() as u32;
-        }
-        let code = self.intern(text);
-        self.hit_count += usize::from(code as usize <= entry_count);
-        code
     }
 
     /// Calls `accept_code` with the code of each of `texts`. On a large dictionary it is several times faster than
@@ -156,15 +140,5 @@ mod tests {
         assert!(codes.iter().copied().eq((1..=10_000).cycle().take(30_000)));
         let mut builder = DictionaryBuilder::default();
         assert!(texts.iter().map(|text| builder.intern(text)).eq(codes));
-    }
-
-    #[test]
-    fn adding_removes_repeats_only_while_they_are_common() {
-        for (distinct_count, expected_entry_count) in [(1000, 1000), (10_000, 30_000)] {
-            let (texts, mut builder) = (generate_texts(distinct_count), DictionaryBuilder::default());
-            let codes = Vec::from_iter(texts.iter().map(|text| builder.add(text)));
-            assert!(codes.iter().map(|&code| builder.entries().get(code as usize - 1)).eq(texts.iter()));
-            assert_eq!(builder.entries().len(), expected_entry_count);
-        }
     }
 }
