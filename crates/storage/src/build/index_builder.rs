@@ -11,7 +11,7 @@ use crate::format::{AscendingDescriptor, Cells, ContainerWriter, Pages, StoredPr
 use crate::run::{IndexDescriptor, KeyMap};
 
 /// The indexes take at most one byte for this many bytes of blocks.
-const MIN_BLOCK_BYTES_PER_INDEX_BYTE: usize = 12;
+const MIN_BLOCK_BYTES_PER_INDEX_BYTE: usize = 8;
 /// Sorting a pair costs about as much CPU as building this much of a block, so no pair is counted as smaller.
 const MIN_CHARGED_BITS_PER_PAIR: usize = 32;
 /// With fewer distinct values, a list would have most users.

@@ -102,6 +102,7 @@ impl<'a> BuildPlan<'a> {
         let (mut table, mut readers) =
             self.open_readers(&[hash_range], TextOrder::Sorted, |texts| writer.write(&texts))?;
         table.stores_origins = self.duplicate_policy == DuplicatePolicy::KeepFirst;
+        table.compresses_event_ids = directory.is_some();
         let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
         let block_rows = options.block_rows.min(max_block_rows).max(1);
         let mut writer = writer.start_blocks(&table, options, self.duplicate_policy);

@@ -75,7 +75,7 @@ impl OrderedRows {
             writer.write_column(rows.iter().map(|&row| table.get_origin(row).into()))
         };
         let id_words = Vec::from_iter(rows.iter().map(|&row| table.event_ids[row as usize]));
-        let event_ids = Pages::write_words(writer, &id_words, &table.event_id_pool);
+        let event_ids = Pages::write_words(writer, &id_words, &table.event_id_pool, table.compresses_event_ids);
         RowColumns { timestamps, properties, origins, event_ids }
     }
 }

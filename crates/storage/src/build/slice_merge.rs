@@ -13,6 +13,9 @@ use crate::format::{ColumnDescriptor, ContainerWriter, Dictionaries, StoredPrope
 use crate::slice::SliceFooter;
 use crate::{MAX_SLICE_ROWS, Result, Slice, StorageError};
 
+/// Smaller merges are those of the live log, which are too frequent and short-lived to compress their text.
+const MIN_COMPRESSED_ROWS: usize = 1 << 16;
+
 /// An input of [`Slice::merge`].
 #[derive(Clone, Debug)]
 pub struct MergeInput {
@@ -73,9 +76,10 @@ impl Slice {
 
 impl BuildPlan<'_> {
     fn build_slice(&self, ranges: &[HashRange]) -> Result<Slice> {
+        let may_compress = self.estimate_rows(span_ranges(ranges))? >= MIN_COMPRESSED_ROWS;
         let (mut writer, mut dictionaries) = (ContainerWriter::default(), Vec::new());
         let (mut table, mut readers) = self.open_readers(ranges, TextOrder::Arbitrary, |texts| {
-            dictionaries.push(TextsDescriptor::write(&mut writer, &texts, false));
+            dictionaries.push(TextsDescriptor::write(&mut writer, &texts, may_compress));
             Ok(())
         })?;
         if table.total_row_count > MAX_SLICE_ROWS {

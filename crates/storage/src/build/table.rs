@@ -39,6 +39,8 @@ pub(crate) struct Table {
     /// The words of `event_id_pool`.
     pub(super) event_ids: Vec<u64>,
     pub(super) event_id_pool: IdPool,
+    /// Whether the output may compress text ids. Only a file can evict them again once they are decompressed.
+    pub(super) compresses_event_ids: bool,
     pub(super) properties: Vec<TableProperty>,
     /// Indexes into `properties`, sorted by name.
     pub(super) name_order: Vec<usize>,
@@ -65,6 +67,7 @@ impl Table {
             stores_origins: true,
             event_ids: Vec::new(),
             event_id_pool: IdPool::default(),
+            compresses_event_ids: false,
             properties: properties.iter().zip(value_counts).map(create_column).collect(),
             name_order,
             total_row_count: row_count,
@@ -79,12 +82,13 @@ impl Table {
         self.properties.iter().map(count_bytes).sum::<usize>().div_ceil(self.total_row_count.max(1))
     }
 
-    /// Reserves memory for `row_count` more rows in the columns that every row has.
+    /// Reserves memory for `row_count` more rows in the columns that are not sparse.
     pub(super) fn reserve_rows(&mut self, row_count: usize) {
         self.users.reserve(row_count);
         self.type_codes.reserve(row_count);
         self.timestamps.reserve(row_count);
         self.event_ids.reserve(row_count);
+        self.properties.iter_mut().for_each(|property| property.cells.reserve_rows(row_count));
     }
 
     /// Removes all rows, which must have been grouped.

@@ -55,7 +55,7 @@ impl UserSpans {
     }
 
     pub fn write_ids(&self, writer: &mut ContainerWriter, users: &[User]) -> IdsDescriptor {
-        IdsDescriptor::write_words(writer, users.iter().map(|user| user.id_word), &self.id_pool)
+        IdsDescriptor::write_words(writer, &Vec::from_iter(users.iter().map(|user| user.id_word)), &self.id_pool)
     }
 
     /// Assigns `rows` to `user`.

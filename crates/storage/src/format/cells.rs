@@ -51,6 +51,14 @@ impl Cells {
         size_of::<u32>() * (1 + usize::from(self.rows.is_some())) + size_of::<i64>() * usize::from(!self.is_string)
     }
 
+    /// Reserves memory for `row_count` more rows, unless the cells are sparse.
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        if self.rows.is_none() {
+            self.codes.reserve(row_count);
+            self.numbers.reserve(if self.is_string { 0 } else { row_count });
+        }
+    }
+
     pub fn clear(&mut self) {
         self.rows.iter_mut().for_each(Vec::clear);
         self.codes.clear();

@@ -56,7 +56,7 @@ impl ColumnDescriptor {
 /// The fixed-size end of a container.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Trailer {
-    pub(super) column_bytes: usize,
+    pub column_bytes: usize,
     pub(super) columns_checksum: u32,
     pub version: u32,
     /// The footer checksum, which identifies the whole content.

@@ -127,11 +127,29 @@ impl IdPool {
         }
     }
 
-    /// Returns the UUIDs of `words`, if they all refer to one. The loop has no other branch, so its cache misses overlap.
+    /// Returns whether `word` is that of a text id, in either variant.
     #[inline]
-    pub fn gather_uuids(&self, words: impl Iterator<Item = u64> + Clone) -> Option<Vec<StyledUuid>> {
-        let are_uuids = words.clone().all(|word| (Self::UUID_TAG..IdColumn::DERIVED_TAG).contains(&word));
-        are_uuids.then(|| words.map(|word| self.uuids[(word - Self::UUID_TAG) as usize]).collect())
+    pub fn is_text(word: u64) -> bool {
+        (IdColumn::TEXT_TAG..IdColumn::DERIVED_TAG).contains(&word)
+    }
+
+    /// Returns the UUIDs of `words`, if they all refer to one. The loop has no other branch, so its cache misses overlap.
+    pub fn gather_uuids(&self, words: &[u64]) -> Option<Vec<StyledUuid>> {
+        let are_uuids = words.iter().all(|word| (Self::UUID_TAG..IdColumn::DERIVED_TAG).contains(word));
+        are_uuids.then(|| words.iter().map(|word| self.uuids[(word - Self::UUID_TAG) as usize]).collect())
+    }
+
+    /// Returns the spelled ids of `words`.
+    pub fn gather(&self, words: &[u64]) -> IdColumn {
+        /// The ids whose cache misses overlap.
+        const BATCH_LEN: usize = 64;
+        let mut column = IdColumn::default();
+        for words in words.chunks(BATCH_LEN) {
+            let text_words = words.iter().filter(|word| (IdColumn::TEXT_TAG..Self::UUID_TAG).contains(word));
+            self.texts.load_into_cache(text_words.map(|word| (word - IdColumn::TEXT_TAG) as usize));
+            words.iter().for_each(|&word| column.push(self.get(word).spell(&mut IdBuffer::default())));
+        }
+        column
     }
 
     /// Returns the id of a word from [`Self::add`].

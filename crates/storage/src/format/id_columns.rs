@@ -3,15 +3,12 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::IdColumn;
+use userseq_model::{Id, IdColumn, TextColumn};
 
 use super::texts::{PlainTexts, PlainTextsDescriptor};
 use super::uuids::{Uuids, UuidsDescriptor};
-use super::{ColumnDescriptor, Container, ContainerWriter, IdBuffer, IdPool, Pages, StoredId, StyledUuid};
+use super::{ColumnDescriptor, Container, ContainerWriter, IdBuffer, IdPool, StoredId, StyledUuid};
 use crate::{PackedColumn, Result};
-
-/// Event ids are read only for ties and duplicates, so a page is the unit that those read from disk.
-const PAGE_LEN: usize = 1 << 14;
 
 /// A list of ids as the tagged words of [`IdColumn`]. If all are text, the words are constant and id `i` is text `i`.
 #[derive(Debug, Deserialize, Serialize)]
@@ -32,12 +29,12 @@ enum IdTexts {
 
 impl IdsDescriptor {
     /// Writes the ids of `words`, which refer to `pool`.
-    pub fn write_words(writer: &mut ContainerWriter, words: impl Iterator<Item = u64> + Clone, pool: &IdPool) -> Self {
+    pub fn write_words(writer: &mut ContainerWriter, words: &[u64], pool: &IdPool) -> Self {
         if pool.is_empty() {
-            return Self { words: writer.write_column(words.map(|word| word as i64)), texts: IdTexts::None };
+            return Self { words: writer.write_column(words.iter().map(|&word| word as i64)), texts: IdTexts::None };
         }
-        let uuids = pool.gather_uuids(words.clone());
-        Self::write_uuids(writer, uuids).unwrap_or_else(|| Self::write(writer, words.map(|word| pool.get(word))))
+        Self::write_uuids(writer, pool.gather_uuids(words))
+            .unwrap_or_else(|| Self::write_column(writer, &pool.gather(words)))
     }
 
     fn write_uuids(writer: &mut ContainerWriter, uuids: Option<Vec<StyledUuid>>) -> Option<Self> {
@@ -45,12 +42,12 @@ impl IdsDescriptor {
         Some(Self { words: ColumnDescriptor::constant(0, 0), texts })
     }
 
-    fn write<'a>(writer: &mut ContainerWriter, ids: impl Iterator<Item = StoredId<'a>> + Clone) -> Self {
-        if let Some(uuids) = Self::write_uuids(writer, ids.clone().map(StoredId::to_uuid).collect()) {
+    /// The texts of `column` must be in the order of its rows.
+    fn write_column(writer: &mut ContainerWriter, column: &IdColumn) -> Self {
+        let uuids = (0..column.len()).map(|row| StoredId::from(column.get(row)).to_uuid()).collect();
+        if let Some(uuids) = Self::write_uuids(writer, uuids) {
             return uuids;
         }
-        let mut column = IdColumn::default();
-        ids.for_each(|id| column.push(id.spell(&mut IdBuffer::default())));
         let words = if column.texts.len() == column.len() {
             ColumnDescriptor::constant(column.len(), IdColumn::TEXT_TAG as i64)
         } else {
@@ -64,7 +61,11 @@ impl IdsDescriptor {
     pub fn copy(writer: &mut ContainerWriter, ids: StoredIds, range: Range<usize>) -> Self {
         match ids.0 {
             IdColumns::Words(words) => Self { words: writer.copy_column(words, range), texts: IdTexts::None },
-            IdColumns::Texts(..) => Self::write(writer, range.map(|index| ids.get(index))),
+            IdColumns::Texts(..) | IdColumns::Decompressed(_) => {
+                let mut column = IdColumn::default();
+                range.for_each(|index| column.push(ids.get(index).spell(&mut IdBuffer::default())));
+                Self::write_column(writer, &column)
+            }
             IdColumns::Uuids(uuids) => {
                 let create_texts = if uuids.is_rotated { IdTexts::Uuids } else { IdTexts::UnrotatedUuids };
                 let texts = create_texts(UuidsDescriptor::copy(writer, uuids, range));
@@ -84,26 +85,6 @@ impl IdsDescriptor {
     }
 }
 
-impl Pages<IdsDescriptor> {
-    /// Writes the ids of `words`, which refer to `pool`.
-    pub fn write_words(writer: &mut ContainerWriter, words: &[u64], pool: &IdPool) -> Self {
-        let mut pages = Self::new();
-        for words in words.chunks(PAGE_LEN) {
-            pages.push(IdsDescriptor::write_words(writer, words.iter().copied(), pool), words.len());
-        }
-        pages
-    }
-
-    /// Writes the ids at the indexes in `range`, which are in `container`.
-    pub fn copy(&self, writer: &mut ContainerWriter, container: &Container, range: Range<usize>) -> Result<Self> {
-        let mut pages = Self::new();
-        for (page, _, indexes) in self.iter_range(range) {
-            pages.push(IdsDescriptor::copy(writer, page.read(container)?, indexes.clone()), indexes.len());
-        }
-        Ok(pages)
-    }
-}
-
 /// A column of ids.
 #[derive(Clone, Copy, Debug)]
 pub struct StoredIds<'a>(pub(crate) IdColumns<'a>);
@@ -113,6 +94,7 @@ pub(crate) enum IdColumns<'a> {
     Words(PackedColumn<'a>),
     Texts(PackedColumn<'a>, PlainTexts<'a>),
     Uuids(Uuids<'a>),
+    Decompressed(&'a TextColumn),
 }
 
 impl<'a> StoredIds<'a> {
@@ -127,6 +109,7 @@ impl<'a> StoredIds<'a> {
                     .into()
             }
             IdColumns::Uuids(uuids) => StoredId::Uuid(uuids.get(index)),
+            IdColumns::Decompressed(texts) => Id::Text(if index < texts.len() { texts.get(index) } else { "" }).into(),
         }
     }
 }

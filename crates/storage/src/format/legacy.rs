@@ -4,7 +4,7 @@ use serde::Deserialize;
 use userseq_model::{HashRange, Property};
 
 use super::texts::PlainTextsDescriptor;
-use super::{ColumnDescriptor, Footer, IdsDescriptor, LayoutDescriptor, Pages};
+use super::{ColumnDescriptor, Footer, IdPage, IdsDescriptor, LayoutDescriptor, Pages};
 use crate::{BlockInfo, format, run, slice};
 
 impl Footer for run::RunFooter {
@@ -127,7 +127,7 @@ impl From<RowColumns> for format::RowColumns {
             format::PropertyDescriptor::new(index, LayoutDescriptor::PerRow, values, validity)
         };
         Self {
-            event_ids: Pages::from_page(event_ids, timestamps.packing.len),
+            event_ids: Pages::from_page(IdPage::Plain(event_ids), timestamps.packing.len),
             timestamps,
             origins,
             properties: properties.into_iter().map(convert_property).collect(),

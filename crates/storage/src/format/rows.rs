@@ -4,7 +4,7 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType};
 
-use super::{ColumnDescriptor, Container, IdsDescriptor, Pages, PropertyDescriptor, Texts, TextsDescriptor};
+use super::{ColumnDescriptor, Container, IdPage, Pages, PropertyDescriptor, Texts, TextsDescriptor};
 use crate::{Result, StorageError};
 
 /// The strings that the codes of one container refer to.
@@ -83,7 +83,7 @@ pub(crate) struct RowColumns {
     pub origins: ColumnDescriptor,
     /// The properties that are not null in every row, sorted by name.
     pub properties: Vec<PropertyDescriptor>,
-    pub event_ids: Pages<IdsDescriptor>,
+    pub event_ids: Pages<IdPage>,
 }
 
 impl RowColumns {

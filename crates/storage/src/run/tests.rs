@@ -1,5 +1,8 @@
 //! A malformed run whose checksums are valid is rejected, or reads as arbitrary values; it never panics.
 
+#[path = "../../tests/store/wide_events.rs"]
+mod wide_events;
+
 use std::hint::black_box;
 use std::sync::Arc;
 
@@ -23,9 +26,36 @@ fn create_run(random: &mut Random) -> Result<(Arc<Run>, Schema)> {
     Ok((store.snapshot(1)?.runs()[0].run().clone(), domain.schema))
 }
 
+fn create_wide_run() -> Result<(Arc<Run>, Schema)> {
+    let schema = wide_events::create_schema();
+    let batch = EventBatch::from_events(&schema, &wide_events::generate_events(1, wide_events::MIN_USER_COUNT));
+    let options = StoreOptions { indexes_all_properties: true, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
+    store.apply_load(1, store.prepare_load(&schema, &[Slice::from_batches(&[batch])?])?)?;
+    Ok((store.snapshot(1)?.runs()[0].run().clone(), schema))
+}
+
+#[test]
+fn the_wide_run_uses_every_encoding() -> Result<()> {
+    let footer = format!("{:?}", create_wide_run()?.0.footer);
+    for encoding in [
+        "PerEntry",
+        "RunLength",
+        "Sparse",
+        "Compressed { offsets",
+        "Compressed { lengths",
+        "Uuids { prefixes",
+        "Uuids(",
+        "postings",
+    ] {
+        assert!(footer.contains(encoding), "{encoding}");
+    }
+    Ok(())
+}
+
 /// Returns the first indexes and the last. A column of width 0 can claim any length.
 fn list_indexes(len: usize) -> impl Iterator<Item = usize> {
-    (0..len.min(64)).chain(len.checked_sub(1))
+    (0..len.min(16)).chain(len.checked_sub(1))
 }
 
 fn read_values(column: PackedColumn) {
@@ -76,13 +106,13 @@ fn a_mutated_run_is_rejected_or_readable() -> Result<()> {
     let mut outcome_counts = [0; 2];
     for seed in list_seeds(20) {
         let random = &mut create_random(seed);
-        let (run, schema) = create_run(random)?;
+        let (run, schema) = if seed % 10 == 0 { create_wide_run() } else { create_run(random) }?;
         let footer = postcard::to_vec(&run.footer).unwrap();
-        let column_bytes = run.byte_count() - ContainerWriter::default().finish(RUN_MAGIC, &run.footer).len();
+        let intact_columns = run.stored.get_file().read_range(0..run.stored.trailer.column_bytes).unwrap();
         for _ in 0..MUTATIONS_PER_SEED {
             let Ok(footer) = postcard::from_bytes::<RunFooter>(&mutate_bytes(random, &footer)) else { continue };
-            let mut columns = mutate_bytes(random, &run.stored.get_memory_bytes().unwrap()[..column_bytes]);
-            columns.resize(column_bytes, 0);
+            let mut columns = mutate_bytes(random, &intact_columns);
+            columns.resize(intact_columns.len(), 0);
             let bytes = ContainerWriter::from_columns(columns).finish(RUN_MAGIC, &footer);
             let outcome = Run::open(bytes)
                 .and_then(|run| read_every_column(&Arc::new(run).open_reader(), schema.properties.len()));

@@ -12,7 +12,7 @@ use userseq_model::{
 use super::order::{RowOrder, RowUsers};
 use super::{MAX_SLICE_ROWS, Slice, SliceFooter};
 use crate::format::{
-    Cell, Cells, CodeMap, CodeSet, ColumnDescriptor, ContainerWriter, Dictionaries, DictionaryMerger, IdPool,
+    Cell, Cells, CodeMap, CodeSet, ColumnDescriptor, ContainerWriter, Dictionaries, DictionaryMerger, IdPage, IdPool,
     IdsDescriptor, Pages, PropertyDescriptor, PropertyIndexes, RowColumns, SortedTexts, StoredProperty, TextOrder,
     TextsDescriptor,
 };
@@ -30,7 +30,7 @@ pub(super) fn encode_batches(batches: &[EventBatch], has_origins: bool) -> Resul
     let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&users);
     let mut writer = ContainerWriter::with_capacity(positions.len() * TYPICAL_ROW_BYTES);
     let user_offset_column = writer.write_column(user_offsets.iter().map(|&offset| offset.into()));
-    let user_id_column = IdsDescriptor::write_words(&mut writer, user_words.into_iter(), &users.pool);
+    let user_id_column = IdsDescriptor::write_words(&mut writer, &user_words, &users.pool);
     drop(users);
 
     let mut encoder = Encoder { writer, inputs: split_positions(batches, &positions), row_count: positions.len() };
@@ -107,7 +107,7 @@ impl<'a> Encoder<'a> {
         (codes, texts.to_column().iter().map(str::to_owned).collect())
     }
 
-    fn write_event_ids(&mut self) -> Pages<IdsDescriptor> {
+    fn write_event_ids(&mut self) -> Pages<IdPage> {
         let (mut words, mut pool) = (vec![0; self.row_count], IdPool::default());
         for &(EventBatch { event_ids: ids, .. }, positions) in &self.inputs {
             if ids.texts.is_empty() {
@@ -116,7 +116,7 @@ impl<'a> Encoder<'a> {
                 scatter_values((0..ids.len()).map(|row| pool.parse_and_add(ids.get(row))), positions, &mut words);
             }
         }
-        Pages::write_words(&mut self.writer, &words, &pool)
+        Pages::write_words(&mut self.writer, &words, &pool, false)
     }
 
     /// Returns all of `properties` with their dictionaries, and the columns of those that are not null in every row.

@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use userseq_model::{Id, MAX_TIMESTAMP, MIN_TIMESTAMP, PropertyType, Schema, StoredDecimal};
 
-use super::Slice;
-use crate::format::{IdColumns, PropertyDescriptor, PropertyIndexes, Texts};
-use crate::{IdBuffer, PackedColumn, Result, StorageError, StoredId, StoredIds, TextBuffer};
+use super::{MAX_SLICE_ROWS, Slice};
+use crate::format::{IdColumns, IdPage, PropertyDescriptor, PropertyIndexes};
+use crate::{IdBuffer, PackedColumn, Result, StorageError, StoredId, StoredIds};
 
 fn require(condition: bool, subject: &str) -> Result<()> {
     if condition { Ok(()) } else { Err(StorageError::Invalid(format!("the slice has invalid {subject}"))) }
@@ -26,13 +26,6 @@ fn is_within(column: PackedColumn, len: usize, bounds: RangeInclusive<i64>) -> b
     column.len() == len && (is_packing_within || are_values_within())
 }
 
-fn are_texts_valid(texts: Texts) -> bool {
-    let (mut is_valid, buffer) = (true, &mut TextBuffer::default());
-    texts.len() <= super::MAX_SLICE_ROWS
-        && texts.visit(0..texts.len(), |text| is_valid &= text.is_valid(buffer)).is_ok()
-        && is_valid
-}
-
 fn are_ids_valid(ids: StoredIds, len: usize) -> bool {
     let is_canonical = |index| !matches!(ids.get(index), StoredId::Plain(id @ Id::Text(text)) if Id::parse(text) != id);
     match ids.0 {
@@ -44,6 +37,7 @@ fn are_ids_valid(ids: StoredIds, len: usize) -> bool {
                 && (0..len).all(is_canonical)
         }
         IdColumns::Uuids(uuids) => uuids.halves.iter().all(|half| half.len() == len),
+        IdColumns::Decompressed(_) => false,
     }
 }
 
@@ -67,7 +61,7 @@ impl Slice {
         )?;
         require(container.read_column(&footer.rows.origins)?.len() == self.row_count(), "batch indexes")?;
         for (page, rows) in footer.rows.event_ids.iter() {
-            require(are_ids_valid(page.read(container)?, rows.len()), "event ids")?;
+            require(matches!(page, IdPage::Plain(_)) && are_ids_valid(page.read(container)?, rows.len()), "event ids")?;
         }
         footer.rows.properties.iter().try_for_each(|property| self.validate_property(property))
     }
@@ -103,7 +97,9 @@ impl Slice {
             (descriptor.read(&self.container, &self.footer.user_offsets)?, &self.footer.dictionaries);
         let (view, texts) = (stored.slots, dictionaries.get_texts(&self.container, descriptor.index));
         let are_slots_valid = |len| match dictionaries.properties[descriptor.index].property.property_type {
-            PropertyType::String => are_texts_valid(texts) && is_within(view.values, len, 0..=texts.len() as i64),
+            PropertyType::String => {
+                texts.len() <= MAX_SLICE_ROWS && texts.is_valid() && is_within(view.values, len, 0..=texts.len() as i64)
+            }
             _ if texts.len() > 0 => false,
             PropertyType::Boolean => is_within(view.values, len, 0..=1) && is_within(view.validity, len, 0..=1),
             PropertyType::Integer => view.values.len() == len && is_within(view.validity, len, 0..=1),

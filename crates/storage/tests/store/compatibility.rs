@@ -1,27 +1,35 @@
 //! Files of every released format version stay readable.
 //!
 //! `tests/format-N` holds a store and a slice. `expected.txt` lists their events, one per line, after the sequence of
-//! each snapshot. When the version changes, add a directory with the ignored test below and keep the old ones.
+//! each snapshot. `wide` holds a store that is large enough for every encoding. When the version changes, add a
+//! directory with the ignored tests below and keep the old ones.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{EventBatch, HashRange};
-use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store};
+use userseq_model::{Event, EventBatch, HashRange};
+use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
 use crate::model::{DIRECTORY, Model, create_full_schema, create_rng, create_schema, get_identity, open_store};
-use crate::scan::scan_snapshot;
+use crate::scan::{scan_snapshot, scan_with_schema};
 use crate::slices::create_tied_events;
+use crate::{wide, wide_events};
 
-const NEWEST_VERSION: u32 = 2;
-const CURRENT_VERSION: u8 = 3;
+const NEWEST_VERSION: u32 = 3;
+const FIRST_WIDE_VERSION: u32 = 3;
 const SLICE_SEQUENCE: u64 = 10;
 
 fn get_sample_directory(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/format-{version}"))
+}
+
+fn describe_event(event: &Event) -> String {
+    let values = String::from_iter(event.properties.iter().map(|(name, value)| format!(" {name}={value}")));
+    let (user_id, event_id) = (event.user_id.as_id(), event.event_id.as_id());
+    format!("{user_id} {} {} {event_id:?}{values}\n", event.timestamp, event.event_type)
 }
 
 /// Applies `slice` and lists the events of every snapshot, each under the first sequence that has it.
@@ -32,16 +40,7 @@ fn describe_store(store: &Store, slice: Slice) -> Result<String> {
         let mut events = scan_snapshot(&store.snapshot(sequence)?)?;
         events.sort_by_cached_key(get_identity);
         text += &format!("snapshot {sequence}: {} events\n", events.len());
-        for event in events.iter().filter(|event| !previous_events.contains(*event)) {
-            let values = event.properties.iter().map(|(name, value)| format!(" {name}={value}"));
-            let (user_id, event_id) = (event.user_id.as_id(), event.event_id.as_id());
-            text += &format!(
-                "{user_id} {} {} {event_id:?}{}\n",
-                event.timestamp,
-                event.event_type,
-                String::from_iter(values)
-            );
-        }
+        text.extend(events.iter().filter(|event| !previous_events.contains(*event)).map(describe_event));
         previous_events = events;
     }
     Ok(text)
@@ -52,13 +51,46 @@ fn sample_of_each_format_is_readable() -> Result<()> {
     (1..=NEWEST_VERSION).try_for_each(check_sample)
 }
 
-fn check_sample(version: u32) -> Result<()> {
-    let (sample, disk) = (get_sample_directory(version), MemoryDisk::new());
+/// Copies the store of `sample` to a disk.
+fn read_store(sample: &Path) -> Result<MemoryDisk> {
+    let disk = MemoryDisk::new();
     disk.create_directory(DIRECTORY)?;
     for entry in fs::read_dir(sample.join("store"))? {
         let entry = entry?;
         disk.write_atomic(&format!("{DIRECTORY}/{}", entry.file_name().display()), &fs::read(entry.path())?)?;
     }
+    Ok(disk)
+}
+
+fn write_store(sample: &Path, store: &Store) -> Result<()> {
+    let export = store.export()?;
+    fs::create_dir_all(sample.join("store"))?;
+    for (name, file) in export.files.into_iter().chain([("manifest".to_owned(), Arc::new(export.manifest) as _)]) {
+        fs::write(sample.join("store").join(name), file.read_range(0..file.byte_count())?)?;
+    }
+    Ok(())
+}
+
+/// Returns the number of events of a store of wide logs, and a checksum of their content.
+fn digest_wide_store(store: &Store) -> Result<String> {
+    let mut events = scan_with_schema(&store.snapshot(1)?, &wide_events::create_schema())?;
+    events.sort_by_cached_key(get_identity);
+    let checksum = crc32c::crc32c(String::from_iter(events.iter().map(describe_event)).as_bytes());
+    Ok(format!("{} events with CRC-32C {checksum:08x}\n", events.len()))
+}
+
+#[test]
+fn wide_sample_of_each_format_is_readable() -> Result<()> {
+    for sample in (FIRST_WIDE_VERSION..=NEWEST_VERSION).map(|version| get_sample_directory(version).join("wide")) {
+        let store = open_store(&read_store(&sample)?, DIRECTORY)?;
+        assert_eq!(digest_wide_store(&store)?, fs::read_to_string(sample.join("expected.txt"))?);
+    }
+    Ok(())
+}
+
+fn check_sample(version: u32) -> Result<()> {
+    let sample = get_sample_directory(version);
+    let disk = read_store(&sample)?;
     let store = open_store(&disk, DIRECTORY)?;
     store.scrub()?;
     let slice = Slice::decode(fs::read(sample.join("slice"))?.into())?;
@@ -71,7 +103,7 @@ fn check_sample(version: u32) -> Result<()> {
     store.set_floor(u64::MAX);
     for (name, file) in store.export()?.files {
         let bytes = disk.read(&format!("{DIRECTORY}/{name}"))?;
-        assert_eq!(bytes[file.byte_count() - 12], CURRENT_VERSION, "format {version}: {name} was not rewritten");
+        assert_eq!(bytes[file.byte_count() - 12], NEWEST_VERSION as u8, "format {version}: {name} was not rewritten");
     }
     Ok(())
 }
@@ -101,12 +133,20 @@ fn write_sample() -> Result<()> {
     );
     let uuid_slice = Slice::from_batches(&[EventBatch::from_events(&create_full_schema(), &uuid_events)])?;
     store.apply_live(SLICE_SEQUENCE - 1, &create_full_schema(), &[uuid_slice])?;
-    let export = store.export()?;
-    fs::create_dir_all(sample.join("store"))?;
-    for (name, file) in export.files.into_iter().chain([("manifest".to_owned(), Arc::new(export.manifest) as _)]) {
-        fs::write(sample.join("store").join(name), file.read_range(0..file.byte_count())?)?;
-    }
+    write_store(&sample, &store)?;
     let slice = model.generate_with_schema(&mut rng, false, create_full_schema()).encode_slices().remove(0);
     fs::write(sample.join("slice"), slice.as_bytes())?;
     Ok(fs::write(sample.join("expected.txt"), describe_store(&store, slice)?)?)
+}
+
+#[test]
+#[ignore = "writes the sample of a new format version"]
+fn write_wide_sample() -> Result<()> {
+    let sample = get_sample_directory(NEWEST_VERSION).join("wide");
+    let options = StoreOptions { indexes_all_properties: true, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, options)?;
+    let slice = wide::create_slice(&wide_events::generate_events(1, wide_events::MIN_USER_COUNT))?;
+    store.apply_load(1, store.prepare_load(&wide_events::create_schema(), &[slice])?)?;
+    write_store(&sample, &store)?;
+    Ok(fs::write(sample.join("expected.txt"), digest_wide_store(&store)?)?)
 }

@@ -13,3 +13,4 @@ mod model;
 mod scan;
 mod slices;
 mod wide;
+mod wide_events;

@@ -1,74 +1,20 @@
-//! Logs that are large and varied enough for every encoding: UUIDs, long text, per-user constants and sparse values.
+//! Stores and slices of wide logs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use rand::Rng;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
+use userseq_model::{Event, EventBatch, HashRange, PropertyType, Value};
 use userseq_storage::{MemoryDisk, MergeInput, Origins, RunReader, Slice, Snapshot, Store, StoreOptions};
 
+use crate::corruption::recompute_checksums;
 use crate::model::{DIRECTORY, create_rng, get_identity};
 use crate::scan::scan_with_schema;
+use crate::wide_events::{MIN_USER_COUNT, create_schema, generate_events};
 
-const SPARSE_PROPERTY_COUNT: usize = 40;
 const USER_COUNT: usize = 4000;
-/// Spreads account ids over all 64 bits, so far apart that no two share the key of an index.
-const ACCOUNT_MULTIPLIER: i64 = 0x1E37_79B9_7F4A_7C15;
 
-fn create_schema() -> Schema {
-    let strings = ["advertiser", "auction", "agent", "site", "url"].map(|name| (name.to_owned(), PropertyType::String));
-    let sparse_types = [PropertyType::String, PropertyType::Integer].into_iter().cycle();
-    let sparse = (0..SPARSE_PROPERTY_COUNT).map(|index| format!("sparse_{index}")).zip(sparse_types);
-    let properties =
-        Vec::from_iter(strings.into_iter().chain([("account".into(), PropertyType::Integer)]).chain(sparse));
-    Schema::with_properties(properties.iter().map(|(name, property_type)| (name.as_str(), *property_type))).unwrap()
-}
-
-fn generate_uuid(rng: &mut impl Rng) -> String {
-    uuid::Builder::from_random_bytes(rng.random()).into_uuid().to_string()
-}
-
-/// Returns the events of `user_count` users, one user after the other.
-fn generate_events(seed: u64, user_count: usize) -> Vec<Event> {
-    let (rng, mut events) = (&mut create_rng(seed), Vec::new());
-    for _ in 0..user_count {
-        let (user_id, agent) = (OwnedId::parse(&generate_uuid(rng)), rng.random_range(0..3000));
-        let (advertisers, mut site) = ([0; 3].map(|_| rng.random_range(0..500_i64)), 0);
-        for index in 0..rng.random_range(1..40) {
-            site = if rng.random_ratio(1, 20) { rng.random::<u16>() } else { site };
-            let (advertiser, sparse_index) =
-                (advertisers[rng.random_range(0..3)], rng.random_range(0..SPARSE_PROPERTY_COUNT));
-            let sparse_value = rng.random_range(-50..50);
-            let sparse_value = if sparse_index % 2 == 0 {
-                sparse_value.to_string().as_str().into()
-            } else {
-                Value::Integer(sparse_value)
-            };
-            let strings = [
-                ("advertiser", format!("advertiser {advertiser}")),
-                ("auction", if rng.random_ratio(1, 5000) { "none".into() } else { generate_uuid(rng) }),
-                ("agent", format!("Mozilla/5.0 (Model {agent}) AppleWebKit/537.36 (KHTML, like Gecko)")),
-                ("site", format!("www.site-{site}.example")),
-                ("url", format!("https://shop.example/größe/{}", rng.random::<u32>())),
-            ];
-            let strings = strings.into_iter().take(rng.random_range(0..8).clamp(4, 5));
-            let mut properties = BTreeMap::from_iter(strings.map(|(name, text)| (name.into(), text.as_str().into())));
-            properties.insert("account".into(), Value::Integer(advertiser.wrapping_mul(ACCOUNT_MULTIPLIER)));
-            properties.insert(format!("sparse_{sparse_index}"), sparse_value);
-            events.push(Event {
-                user_id: user_id.clone(),
-                timestamp: index * 1000,
-                event_type: if rng.random_ratio(1, 10) { "click" } else { "impression" }.into(),
-                event_id: OwnedId::parse(&generate_uuid(rng)),
-                properties,
-            });
-        }
-    }
-    events
-}
-
-fn create_slice(events: &[Event]) -> Result<Slice> {
+pub fn create_slice(events: &[Event]) -> Result<Slice> {
     Ok(Slice::from_batches(&[EventBatch::from_events(&create_schema(), events)])?)
 }
 
@@ -146,11 +92,36 @@ fn encodings_and_indexes_are_chosen_from_the_data() -> Result<()> {
 
     let code = run.dictionary(find_index("advertiser"))?.find("advertiser 7")?.unwrap() as i64 + 1;
     check_candidates(&run, find_index("advertiser"), PropertyType::String, code)?;
-    check_candidates(&run, find_index("account"), PropertyType::Integer, ACCOUNT_MULTIPLIER)?;
+    let Value::Integer(account) = events[0].properties["account"] else { panic!("an account is an integer") };
+    check_candidates(&run, find_index("account"), PropertyType::Integer, account)?;
     assert!(run.find_candidates(find_index("auction"), PropertyType::String, &[1..=1])?.is_none());
     assert!(run.find_candidates(find_index("advertiser"), PropertyType::String, &[0..=1])?.is_none());
     let section = run.read_block(0)?.sections().max_by_key(|section| section.row_count()).unwrap();
     assert!(section.read_entry_property(find_index("agent"), PropertyType::String)?.is_some());
     assert!(section.read_entry_property(find_index("advertiser"), PropertyType::String)?.is_none());
+    Ok(())
+}
+
+#[test]
+fn malformed_wide_slice_with_valid_checksums_is_rejected_or_harmless() -> Result<()> {
+    let (bytes, rng) = (create_slice(&generate_events(4, MIN_USER_COUNT))?.as_bytes().clone(), &mut create_rng(4));
+    let mut outcome_counts = [0; 2];
+    for _ in 0..400 {
+        let mut malformed = bytes.to_vec();
+        // Half of the changes hit the footer or the columns just before it.
+        let first_offset = if rng.random() { 0 } else { bytes.len() - 12_000 };
+        malformed[rng.random_range(first_offset..bytes.len() - 24)] ^= 1 << rng.random_range(0..8);
+        let slice = Slice::decode(recompute_checksums(&malformed)).ok();
+        let slice = slice.filter(|slice| slice.validate(&create_schema()).is_ok());
+        outcome_counts[usize::from(slice.is_some())] += 1;
+        if let Some(slice) = slice {
+            let parts = HashRange::FULL.split(2).map(|range| slice.cut(range)).collect::<Result<Vec<_>, _>>()?;
+            parts.iter().try_for_each(|part| part.validate(&create_schema()))?;
+            let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+            store.apply_live(1, &create_schema(), &parts)?;
+            assert_eq!(store.statistics().event_count, slice.row_count() as u64);
+        }
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 20), "rejected and accepted slices: {outcome_counts:?}");
     Ok(())
 }

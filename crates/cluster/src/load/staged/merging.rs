@@ -17,8 +17,10 @@ use super::{RowSet, Selection, StagedLoads};
 use crate::context::Context;
 use crate::{NodeConfig, SliceAddress};
 
-/// Parts with at least this many rows on average are compact enough as they are.
-const MIN_COMPACT_ROW_COUNT: usize = 1 << 15;
+/// Parts with at least this many bytes on average are compact enough as they are.
+const MIN_COMPACT_PART_BYTES: usize = 384 << 10;
+/// The parts of a merge may have this many rows however small a block is.
+const MIN_PART_ROW_LIMIT: usize = 1 << 15;
 /// The output of a merge is merged again if it is below this fraction of the input of a full merge.
 const SMALL_OUTPUT_DIVISOR: usize = 8;
 /// Parts are made narrow enough for a load of this many times the size so far.
@@ -35,7 +37,7 @@ fn list_candidates(files: &[Arc<StagedFile>], config: &NodeConfig) -> Vec<Arc<St
                 && file.row_count < MAX_SLICE_ROWS / SMALL_OUTPUT_DIVISOR;
         }
         // The stores can share these in memory, which costs less than a merge.
-        let is_kept = file.row_count >= file.iter_parts().count().max(1) * MIN_COMPACT_ROW_COUNT
+        let is_kept = file.byte_count >= file.iter_parts().count().max(1) * MIN_COMPACT_PART_BYTES
             && kept_bytes + file.byte_count <= config.get_shared_staged_bytes()
             && kept_count < 2 * config.settings.staged_merge_file_count;
         if is_kept {
@@ -154,7 +156,7 @@ impl StagedLoads {
             load,
             partition_ranges: state.placement.partitions.iter().map(|partition| partition.range).collect(),
             job_count: (EXPECTED_GROWTH * load_bytes) as f64 / config.get_load_job_bytes() as f64,
-            max_part_rows: config.get_store_options().block_rows.max(MIN_COMPACT_ROW_COUNT),
+            max_part_rows: config.get_store_options().block_rows.max(MIN_PART_ROW_LIMIT),
         })
     }
 }

@@ -7,7 +7,7 @@ use memchr::memmem::Finder;
 use memchr::{memchr, memchr_iter, memrchr};
 
 use super::symbols::{TERMINATOR, has_terminator};
-use super::text::decode_utf8;
+use super::text::{TextForm, decode_utf8};
 use super::{Page, StoredText, TextBuffer, Texts};
 use crate::Result;
 
@@ -41,10 +41,24 @@ impl Texts<'_> {
                         visit(index, texts[start..end].into());
                         start = end + 1;
                     }
+                    return (start == bytes.len()).then_some(());
                 }
             }
             Some(())
         })
+    }
+
+    /// Returns whether every string can be read, and is the same whether it is decompressed alone or with others.
+    pub fn is_valid(&self) -> bool {
+        let mut are_terminated = true;
+        let check_terminator = |text: StoredText| {
+            if let TextForm::Compressed(codes, symbols) = text.0 {
+                are_terminated &= symbols.is_terminated(codes);
+            }
+        };
+        self.visit(0..self.len(), check_terminator).is_ok()
+            && are_terminated
+            && (self.descriptor.symbols.is_none() || self.visit_decompressed(0..self.len(), |_, _| {}).is_ok())
     }
 
     /// Like [`Self::visit_range`], for only the strings that contain `needle`.

@@ -53,12 +53,32 @@ impl From<SymbolTable> for Vec<Vec<u8>> {
     }
 }
 
+/// Returns whether the byte that follows `codes` is a literal.
+#[inline]
+fn ends_in_escape(codes: &[u8]) -> bool {
+    codes.iter().rev().take_while(|&&code| code == ESCAPE_CODE).count() % 2 == 1
+}
+
 impl SymbolTable {
+    /// Returns whether the last byte that `codes` decompress to is the terminator.
+    #[inline]
+    pub fn is_terminated(&self, codes: &[u8]) -> bool {
+        match codes.split_last() {
+            Some((&literal, codes)) if ends_in_escape(codes) => literal == TERMINATOR,
+            Some((&code, _)) if code != ESCAPE_CODE => {
+                let (bytes, len) =
+                    (self.symbols[usize::from(code)].to_u64().to_le_bytes(), self.lengths[usize::from(code)]);
+                bytes[..len.into()].last() == Some(&TERMINATOR)
+            }
+            _ => false,
+        }
+    }
+
     /// Replaces the content of `output` by the terminated strings of `codes`, or by nothing if they end in an escape.
     #[inline]
     pub fn decompress(&self, codes: &[u8], output: &mut Vec<u8>) {
         output.clear();
-        if codes.iter().rev().take_while(|&&code| code == ESCAPE_CODE).count() % 2 == 1 {
+        if ends_in_escape(codes) {
             return;
         }
         let decompressor = Decompressor::new(&self.symbols, &self.lengths);

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use super::symbols::{SymbolTable, TERMINATOR, has_terminator};
+use super::symbols::{SymbolTable, TERMINATOR};
 use crate::format::{IdBuffer, StyledUuid};
 
 /// Room for a string that is not stored as it is spelled. Reusing it saves allocations.
@@ -27,24 +27,13 @@ impl<'a> StoredText<'a> {
     /// Returns the text, which may be in `buffer`.
     #[inline]
     pub fn spell(self, buffer: &'a mut TextBuffer) -> &'a str {
-        self.try_spell(buffer).unwrap_or_default()
-    }
-
-    /// Returns whether the stored form is well-formed.
-    #[inline]
-    pub(crate) fn is_valid(self, buffer: &'a mut TextBuffer) -> bool {
-        !matches!(self.0, TextForm::Compressed(..)) || self.try_spell(buffer).is_some_and(|text| !has_terminator(text))
-    }
-
-    #[inline]
-    fn try_spell(self, buffer: &'a mut TextBuffer) -> Option<&'a str> {
         match self.0 {
-            TextForm::Plain(text) => Some(text),
+            TextForm::Plain(text) => text,
             TextForm::Compressed(codes, symbols) => {
                 symbols.decompress(codes, &mut buffer.bytes);
-                decode_utf8(buffer.bytes.strip_suffix(&[TERMINATOR])?)
+                buffer.bytes.strip_suffix(&[TERMINATOR]).and_then(decode_utf8).unwrap_or_default()
             }
-            TextForm::Uuid(uuid) => Some(uuid.spell(&mut buffer.uuid)),
+            TextForm::Uuid(uuid) => uuid.spell(&mut buffer.uuid),
         }
     }
 }
