@@ -90,3 +90,19 @@ Reading `101.0` as `101` changes an event's identity, so a file that 0.2.0 loade
 
 Readers now sample the changed values, at the 1st, 4th, 16th and so on of each batch, and the writer looks up at most
 eight per column and slice. That is exact for a repeated file. It can miss a few old rows amid many new ones.
+
+## Wide logs
+
+CPU seconds of `load --dry-run` on four cores of a machine at a load of 90, as the median and range of five alternating
+runs. The files have 25 columns, with UUIDs, URLs and user agents.
+
+| Input | 0.2.0 | Now |
+|---|---|---|
+| Parquet, 3 million events | 2.68 (2.13 to 3.93) | 1.71 (1.68 to 1.92) |
+| CSV, 300,000 events | 1.31 (1.09 to 1.34) | 1.16 (1.00 to 1.22) |
+| NDJSON, 200,000 events | 0.96 (0.80 to 1.20) | 1.11 (0.89 to 1.20) |
+
+A quarter of the Parquet time went to interning strings that hardly repeat, mostly in growing the hash table. A column now
+stops that if half of its first 1,024 values are distinct, which alone gave 2.00 against 2.87. Reserving the text buffers gave
+the rest. The text readers gained an eight-byte search for delimiters and a shortcut in the survey, measured only together
+with the new checks of each value. Their differences are within the noise: an earlier series had NDJSON at 1.19 and 1.08.
