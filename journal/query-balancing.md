@@ -57,6 +57,8 @@ round's output. Before, a hedge in the first round meant a second scan in the ne
 The first tree counted only scanning nodes. With many heavy users a leaf's parent then received 118 messages for a query,
 since it probes three replicas for each; it now delegates sooner in that case, and receives 27.
 
+Scans never paused in the simulation, so it had no takeover at all. With pauses between units, its 300 seeds have 3,586.
+
 **A takeover does not rescue a stalled node.** The straggler keeps its current unit, so only a hedge can replace it, and busy
 neighbours refused every hedge: with one starved core, 88% of a burst of queries waited for that node. A node now refuses a
 hedge only if two *older* scans would precede it.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use userseq_model::HashRange;
+use userseq_storage::sync;
 
 use crate::ScanError;
 
@@ -15,7 +16,7 @@ const MAX_ENTRY_COUNT: usize = 32;
 pub(crate) type CacheKey = (u128, Vec<(u64, HashRange)>);
 
 /// Is locked while the value is computed, so that concurrent rounds share one scan.
-type Slot<T> = Arc<Mutex<Option<Arc<T>>>>;
+type Slot<T> = Arc<sync::Mutex<Option<Arc<T>>>>;
 
 pub(crate) struct RoundCache<T> {
     /// The least recently used first.

@@ -24,6 +24,9 @@ const SHORT_PAUSE: RangeInclusive<u64> = 1..=4;
 const MAX_LONG_PAUSES: [u64; 4] = [4, 4, 40, 600];
 /// The share of its yields at which a job with pauses takes one.
 const PAUSE_PROBABILITY: f64 = 0.25;
+/// Makes a scan so late that another replica takes over its end, in milliseconds.
+const SCAN_PAUSE: RangeInclusive<u64> = 20..=80;
+const SCAN_PAUSE_PROBABILITY: f64 = 0.05;
 
 /// The true time, which the clients read and from which a machine's wall clock may deviate.
 #[derive(Clone, Copy)]
@@ -125,6 +128,7 @@ impl SimulatedHost {
             }
             let pause = match (reason, max_long_pause) {
                 (YieldReason::Blocked, _) => SHORT_PAUSE,
+                (YieldReason::Scan, _) if self.random.draw_bool(SCAN_PAUSE_PROBABILITY) => SCAN_PAUSE,
                 _ if !has_pauses || !self.random.draw_bool(PAUSE_PROBABILITY) => continue,
                 (YieldReason::Lock, Some(max_pause)) => 1..=max_pause,
                 _ => SHORT_PAUSE,

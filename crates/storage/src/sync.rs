@@ -16,6 +16,8 @@ pub enum YieldReason {
     DiskWrite,
     /// It cannot continue until another job has run.
     Blocked,
+    /// It is about to scan a unit of users.
+    Scan,
 }
 
 thread_local! {
@@ -25,6 +27,11 @@ thread_local! {
 /// Makes the locks of this thread call `handler` instead of blocking. `None` restores the default.
 pub fn set_yield_handler(handler: Option<fn(YieldReason)>) {
     YIELD_HANDLER.set(handler);
+}
+
+/// Lets a simulation suspend a scan. Otherwise it does nothing.
+pub fn yield_before_scan() {
+    YIELD_HANDLER.get().inspect(|yield_thread| yield_thread(YieldReason::Scan));
 }
 
 /// A mutual exclusion lock.

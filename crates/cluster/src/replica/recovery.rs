@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::Installer;
 
 use super::Replicas;
@@ -109,14 +109,14 @@ impl Replicas {
                 self.limits.throttle.wait_for_budget(chunk.len()).await;
                 let file_name = file_name.clone();
                 let append = move |_: &Context| installation.0.append(&file_name, &chunk).map(|()| installation);
-                installation = context.run_storage_job(append).await?;
+                installation = context.run_storage_job_at(JobPriority::Low, append).await?;
             }
         }
         let finish = move |context: &Context| {
             let (installer, directory) = installation;
             Ok(OpenStore::new(installer.finish(&manifest, key.range, context.config.get_store_options())?, directory))
         };
-        let store = context.run_storage_job(finish).await?;
+        let store = context.run_storage_job_at(JobPriority::Low, finish).await?;
         let epoch_sequence = store.history_tag().map_or(0, |(sequence, _)| sequence);
         let arrival = context.wait_for(|state| (state.closed_sequence >= epoch_sequence).then_some(state));
         let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use userseq_model::HashRange;
 use userseq_storage::StoredId;
+use userseq_storage::sync::yield_before_scan;
 
 use self::unit::{Unit, plan_units};
 use crate::memory::MemoryAccount;
@@ -65,7 +66,7 @@ pub(crate) fn visit_units(
 ) -> Result<(), ScanError> {
     let scan = Arc::new(Scan {
         plan: plan.clone(),
-        units: plan_units(plan),
+        units: plan_units(plan, pool.worker_count()),
         control: control.clone(),
         accounts: (0..pool.worker_count()).map(|_| MemoryAccount::new(control)).collect(),
         error: Mutex::new(None),
@@ -75,6 +76,7 @@ pub(crate) fn visit_units(
     control.lock_tail().start_pass(scan.units.iter().map(|unit| unit.hash_range));
     let outcome = pool.run(control, scan.units.len(), move |unit_index, thread_index| {
         let unit = &shared_scan.units[unit_index];
+        yield_before_scan();
         let is_kept = shared_scan.control.lock_tail().claim_unit(unit.hash_range);
         if is_kept && is_needed(unit.hash_range) {
             shared_scan.run_task(unit, thread_index, (&is_needed, &visit));

@@ -26,8 +26,9 @@ pub(crate) struct BlockAddress {
     pub block_index: usize,
 }
 
-/// Returns units that tile the scanned ranges, largest first so that a bot does not start last.
-pub(crate) fn plan_units(plan: &Plan) -> Vec<Unit> {
+/// Returns units that tile the scanned ranges. With several threads the largest come first, so that a bot does not start
+/// last. Otherwise they are in hash order, which leaves the most for another replica to take over.
+pub(crate) fn plan_units(plan: &Plan, thread_count: usize) -> Vec<Unit> {
     let mut units = Vec::new();
     for (input_index, (_, input_range)) in plan.inputs.iter().enumerate() {
         let mut blocks = list_blocks(plan, input_index);
@@ -43,7 +44,9 @@ pub(crate) fn plan_units(plan: &Plan) -> Vec<Unit> {
         }
         units.append(&mut input_units);
     }
-    units.sort_by_key(|unit| Reverse(unit.event_count / (4 * UNIT_EVENT_COUNT)));
+    if thread_count > 1 {
+        units.sort_by_key(|unit| Reverse(unit.event_count / (4 * UNIT_EVENT_COUNT)));
+    }
     units
 }
 
