@@ -1,22 +1,25 @@
 //! Counts users by their number of events in each group, and the converters among them.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::query::Frequency;
 use userseq_model::{FrequencyRow, Query, QueryResult, Result, Timestamp};
 
-use super::grow_to;
+use super::{grow_to, swap_states};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
 use crate::memory::charge_growth;
-use crate::scan::{Batch, Chunk, GroupSums, Grouper, Plan, Reads, Scanner, Selection, User};
+use crate::scan::simd::prefetch_elements;
+use crate::scan::{Batch, GroupSums, Grouper, Groups, Piece, Plan, Reads, Scanner, Selection, User};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
 
 const EVENTS: usize = 0;
 const CONVERSION: usize = 1;
+const PENDING_UPDATE_COUNT: usize = 256;
 
 /// A group's counters are its events, its other users by frequency, and its converters by frequency.
 fn count_counters(max_frequency: usize) -> usize {
@@ -35,6 +38,9 @@ struct FrequencyScanner {
     /// The groups in which the current user has events. Entries from `user_group_count` on are unused.
     user_groups: Vec<u32>,
     user_group_count: usize,
+    /// Of finished users: the index of a group's counters, that of the bucket, and the frequency. They are added
+    /// together, so that their cache misses overlap.
+    pending_updates: Vec<(usize, usize, u32)>,
 }
 
 impl FrequencyScanner {
@@ -48,20 +54,39 @@ impl FrequencyScanner {
             frequencies: Vec::new(),
             user_groups: Vec::new(),
             user_group_count: 0,
+            pending_updates: Vec::new(),
         }
     }
 
-    fn add_chunk(&mut self, chunk: &Chunk) {
-        let groups = self.grouper.read_groups(chunk);
-        let frequencies = grow_to(&mut self.frequencies, groups.group_count);
-        let (user_groups, mut group_count) =
-            (grow_to(&mut self.user_groups, groups.group_count + 1), self.user_group_count);
-        groups.for_each_counted(|group, event_count| {
-            user_groups[group_count] = group as u32;
-            group_count += usize::from(frequencies[group] == 0);
-            frequencies[group] += event_count as u32;
-        });
-        self.user_group_count = group_count;
+    fn add_rows(&mut self, piece: &Piece, rows: Range<usize>) {
+        let Self { grouper, frequencies, user_groups, user_group_count, .. } = self;
+        let mut add_groups = |groups: Groups, event_counts: Option<&[u32]>| {
+            let frequencies = grow_to(frequencies, groups.group_count);
+            let (user_groups, mut group_count) = (grow_to(user_groups, groups.group_count + 1), *user_group_count);
+            groups.prefetch_states(frequencies);
+            let mut add_events = |group: usize, event_count: u32| {
+                user_groups[group_count] = group as u32;
+                group_count += usize::from(frequencies[group] == 0);
+                frequencies[group] += event_count;
+            };
+            match event_counts {
+                Some(event_counts) => groups.for_each_with(event_counts.iter().copied(), add_events),
+                None => groups.for_each_counted(|group, event_count| add_events(group, event_count as u32)),
+            }
+            *user_group_count = group_count;
+        };
+        if !grouper.visit_counted_groups(piece, rows.clone(), |groups, counts| add_groups(groups, Some(counts))) {
+            piece.for_each_chunk(rows, |chunk| add_groups(grouper.read_groups(chunk), None));
+        }
+    }
+
+    fn apply_updates(&mut self) {
+        let counters = grow_to(&mut self.counters, self.frequencies.len() * count_counters(self.max_frequency));
+        prefetch_elements(counters, self.pending_updates.iter().flat_map(|(row, bucket, _)| [*row, *bucket]));
+        for (row, bucket, frequency) in self.pending_updates.drain(..) {
+            counters[row] += u64::from(frequency);
+            counters[bucket] += 1;
+        }
     }
 }
 
@@ -77,21 +102,28 @@ impl Scanner for FrequencyScanner {
     }
 
     fn scan_user(&mut self, user: User) {
+        let width = count_counters(self.max_frequency);
+        if self.pending_updates.is_empty() {
+            self.grouper.renumber_dense_groups(|left, right| {
+                (0..width)
+                    .for_each(|offset| swap_states(&mut self.counters, left * width + offset, right * width + offset));
+            });
+        }
         let range = self.plan.range.clone();
         let conversion = self.has_conversion.then(|| user.get_series(CONVERSION).find_first(range.clone())).flatten();
         for piece in user.get_series(EVENTS).pieces {
             let end =
                 conversion.map_or_else(|| piece.seek(range.end), |event| piece.seek_event(&event, Ordering::is_lt));
-            piece.for_each_chunk(piece.seek(range.start)..end.min(piece.rows().end), |chunk| self.add_chunk(chunk));
+            self.add_rows(piece, piece.seek(range.start)..end.min(piece.rows().end));
         }
-        let (width, offset) =
-            (count_counters(self.max_frequency), usize::from(conversion.is_some()) * self.max_frequency);
-        let counter_count = self.frequencies.len() * width;
-        let counters = grow_to(&mut self.counters, counter_count);
-        for &group in &self.user_groups[..std::mem::take(&mut self.user_group_count)] {
-            let frequency = std::mem::take(&mut self.frequencies[group as usize]) as usize;
-            counters[group as usize * width] += frequency as u64;
-            counters[group as usize * width + offset + frequency.min(self.max_frequency)] += 1;
+        let offset = usize::from(conversion.is_some()) * self.max_frequency;
+        let groups = self.user_groups[..std::mem::take(&mut self.user_group_count)].iter();
+        self.pending_updates.extend(groups.map(|&group| {
+            let (row, frequency) = (group as usize * width, std::mem::take(&mut self.frequencies[group as usize]));
+            (row, row + offset + self.max_frequency.min(frequency as usize), frequency)
+        }));
+        if self.pending_updates.len() >= PENDING_UPDATE_COUNT {
+            self.apply_updates();
         }
     }
 
@@ -100,9 +132,11 @@ impl Scanner for FrequencyScanner {
             + get_heap_bytes(&self.counters)
             + get_heap_bytes(&self.frequencies)
             + get_heap_bytes(&self.user_groups)
+            + get_heap_bytes(&self.pending_updates)
     }
 
-    fn finish(self, output: &mut GroupSums) {
+    fn finish(mut self, output: &mut GroupSums) {
+        self.apply_updates();
         self.grouper.add_rows_to_sums(&self.counters, count_counters(self.max_frequency), output);
     }
 }

@@ -9,6 +9,7 @@ use userseq_storage::{Run, StorageError};
 
 use super::{SharedDictionary, Strings};
 use crate::memory::{abort_scan, charge_shared_growth};
+use crate::scan::simd::prefetch_elements;
 
 /// Consecutive codes cost several times less each than scattered ones. So once one code in this many has been asked
 /// for, a code is translated with its whole block.
@@ -66,6 +67,15 @@ impl CodeMap {
         if let Self::Eager(ids) = self { Some(ids) } else { None }
     }
 
+    /// Returns the id of `code` if it has been translated.
+    #[inline]
+    pub fn find_id(&self, code: usize) -> Option<u32> {
+        match self {
+            Self::Eager(ids) => Some(ids[code]),
+            Self::Lazy(map) => map.find_id(code),
+        }
+    }
+
     #[inline(always)]
     pub fn get_id(&self, code: usize) -> u32 {
         match self {
@@ -85,6 +95,7 @@ impl CodeMap {
             Self::Eager(ids) => codes.iter_mut().for_each(|code| *code = ids[*code as usize]),
             Self::Lazy(map) => {
                 let entries = &map.entries[..];
+                prefetch_elements(entries, codes.iter().map(|code| *code as usize));
                 for index in 0..codes.len() {
                     let Some(id) = entries[codes[index] as usize].load(Ordering::Acquire).checked_sub(1) else {
                         return map.translate_new_codes(&mut codes[index..]);

@@ -49,6 +49,11 @@ impl Strings {
         self.value_hashes[id as usize - 1]
     }
 
+    #[inline]
+    pub fn prefetch_value_hash(&self, id: u32) {
+        prefetch_address(self.value_hashes.as_ptr().wrapping_add(id as usize).wrapping_sub(1).cast());
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.entries.byte_count()
             + self.entries.len() * size_of::<usize>()

@@ -51,24 +51,25 @@ struct SummedRows {
 
 impl GroupRows {
     /// Runs `empty_scanner` on every user of `plan`.
-    pub fn scan(
+    pub fn scan<S: BatchScanner<Output = GroupSums>>(
         tasks: Tasks,
         plan: &Arc<Plan>,
-        empty_scanner: impl BatchScanner<Output = GroupSums>,
+        empty_scanner: S,
     ) -> Result<Arc<Self>, ScanError> {
-        let scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
-        let is_parallel = scanners.iter().map(BatchScanner::memory_bytes).sum::<usize>() >= MIN_PARALLEL_STATE_BYTES;
+        let mut scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
+        let state_bytes = scanners.iter().map(S::memory_bytes).sum();
+        tasks.run_charged(|| S::share_work(&mut scanners))?;
         let (indexes, scanners) = (0..scanners.len(), Mutex::new(scanners));
-        let (shared_plan, control) = (plan.clone(), tasks.control.clone());
+        let shared_plan = plan.clone();
         let finish_scanner = move |_| {
             let (scanner, mut sums) = (scanners.lock().pop().expect("each task has a scanner"), GroupSums::default());
-            let scanner_bytes = scanner.memory_bytes();
             scanner.finish(&mut sums);
             sums.flush(&shared_plan);
-            control.release_memory(scanner_bytes);
             sums
         };
-        Ok(Arc::new(Self { plan: plan.clone(), threads: tasks.map_indexes(indexes, is_parallel, finish_scanner)? }))
+        let threads = tasks.map_indexes(indexes, state_bytes >= MIN_PARALLEL_STATE_BYTES, finish_scanner)?;
+        tasks.control.release_memory(state_bytes);
+        Ok(Arc::new(Self { plan: plan.clone(), threads }))
     }
 
     pub fn from_sums(plan: &Arc<Plan>, mut sums: GroupSums) -> Self {
@@ -81,14 +82,9 @@ impl GroupRows {
         self.threads.iter().map(|sums| sums.row_count).sum()
     }
 
-    /// Returns a lower bound on the rows of a table of all groups.
-    fn count_largest_thread_rows(&self) -> usize {
-        self.threads.iter().map(|sums| sums.row_count).max().unwrap_or(0)
-    }
-
+    /// Assumes that the threads have the same groups, so it may be several times too low.
     pub(super) fn estimate_table_bytes(&self) -> usize {
-        let largest_thread_bytes = self.threads.iter().map(GroupSums::memory_bytes).max().unwrap_or(0);
-        largest_thread_bytes.max(self.count_largest_thread_rows() * ROW_BYTES)
+        self.threads.iter().map(|sums| sums.memory_bytes().max(sums.row_count * ROW_BYTES)).max().unwrap_or(0)
     }
 
     pub(super) fn count_periods(&self) -> usize {
@@ -153,7 +149,9 @@ impl GroupRows {
     }
 
     fn sum_sizes(&self, partition_index: usize, ranking: &Ranking) -> Vec<SizedGroup<&[u32]>> {
-        let (mut groups, mut indexes) = (Vec::<SizedGroup<&[u32]>>::new(), self.create_index());
+        let capacity = self.row_count() / PARTITION_COUNT;
+        let (mut groups, mut indexes) = (Vec::<SizedGroup<&[u32]>>::new(), KeyIndex::with_capacity(capacity));
+        reserve_charged(&mut groups, capacity);
         self.visit_partition(partition_index, |row| {
             let Some(size) = ranking.get_size(row.counter_count(), |index| row.get_counter(index)) else { return };
             match indexes.find_or_add(row.values(), |index| groups[index].values) {
@@ -165,12 +163,6 @@ impl GroupRows {
             }
         });
         groups
-    }
-
-    /// Returns an index with room for the rows that one thread has in a partition.
-    fn create_index(&self) -> KeyIndex {
-        let capacity = self.count_largest_thread_rows() / PARTITION_COUNT;
-        KeyIndex { indexes: HashTable::with_capacity(capacity), hasher: RandomState::default() }
     }
 
     /// Returns the size of each of `top`, keyed by its values.
@@ -277,6 +269,10 @@ struct KeyIndex {
 }
 
 impl KeyIndex {
+    fn with_capacity(capacity: usize) -> Self {
+        Self { indexes: HashTable::with_capacity(capacity), hasher: RandomState::default() }
+    }
+
     fn len(&self) -> usize {
         self.indexes.len()
     }

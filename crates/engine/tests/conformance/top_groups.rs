@@ -93,12 +93,12 @@ fn top_groups_match_the_reference_after_every_kind_of_round() -> Result<()> {
         [("campaign", text), ("site", integer), ("slot", integer), ("request", text), ("revenue", integer)];
     for seed in 0..3 {
         let mut random = create_random(seed);
-        let mut operations = vec![Operation::Commit(CommitKind::Bulk, generate_events(&mut random, 0..3000))];
+        let mut operations = vec![Operation::Commit(CommitKind::Bulk, generate_events(&mut random, 0..5000))];
         operations.extend(list_queries(&mut random));
-        operations.push(Operation::Commit(CommitKind::Bulk, generate_events(&mut random, 3000..3600)));
+        operations.push(Operation::Commit(CommitKind::Bulk, generate_events(&mut random, 5000..5600)));
         operations.extend(list_queries(&mut random));
         let scenario = Scenario { schema: Schema::with_properties(properties)?, operations };
-        let mut dataset = StoredDataset::with_min_block_rows(seed, 200)?;
+        let mut dataset = StoredDataset::with_min_block_rows(seed, 500)?;
         scenario.check(&mut dataset)?;
         check_signed_sizes(&mut dataset, &scenario.schema)?;
     }

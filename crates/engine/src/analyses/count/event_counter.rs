@@ -12,6 +12,8 @@ use crate::scan::{Batch, Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, 
 use crate::top_groups::GroupFilter;
 
 const BYTES_PER_GROUP: usize = 24;
+/// The counts of this many groups are summed over the threads at a time.
+const SUMMED_GROUP_COUNT: usize = 512;
 
 #[derive(Clone)]
 pub(crate) struct EventCounter {
@@ -20,7 +22,12 @@ pub(crate) struct EventCounter {
     counts: GroupCounts,
     sums: Option<Sums>,
     users: ChunkBuffer<u32>,
+    /// After [`Self::share_work`]: the counts of several threads, and the groups that this one sums.
+    share: Option<(Arc<[Tally]>, Range<usize>)>,
 }
+
+/// The counts and the sums of one thread.
+type Tally = (GroupCounts, Vec<i128>);
 
 #[derive(Clone, Default)]
 struct Sums {
@@ -46,7 +53,14 @@ impl EventCounter {
     }
 
     fn with_grouper(grouper: Grouper) -> Self {
-        Self { grouper, selector: None, counts: GroupCounts::default(), sums: None, users: ChunkBuffer::default() }
+        Self {
+            grouper,
+            selector: None,
+            counts: GroupCounts::default(),
+            sums: None,
+            users: ChunkBuffer::default(),
+            share: None,
+        }
     }
 
     /// Also sums the operand of `plan`, if it has one.
@@ -66,7 +80,8 @@ impl EventCounter {
     /// Counts the events in `times` that the users of `batch` have in the selection `selection_index`. It is faster if
     /// the batch was narrowed to them.
     pub fn add_batch(&mut self, batch: &Batch, selection_index: usize, times: &Range<Timestamp>) {
-        let Self { grouper, selector, counts, sums, users } = self;
+        let Self { grouper, selector, counts, sums, users, .. } = self;
+        grouper.renumber_dense_groups(|left, right| swap_groups(counts, sums, left, right));
         let needs_values = !grouper.is_trivial() || sums.is_some();
         counts.begin_batch(batch.user_count);
         let other_users = batch.visit_small_users(selection_index, times, |chunk, row_users| {
@@ -86,14 +101,19 @@ impl EventCounter {
                 counts.add_ungrouped_user(series.count_events(times));
                 continue;
             }
-            grouper.align_codes(series, |left, right| {
-                counts.swap_groups(left, right);
-                sums.iter_mut().for_each(|sums| swap_states(&mut sums.by_group, left, right));
-            });
+            grouper.align_codes(series, |left, right| swap_groups(counts, sums, left, right));
             counts.begin_user(user, series.estimate_events());
-            series.for_each_chunk(times, |chunk| {
-                group_events(chunk, grouper, selector, sums, |_, groups| counts.add_events(groups));
-            });
+            let needs_only_counts = selector.is_none() && sums.is_none() && counts.accepts_counted_events();
+            for piece in series.pieces {
+                let rows = piece.find_rows(times);
+                let add_counted_events =
+                    |groups: Groups, event_counts: &[u32]| counts.add_counted_events(groups, event_counts);
+                if !(needs_only_counts && grouper.visit_counted_groups(piece, rows.clone(), add_counted_events)) {
+                    piece.for_each_chunk(rows, |chunk| {
+                        group_events(chunk, grouper, selector, sums, |_, groups| counts.add_events(groups));
+                    });
+                }
+            }
             counts.end_user();
         }
     }
@@ -105,18 +125,50 @@ impl EventCounter {
             + self.sums.as_ref().map_or(0, |sums| get_heap_bytes(&sums.by_group))
     }
 
+    fn take_tally(&mut self) -> Tally {
+        self.counts.finish();
+        let sums = self.sums.as_mut().map(|sums| std::mem::take(&mut sums.by_group));
+        (std::mem::take(&mut self.counts), sums.unwrap_or_default())
+    }
+
+    /// Divides the groups among those of the finished `counters` that number them alike, so that a group yields one
+    /// row instead of one per thread.
+    pub fn share_work<'a>(counters: impl Iterator<Item = &'a mut Self>) {
+        let mut counters = Vec::from_iter(counters.filter(|counter| counter.grouper.has_shared_numbers()));
+        let tallies: Arc<[Tally]> = counters.iter_mut().map(|counter| counter.take_tally()).collect();
+        let group_count = tallies.iter().map(|(counts, _)| counts.group_count()).max().unwrap_or(0);
+        for (index, counter) in counters.into_iter().enumerate() {
+            let [start, end] = [index, index + 1].map(|index| group_count * index / tallies.len());
+            counter.share = Some((tallies.clone(), start..end));
+        }
+    }
+
     /// Adds to `output` the counters that `write_row` makes of each group that has events.
-    pub fn finish(self, output: &mut GroupSums, write_row: impl Fn(Counts, &mut Vec<i128>)) {
+    pub fn finish(mut self, output: &mut GroupSums, write_row: impl Fn(Counts, &mut Vec<i128>)) {
+        let (tallies, groups) = self.share.take().unwrap_or_else(|| {
+            let groups = 0..self.counts.group_count();
+            ([self.take_tally()].into(), groups)
+        });
+        output.expect_rows(groups.len());
         let mut row = Vec::new();
-        for (group, [event_count, user_count]) in self.counts.into_counts().enumerate() {
-            if event_count > 0 {
+        for first_group in groups.clone().step_by(SUMMED_GROUP_COUNT) {
+            let counts = &mut [[0; 2]; SUMMED_GROUP_COUNT][..SUMMED_GROUP_COUNT.min(groups.end - first_group)];
+            tallies.iter().for_each(|(thread_counts, _)| thread_counts.add_to(first_group, counts));
+            for (group, &mut [event_count, user_count]) in
+                (first_group..).zip(counts).filter(|(_, counts)| counts[0] > 0)
+            {
                 row.clear();
-                let sum = self.sums.as_ref().map(|sums| sums.by_group[group]);
+                let sum = self.sums.as_ref().map(|_| tallies.iter().filter_map(|(_, sums)| sums.get(group)).sum());
                 write_row(Counts { event_count, user_count, sum }, &mut row);
                 self.grouper.add_to_sums(group, &row, output);
             }
         }
     }
+}
+
+fn swap_groups(counts: &mut GroupCounts, sums: &mut Option<Sums>, left: usize, right: usize) {
+    counts.swap_groups(left, right);
+    sums.iter_mut().for_each(|sums| swap_states(&mut sums.by_group, left, right));
 }
 
 /// Sums the operands of the selected events of `chunk`, and passes these events and their groups to `count`.
@@ -134,6 +186,7 @@ fn group_events(
     count(chunk, groups);
     if let Some(Sums { by_group, operands: [buffer, scratch] }) = sums {
         let by_group = grow_to(by_group, groups.group_count);
+        groups.prefetch_states(by_group);
         match chunk.read_operands(buffer, scratch) {
             Some(operands) => groups.for_each_with(operands, |group, operand| by_group[group] += i128::from(*operand)),
             None => {

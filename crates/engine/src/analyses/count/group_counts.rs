@@ -3,6 +3,7 @@
 //! A user's events arrive together, so the last user of a group replaces a set of users. That takes two updates per
 //! event, in one [`Cell`]. A user who has many events for the number of groups takes one, in a [`Histogram`].
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 
 use super::super::{grow_to, swap_states};
@@ -24,12 +25,16 @@ pub(super) struct GroupCounts {
     user_number: u32,
     batch_user_numbers: std::ops::Range<u32>,
     cells: Vec<Cell>,
-    /// Per group: the events and users that were moved out of its cell or the histogram.
+    /// Per group: the events and users that were moved out of the histogram.
     moved_counts: Vec<[u64; 2]>,
+    /// The same for cells that overflowed, which are few.
+    overflows: Overflows,
     histogram: Histogram,
     /// Whether the current user's events go to `histogram`.
     uses_histogram: bool,
 }
+
+type Overflows = BTreeMap<usize, [u64; 2]>;
 
 /// Is small, so that many groups fit the cache.
 #[derive(Clone, Copy, Default)]
@@ -61,10 +66,11 @@ impl GroupCounts {
     #[inline(never)]
     pub fn add_small_users(&mut self, groups: Groups, users: &[u32]) {
         let (cells, first_number) = (grow_to(&mut self.cells, groups.group_count), self.batch_user_numbers.start);
+        groups.prefetch_states(cells);
         // Knowing the constant, the compiler would choose between two increments with an unpredictable branch.
         let one_event = black_box(ONE_EVENT);
         groups.for_each_with(users, |group, user| {
-            cells[group].add_events(one_event, first_number + user, group, &mut self.moved_counts);
+            cells[group].add_events(one_event, first_number + user, group, &mut self.overflows);
         });
     }
 
@@ -85,10 +91,27 @@ impl GroupCounts {
             }
             return self.histogram.add_events(groups);
         }
+        groups.prefetch_states(cells);
         let one_event = black_box(ONE_EVENT);
         groups.for_each_counted(|group, event_count| {
-            cells[group].add_events(event_count as u32 * one_event, user_number, group, &mut self.moved_counts);
+            cells[group].add_events(event_count as u32 * one_event, user_number, group, &mut self.overflows);
         });
+    }
+
+    /// Counts `event_counts` events of the current user in `groups`.
+    #[inline(never)]
+    pub fn add_counted_events(&mut self, groups: Groups, event_counts: &[u32]) {
+        let cells = grow_to(&mut self.cells, groups.group_count);
+        groups.prefetch_states(cells);
+        groups.for_each_with(event_counts, |group, event_count| {
+            cells[group].add_events(event_count * ONE_EVENT, self.user_number, group, &mut self.overflows);
+        });
+    }
+
+    /// Returns whether [`Self::add_counted_events`] may take some of the current user's events.
+    #[inline]
+    pub fn accepts_counted_events(&self) -> bool {
+        !self.uses_histogram
     }
 
     #[inline]
@@ -110,7 +133,10 @@ impl GroupCounts {
     /// Counts a whole user, whose `event_count` events are all in group 0.
     #[inline]
     pub fn add_ungrouped_user(&mut self, event_count: usize) {
-        move_counts(&mut self.moved_counts, 0, [event_count, usize::from(event_count > 0)].map(|count| count as u64));
+        add_counts(
+            &mut grow_to(&mut self.moved_counts, 1)[0],
+            [event_count, usize::from(event_count > 0)].map(|count| count as u64),
+        );
     }
 
     /// Like [`Self::add_small_users`], for events that are all in group 0.
@@ -120,7 +146,7 @@ impl GroupCounts {
             #[inline(always)]
             || users.iter().zip(&users[1..]).map(|(user, next_user)| u32::from(user != next_user)).sum(),
         );
-        move_counts(&mut self.moved_counts, 0, [users.len() as u64, u64::from(change_count) + 1]);
+        add_counts(&mut grow_to(&mut self.moved_counts, 1)[0], [users.len() as u64, u64::from(change_count) + 1]);
     }
 
     fn empty_histogram(&mut self) {
@@ -140,13 +166,26 @@ impl GroupCounts {
         *event_count = 0;
     }
 
-    /// Returns the events and the users of each group.
-    pub fn into_counts(mut self) -> impl Iterator<Item = [u64; 2]> {
+    /// Must precede [`Self::add_to`].
+    pub fn finish(&mut self) {
         self.empty_histogram();
-        (0..self.cells.len().max(self.moved_counts.len())).map(move |group| {
-            let counts = split_counts(self.cells.get(group).map_or(0, |cell| cell.counts));
-            self.moved_counts.get(group).map_or(counts, |moved| [counts[0] + moved[0], counts[1] + moved[1]])
-        })
+    }
+
+    /// Returns a bound on the groups that have events.
+    pub fn group_count(&self) -> usize {
+        self.cells.len().max(self.moved_counts.len())
+    }
+
+    /// Adds the events and the users of the groups from `first_group` on to `sums`.
+    #[inline]
+    pub fn add_to(&self, first_group: usize, sums: &mut [[u64; 2]]) {
+        let add = |(sum, counts): (&mut [u64; 2], [u64; 2])| add_counts(sum, counts);
+        let cells = self.cells.get(first_group..).unwrap_or_default();
+        sums.iter_mut().zip(cells.iter().map(|cell| split_counts(cell.counts))).for_each(add);
+        sums.iter_mut().zip(self.moved_counts.get(first_group..).unwrap_or_default().iter().copied()).for_each(add);
+        for (group, counts) in self.overflows.range(first_group..first_group + sums.len()) {
+            add((&mut sums[group - first_group], *counts));
+        }
     }
 
     /// Exchanges the counts of two groups between two users.
@@ -156,6 +195,10 @@ impl GroupCounts {
         }
         swap_states(&mut self.cells, left, right);
         swap_states(&mut self.moved_counts, left, right);
+        if !self.overflows.is_empty() {
+            let overflows = [(left, right), (right, left)].map(|(old, new)| Some((new, self.overflows.remove(&old)?)));
+            self.overflows.extend(overflows.into_iter().flatten());
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -168,11 +211,11 @@ impl GroupCounts {
 impl Cell {
     /// `events` is a multiple of [`ONE_EVENT`]. The users never exceed the events, so those overflow first.
     #[inline(always)]
-    fn add_events(&mut self, events: u32, user_number: u32, group: usize, moved_counts: &mut Vec<[u64; 2]>) {
+    fn add_events(&mut self, events: u32, user_number: u32, group: usize, overflows: &mut Overflows) {
         let addend = events + u32::from(std::mem::replace(&mut self.last_user_number, user_number) != user_number);
         self.counts = self.counts.checked_add(addend).unwrap_or_else(|| {
             std::hint::cold_path();
-            move_counts(moved_counts, group, split_counts(self.counts));
+            record_overflow(overflows, group, self.counts);
             addend
         });
     }
@@ -184,9 +227,13 @@ fn split_counts(counts: u32) -> [u64; 2] {
 }
 
 #[inline(never)]
-fn move_counts(moved_counts: &mut Vec<[u64; 2]>, group: usize, counts: [u64; 2]) {
-    let moved = &mut grow_to(moved_counts, group + 1)[group];
-    *moved = [moved[0] + counts[0], moved[1] + counts[1]];
+fn record_overflow(overflows: &mut Overflows, group: usize, counts: u32) {
+    add_counts(overflows.entry(group).or_default(), split_counts(counts));
+}
+
+#[inline(always)]
+fn add_counts(sum: &mut [u64; 2], counts: [u64; 2]) {
+    *sum = [sum[0] + counts[0], sum[1] + counts[1]];
 }
 
 impl Histogram {
@@ -204,6 +251,13 @@ impl Histogram {
 mod tests {
     use super::*;
 
+    fn list_counts(mut counts: GroupCounts) -> Vec<[u64; 2]> {
+        counts.finish();
+        let mut sums = vec![[0; 2]; counts.group_count()];
+        counts.add_to(0, &mut sums);
+        sums
+    }
+
     #[test]
     fn counts_exceed_the_bits_of_a_cell() {
         let (mut counts, users) = (GroupCounts::default(), Vec::from_iter(0..1000));
@@ -212,7 +266,7 @@ mod tests {
             counts.begin_batch(1000);
             counts.add_small_users(Groups::new(&groups, 2), users);
         }
-        assert_eq!(Vec::from_iter(counts.into_counts()), [[200_000, 200_000], [200_000, 100_000]]);
+        assert_eq!(list_counts(counts), [[200_000, 200_000], [200_000, 100_000]]);
     }
 
     #[test]
@@ -225,6 +279,6 @@ mod tests {
             (0..200).for_each(|_| counts.add_events(Groups::new(&[0; 1000], 3)));
             counts.end_user();
         }
-        assert_eq!(Vec::from_iter(counts.into_counts()), [[400_000, 2], [0, 0], [2, 2]]);
+        assert_eq!(list_counts(counts), [[400_000, 2], [0, 0], [2, 2]]);
     }
 }

@@ -54,6 +54,10 @@ impl BatchScanner for CountScanner {
         self.counter.memory_bytes() + self.abandoned_counter.as_ref().map_or(0, |counter| counter.memory_bytes())
     }
 
+    fn share_work(scanners: &mut [Self]) {
+        EventCounter::share_work(scanners.iter_mut().map(|scanner| &mut scanner.counter));
+    }
+
     fn finish(self, output: &mut GroupSums) {
         let sum_factor = self.plan.operand.as_ref().map_or(1, |field| field.numbers.get_sum_factor());
         let write_row = |counts: Counts, row: &mut Vec<i128>| {

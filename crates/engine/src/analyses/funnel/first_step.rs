@@ -89,6 +89,13 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
             })
     }
 
+    fn share_work(scanners: &mut [Self]) {
+        EventCounter::share_work(scanners.iter_mut().filter_map(|scanner| match &mut scanner.counter {
+            Some(StartCounter::Each(counter)) => Some(&mut **counter),
+            _ => None,
+        }));
+    }
+
     fn finish(self, output: &mut GroupSums) {
         self.chains.finish(output);
         match self.counter {

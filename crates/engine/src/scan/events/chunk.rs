@@ -210,6 +210,16 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         buffer.0.0.iter_mut().zip(self.listed_rows).for_each(|(value, row)| *value = get_value(*row as usize));
     }
 
+    /// Returns the ids of a text field.
+    #[inline]
+    pub fn read_ids<'b>(&self, field: &FieldColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
+        match field {
+            FieldColumn::Text { codes, ids } => ids.translate_codes(self.read_codes(codes, buffer)),
+            _ => buffer.get_slice(self).fill(field.get_id(0)),
+        }
+        buffer.get_slice(self)
+    }
+
     /// Returns the digits that `order` gives the ids of a text field.
     #[inline]
     pub fn read_digits<'b>(

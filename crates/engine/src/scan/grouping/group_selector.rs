@@ -1,33 +1,54 @@
-//! Selects the events whose group passes a filter, whatever their period.
+//! Selects the events whose group may pass a filter, whatever their period.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use super::local_key::KeyReader;
 use crate::control::get_heap_bytes;
+use crate::dictionary::CodeMap;
+use crate::memory::charge_shared_growth;
 use crate::scan::events::chunk::ChunkMask;
-use crate::scan::{Chunk, Grouper, Plan};
+use crate::scan::events::source::FieldColumn;
+use crate::scan::{Chunk, ChunkBuffer, Grouper, Plan};
 use crate::top_groups::GroupFilter;
+
+/// Testing a group costs as much as clearing this many bytes.
+const BYTES_PER_TEST: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct GroupSelector {
     plan: Arc<Plan>,
     filter: Arc<GroupFilter>,
+    /// For a single text field: per run, one bit per code. The threads share them.
+    selected_codes: Arc<[OnceLock<Box<[u64]>>]>,
+    /// A run with the code map of the latest chunk.
+    run_index: usize,
+    codes: ChunkBuffer<u32>,
+    /// For any other breakdown.
     grouper: Grouper,
-    /// By group.
     is_selected: Vec<bool>,
     mask: ChunkMask,
 }
 
 impl GroupSelector {
     pub fn new(plan: &Arc<Plan>, filter: Arc<GroupFilter>) -> Self {
-        // Testing a group costs as much as clearing this many bytes.
-        const BYTES_PER_TEST: usize = 256;
         let grouper = Grouper::for_values(plan, BYTES_PER_TEST);
-        Self { plan: plan.clone(), filter, grouper, is_selected: Vec::new(), mask: ChunkMask::default() }
+        let selected_codes = plan.runs.iter().map(|_| OnceLock::new()).collect();
+        let (codes, is_selected, mask) = Default::default();
+        Self { plan: plan.clone(), filter, selected_codes, run_index: 0, codes, grouper, is_selected, mask }
     }
 
     /// Returns the selected events of `chunk`, if there are any.
     pub fn select_events<'a, 'mask>(&'mask mut self, chunk: &Chunk<'a, '_>) -> Option<Chunk<'a, 'mask>> {
+        if let [FieldColumn::Text { codes, ids }] = &chunk.source.fields[..self.plan.breakdown.len()] {
+            let (code_maps, is_own_map) =
+                (&self.plan.breakdown[0].code_maps, |map: &Arc<_>| std::ptr::eq(&**map, *ids));
+            if !is_own_map(&code_maps[self.run_index]) {
+                self.run_index = code_maps.iter().position(is_own_map).expect("the plan has every code map");
+            }
+            let bits = self.selected_codes[self.run_index].get_or_init(|| self.select_codes(ids));
+            let is_selected = |code: u32| bits[code as usize / 64] >> (code % 64) & 1 != 0;
+            return chunk.retain_events(chunk.read_codes(codes, &mut self.codes), is_selected, &mut self.mask);
+        }
         let group_count = self.grouper.read_groups(chunk).group_count;
         if self.is_selected.len() < group_count {
             let (reader, mut words) = (KeyReader::new(&self.plan), Vec::new());
@@ -39,6 +60,17 @@ impl GroupSelector {
         }
         let is_selected = &self.is_selected[..];
         chunk.retain_events(self.grouper.get_last_groups(chunk), |group| is_selected[group as usize], &mut self.mask)
+    }
+
+    /// A code that no scan has translated is selected, rather than translated for the test.
+    fn select_codes(&self, code_map: &CodeMap) -> Box<[u64]> {
+        charge_shared_growth(code_map.code_count() / 8);
+        let (mut bits, reader) = (vec![0; code_map.code_count().div_ceil(64)], KeyReader::new(&self.plan));
+        for code in 0..code_map.code_count() {
+            let is_selected = code_map.find_id(code).is_none_or(|id| self.filter.contains(reader.hash_values(&[id])));
+            bits[code / 64] |= u64::from(is_selected) << (code % 64);
+        }
+        bits.into()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -31,6 +31,7 @@ pub(crate) struct GroupSums {
     partitions: Vec<Vec<u32>>,
     value_word_count: usize,
     pub row_count: usize,
+    expected_row_count: Option<usize>,
     group_pairs: HashMap<[LocalKey; 2], i128>,
     pub totals: Vec<i128>,
     /// Whether the rows are good only for ranking the groups.
@@ -51,6 +52,11 @@ pub(crate) fn find_partitions(hashes: &Range<u64>) -> Range<usize> {
 }
 
 impl GroupSums {
+    /// Says that about `row_count` rows will be added, rather than one per group of the grouper.
+    pub fn expect_rows(&mut self, row_count: usize) {
+        self.expected_row_count = Some(row_count);
+    }
+
     /// Adds `counters` to those of `key`, which is one of `group_count` groups that are being added.
     #[inline]
     pub(super) fn add_row(&mut self, plan: &Plan, key: &LocalKey, group_count: usize, counters: &[i128]) {
@@ -66,7 +72,7 @@ impl GroupSums {
         words[start] = ((words.len() - start) as u32) << 1 | if is_wide { WIDE_COUNTERS_BIT } else { 0 };
         self.row_count += 1;
         if words.len() >= PENDING_WORD_COUNT {
-            self.flush_rows(plan, group_count);
+            self.flush_rows(plan, self.expected_row_count.unwrap_or(group_count));
         }
     }
 
@@ -91,6 +97,7 @@ impl GroupSums {
             self.partitions.iter_mut().for_each(|partition| reserve_charged(partition, expected_len * 9 / 8));
             self.value_word_count = count_value_words(plan);
         }
+        iter_rows(words, self.value_word_count).for_each(|row| reader.prefetch_hashes(row.values()));
         let mut start = 0;
         while let Some(&header) = words.get(start) {
             words[start + HASH] = reader.hash_values(&words[start + VALUES..]);

@@ -5,17 +5,24 @@ use std::sync::Arc;
 
 use userseq_model::Timestamp;
 
+use super::code_histogram::CodeHistogram;
 use super::code_order::CodeOrder;
 use super::hashed_groups::HashedGroups;
 use super::local_key::LocalKey;
 use crate::calendar::Calendar;
 use crate::scan::events::source::{FieldColumn, Source};
-use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Plan, Series, simd};
+use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, Series, simd};
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 4 << 20;
 /// Counters for more groups than this are not allocated in advance unless the data has as many rows.
 const MIN_DIRECT_GROUPS: usize = 4096;
+/// Groups are renumbered to ids once one id in this many has occurred, if their counters then take at most so many bytes.
+const MAX_IDS_PER_GROUP: usize = 32;
+const MAX_ID_NUMBERING_BYTES: usize = 128 << 20;
+const FIRST_DENSITY_CHECK: usize = 64;
+/// Fewer rows repeat their codes too rarely to be counted by code.
+const MIN_HISTOGRAM_ROWS: usize = 64;
 /// Translating this many codes costs about as much as moving the state of one group.
 const ROWS_PER_SWAP: usize = 4;
 
@@ -28,6 +35,10 @@ pub(crate) struct Grouper {
     /// Replaces the period of every event.
     fixed_period: Option<u32>,
     numbering: Numbering,
+    bytes_per_group: usize,
+    /// The number of hashed groups at which they are next compared with the number of ids.
+    next_density_check: usize,
+    histogram: CodeHistogram,
     groups: ChunkBuffer<u32>,
     ids: ChunkBuffer<u32>,
     timestamps: ChunkBuffer<Timestamp>,
@@ -40,6 +51,8 @@ enum Numbering {
     Direct { radixes: Vec<u32>, group_count: usize, order: CodeOrder },
     /// Groups are numbered as they occur.
     Hashed(HashedGroups),
+    /// The group is the id of the only field, whose dictionary may grow. It replaces `Hashed` once many ids occur.
+    Ids { group_count: usize },
 }
 
 impl Grouper {
@@ -74,8 +87,21 @@ impl Grouper {
             }
             _ => Numbering::Hashed(HashedGroups::new(id_counts(), period_count)),
         };
-        let (groups, ids, timestamps) = Default::default();
-        Self { plan: plan.clone(), fields, has_period, fixed_period: None, numbering, groups, ids, timestamps }
+        let (histogram, groups, ids, timestamps) = Default::default();
+        let next_density_check = if fields.len() == 1 && !has_period { FIRST_DENSITY_CHECK } else { usize::MAX };
+        Self {
+            plan: plan.clone(),
+            bytes_per_group,
+            next_density_check,
+            fields,
+            has_period,
+            fixed_period: None,
+            numbering,
+            histogram,
+            groups,
+            ids,
+            timestamps,
+        }
     }
 
     /// Puts events in `period` from now on, whatever their time.
@@ -94,9 +120,14 @@ impl Grouper {
     #[inline]
     pub fn group_count(&self) -> usize {
         match &self.numbering {
-            Numbering::Direct { group_count, .. } => *group_count,
+            Numbering::Direct { group_count, .. } | Numbering::Ids { group_count } => *group_count,
             Numbering::Hashed(groups) => groups.group_count(),
         }
+    }
+
+    /// Returns whether every grouper of the plan and fields that returns true gives a group the same number.
+    pub fn has_shared_numbers(&self) -> bool {
+        matches!(self.numbering, Numbering::Ids { .. })
     }
 
     /// Returns the number of groups so far, or 0 if so few are possible that they were numbered in advance.
@@ -120,6 +151,9 @@ impl Grouper {
     pub fn list_groups(&mut self, events: &[EventRef], groups: &mut Vec<u32>) {
         groups.clear();
         let Numbering::Direct { radixes, order, .. } = &self.numbering else {
+            for event in events {
+                event.prefetch_fields(self.fields.end);
+            }
             return groups.extend(events.iter().map(|event| self.get_group(event) as u32));
         };
         groups.resize(events.len(), 0);
@@ -142,14 +176,49 @@ impl Grouper {
     /// Returns the group of each event of `chunk`.
     #[inline]
     pub fn read_groups<'a>(&'a mut self, chunk: &Chunk<'a, '_>) -> Groups<'a> {
-        match (&self.numbering, &chunk.source.fields[self.fields.clone()]) {
+        match (&mut self.numbering, &chunk.source.fields[self.fields.clone()]) {
             (Numbering::Direct { order, .. }, [field]) if !self.has_period => {
                 _ = chunk.read_digits(field, order, &mut self.groups)
+            }
+            (Numbering::Ids { group_count }, [field]) => {
+                cover_ids(group_count, chunk.read_ids(field, &mut self.groups));
             }
             _ => self.combine_fields(chunk),
         }
         let group_count = self.group_count();
         Groups::new(self.groups.get_slice(chunk), group_count)
+    }
+
+    /// Passes to `visit` the groups of the matches among `rows` of `piece`, with numbers of events that for each group
+    /// add up to its own. Returns false instead if [reading all groups](Self::read_groups) is as fast.
+    #[inline]
+    pub fn visit_counted_groups(
+        &mut self,
+        piece: &Piece,
+        rows: Range<usize>,
+        mut visit: impl FnMut(Groups, &[u32]),
+    ) -> bool {
+        let (Numbering::Ids { group_count }, [FieldColumn::Text { codes, ids }]) =
+            (&mut self.numbering, &piece.source.fields[self.fields.clone()])
+        else {
+            return false;
+        };
+        if rows.len() < MIN_HISTOGRAM_ROWS || !self.histogram.is_worthwhile() {
+            return false;
+        }
+        let mut empty_histogram = |histogram: &mut CodeHistogram| {
+            let (groups, counts) = histogram.take_counts();
+            ids.translate_codes(groups);
+            cover_ids(group_count, groups);
+            visit(Groups::new(groups, *group_count), counts);
+        };
+        piece.for_each_chunk(rows, |chunk| {
+            if self.histogram.add_codes(chunk.read_codes(codes, &mut self.ids), ids.code_count()) {
+                empty_histogram(&mut self.histogram);
+            }
+        });
+        empty_histogram(&mut self.histogram);
+        true
     }
 
     /// Returns again what [`Self::read_groups`] returned last, for `chunk`.
@@ -162,6 +231,7 @@ impl Grouper {
     /// translation. It passes each pair of groups that exchange their numbers to `swap_groups`.
     #[inline]
     pub fn align_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
+        self.renumber_dense_groups(&mut swap_groups);
         let Numbering::Direct { radixes, group_count, order } = &mut self.numbering else { return };
         let Some(piece) = series.pieces.iter().max_by_key(|piece| piece.rows().len()) else { return };
         let Some(FieldColumn::Text { ids, .. }) = piece.source.fields[self.fields.clone()].first() else { return };
@@ -173,6 +243,35 @@ impl Grouper {
             order.align(ids, radixes[0] as usize, |left, right| {
                 (0..stride).for_each(|offset| swap_groups(left * stride + offset, right * stride + offset));
             });
+        }
+    }
+
+    /// May renumber the groups, between two users, so that reading one takes one table lookup instead of two. It
+    /// passes each pair of groups that exchange their numbers to `swap_groups`.
+    #[inline]
+    pub fn renumber_dense_groups(&mut self, swap_groups: impl FnMut(usize, usize)) {
+        if self.count_hashed_groups() >= self.next_density_check {
+            self.try_numbering_by_id(swap_groups);
+        }
+    }
+
+    #[cold]
+    fn try_numbering_by_id(&mut self, mut swap_groups: impl FnMut(usize, usize)) {
+        let group_count = self.group_count();
+        self.next_density_check = 2 * group_count;
+        let dictionary = self.plan.iter_fields().nth(self.fields.start).and_then(|field| field.dictionary());
+        let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
+        if dictionary.is_none_or(|strings| strings.read().entries().len() >= max_id_count) {
+            return;
+        }
+        // The id whose state is at each of the old numbers, if any.
+        let mut ids = Vec::from_iter((0..group_count).map(|group| Some(self.get_key(group).values[0] as usize)));
+        self.numbering = Numbering::Ids { group_count: ids.iter().flatten().max().map_or(0, |id| id + 1) };
+        for group in 0..group_count {
+            while let Some(id) = ids[group].filter(|id| *id != group) {
+                swap_groups(group, id);
+                ids[group] = ids.get_mut(id).and_then(|displaced_id| displaced_id.replace(id));
+            }
         }
     }
 
@@ -239,6 +338,7 @@ impl Grouper {
     pub(super) fn get_key(&self, group: usize) -> LocalKey {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
+            Numbering::Ids { .. } => LocalKey::from_id(group as u32),
             Numbering::Direct { radixes, .. } => {
                 LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
             }
@@ -257,8 +357,19 @@ impl Grouper {
         match &self.numbering {
             Numbering::Direct { order, .. } => order.memory_bytes(),
             Numbering::Hashed(groups) => groups.memory_bytes(),
+            Numbering::Ids { .. } => self.histogram.memory_bytes(),
         }
     }
+}
+
+/// Raises `group_count` above all of `ids`.
+#[inline]
+fn cover_ids(group_count: &mut usize, ids: &[u32]) {
+    let max_id = simd::vectorize(
+        #[inline(always)]
+        || ids.iter().fold(0, |max_id, id| max_id.max(*id)),
+    );
+    *group_count = (*group_count).max(max_id as usize + 1);
 }
 
 impl Numbering {
@@ -273,6 +384,11 @@ impl Numbering {
                 digits.fold(first_digit, |group, (digit, radix)| group * *radix + digit)
             }
             Self::Hashed(groups) => groups.get_group(fields, row, period),
+            Self::Ids { group_count } => {
+                let id = fields[0].get_id(row);
+                *group_count = (*group_count).max(id as usize + 1);
+                id
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The groups of a batch of events.
 
-use crate::scan::simd::vectorize;
+use crate::scan::simd::{prefetch_elements, vectorize};
 
 /// Below this many events, visiting each one costs less than first finding the distinct groups.
 const MIN_SUMMARIZED_LEN: usize = 24;
@@ -24,6 +24,12 @@ impl<'a> Groups<'a> {
     #[inline]
     pub fn as_slice(self) -> &'a [u32] {
         self.groups
+    }
+
+    /// Prepares for updates of the `states` of the groups.
+    #[inline(always)]
+    pub fn prefetch_states<T>(self, states: &[T]) {
+        prefetch_elements(states, self.groups.iter().map(|group| *group as usize));
     }
 
     #[inline(always)]

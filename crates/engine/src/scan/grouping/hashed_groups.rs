@@ -145,8 +145,7 @@ impl KeyPart {
         [number_buffer, validity_buffer]: &mut [ChunkBuffer<i64>; 2],
     ) -> &'b [u32] {
         match field {
-            FieldColumn::ConstantText(id) => buffer.get_slice(chunk).fill(*id),
-            FieldColumn::Text { codes, ids } => ids.translate_codes(chunk.read_codes(codes, buffer)),
+            FieldColumn::ConstantText(_) | FieldColumn::Text { .. } => _ = chunk.read_ids(field, buffer),
             FieldColumn::Numbers { validity, .. } if validity.width() == 0 && validity.base() == 0 => {
                 buffer.get_slice(chunk).fill(0)
             }

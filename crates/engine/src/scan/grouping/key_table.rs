@@ -4,10 +4,10 @@ use std::hash::BuildHasher;
 
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_charged;
-use crate::scan::simd::{prefetch_address, vectorize};
+use crate::scan::simd::{prefetch_address, prefetch_elements, vectorize};
 
 /// How many keys ahead a slot is prefetched.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 32;
 /// The keys are looked up in an array if it needs at most this many elements per key. Clearing them costs as much as
 /// hashing the key a few times.
 const MAX_ARRAY_LEN_PER_KEY: u64 = 64;
@@ -68,6 +68,7 @@ impl KeyTable {
         }
         // A branch on each index would be mispredicted at every new key, and then the cache misses could not overlap.
         let (array, first_key) = (&self.array[..], self.first_key);
+        prefetch_elements(array, keys.iter().map(|key| to_key(*key).wrapping_sub(first_key) as usize));
         for (index, key) in indexes.iter_mut().zip(keys) {
             *index = *array.get(to_key(*key).wrapping_sub(first_key) as usize).unwrap_or(&ABSENT);
         }

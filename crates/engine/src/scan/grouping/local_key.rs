@@ -38,6 +38,14 @@ impl LocalKey {
         key
     }
 
+    /// Returns the key of a single text field.
+    #[inline]
+    pub fn from_id(id: u32) -> Self {
+        let mut key = Self { validity: (id != 0).into(), ..Self::default() };
+        key.values[0] = id.into();
+        key
+    }
+
     #[inline]
     pub fn set_value(&mut self, index: usize, value: i64) {
         self.values[index] = value;
@@ -100,6 +108,15 @@ impl<'a> KeyReader<'a> {
 
     pub fn compare_values(&self, left: &[u32], right: &[u32]) -> Ordering {
         self.iter_values(left).cmp(self.iter_values(right))
+    }
+
+    /// Prepares for [`Self::hash_values`].
+    #[inline]
+    pub fn prefetch_hashes(&self, mut words: &[u32]) {
+        for dictionary in &self.dictionaries {
+            dictionary.as_ref().inspect(|strings| strings.prefetch_value_hash(words[0]));
+            words = &words[if dictionary.is_some() { 1 } else { NUMBER_WORD_COUNT }..];
+        }
     }
 
     /// Equals [`hash_group`](crate::group_key::hash_group) of the encoded key, but reads no string.

@@ -5,6 +5,8 @@ use std::ops::Range;
 use userseq_storage::PackedColumn;
 
 const CACHE_LINE_BYTES: usize = 64;
+/// A part of a second-level cache, which a table shares with others and with the columns.
+const MAX_CACHED_TABLE_BYTES: usize = 192 << 10;
 
 /// Starts loading `rows` into the cache.
 #[inline]
@@ -19,6 +21,15 @@ pub(crate) fn prefetch_rows(column: &PackedColumn, rows: Range<usize>) {
 #[inline(always)]
 pub(crate) fn prefetch_row(column: &PackedColumn, row: usize) {
     prefetch_address(column.bytes().as_ptr().wrapping_add(row * column.width() as usize / 8));
+}
+
+/// Starts loading the `elements` at `indexes`, unless they are few enough to stay in the cache. The misses of this
+/// pass overlap better than those of a loop that uses the elements.
+#[inline(always)]
+pub(crate) fn prefetch_elements<T>(elements: &[T], indexes: impl Iterator<Item = usize>) {
+    if size_of_val(elements) > MAX_CACHED_TABLE_BYTES {
+        indexes.for_each(|index| prefetch_address(elements.as_ptr().wrapping_add(index).cast()));
+    }
 }
 
 /// It has no effect on other architectures than x86-64.

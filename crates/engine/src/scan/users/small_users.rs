@@ -9,7 +9,7 @@ use crate::scan::events::chunk::{CHUNK_ROWS, ChunkMask};
 use crate::scan::{Batch, Chunk, Cursor, WorkList, simd};
 
 /// A user with more rows is worth a chunk of their own.
-const MAX_USER_ROWS: usize = 256;
+const MAX_USER_ROWS: usize = 128;
 /// The user of this many rows is written at once.
 const BLOCK_LEN: usize = 16;
 
