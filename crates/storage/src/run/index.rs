@@ -53,6 +53,18 @@ impl IndexDescriptor {
 }
 
 impl RunReader {
+    /// Reads the index and the dictionary of a property into the cache. It skips UUIDs, which are mostly unique, so
+    /// that queries only search them.
+    pub(crate) fn read_look_up_structures(&self, property_index: usize) -> Result<()> {
+        let mut pages = self.find_index(property_index).into_iter().flat_map(|index| index.postings.iter());
+        pages.try_for_each(|(page, _)| page.read(&self.container).map(drop))?;
+        self.get_stored_texts(property_index).read_text_pages()
+    }
+
+    fn find_index(&self, property_index: usize) -> Option<&IndexDescriptor> {
+        self.footer.indexes.iter().find(|index| index.property_index == property_index)
+    }
+
     /// Returns a superset of the entries that have a row, hidden or not, whose value of a property is in `ranges`.
     ///
     /// The values are the codes of a string, or integers; `property_type` says which. Returns nothing if the property
@@ -65,8 +77,7 @@ impl RunReader {
     ) -> Result<Option<Candidates>> {
         let is_applicable = self.footer.dictionaries.get_stored_type(property_index) == property_type
             && (property_type != PropertyType::String || !ranges.iter().any(|range| range.contains(&0)));
-        let index = self.footer.indexes.iter().find(|index| index.property_index == property_index);
-        let Some(index) = index.filter(|_| is_applicable) else { return Ok(None) };
+        let Some(index) = self.find_index(property_index).filter(|_| is_applicable) else { return Ok(None) };
 
         let (entry_count, mut lists, mut posting_count) = (self.entry_count.max(1) as u64, Vec::new(), 0);
         for range in ranges.iter().filter(|range| !range.is_empty()) {

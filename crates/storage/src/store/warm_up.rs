@@ -79,6 +79,7 @@ fn read_columns(
 ) -> Result<()> {
     for LayerRun { run, .. } in runs {
         let block_indexes: BTreeSet<usize> = ranges.iter().flat_map(|range| run.find_block_indexes(*range)).collect();
+        let mut needed_properties = BTreeSet::new();
         for block_index in block_indexes {
             let reader = run.open_reader();
             let block = reader.read_block(block_index)?;
@@ -92,6 +93,9 @@ fn read_columns(
                 let SectionDescriptor { rows, user_offsets, .. } = section.descriptor;
                 for property in rows.properties.iter().filter(|property| is_needed(section, Some(property.index))) {
                     property.read(&reader.container, user_offsets)?;
+                    if needed_properties.insert(property.index) {
+                        reader.read_look_up_structures(property.index)?;
+                    }
                 }
             }
         }

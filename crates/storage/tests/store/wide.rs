@@ -125,3 +125,18 @@ fn malformed_wide_slice_with_valid_checksums_is_rejected_or_harmless() -> Result
     assert!(outcome_counts.iter().all(|count| *count > 20), "rejected and accepted slices: {outcome_counts:?}");
     Ok(())
 }
+
+#[test]
+fn a_first_load_caches_its_dictionaries_and_indexes() -> Result<()> {
+    let options = StoreOptions { indexes_all_properties: true, ..StoreOptions::default() };
+    let (cache, store) =
+        (options.column_cache.clone(), Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, options)?);
+    let load = store.prepare_load(&create_schema(), &[create_slice(&generate_events(5, MIN_USER_COUNT))?])?;
+    store.warm_up_load(&load, &[HashRange::FULL])?;
+    store.apply_load(1, load)?;
+    let (run, read_bytes) = (store.snapshot(1)?.runs()[0].run().open_reader(), cache.get_statistics().read_bytes);
+    let code = run.dictionary(0)?.find_lower_bound("advertiser 3")? as i64 + 1;
+    assert!(run.find_candidates(0, PropertyType::String, &[code..=code])?.is_some());
+    assert_eq!(cache.get_statistics().read_bytes, read_bytes);
+    Ok(())
+}

@@ -141,6 +141,12 @@ impl<'a> Texts<'a> {
         Ok(())
     }
 
+    /// Reads all pages but those of UUIDs.
+    pub fn read_text_pages(&self) -> Result<()> {
+        let mut pages = self.descriptor.pages.iter().filter(|(page, _)| !matches!(page, PageDescriptor::Uuids { .. }));
+        pages.try_for_each(|(page, _)| self.read_page(page).map(drop))
+    }
+
     #[cold]
     fn report_missing(&self, index: usize) -> StorageError {
         StorageError::corrupt(&self.container.name, format!("entry {index} of a dictionary is missing"))
