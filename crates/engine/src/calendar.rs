@@ -54,11 +54,15 @@ pub(crate) fn find_ordinal(interval: Interval, timezone: &TimeZone, timestamp: T
     ordinal + i32::from(get_period_start(interval, timezone, ordinal + 1) <= timestamp)
 }
 
-/// The periods that overlap a span of time, indexed from 0, with constant-time look-up.
+/// The periods that a scan needs, indexed from 0, with constant-time look-up in the longest stretch of them.
+///
+/// Each gap between these, and before and after them, counts as one period that has no ordinal. So an event with an
+/// absurd timestamp adds a few periods, and not those of the centuries up to it.
 pub(crate) struct Calendar {
-    first_ordinal: i32,
+    ordinals: Vec<Option<i32>>,
     /// The start of each period, and the end of the last.
     starts: Vec<Timestamp>,
+    first_bucket_time: Timestamp,
     buckets: Vec<Bucket>,
     /// Per period: how many consecutive periods from it on have its length.
     equal_length_counts: Vec<u32>,
@@ -72,14 +76,44 @@ struct Bucket {
     periods: [u32; 2],
 }
 
+fn search_period(starts: &[Timestamp], time: Timestamp) -> usize {
+    starts.partition_point(|start| *start <= time) - 1
+}
+
 impl Calendar {
-    pub fn new(interval: Interval, timezone: &TimeZone, span: RangeInclusive<Timestamp>) -> Self {
-        let [first_ordinal, last_ordinal] =
-            [span.start(), span.end()].map(|time| find_ordinal(interval, timezone, *time));
-        let starts: Vec<Timestamp> =
-            (first_ordinal..=last_ordinal + 1).map(|ordinal| get_period_start(interval, timezone, ordinal)).collect();
-        let search_period = |time: Timestamp| starts.partition_point(|start| *start <= time) - 1;
-        let buckets = (starts[0]..=*span.end()).step_by(1 << BUCKET_SHIFT).map(|bucket_start| {
+    /// Covers `span`. It has the periods that overlap the sorted `occupied_times`, and `later_count` after each.
+    pub fn new(
+        interval: Interval,
+        timezone: &TimeZone,
+        span: RangeInclusive<Timestamp>,
+        occupied_times: &[Range<Timestamp>],
+        later_count: usize,
+    ) -> Self {
+        let find_ordinal = |time: Timestamp| find_ordinal(interval, timezone, time);
+        let (mut starts, mut ordinals, mut next_ordinal) = (vec![*span.start()], Vec::new(), i32::MIN);
+        for times in occupied_times {
+            let first_ordinal = find_ordinal(times.start).max(next_ordinal);
+            let end_ordinal = (find_ordinal(times.end - 1) + later_count as i32).min(find_ordinal(*span.end())) + 1;
+            let start_time = get_period_start(interval, timezone, first_ordinal);
+            if ordinals.is_empty() && start_time <= starts[0] {
+                starts[0] = start_time;
+            } else if first_ordinal > next_ordinal {
+                ordinals.push(None);
+                starts.push(start_time);
+            }
+            ordinals.extend((first_ordinal..end_ordinal).map(Some));
+            starts
+                .extend((first_ordinal..end_ordinal).map(|ordinal| get_period_start(interval, timezone, ordinal + 1)));
+            next_ordinal = end_ordinal;
+        }
+        if starts[ordinals.len()] <= *span.end() {
+            // It ends so late that no rounding of a time in `span` passes its end.
+            ordinals.push(None);
+            starts.push(span.end() + (span.end() - span.start()) + 1);
+        }
+        let search_period = |time: Timestamp| search_period(&starts, time);
+        let bucket_times = occupied_times.iter().max_by_key(|times| times.end - times.start).cloned().unwrap_or(0..0);
+        let buckets = bucket_times.clone().step_by(1 << BUCKET_SHIFT).map(|bucket_start| {
             let period = search_period(bucket_start);
             let boundary = starts[period + 1];
             Bucket { boundary, periods: [period as u32, search_period(boundary) as u32] }
@@ -90,7 +124,13 @@ impl Calendar {
                 equal_length_counts[index] += equal_length_counts[index + 1];
             }
         }
-        Self { first_ordinal, buckets: buckets.collect(), starts, equal_length_counts }
+        Self {
+            ordinals,
+            first_bucket_time: bucket_times.start,
+            buckets: buckets.collect(),
+            starts,
+            equal_length_counts,
+        }
     }
 
     pub fn period_count(&self) -> usize {
@@ -100,8 +140,10 @@ impl Calendar {
     /// Returns the index of the period that contains `timestamp`, which must be in the calendar's span.
     #[inline]
     pub fn find_period(&self, timestamp: Timestamp) -> usize {
-        let bucket = &self.buckets[((timestamp - self.starts[0]) >> BUCKET_SHIFT) as usize];
-        bucket.periods[usize::from(timestamp >= bucket.boundary)] as usize
+        match self.buckets.get(((timestamp - self.first_bucket_time) >> BUCKET_SHIFT) as usize) {
+            Some(bucket) => bucket.periods[usize::from(timestamp >= bucket.boundary)] as usize,
+            None => search_period(&self.starts, timestamp),
+        }
     }
 
     /// Multiplies each of `groups` by the number of periods, and adds the period of its entry in `timestamps`, which
@@ -146,7 +188,7 @@ impl Calendar {
     }
 
     pub fn get_ordinal(&self, index: usize) -> i32 {
-        self.first_ordinal + index as i32
+        self.ordinals[index].expect("no event in a gap is counted")
     }
 }
 
@@ -165,13 +207,27 @@ mod tests {
             let start = parse_timestamp(&format!("{first_date}T00:00:00Z")).unwrap();
             let span = start..=start + 7 * userseq_model::MICROS_PER_DAY;
             for interval in [Interval::Day, Interval::Week, Interval::Month] {
-                let calendar = Calendar::new(interval, &timezone, span.clone());
+                let calendar =
+                    Calendar::new(interval, &timezone, span.clone(), std::slice::from_ref(&(start..span.end() + 1)), 0);
                 for time in span.clone().step_by(600_000_000) {
                     let period = calendar.find_period(time);
                     assert!(calendar.get_times(period).contains(&time));
                     assert_eq!(calendar.get_ordinal(period), find_ordinal(interval, &timezone, time));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_distant_event_adds_only_a_few_periods() {
+        let [first, start, end, last] = ["0001-02-03", "2026-11-01", "2026-12-01", "9000-01-01"]
+            .map(|date| parse_timestamp(&format!("{date}T00:00:00Z")).unwrap());
+        let occupied_times = [first..first + 1, start..end, last..last + 1];
+        let calendar = Calendar::new(Interval::Day, &TimeZone::UTC, first..=last, &occupied_times, 7);
+        assert_eq!(calendar.period_count(), (1 + 7) + 1 + (30 + 7) + 1 + 1);
+        for time in [first, start, end - 1, end + 6 * userseq_model::MICROS_PER_DAY, last] {
+            let ordinal = calendar.get_ordinal(calendar.find_period(time));
+            assert_eq!(ordinal, find_ordinal(Interval::Day, &TimeZone::UTC, time));
         }
     }
 }

@@ -222,7 +222,12 @@ impl GroupedAnalysis for Retention {
     fn describe_reads(&self, query: &Query) -> Reads {
         let start = Selection::new_required(&self.start, query.range.clone());
         let returning = Selection::new(&self.returning, query.range.start..UNBOUNDED_RANGE.end);
-        Reads { selections: vec![start, returning], interval: Some(self.interval), ..Reads::default() }
+        Reads {
+            selections: vec![start, returning],
+            interval: Some(self.interval),
+            later_period_count: self.periods,
+            ..Reads::default()
+        }
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {

@@ -13,6 +13,7 @@ mod driver;
 mod events;
 mod grouping;
 mod numbers;
+mod occupied_times;
 mod plan;
 mod search;
 pub(crate) mod simd;

@@ -11,6 +11,7 @@ use userseq_storage::{RunView, Snapshot, StorageError};
 use super::IdSet;
 use super::conditions::matcher::{ConditionPlan, MatcherPlan};
 use super::numbers::NumberCoding;
+use super::occupied_times::find_occupied_times;
 use crate::calendar::Calendar;
 use crate::dictionary::{CodeMap, DictionaryCache, SharedDictionary};
 
@@ -25,6 +26,8 @@ pub(crate) struct Reads {
     pub operand: Option<Field>,
     /// The calendar periods that the analysis uses.
     pub interval: Option<Interval>,
+    /// How many periods it needs after each one that has an event in the range.
+    pub later_period_count: usize,
 }
 
 /// A kind of event.
@@ -138,15 +141,24 @@ impl Plan {
             ..Selection::new(&filter.matcher, query.range.clone())
         });
         reads.selections.extend(filter_selections);
-        let time_ranges = || runs.iter().map(|run| run.view.run().time_range());
-        let span = time_ranges().map(|times| times.0).min().unwrap_or(0)
-            ..=time_ranges().map(|times| times.1).max().unwrap_or(0);
+        let build_calendar = |interval| {
+            let occupied_times = find_occupied_times(&runs, &query.range)?;
+            let last_time = runs.iter().map(|run| run.view.run().time_range().1).max().unwrap_or(0);
+            let first_time = runs.iter().map(|run| run.view.run().time_range().0).min().unwrap_or(0);
+            Ok::<_, StorageError>(Calendar::new(
+                interval,
+                &query.timezone,
+                first_time..=last_time,
+                &occupied_times,
+                reads.later_period_count,
+            ))
+        };
         Ok(Self {
             range: query.range.clone(),
             breakdown: query.breakdown.iter().map(|field| planner.plan_field(field)).collect::<Result<_, _>>()?,
             key: reads.key.map(|field| planner.plan_field(&field)).transpose()?,
             operand: reads.operand.map(|field| planner.plan_field(&field)).transpose()?,
-            calendar: reads.interval.map(|interval| Calendar::new(interval, &query.timezone, span)),
+            calendar: reads.interval.map(build_calendar).transpose()?,
             selections: reads.selections.iter().map(|selection| planner.plan_selection(selection)).collect(),
             required_selections: (0..reads.selections.len())
                 .filter(|index| reads.selections[*index].is_required)

@@ -11,6 +11,7 @@ mod memory_budget;
 mod packed_widths;
 mod rare_groups;
 mod scatter;
+mod sparse_logs;
 mod top_groups;
 mod value_limit;
 mod warnings;

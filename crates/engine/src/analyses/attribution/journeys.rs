@@ -21,6 +21,9 @@ pub(super) const STARTED: usize = 0;
 pub(super) const CONVERTED: usize = 1;
 pub(super) const LOST: usize = 2;
 
+/// The transitions between groups with lower numbers are counted in a matrix.
+const DENSE_GROUP_COUNT: u32 = 64;
+
 #[derive(Clone, Default)]
 pub(super) struct Journeys {
     counts: Counts,
@@ -31,19 +34,31 @@ pub(super) struct Journeys {
 struct Counts {
     /// Per group.
     ends: Vec<JourneyEnds>,
+    /// Indexed by two groups below [`DENSE_GROUP_COUNT`], or empty.
+    dense_transitions: Vec<u64>,
     transitions: HashMap<(u32, u32), u64>,
     /// Per journey of the batch: its latest group, unless it is among [`Pass::open_journeys`].
     last_groups: Vec<Option<u32>>,
 }
 
 impl Counts {
+    #[inline]
+    fn add_transitions(&mut self, from: u32, to: u32, count: u64) {
+        if from.max(to) < DENSE_GROUP_COUNT {
+            grow_to(&mut self.dense_transitions, DENSE_GROUP_COUNT.pow(2) as usize)
+                [(from * DENSE_GROUP_COUNT + to) as usize] += count;
+        } else {
+            *self.transitions.entry((from, to)).or_default() += count;
+        }
+    }
+
     fn add_end(&mut self, group: u32, kind: usize) {
         grow_to(&mut self.ends, group as usize + 1)[group as usize][kind] += 1;
     }
 
     fn resume_journey(&mut self, journey: usize, group: u32) {
         match self.last_groups[journey] {
-            Some(last_group) => *self.transitions.entry((last_group, group)).or_default() += 1,
+            Some(last_group) => self.add_transitions(last_group, group, 1),
             None => self.add_end(group, STARTED),
         }
     }
@@ -79,7 +94,7 @@ impl Pass {
             transition_count -= 1;
         }
         if transition_count > 0 {
-            *counts.transitions.entry((group, self.group)).or_default() += transition_count;
+            counts.add_transitions(group, self.group, transition_count);
         }
         let new_journeys = open_journeys.end.max(self.open_journeys.start)..self.open_journeys.end;
         for journey in new_journeys.filter(|journey| Some(*journey) != self.own_journey) {
@@ -120,7 +135,20 @@ impl Journeys {
     ) {
         let (series, journey_count) = (batch.get_touches(0..class_count), self.counts.last_groups.len());
         let (mut pass, mut next_conversion) = (Pass::default(), 0);
+        // Until this time, no journey starts or ends and no conversion happens.
+        let mut next_change_time = Timestamp::MIN;
         self.events.for_each_event(series, &(get_times(0).start..get_times(journey_count - 1).end), |event| {
+            if event.time < next_change_time {
+                if !pass.open_journeys.is_empty() {
+                    let group = grouper.get_group(&event.resolve(series)) as u32;
+                    self.counts.add_transitions(
+                        std::mem::replace(&mut pass.group, group),
+                        group,
+                        pass.open_journeys.len() as u64,
+                    );
+                }
+                return;
+            }
             let (event, Range { mut start, mut end }) = (event.resolve(series), pass.open_journeys.clone());
             start += (start..journey_count).take_while(|journey| get_times(*journey).end <= event.time).count();
             end = end.max(start);
@@ -136,6 +164,13 @@ impl Journeys {
             }
             let group = if start < end { grouper.get_group(&event) as u32 } else { 0 };
             pass.advance(Pass { group, open_journeys: start..end, own_journey }, &mut self.counts);
+            let change_times = [
+                own_journey.map(|_| event.time),
+                (start < journey_count).then(|| get_times(start).end),
+                (end < journey_count).then(|| get_times(end).start),
+                batch.conversions.get(next_conversion).map(|conversion| conversion.time()),
+            ];
+            next_change_time = change_times.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
         });
         pass.advance(Pass { open_journeys: journey_count..journey_count, ..Pass::default() }, &mut self.counts);
     }
@@ -151,7 +186,11 @@ impl Journeys {
     }
 
     pub fn add_transitions_to_sums(&self, grouper: &Grouper, sums: &mut GroupSums) {
-        for (&(from, to), count) in &self.counts.transitions {
+        let dense_transitions = (0..)
+            .map(|index| (index / DENSE_GROUP_COUNT, index % DENSE_GROUP_COUNT))
+            .zip(&self.counts.dense_transitions);
+        let transitions = self.counts.transitions.iter().map(|(groups, count)| (*groups, count));
+        for ((from, to), count) in dense_transitions.chain(transitions).filter(|(_, count)| **count > 0) {
             grouper.add_pair_to_sums([from as usize, to as usize], *count, sums);
         }
     }
@@ -160,6 +199,7 @@ impl Journeys {
         self.events.memory_bytes()
             + get_heap_bytes(&self.counts.last_groups)
             + get_heap_bytes(&self.counts.ends)
+            + get_heap_bytes(&self.counts.dense_transitions)
             + self.counts.transitions.capacity() * size_of::<((u32, u32), u64)>()
     }
 }

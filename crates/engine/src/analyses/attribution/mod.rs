@@ -58,6 +58,7 @@ impl GroupedAnalysis for Attribution {
             key: self.match_field.clone(),
             operand: self.value.clone(),
             interval: self.interval,
+            ..Reads::default()
         }
     }
 

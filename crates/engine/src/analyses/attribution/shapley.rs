@@ -13,7 +13,7 @@ use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
 use super::tier::Batch;
 use crate::control::get_heap_bytes;
-use crate::scan::{Grouper, Series, SortedRuns};
+use crate::scan::{ChunkBuffer, Grouper, Series, SortedRuns};
 
 /// The time and group of a touch.
 type Touch = (Timestamp, u32);
@@ -33,6 +33,7 @@ struct TouchQueue {
     removed_count: usize,
     /// The times after `part`.
     unread_times: Range<Timestamp>,
+    timestamps: ChunkBuffer<Timestamp>,
 }
 
 impl TouchQueue {
@@ -43,7 +44,8 @@ impl TouchQueue {
         for piece in series.pieces {
             piece.for_each_chunk(piece.find_rows(&times), |chunk| {
                 let groups = grouper.read_groups(chunk).as_slice();
-                self.part.extend(chunk.iter_events().zip(groups).map(|(event, group)| (event.time, *group)));
+                self.part
+                    .extend(chunk.read_timestamps(&mut self.timestamps).iter().copied().zip(groups.iter().copied()));
             });
             self.part.end_run();
         }
@@ -126,7 +128,7 @@ impl Shapley {
 
     fn begin_batch(&mut self, batch: Batch, grouper: &mut Grouper) {
         let (first, last) = (batch.conversions[0], batch.conversions[batch.conversions.len() - 1]);
-        self.classes.resize(batch.tier.lookbacks.len(), Default::default());
+        grow_to(&mut self.classes, batch.tier.lookbacks.len());
         for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
             entering.unread_times = first.get_window(lookback).start..last.time() + 1;
             entering.read_part(series, grouper);

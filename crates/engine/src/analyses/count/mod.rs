@@ -75,7 +75,7 @@ impl BatchScanner for CountScanner {
 impl GroupedAnalysis for Count {
     fn describe_reads(&self, query: &Query) -> Reads {
         let selections = vec![Selection::new_required(&self.events, query.range.clone())];
-        Reads { selections, key: None, operand: self.sum.clone(), interval: self.interval }
+        Reads { selections, operand: self.sum.clone(), interval: self.interval, ..Reads::default() }
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {

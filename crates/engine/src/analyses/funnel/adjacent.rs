@@ -4,6 +4,7 @@
 //! events are read in order.
 
 use super::Steps;
+use super::adjacent_pass::AdjacentPass;
 use super::costs::estimate_search_cost;
 use super::counts::{Chain, FunnelCounts};
 use super::items::{Item, ItemReader};
@@ -19,7 +20,7 @@ pub(super) fn add_chains<'a>(
     steps: &Steps,
     user: User<'a>,
     only_start: Option<EventRef<'a>>,
-    slabs: &mut SlabReader,
+    (pass, slabs): (Option<&mut AdjacentPass>, &mut SlabReader),
     counts: &mut FunnelCounts,
 ) {
     let (starts, seconds, events) = (steps.get_series(user, 0), steps.get_series(user, 1), steps.get_all_events(user));
@@ -40,7 +41,10 @@ pub(super) fn add_chains<'a>(
         std::iter::successors(rare_series.find_first(times.clone()), |event| rare_series.find_following(event));
     for (index, event) in matches.take_while(|event| event.time < times.end).enumerate() {
         if index == MIN_SEARCHED_CHAINS && !is_search_cheaper {
-            return read_all_chains(steps, user, slabs, counts);
+            if !pass.is_some_and(|pass| pass.add_chains(steps, user, counts)) {
+                read_all_chains(steps, user, slabs, counts);
+            }
+            return;
         }
         let start = if rare_step == 0 {
             Some(event)

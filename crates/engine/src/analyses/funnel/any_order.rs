@@ -7,6 +7,7 @@
 use userseq_model::Timestamp;
 
 use super::Steps;
+use super::any_order_passes::AnyOrderPasses;
 use super::costs::SearchBudget;
 use super::counts::{Chain, FunnelCounts};
 use super::items::{Item, merge_duplicates};
@@ -25,9 +26,16 @@ pub(super) struct AnyOrderSearch {
 
 impl AnyOrderSearch {
     /// Records the first of the deepest chains of `user` in each group.
-    pub fn add_chains(&mut self, steps: &Steps, user: User, slabs: &mut SlabReader, counts: &mut FunnelCounts) {
+    pub fn add_chains(
+        &mut self,
+        steps: &Steps,
+        user: User,
+        (passes, slabs): (Option<&mut AnyOrderPasses>, &mut SlabReader),
+        counts: &mut FunnelCounts,
+    ) {
         match counts.grouper.is_trivial().then(|| self.find_chain(steps, user)).flatten() {
             Some(chain) => counts.add_chain(0, chain),
+            None if passes.is_some_and(|passes| passes.add_chains(steps, user, counts)) => {}
             None => self.read_all_chains(steps, user, slabs, counts),
         }
     }

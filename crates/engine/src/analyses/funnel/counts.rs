@@ -33,7 +33,7 @@ impl Chain {
     }
 }
 
-/// Many chains in the order of their starts. `finishes` matters only where the depth is complete.
+/// Many chains of one user. `finishes` matters only where the depth is complete.
 pub(super) struct ChainColumns<'a> {
     pub groups: Groups<'a>,
     pub depths: &'a [u32],

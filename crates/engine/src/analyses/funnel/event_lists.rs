@@ -5,9 +5,20 @@ use std::sync::Arc;
 
 use userseq_model::Timestamp;
 
+use super::Steps;
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_charged;
-use crate::scan::{Chunk, ChunkBuffer, EventId, EventRef, Grouper, Plan, Series, SortedRuns};
+use crate::scan::{Chunk, ChunkBuffer, EventId, EventRef, Grouper, Plan, Series, SortedRuns, User};
+
+/// A user whose rows, at one time per step each, take more than this is read in slabs instead.
+const MAX_USER_BYTES: usize = 32 << 20;
+
+/// Returns whether all events of `user` may be decoded at once.
+#[inline]
+pub(super) fn fits_lists(steps: &Steps, user: User) -> bool {
+    let row_bytes = steps.count.next_power_of_two().max(4) * size_of::<Timestamp>();
+    user.get_union(0..steps.roles.len()).count_rows() * row_bytes <= MAX_USER_BYTES
+}
 
 /// The columns that were not asked for are empty.
 #[derive(Clone, Default)]

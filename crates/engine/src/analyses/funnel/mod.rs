@@ -4,12 +4,15 @@
 //!
 //! The general [`scanner`] takes every funnel. If one chain decides a user's depth, [`search`] jumps from step to step
 //! and reads few events. Otherwise, or where that turns out to cost more, [`step_passes`] or the [`sweep`] find all
-//! chains. [`adjacent`] and [`any_order`] have a search and a pass for the other orders of steps.
+//! chains. [`adjacent`] and [`any_order`] do both for the other orders of steps, with [`adjacent_pass`] and
+//! [`any_order_passes`] as their flat passes.
 //!
 //! Two scanners are faster for the most common options: [`batch_search`] and [`forward_join`].
 
 mod adjacent;
+mod adjacent_pass;
 mod any_order;
+mod any_order_passes;
 mod batch_search;
 mod costs;
 mod counts;
@@ -31,6 +34,8 @@ mod step_passes;
 mod steps;
 mod strategy;
 mod sweep;
+#[cfg(test)]
+mod tests;
 mod ties;
 
 use userseq_model::query::{Funnel, StepOrder};
@@ -57,9 +62,9 @@ impl GroupedAnalysis for Funnel {
         });
         Reads {
             selections: selections.collect(),
-            operand: None,
             key: get_shared_hold(self).map(|hold| hold.field.clone()),
             interval: self.interval,
+            ..Reads::default()
         }
     }
 

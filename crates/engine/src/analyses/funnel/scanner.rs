@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use userseq_model::query::{Attempts, Funnel, StepOrder};
 
+use super::adjacent_pass::AdjacentPass;
 use super::any_order::AnyOrderSearch;
+use super::any_order_passes::AnyOrderPasses;
 use super::counts::FunnelCounts;
+use super::event_lists::ListReader;
 use super::search::ChainSearch;
 use super::slab::SlabReader;
 use super::step_passes::StepPasses;
@@ -23,22 +26,28 @@ pub(crate) struct FunnelScanner<const N: usize> {
     counts: FunnelCounts,
     slabs: SlabReader,
     search: ChainSearch,
+    /// At most one of these three is present.
     passes: Option<StepPasses<N>>,
+    adjacent_pass: Option<AdjacentPass>,
+    any_order_passes: Option<AnyOrderPasses>,
     sweep: Sweep<N>,
     any_order: AnyOrderSearch,
 }
 
 impl<const N: usize> FunnelScanner<N> {
-    /// With `uses_passes`, only the users whom [`StepPasses`] cannot take are swept.
+    /// With `uses_passes`, only the users whom the flat passes cannot take are read in slabs.
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, uses_passes: bool) -> Self {
         let (steps, counts) = (Arc::new(Steps::new(plan, funnel)), FunnelCounts::new(plan, funnel));
+        let create_reader = |order| (uses_passes && funnel.order == order).then(|| ListReader::new(plan));
         Self {
             attempts: funnel.attempts,
             is_searchable: steps.held.is_empty() && (counts.grouper.is_trivial() || funnel.attempts == Attempts::First),
             counts,
             slabs: SlabReader::new(plan, &steps),
             search: ChainSearch::default(),
-            passes: uses_passes.then(|| StepPasses::new(plan, &steps)),
+            passes: create_reader(StepOrder::Sequential).map(|reader| StepPasses::new(reader, &steps)),
+            adjacent_pass: create_reader(StepOrder::Adjacent).map(AdjacentPass::new),
+            any_order_passes: create_reader(StepOrder::Any).map(|reader| AnyOrderPasses::new(reader, &steps)),
             sweep: Sweep::new(plan, funnel, &steps),
             any_order: AnyOrderSearch::default(),
             steps,
@@ -55,8 +64,10 @@ impl<const N: usize> FunnelScanner<N> {
             },
         };
         match steps.order {
-            StepOrder::Any => self.any_order.add_chains(steps, user, slabs, counts),
-            StepOrder::Adjacent => adjacent::add_chains(steps, user, only_start, slabs, counts),
+            StepOrder::Any => self.any_order.add_chains(steps, user, (self.any_order_passes.as_mut(), slabs), counts),
+            StepOrder::Adjacent => {
+                adjacent::add_chains(steps, user, only_start, (self.adjacent_pass.as_mut(), slabs), counts)
+            }
             StepOrder::Sequential => {
                 let start_times = only_start.map_or(steps.start_times.clone(), |start| start.time..start.time + 1);
                 if self.is_searchable
@@ -106,6 +117,8 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
         self.counts.memory_bytes()
             + self.slabs.memory_bytes()
             + self.passes.as_ref().map_or(0, StepPasses::memory_bytes)
+            + self.adjacent_pass.as_ref().map_or(0, AdjacentPass::memory_bytes)
+            + self.any_order_passes.as_ref().map_or(0, AnyOrderPasses::memory_bytes)
             + self.sweep.memory_bytes()
     }
 

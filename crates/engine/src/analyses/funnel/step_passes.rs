@@ -3,23 +3,19 @@
 //! It computes what the [`sweep`](super::sweep) does, several times faster, since it never merges the steps into one
 //! list. In exchange it holds a user's events in memory, and cannot decide which steps tied events fill if they compete.
 
-use std::sync::Arc;
-
 use userseq_model::Timestamp;
 
 use super::super::grow_to;
 use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
-use super::event_lists::{Columns, EventList, ListReader};
+use super::event_lists::{Columns, EventList, ListReader, fits_lists};
 use super::finish_times::StepTimes;
 use super::latest_starts::NO_START;
 use super::step_join::{StepJoin, Transition};
 use crate::control::get_heap_bytes;
 use crate::scan::simd::vectorize;
-use crate::scan::{EventRef, Groups, Plan, User, WorkList, rank_times};
+use crate::scan::{EventRef, Groups, User, WorkList, rank_times};
 
-/// A user whose rows, at one time per step each, would take more than this is swept instead.
-const MAX_USER_BYTES: usize = 32 << 20;
 /// A step is reduced to the successors of the previous step's events if it has this many events for each of them.
 const MIN_EVENTS_PER_SUCCESSOR: usize = 4;
 
@@ -43,9 +39,9 @@ pub(super) struct StepPasses<const N: usize> {
 }
 
 impl<const N: usize> StepPasses<N> {
-    pub fn new(plan: &Arc<Plan>, steps: &Steps) -> Self {
+    pub fn new(reader: ListReader, steps: &Steps) -> Self {
         let (exclusions, join, step_times, starts, bounds, ranks, depths, finishes) = Default::default();
-        let (reader, lists) = (ListReader::new(plan), vec![EventList::default(); steps.count]);
+        let lists = vec![EventList::default(); steps.count];
         Self { reader, lists, exclusions, join, step_times, starts, bounds, ranks, depths, finishes }
     }
 
@@ -58,7 +54,7 @@ impl<const N: usize> StepPasses<N> {
         only_start: Option<EventRef>,
         counts: &mut FunnelCounts,
     ) -> bool {
-        if user.get_union(0..steps.roles.len()).count_rows() * size_of::<StepTimes<N>>() > MAX_USER_BYTES {
+        if !fits_lists(steps, user) {
             return false;
         }
         let Some(max_depth) = self.read_lists(steps, user, only_start, counts) else { return false };

@@ -18,8 +18,8 @@ pub(super) enum Strategy {
     BatchSearch,
     /// [`forward_join`].
     ForwardJoin,
-    /// [`step_passes`](super::step_passes), and [`Self::General`] for the users that those cannot take.
-    StepPasses,
+    /// Flat passes over decoded events, and [`Self::General`] for the users that those cannot take.
+    FlatPasses,
     /// Takes every funnel and every user.
     General,
 }
@@ -41,8 +41,7 @@ impl Strategy {
             time_to_convert,
         } = funnel;
         let steps = Steps::new(plan, funnel);
-        let is_sequential = *order == StepOrder::Sequential;
-        let has_only_time_rules = is_sequential
+        let has_only_time_rules = *order == StepOrder::Sequential
             && *attempts == Attempts::All
             && *breakdown_step_index == 0
             && interval.is_none()
@@ -57,19 +56,23 @@ impl Strategy {
             && steps.count <= forward_join::MAX_STEPS
             && step_limits.iter().all(Option::is_none)
             && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
-        // Before the first held step a later event can beat an earlier one, so an exclusion needs the chains of both.
-        let is_step_passes = is_sequential && !(1..=steps.held.start).any(|step| steps.restricts_entry(step));
+        let is_flat_passes = match order {
+            // Before the first held step a later event can beat an earlier one, so an exclusion needs both.
+            StepOrder::Sequential => !(1..=steps.held.start).any(|step| steps.restricts_entry(step)),
+            StepOrder::Adjacent => true,
+            StepOrder::Any => (0..steps.roles.len()).all(|left| !(0..left).any(|right| plan.may_overlap(left, right))),
+        };
         let strategies = [
             (Self::BatchSearch, is_batch_search),
             (Self::ForwardJoin, is_forward_join),
-            (Self::StepPasses, is_step_passes),
+            (Self::FlatPasses, is_flat_passes),
             (Self::General, true),
         ];
         strategies.into_iter().filter_map(|(strategy, is_applicable)| is_applicable.then_some(strategy)).collect()
     }
 
     pub fn scan(self, funnel: &Funnel, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        let (plan, uses_passes) = (scan.plan, self == Self::StepPasses);
+        let (plan, uses_passes) = (scan.plan, self == Self::FlatPasses);
         match (self, funnel.steps.len()) {
             (Self::BatchSearch, _) => run_scanner(funnel, scan, BatchFunnelScanner::new(plan, funnel)),
             (Self::ForwardJoin, _) => run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
