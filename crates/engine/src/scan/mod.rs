@@ -20,6 +20,7 @@ pub(crate) mod simd;
 mod users;
 
 pub(crate) use conditions::byte_codes::IdSet;
+pub(crate) use conditions::filter::MASK_ROWS;
 pub(crate) use driver::scanner::{BatchScanner, MemoryCheck, Scanner};
 pub(crate) use driver::{IdentifiedUser, OpenUnit, run_scanners, scan_users, visit_units};
 pub(crate) use events::chunk::{Chunk, ChunkBuffer};

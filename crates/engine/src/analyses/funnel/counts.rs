@@ -45,6 +45,7 @@ pub(super) struct ChainColumns<'a> {
 pub(super) struct FunnelCounts {
     pub grouper: Grouper,
     step_count: usize,
+    omits_first_step: bool,
     user_depths: UserDepths,
     /// Per group: the users at each depth from 1.
     user_counts: Vec<u32>,
@@ -76,13 +77,22 @@ struct Durations {
 }
 
 impl FunnelCounts {
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel) -> Self {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, omits_first_step: bool) -> Self {
         let step_count = funnel.steps.len();
         let durations = funnel.time_to_convert.clone().map(|bounds| Durations { bounds, ..Durations::default() });
         let duration_bytes = durations.as_ref().map_or(0, |durations| durations.get_width() * size_of::<i128>());
         let grouper = Grouper::for_breakdown(plan, (step_count + 1) * size_of::<u32>() + duration_bytes);
         let (user_depths, user_counts, timestamps) = Default::default();
-        Self { grouper, step_count, user_depths, user_counts, open_groups: None, durations, timestamps }
+        Self {
+            grouper,
+            step_count,
+            omits_first_step,
+            user_depths,
+            user_counts,
+            open_groups: None,
+            durations,
+            timestamps,
+        }
     }
 
     pub fn has_durations(&self) -> bool {
@@ -191,6 +201,10 @@ impl FunnelCounts {
         for (group, row) in self.user_counts.chunks(self.step_count).enumerate() {
             let Some(last_index) = row.iter().rposition(|count| *count > 0) else { continue };
             counters.splice(.., row[..=last_index].iter().map(|count| i128::from(*count)));
+            if self.omits_first_step {
+                // The users who get further were counted at depth 1 too.
+                counters[0] = -counters[1..].iter().sum::<i128>();
+            }
             if let Some(durations) = self.durations.as_ref().filter(|_| counters.len() == self.step_count) {
                 counters.extend(&durations.counters[group * durations.get_width()..][..durations.get_width()]);
             }
@@ -230,7 +244,8 @@ impl UserDepths {
     fn raise_each_depth(&mut self, groups: Groups, depths: &[u32], max_depth: usize) {
         if groups.group_count > u32::BITS as usize || depths.len() < MIN_CHAINS_PER_PASS * max_depth {
             return self.update_depths(groups.group_count, |raiser| {
-                groups.for_each_with(depths, |group, depth| raiser.raise_depth(group, *depth as u8));
+                let blocks = groups.as_slice().chunks(u64::BITS as usize).zip(depths.chunks(u64::BITS as usize));
+                blocks.for_each(|(groups, depths)| raiser.raise_block(groups, depths));
             });
         }
         for depth in 1..=max_depth as u32 {
@@ -264,6 +279,22 @@ struct DepthRaiser<'a> {
 }
 
 impl DepthRaiser<'_> {
+    /// Raises up to 64 groups. Listing the new ones afterwards keeps each store's address independent of earlier loads.
+    #[inline(always)]
+    fn raise_block(&mut self, groups: &[u32], depths: &[u32]) {
+        let mut new_groups = 0u64;
+        for (&group, &depth) in groups.iter().zip(depths).rev() {
+            let old_depth = self.depths[group as usize];
+            self.depths[group as usize] = old_depth.max(depth as u8);
+            new_groups = new_groups << 1 | u64::from((old_depth == 0) & (depth > 0));
+        }
+        for slot in &mut self.groups[self.group_count..][..new_groups.count_ones() as usize] {
+            *slot = groups[new_groups.trailing_zeros() as usize];
+            new_groups &= new_groups - 1;
+            self.group_count += 1;
+        }
+    }
+
     /// Whether a group is new is unpredictable, so both cases take the same instructions.
     #[inline(always)]
     fn raise_depth(&mut self, group: usize, depth: u8) {

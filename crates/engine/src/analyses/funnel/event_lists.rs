@@ -110,13 +110,20 @@ impl ListReader {
         }
     }
 
-    /// Sets `list` to `event` alone.
-    pub fn read_event(&mut self, event: &EventRef, columns: Columns, list: &mut EventList) {
+    /// Sets `list` to `events`, which ascend in time.
+    pub fn read_events<'a>(
+        &mut self,
+        events: impl Iterator<Item = EventRef<'a>>,
+        mut columns: Columns,
+        list: &mut EventList,
+    ) {
         list.clear();
-        list.times.push(event.time);
-        list.ids.extend(columns.has_ids.then(|| event.id()));
-        list.values.extend(columns.has_values.then(|| self.held_grouper.get_group(event) as u32));
-        list.groups.extend(columns.grouper.map(|grouper| grouper.get_group(event) as u32));
+        for event in events {
+            list.times.push(event.time);
+            list.ids.extend(columns.has_ids.then(|| event.id()));
+            list.values.extend(columns.has_values.then(|| self.held_grouper.get_group(&event) as u32));
+            list.groups.extend(columns.grouper.as_mut().map(|grouper| grouper.get_group(&event) as u32));
+        }
     }
 
     /// Keeps only the events of `list` at the ascending `indexes`.

@@ -20,6 +20,8 @@ pub(super) struct FirstStepScanner<S> {
     /// `None` if a user can count without an event of the first step, or cannot without one of the second.
     counter: Option<StartCounter>,
     chains: S,
+    /// Whether `chains` leaves the starts of its users to `counter` too.
+    counts_all_starts: bool,
 }
 
 #[derive(Clone)]
@@ -31,38 +33,57 @@ enum StartCounter {
 }
 
 impl<S> FirstStepScanner<S> {
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S) -> Self {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, chains: S, counts_all_starts: bool) -> Self {
         let (steps, grouper) = (Arc::new(Steps::new(plan, funnel)), Grouper::for_breakdown(plan, size_of::<u64>()));
         let is_applicable = steps.order != StepOrder::Any && steps.breakdown_step == 0 && steps.selections[1] != 0;
         let counter = is_applicable.then(|| match grouper.is_trivial() || funnel.attempts == Attempts::First {
             true => StartCounter::First { grouper: grouper.into(), user_counts: Vec::new() },
             false => StartCounter::Each(EventCounter::new(plan).into()),
         });
-        Self { steps, counter, chains }
+        Self { steps, counter, chains, counts_all_starts }
     }
 }
 
 impl StartCounter {
+    fn memory_bytes(&self) -> usize {
+        match self {
+            Self::First { grouper, user_counts } => grouper.memory_bytes() + get_heap_bytes(user_counts),
+            Self::Each(counter) => counter.memory_bytes(),
+        }
+    }
+
     fn add_users(&mut self, steps: &Steps, mut users: UserSet) -> Result<(), ScanError> {
         match self {
             Self::First { grouper, user_counts } if grouper.is_trivial() => {
                 users.retain_by_count(0, &(1..=u64::MAX))?;
                 grow_to(user_counts, 1)[0] += users.len() as u64;
             }
+            _ => self.add_batch(steps, &mut users.read_selections(1)?),
+        }
+        Ok(())
+    }
+
+    /// It may remove from `batch` users and rows that have no start.
+    fn add_batch(&mut self, steps: &Steps, batch: &mut Batch) {
+        match self {
             Self::First { grouper, user_counts } => {
-                let (mut batch, mut groups) = (users.read_selections(1)?, Vec::new());
-                let probes = batch.find_first_times(0, &steps.start_times);
+                let (probes, mut groups) = (batch.find_first_times(0, &steps.start_times), Vec::new());
                 grouper.list_groups(&batch.selections[0].list_found_events(&probes), &mut groups);
                 let user_counts = grow_to(user_counts, grouper.group_count());
                 groups.iter().for_each(|group| user_counts[*group as usize] += 1);
             }
             Self::Each(counter) => {
-                let mut batch = users.read_selections(1)?;
                 batch.narrow_to(0, &steps.start_times);
-                counter.add_batch(&batch, 0, &steps.start_times);
+                counter.add_batch(batch, 0, &steps.start_times);
             }
         }
-        Ok(())
+    }
+}
+
+impl<S: BatchScanner> FirstStepScanner<S> {
+    fn find_chains(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        let counter_bytes = self.counter.as_ref().map_or(0, StartCounter::memory_bytes);
+        self.chains.scan_batch(batch, &|byte_count| check_memory(counter_bytes + byte_count))
     }
 }
 
@@ -71,22 +92,26 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
 
     fn scan_set(&mut self, mut users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
         if let Some(counter) = &mut self.counter {
-            counter.add_users(&self.steps, users.split_off_users_without(self.steps.selections[1])?)?;
+            let second_selection = self.steps.selections[1];
+            if self.counts_all_starts {
+                counter.add_users(&self.steps, users.clone())?;
+                users.retain_users_with(second_selection)?;
+            } else {
+                counter.add_users(&self.steps, users.split_off_users_without(second_selection)?)?;
+            }
         }
-        if users.is_empty() { Ok(()) } else { self.scan_batch(users.read_batch()?, check_memory) }
+        if users.is_empty() { Ok(()) } else { self.find_chains(users.read_batch()?, check_memory) }
     }
 
-    fn scan_batch(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
-        let counter_bytes = self.memory_bytes() - self.chains.memory_bytes();
-        self.chains.scan_batch(batch, &|byte_count| check_memory(counter_bytes + byte_count))
+    fn scan_batch(&mut self, mut batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+        if let Some(counter) = self.counter.as_mut().filter(|_| self.counts_all_starts) {
+            counter.add_batch(&self.steps, &mut batch);
+        }
+        self.find_chains(batch, check_memory)
     }
 
     fn memory_bytes(&self) -> usize {
-        self.chains.memory_bytes()
-            + self.counter.as_ref().map_or(0, |counter| match counter {
-                StartCounter::First { grouper, user_counts } => grouper.memory_bytes() + get_heap_bytes(user_counts),
-                StartCounter::Each(counter) => counter.memory_bytes(),
-            })
+        self.chains.memory_bytes() + self.counter.as_ref().map_or(0, StartCounter::memory_bytes)
     }
 
     fn share_work(scanners: &mut [Self]) {

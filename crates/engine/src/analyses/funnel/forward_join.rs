@@ -15,6 +15,7 @@ use super::super::{grow_to, swap_states};
 use super::Steps;
 use super::scanner::FunnelScanner;
 use super::start_stamps::StartStamps;
+use super::strategy::Strategy;
 use crate::control::get_heap_bytes;
 use crate::scan::{Batch, ChunkBuffer, GroupSums, Grouper, Piece, Plan, Scanner, Series, SortedRuns, User};
 
@@ -218,7 +219,7 @@ impl Scanner for ForwardJoinScanner {
 
     fn scan_user(&mut self, user: User) {
         if user.get_union(1..self.steps.held.end).count_rows() > MAX_LISTED_ROWS {
-            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, false));
+            let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, Strategy::General));
             return self.sweep_scanner.get_or_insert_with(create_scanner).scan_user(user);
         }
         let (starts, range) = (user.get_series(0), &self.steps.start_times);

@@ -20,6 +20,7 @@ mod event_lists;
 mod finish_times;
 mod first_step;
 mod forward_join;
+mod held_starts;
 mod items;
 mod latest_starts;
 mod matching;

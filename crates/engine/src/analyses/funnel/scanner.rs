@@ -12,9 +12,13 @@ use super::event_lists::ListReader;
 use super::search::ChainSearch;
 use super::slab::SlabReader;
 use super::step_passes::StepPasses;
+use super::strategy::Strategy;
 use super::sweep::Sweep;
 use super::{Steps, adjacent};
 use crate::scan::{Batch, GroupSums, Plan, Scanner, User};
+
+/// With more starts for each event that searches among them, most of their cache lines are never read.
+const MAX_PREFETCHED_STARTS_PER_SEARCH: usize = 128;
 
 /// Takes funnels of up to `N` steps.
 #[derive(Clone)]
@@ -35,17 +39,20 @@ pub(crate) struct FunnelScanner<const N: usize> {
 }
 
 impl<const N: usize> FunnelScanner<N> {
-    /// With `uses_passes`, only the users whom the flat passes cannot take are read in slabs.
-    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, uses_passes: bool) -> Self {
-        let (steps, counts) = (Arc::new(Steps::new(plan, funnel)), FunnelCounts::new(plan, funnel));
-        let create_reader = |order| (uses_passes && funnel.order == order).then(|| ListReader::new(plan));
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, strategy: Strategy) -> Self {
+        let omits_first_step = strategy == Strategy::HeldStarts;
+        let steps = Arc::new(Steps { omits_first_step, ..Steps::new(plan, funnel) });
+        let (counts, has_durations) =
+            (FunnelCounts::new(plan, funnel, omits_first_step), funnel.time_to_convert.is_some());
+        let create_reader =
+            |order| (strategy != Strategy::General && funnel.order == order).then(|| ListReader::new(plan));
         Self {
             attempts: funnel.attempts,
             is_searchable: steps.held.is_empty() && (counts.grouper.is_trivial() || funnel.attempts == Attempts::First),
             counts,
             slabs: SlabReader::new(plan, &steps),
             search: ChainSearch::default(),
-            passes: create_reader(StepOrder::Sequential).map(|reader| StepPasses::new(reader, &steps)),
+            passes: create_reader(StepOrder::Sequential).map(|reader| StepPasses::new(reader, &steps, has_durations)),
             adjacent_pass: create_reader(StepOrder::Adjacent).map(AdjacentPass::new),
             any_order_passes: create_reader(StepOrder::Any).map(|reader| AnyOrderPasses::new(reader, &steps)),
             sweep: Sweep::new(plan, funnel, &steps),
@@ -101,12 +108,17 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
                 .take_while(|series| !series.has_no_rows())
                 .for_each(|series| series.prefetch_search(start_times.start));
         } else {
-            self.steps.get_series(user, *breakdown_step).prefetch_times(start_times);
+            let series = self.steps.get_series(user, *breakdown_step);
+            if !self.steps.omits_first_step
+                || series.count_rows() <= MAX_PREFETCHED_STARTS_PER_SEARCH * self.steps.get_series(user, 1).count_rows()
+            {
+                series.prefetch_times(start_times);
+            }
         }
     }
 
     fn scan_user(&mut self, user: User) {
-        if !self.is_searchable {
+        if !self.is_searchable && !self.steps.omits_first_step {
             self.counts.align_codes(self.steps.get_series(user, self.steps.breakdown_step));
         }
         self.add_chains(user);

@@ -10,11 +10,12 @@ use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
 use super::event_lists::{Columns, EventList, ListReader, fits_lists};
 use super::finish_times::StepTimes;
+use super::held_starts::find_held_starts;
 use super::latest_starts::NO_START;
-use super::step_join::{StepJoin, Transition};
+use super::step_join::{Depths, StepJoin, Transition};
 use crate::control::get_heap_bytes;
 use crate::scan::simd::vectorize;
-use crate::scan::{EventRef, Groups, User, WorkList, rank_times};
+use crate::scan::{EventRef, Groups, Piece, User, WorkList, rank_times};
 
 /// A step is reduced to the successors of the previous step's events if it has this many events for each of them.
 const MIN_EVENTS_PER_SUCCESSOR: usize = 4;
@@ -36,13 +37,14 @@ pub(super) struct StepPasses<const N: usize> {
     ranks: Vec<u32>,
     depths: Vec<u32>,
     finishes: Vec<Timestamp>,
+    has_durations: bool,
 }
 
 impl<const N: usize> StepPasses<N> {
-    pub fn new(reader: ListReader, steps: &Steps) -> Self {
+    pub fn new(reader: ListReader, steps: &Steps, has_durations: bool) -> Self {
         let (exclusions, join, step_times, starts, bounds, ranks, depths, finishes) = Default::default();
         let lists = vec![EventList::default(); steps.count];
-        Self { reader, lists, exclusions, join, step_times, starts, bounds, ranks, depths, finishes }
+        Self { reader, lists, exclusions, join, step_times, starts, bounds, ranks, depths, finishes, has_durations }
     }
 
     /// Records the chains of `user`: all of them, or those from `only_start`. Returns false, having recorded nothing,
@@ -78,34 +80,44 @@ impl<const N: usize> StepPasses<N> {
         only_start: Option<EventRef>,
         counts: &mut FunnelCounts,
     ) -> Option<usize> {
-        let mut times = steps.start_times.clone();
+        let (mut times, mut held_starts, mut has_ids) = (steps.start_times.clone(), Vec::new(), false);
+        let has_held_starts = steps.omits_first_step && find_held_starts(steps, user, &mut held_starts).is_some();
         for step in 0..steps.count {
             let (earlier_lists, [list, ..]) = self.lists.split_at_mut(step) else {
                 unreachable!("each step has a list")
             };
+            let compares_ids = std::mem::replace(
+                &mut has_ids,
+                needs_event_ids(steps, user, step + 1, step > 0 || only_start.is_none()),
+            );
             let columns = Columns {
-                has_ids: steps.needs_event_ids(step) || steps.needs_event_ids(step + 1),
+                has_ids: compares_ids || has_ids,
                 has_values: steps.held.contains(&step),
                 grouper: (step == steps.breakdown_step).then_some(&mut counts.grouper),
             };
             match only_start.filter(|_| step == 0) {
-                Some(start) => self.reader.read_event(&start, columns, list),
+                Some(start) => self.reader.read_events(std::iter::once(start), columns, list),
+                None if step == 0 && has_held_starts => {
+                    // The event of the second step has the start's value, and so its group.
+                    let starts = held_starts.iter().map(|&(time, event)| EventRef { time, ..event });
+                    self.reader.read_events(starts, columns, list)
+                }
                 None => self.reader.read_list(steps.get_series(user, step), &times, columns, list),
             }
             let (Some(&first_time), Some(&last_time)) = (list.times.first(), list.times.last()) else {
                 return Some(step);
             };
             times = first_time..if step == 0 { last_time + steps.window + 1 } else { times.end };
-            let Some(previous) = earlier_lists.last() else { continue };
             if steps.may_repeat_event[step..].iter().take(2).any(|may_repeat| *may_repeat) && has_ties(&list.times) {
                 return None;
             }
+            let Some(previous) = earlier_lists.last() else { continue };
             let is_first_best = !steps.held.contains(&step) && !steps.restricts_entry(step + 1);
             if step > steps.breakdown_step && is_first_best && previous.len() * MIN_EVENTS_PER_SUCCESSOR < list.len() {
                 list_successors(previous, list, steps.may_repeat_event[step], &mut self.ranks);
                 self.reader.retain_indexes(list, &self.ranks);
             }
-            if steps.needs_event_ids(step) && has_distinct_tied_events(previous, list) {
+            if compares_ids && has_distinct_tied_events(previous, list) {
                 return None;
             }
         }
@@ -182,43 +194,24 @@ impl<const N: usize> StepPasses<N> {
             events,
             next_events: if has_next_step { &lists[step + 1] } else { &no_events },
             next_times,
-            deadlines: bounds,
+            deadlines: (!bounds.is_empty()).then_some(bounds),
             min_gap: i64::from(has_next_step && steps.may_repeat_event[step + 1]),
             value_count: is_held.then(|| reader.held_grouper.group_count()),
             is_earliest_best: step >= steps.held.start
                 && !(step + 2..max_depth).any(|step| steps.restricts_entry(step)),
         };
         if step > steps.breakdown_step {
-            let step_times = grow_to(step_times, events.len());
-            return vectorize(
-                #[inline(always)]
-                || {
-                    join.join_steps(
-                        &transition,
-                        #[inline(always)]
-                        |index, times| step_times[index] = times,
-                    )
-                },
-            );
+            return join.compute_times(&transition, grow_to(step_times, events.len()));
         }
         let starts = if step == 0 { &events.times[..] } else { &starts[..events.len()] };
-        let (depths, finishes) =
-            (&mut grow_to(depths, starts.len())[..starts.len()], &mut grow_to(finishes, starts.len())[..starts.len()]);
-        let (window, last_step) = (steps.window, (steps.count - 1) % N);
-        vectorize(
-            #[inline(always)]
-            || {
-                join.join_steps(
-                    &transition,
-                    #[inline(always)]
-                    |index, times| {
-                        let reached_count = times.count_until(starts[index] + window) as u32;
-                        depths[index] = if reached_count == 0 { 0 } else { step as u32 + reached_count };
-                        finishes[index] = times.0[last_step];
-                    },
-                )
-            },
-        );
+        let depths = &mut grow_to(depths, starts.len())[..starts.len()];
+        let finishes = if self.has_durations { grow_to(finishes, starts.len()) } else { &mut [] };
+        let (window, last_step) = (steps.window, steps.count - 1);
+        join.compute_depths(&transition, Depths { starts, window, depths, finishes, last_step });
+        if step > 0 {
+            let chains = depths.iter_mut().zip(starts).zip(&events.times);
+            chains.for_each(|((depth, start), time)| *depth *= u32::from(*time <= start + window));
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -230,6 +223,21 @@ impl<const N: usize> StepPasses<N> {
             + get_heap_bytes(&self.ranks)
             + get_heap_bytes(&self.depths)
     }
+}
+
+/// Returns whether only their ids tell if events of one time at `step` and the step before it are the same event.
+/// If the events of one step include those of the other, it is enough that they have no ties.
+fn needs_event_ids(steps: &Steps, user: User, step: usize, is_previous_whole: bool) -> bool {
+    let includes = |outer: usize, inner: usize| {
+        let outer_pieces = steps.get_series(user, outer).pieces.iter().filter(|piece| piece.is_unfiltered());
+        let is_included =
+            |piece: &Piece| outer_pieces.clone().any(|outer| outer.source.section_id == piece.source.section_id);
+        steps.get_series(user, inner).pieces.iter().all(is_included)
+    };
+    steps.may_repeat_event.get(step) == Some(&true)
+        && steps.selections[step] != steps.selections[step - 1]
+        && !includes(step, step - 1)
+        && !(is_previous_whole && includes(step - 1, step))
 }
 
 fn has_ties(times: &[Timestamp]) -> bool {

@@ -102,6 +102,8 @@ pub(super) struct Steps {
     /// Per step: the longest time since the previous one.
     pub limits: Vec<Option<i64>>,
     pub breakdown_step: usize,
+    /// Whether only the chains that reach the second step are needed, since all starts are counted separately.
+    pub omits_first_step: bool,
     /// The selection of each step. If no steps overlap, it equals the step.
     pub selections: Vec<usize>,
     /// The selections of the exclusions that follow each step.
@@ -133,6 +135,7 @@ impl Steps {
             held: get_shared_hold(funnel).map_or(0..0, |hold| hold.step_indexes.clone()),
             limits: funnel.step_limits.clone(),
             breakdown_step: funnel.breakdown_step_index,
+            omits_first_step: false,
             exclusions: (0..count).map(|step| find_selections(Roles::for_exclusion(step))).collect(),
             overlaps_other: (0..count)
                 .map(|step| (0..count).any(|other| other != step && may_overlap(selections[other], selections[step])))
@@ -199,12 +202,6 @@ impl Steps {
             return min_time;
         }
         self.get_exclusions(user, step).find_last(min_time..next_time).map_or(min_time, |exclusion| exclusion.time)
-    }
-
-    /// Returns whether only their ids tell if events of one time at `step` and the step before it are the same event.
-    #[inline]
-    pub fn needs_event_ids(&self, step: usize) -> bool {
-        self.may_repeat_event.get(step) == Some(&true) && self.selections[step] != self.selections[step - 1]
     }
 
     /// Returns whether `step` and the one before it share the held value.

@@ -18,6 +18,8 @@ pub(super) enum Strategy {
     BatchSearch,
     /// [`forward_join`].
     ForwardJoin,
+    /// [`Self::FlatPasses`] over only the [`held_starts`](super::held_starts).
+    HeldStarts,
     /// Flat passes over decoded events, and [`Self::General`] for the users that those cannot take.
     FlatPasses,
     /// Takes every funnel and every user.
@@ -41,21 +43,24 @@ impl Strategy {
             time_to_convert,
         } = funnel;
         let steps = Steps::new(plan, funnel);
-        let has_only_time_rules = *order == StepOrder::Sequential
+        let is_plain = *order == StepOrder::Sequential
             && *attempts == Attempts::All
             && *breakdown_step_index == 0
             && interval.is_none()
             && time_to_convert.is_none()
-            && exclusions.is_empty()
-            && !steps.overlaps_other.contains(&true)
             && plan.breakdown.len() <= 1;
+        let has_only_time_rules = is_plain && exclusions.is_empty() && !steps.overlaps_other.contains(&true);
         let is_batch_search =
             has_only_time_rules && steps.held.is_empty() && plan.breakdown.iter().all(|field| field.fits_id_set());
-        let is_forward_join = has_only_time_rules
-            && steps.held.start == 0
+        let is_held_starts = is_plain
+            && steps.continues_hold(1)
+            && !steps.overlaps_other[0]
+            && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
+        let is_forward_join = is_held_starts
+            && has_only_time_rules
             && steps.count <= forward_join::MAX_STEPS
             && step_limits.iter().all(Option::is_none)
-            && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
+            && plan.key.as_ref().is_some_and(|key| key.id_count().is_some());
         let is_flat_passes = match order {
             // Before the first held step a later event can beat an earlier one, so an exclusion needs both.
             StepOrder::Sequential => !(1..=steps.held.start).any(|step| steps.restricts_entry(step)),
@@ -65,6 +70,7 @@ impl Strategy {
         let strategies = [
             (Self::BatchSearch, is_batch_search),
             (Self::ForwardJoin, is_forward_join),
+            (Self::HeldStarts, is_held_starts),
             (Self::FlatPasses, is_flat_passes),
             (Self::General, true),
         ];
@@ -72,21 +78,22 @@ impl Strategy {
     }
 
     pub fn scan(self, funnel: &Funnel, scan: &Scan) -> Result<ScanOutput, ScanError> {
-        let (plan, uses_passes) = (scan.plan, self == Self::FlatPasses);
+        let plan = scan.plan;
         match (self, funnel.steps.len()) {
-            (Self::BatchSearch, _) => run_scanner(funnel, scan, BatchFunnelScanner::new(plan, funnel)),
-            (Self::ForwardJoin, _) => run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
-            (_, ..=4) => run_scanner(funnel, scan, FunnelScanner::<4>::new(plan, funnel, uses_passes)),
-            (_, 5..=8) => run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, uses_passes)),
-            _ => run_scanner(funnel, scan, FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, uses_passes)),
+            (Self::BatchSearch, _) => self.run_scanner(funnel, scan, BatchFunnelScanner::new(plan, funnel)),
+            (Self::ForwardJoin, _) => self.run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
+            (_, ..=4) => self.run_scanner(funnel, scan, FunnelScanner::<4>::new(plan, funnel, self)),
+            (_, 5..=8) => self.run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, self)),
+            _ => self.run_scanner(funnel, scan, FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, self)),
         }
     }
-}
 
-fn run_scanner(
-    funnel: &Funnel,
-    scan: &Scan,
-    scanner: impl BatchScanner<Output = GroupSums>,
-) -> Result<ScanOutput, ScanError> {
-    scan.scan_groups(FirstStepScanner::new(scan.plan, funnel, scanner))
+    fn run_scanner(
+        self,
+        funnel: &Funnel,
+        scan: &Scan,
+        scanner: impl BatchScanner<Output = GroupSums>,
+    ) -> Result<ScanOutput, ScanError> {
+        scan.scan_groups(FirstStepScanner::new(scan.plan, funnel, scanner, self == Self::HeldStarts))
+    }
 }

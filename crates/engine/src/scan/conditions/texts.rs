@@ -152,7 +152,11 @@ impl AcceptedCodes {
                     Predicate::Contains(part) => {
                         dictionary.visit_containing(indexes, part, |index, _| self.accept_entry(index))?
                     }
-                    _ => dictionary.visit_texts(indexes, |index, text| self.evaluate_entry(predicate, index, text))?,
+                    _ => {
+                        // Threads that share a regex contend for its scratch space.
+                        let predicate = &predicate.clone();
+                        dictionary.visit_texts(indexes, |index, text| self.evaluate_entry(predicate, index, text))?
+                    }
                 }
                 Ok::<_, ScanError>(())
             })?;

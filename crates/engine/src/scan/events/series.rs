@@ -131,7 +131,7 @@ impl<'a> Series<'a> {
 
     /// Passes the events in `times` to `visit`, in no particular order.
     #[inline]
-    pub fn for_each_chunk(self, times: &Range<Timestamp>, mut visit: impl FnMut(&Chunk)) {
+    pub fn for_each_chunk(self, times: &Range<Timestamp>, mut visit: impl FnMut(&Chunk<'a, '_>)) {
         self.pieces.iter().for_each(|piece| piece.for_each_chunk(piece.find_rows(times), &mut visit));
     }
 

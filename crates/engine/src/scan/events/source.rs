@@ -60,6 +60,30 @@ impl FieldColumn<'_> {
         }
     }
 
+    /// Returns one bit for each of 1 to 64 `rows`, set if it has the non-null value of `other_row` in `other`. A null
+    /// may have its bit set too.
+    #[inline]
+    pub fn match_value(&self, rows: Range<usize>, other: &Self, other_row: usize) -> u64 {
+        let (column, value) = match (self, other) {
+            (Self::Text { codes, ids }, Self::Text { codes: other_codes, ids: other_ids })
+                if std::ptr::eq(*ids, *other_ids) =>
+            {
+                (codes, other_codes.get(other_row))
+            }
+            (Self::Numbers { values, .. }, Self::Numbers { values: other_values, .. }) => {
+                (values, other_values.get(other_row))
+            }
+            _ => {
+                let value = other.get(other_row);
+                return rows.rfold(0, |bits, row| bits << 1 | u64::from(self.get(row) == value));
+            }
+        };
+        if rows.len() == 1 {
+            return u64::from(column.get(rows.start) == value);
+        }
+        RowTest::Numbers { values: *column, ranges: &[value..=value] }.match_word(rows)
+    }
+
     /// Returns the text id of `row`.
     #[inline(always)]
     pub fn get_id(&self, row: usize) -> u32 {

@@ -4,7 +4,10 @@ use std::ops::RangeInclusive;
 
 use userseq_storage::StorageError;
 
-use crate::scan::{Cursors, Probe, UserSet, WorkList};
+use crate::scan::{Cursors, Probe, UserSet, WorkList, simd};
+
+/// The members are renumbered if there are this many users for each.
+const MIN_USERS_PER_MEMBER: usize = 4;
 
 impl UserSet<'_> {
     /// Removes the users whom the query's user filters reject. Their selections are the last ones.
@@ -22,10 +25,17 @@ impl UserSet<'_> {
     ) -> Result<(), StorageError> {
         let (times, (min_count, max_count)) = (&self.sources.plan.range, (*accepted.start(), *accepted.end()));
         let needs_only_one = max_count == 0 || (min_count, max_count) == (1, u64::MAX);
+        let members = (self.len() * MIN_USERS_PER_MEMBER < self.is_member.len()).then(|| self.list_members());
+        let member_indexes = members.as_ref().map(|members| self.index_members(members));
         // The entries decide most small users. The rows of the other entries go to `cursors`.
-        let (mut counts, mut cursors) = (vec![0u64; self.is_member.len()], None);
+        let (mut counts, mut cursors) = (vec![0u64; members.as_ref().map_or(self.is_member.len(), Vec::len)], None);
         self.visit_entries(selection_index, |bound, chunk| {
             let (is_unfiltered, counts) = (bound.source.test.accepts_all(), &mut counts[..]);
+            if let Some(member_indexes) = &member_indexes {
+                for index in chunk.indexes.iter().map(|index| usize::from(*index)) {
+                    chunk.users[index] = member_indexes[chunk.users[index] as usize];
+                }
+            }
             if needs_only_one && is_unfiltered && bound.source.is_within(times) {
                 chunk.indexes.iter().for_each(|index| counts[chunk.users[usize::from(*index)] as usize] = 1);
                 return Ok(());
@@ -63,7 +73,18 @@ impl UserSet<'_> {
                 });
             }
         }
-        self.retain_users(&Vec::from_iter(counts.iter().map(|count| (min_count <= *count) & (*count <= max_count))));
+        let are_accepted = counts.iter().map(|count| (min_count <= *count) & (*count <= max_count));
+        match members {
+            Some(members) => members
+                .iter()
+                .zip(are_accepted)
+                .filter(|(_, is_accepted)| !is_accepted)
+                .for_each(|(number, _)| self.remove_member(*number)),
+            None => self.retain_users(&simd::vectorize(
+                #[inline(always)]
+                || Vec::from_iter(are_accepted),
+            )),
+        }
         Ok(())
     }
 }

@@ -50,7 +50,7 @@ impl<'a> UserSet<'a> {
             // A pass that leaves most users is not worth its cost.
             let unit_user_count: usize = sources.blocks.iter().map(|(block, _)| block.info().user_count).sum();
             if 2 * sources.count_entries(selection_index) < unit_user_count {
-                users.retain_users(&users.find_users_with(selection_index)?);
+                users.retain_users_with(selection_index)?;
             }
         }
         users.apply_user_filters()?;
@@ -71,13 +71,24 @@ impl<'a> UserSet<'a> {
         self.member_count = self.is_member.iter().map(|is_member| u32::from(*is_member)).sum::<u32>() as usize;
     }
 
+    pub(super) fn remove_member(&mut self, number: u32) {
+        self.is_member[number as usize] = false;
+        self.member_count -= 1;
+    }
+
     /// Removes and returns the members who certainly have no event of the selection `selection_index`.
     pub fn split_off_users_without(&mut self, selection_index: usize) -> Result<Self, StorageError> {
-        let (mut others, mut has_rows) = (self.clone(), self.find_users_with(selection_index)?);
-        self.retain_users(&has_rows);
-        has_rows.iter_mut().for_each(|has_rows| *has_rows = !*has_rows);
-        others.retain_users(&has_rows);
+        let mut others = self.clone();
+        self.retain_users_with(selection_index)?;
+        others.is_member.iter_mut().zip(&self.is_member).for_each(|(is_member, is_kept)| *is_member &= !is_kept);
+        others.member_count -= self.member_count;
         Ok(others)
+    }
+
+    /// Removes the members who certainly have no event of the selection `selection_index`.
+    pub fn retain_users_with(&mut self, selection_index: usize) -> Result<(), StorageError> {
+        self.retain_users(&self.find_users_with(selection_index)?);
+        Ok(())
     }
 
     /// Returns, by number, whether a member may have an event of the selection `selection_index`.
@@ -147,7 +158,7 @@ impl<'a> UserSet<'a> {
     }
 
     /// Returns the ascending numbers of the members. A batch numbers its users by their indexes in this list.
-    fn list_members(&self) -> Vec<u32> {
+    pub(super) fn list_members(&self) -> Vec<u32> {
         let mut members = Vec::with_capacity(self.member_count + 1);
         for (flags, first_number) in self.is_member.chunks(16).zip((0..).step_by(16)) {
             if flags != [false; 16] {
@@ -155,6 +166,13 @@ impl<'a> UserSet<'a> {
             }
         }
         members
+    }
+
+    /// Returns, by number, the index of each user in `members`.
+    pub(super) fn index_members(&self, members: &[u32]) -> Vec<u32> {
+        let mut indexes = vec![0; self.is_member.len()];
+        members.iter().zip(0..).for_each(|(number, index)| indexes[*number as usize] = index);
+        indexes
     }
 
     /// Returns the hash and id of each user of [`Self::read_batch`].
@@ -178,12 +196,12 @@ impl<'a> UserSet<'a> {
 
     /// Returns the members with their rows in the first `selection_count` selections.
     pub fn read_selections(&self, selection_count: usize) -> Result<Batch<'a>, StorageError> {
-        let mut batch_numbers = Vec::new();
-        if self.member_count < self.is_member.len() {
-            batch_numbers.resize(self.is_member.len(), 0);
-            self.list_members().iter().zip(0..).for_each(|(number, index)| batch_numbers[*number as usize] = index);
-        }
-        let get_batch_number = |number: u32| batch_numbers.get(number as usize).copied().unwrap_or(number);
+        let indexes = if self.member_count < self.is_member.len() {
+            self.index_members(&self.list_members())
+        } else {
+            Vec::new()
+        };
+        let get_batch_number = |number: u32| indexes.get(number as usize).copied().unwrap_or(number);
         let read_selection = |selection_index| {
             let capacity = self.sources.count_entries(selection_index).min(2 * self.member_count);
             let mut cursors = Cursors::new(self.member_count, capacity);
