@@ -36,7 +36,8 @@ RESTART_DELAY_SECONDS = 1
 # Every 100th machine dies and every 20th is slowed, each counted from its own first index.
 DEAD_HOST_INDEXES = slice(7, None, 100)
 SLOW_HOST_INDEXES = slice(11, None, 20)
-# Two busy loops leave a node a third of each core.
+# Two busy loops at the priority of the scan threads leave those a third of each core.
+SCAN_NICENESS = 5
 BUSY_LOOPS_PER_CORE = 2
 # Counters of `/metrics` by the name to print: the prefix of their lines, and a text that those contain.
 NODE_COUNTERS = {
@@ -211,7 +212,7 @@ class ProductionTest:
             time.sleep(seconds)
             self.signal_process("node", signal.SIGCONT)
         elif kind == "degrade" and host in self.hosts[SLOW_HOST_INDEXES]:
-            command = ["timeout", str(seconds), "sh", "-c", "while :; do :; done"]
+            command = ["nice", "-n", str(SCAN_NICENESS), "timeout", str(seconds), "sh", "-c", "while :; do :; done"]
             for process in [subprocess.Popen(command) for _ in range(BUSY_LOOPS_PER_CORE * (os.cpu_count() or 1))]:
                 process.wait()
 
