@@ -41,7 +41,7 @@ pub struct CatalogConfig {
     pub load_timeout: Duration,
     /// How long a command is retried before it fails with `no_quorum`.
     pub proposal_timeout: Duration,
-    /// The number of Raft entries after which the state is saved and the Raft log truncated.
+    /// The state is saved and the Raft log truncated after this many entries, and up to half as many more.
     pub checkpoint_entry_count: u64,
 }
 

@@ -11,8 +11,8 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
-use userseq_runtime::Environment;
 use userseq_runtime::frame::{self, FrameError};
+use userseq_runtime::{Environment, JobPriority};
 use userseq_storage::Disk;
 
 use super::checkpoint_file::{Content, PATH};
@@ -104,7 +104,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
 
     async fn build_snapshot(&mut self) -> io::Result<Checkpoint> {
         let content = self.content.clone();
-        let bytes = self.environment.run_blocking(move || content.encode()).await;
+        let bytes = self.environment.run_blocking_at(JobPriority::Low, move || content.encode()).await;
         self.save(&self.content.meta, bytes.clone()).await?;
         Ok(Checkpoint { meta: self.content.meta.clone(), snapshot: bytes })
     }

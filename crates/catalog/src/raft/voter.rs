@@ -51,7 +51,7 @@ impl RunningVoter {
             observations: observations.clone(),
             timeout: context.config.failure_timeout,
         };
-        let config = Arc::new(create_raft_config(&context.config).validate().map_err(io::Error::other)?);
+        let config = Arc::new(create_raft_config(&context.config, id).validate().map_err(io::Error::other)?);
         let raft = runtime::enter(environment, Raft::new(id.0, config, network, log, machine))
             .await
             .map_err(io::Error::other)?;
@@ -131,8 +131,11 @@ impl RunningVoter {
 }
 
 /// A follower campaigns after the leader lease (`election_timeout_max`) plus its election timeout: 9 to 12 heartbeats.
-fn create_raft_config(config: &CatalogConfig) -> Config {
+fn create_raft_config(config: &CatalogConfig, id: VoterId) -> Config {
     let heartbeat_interval = (config.heartbeat_interval.as_millis() as u64).max(1);
+    // With an hour of idempotency keys a checkpoint occupies the disk for seconds, so the voters write theirs at
+    // different times.
+    let checkpoint_entry_count = config.checkpoint_entry_count + id.0 % (config.checkpoint_entry_count / 2).max(1);
     Config {
         heartbeat_interval,
         // An append that a follower has acknowledged stands in for a heartbeat.
@@ -146,7 +149,7 @@ fn create_raft_config(config: &CatalogConfig) -> Config {
         allow_log_reversion: Some(true),
         enable_elect: false,
         enable_leader_restore: Some(false),
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(config.checkpoint_entry_count),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(checkpoint_entry_count),
         max_in_snapshot_log_to_keep: config.checkpoint_entry_count / 10,
         ..Config::default()
     }

@@ -55,9 +55,8 @@ pub(crate) async fn repair_segments(context: Arc<Context>, files: Arc<SliceFiles
 impl Repairer {
     async fn restore_own_copies(&self) {
         let (state, own_id) = (self.context.catalog.get_state(), self.context.node_id());
-        let is_missing = |segment: &&Arc<Segment>| {
-            segment.holders.contains(&own_id) && !self.files.contains(FileKey::Segment(segment.id))
-        };
+        let is_missing =
+            |segment: &&Arc<Segment>| segment.holders.contains(&own_id) && !self.files.contains(FileKey(segment.id));
         let copies: Vec<_> =
             state.segments.values().filter(is_missing).map(|segment| self.restore_own_copy(&state, segment)).collect();
         let results: Vec<Result<()>> = stream::iter(copies).buffer_unordered(CONCURRENT_COPY_COUNT).collect().await;
@@ -67,7 +66,7 @@ impl Repairer {
     }
 
     async fn restore_own_copy(&self, state: &CatalogState, segment: &Segment) -> Result<()> {
-        let key = FileKey::Segment(segment.id);
+        let key = FileKey(segment.id);
         let holders = segment.holders.iter().copied().filter(|holder| state.is_up(*holder));
         for holder in self.context.order_peers(state, holders) {
             if key.is_garbage(&self.context.catalog.get_state()) {
@@ -124,7 +123,7 @@ impl Repairer {
 
     /// Returns the new holders of `segment`, unless it could not be given a copy on every node that should have one.
     async fn copy_to_stand_ins(&self, state: &CatalogState, segment: &Segment) -> Option<(SegmentId, Vec<NodeId>)> {
-        let key = FileKey::Segment(segment.id);
+        let key = FileKey(segment.id);
         let mut holders = list_live_holders(state, segment);
         let mut candidates = list_candidates(&self.context, state);
         let expected_count = candidates.len().min(REPLICA_COUNT);

@@ -97,7 +97,7 @@ impl SegmentSources {
         ranges: &RangeSet,
         class: ReadClass,
     ) -> Vec<Part> {
-        let is_local = |segment: &&SegmentReference| self.files.contains(FileKey::Segment(segment.id));
+        let is_local = |segment: &&SegmentReference| self.files.contains(FileKey(segment.id));
         let (local_segments, mut parts) = (Vec::from_iter(segments.iter().filter(is_local).cloned()), Vec::new());
         if !local_segments.is_empty() {
             let (files, ranges) = (self.files.clone(), ranges.clone());
@@ -168,7 +168,7 @@ impl SegmentSources {
 fn read_local_parts(files: &SliceFiles, segments: &[SegmentReference], ranges: &RangeSet) -> Vec<Part> {
     let read_part = |segment: &SegmentReference| {
         // Formats 1 and 2 cut a segment by partition.
-        let pieces = files.read_all_pieces(FileKey::Segment(segment.id))?;
+        let pieces = files.read_all_pieces(FileKey(segment.id))?;
         let pieces =
             pieces.iter().filter(|piece| ranges.as_slice().iter().any(|range| range.intersect(piece.range).is_some()));
         let inputs = pieces.filter_map(|piece| piece.slice.clone()).map(|slice| MergeInput {

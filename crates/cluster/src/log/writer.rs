@@ -2,8 +2,7 @@
 //!
 //! Invariants:
 //! - A segment holds batches of one dataset.
-//! - In a segment of several batches, batch `i` is input `i` of its slice, so replicas can drop the void ones.
-//!   A batch that arrives as several inputs therefore gets a segment of its own.
+//! - In a segment of several batches, a row's origin is the index of its batch, so replicas can drop the void ones.
 //! - Segments reach the [`Committer`] in the order of their numbers, though they are written concurrently.
 
 use std::sync::Arc;
@@ -14,8 +13,8 @@ use tokio::time::Instant;
 use userseq_catalog::{
     CloseLease, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
 };
-use userseq_model::{EventBatch, OffsetUpdate, Result};
-use userseq_storage::Slice;
+use userseq_model::{EventBatch, HashRange, OffsetUpdate, Result};
+use userseq_storage::{MergeInput, Origins, Slice, StorageError};
 
 use super::AppendBatch;
 use super::admission::Permit;
@@ -90,7 +89,7 @@ impl Grouper {
             next_start = Instant::now() + self.plan.lock().group_commit_interval;
             match self.get_lease().await {
                 Ok(lease_id) => {
-                    for group in group_batches(batches) {
+                    for group in group_batches(batches, self.context.settings().segment_event_count) {
                         self.start_segment(lease_id, group).await;
                     }
                 }
@@ -165,7 +164,7 @@ impl Grouper {
             let latest_timestamp = EventBatch::find_latest_timestamp(&batch.inputs, wall_time);
             let new_batch = NewBatch::new(batch.dataset_id, batch.event_count as u64, batch.key);
             batches.push(new_batch.with_offsets(batch.offsets).with_latest_timestamp(latest_timestamp));
-            inputs.extend(batch.inputs);
+            inputs.push(batch.inputs);
             replies.push(batch.reply);
             permits.push(batch.permit);
         }
@@ -178,12 +177,13 @@ impl Grouper {
     }
 }
 
-/// Distributes `batches` over segments, keeping the order of arrival within each dataset.
-fn group_batches(batches: Vec<QueuedBatch>) -> Vec<Vec<QueuedBatch>> {
+/// Distributes `batches` over segments, keeping the order of arrival within each dataset. A batch of `full_event_count`
+/// events gets a segment of its own.
+fn group_batches(batches: Vec<QueuedBatch>, full_event_count: usize) -> Vec<Vec<QueuedBatch>> {
     let mut groups: Vec<Vec<QueuedBatch>> = Vec::new();
     for batch in batches {
         let last_group = groups.iter_mut().rfind(|group| group[0].dataset_id == batch.dataset_id);
-        match last_group.filter(|group| group[0].inputs.len() == 1 && batch.inputs.len() == 1) {
+        match last_group.filter(|group| group[0].event_count.max(batch.event_count) < full_event_count) {
             Some(group) => group.push(batch),
             None => groups.push(vec![batch]),
         }
@@ -191,16 +191,26 @@ fn group_batches(batches: Vec<QueuedBatch>) -> Vec<Vec<QueuedBatch>> {
     groups
 }
 
+/// Encodes the inputs of each batch. Blocks.
+fn encode_slice(inputs: Vec<Vec<EventBatch>>) -> Result<Slice, StorageError> {
+    let has_batch_origins = inputs.len() == 1 || inputs.iter().all(|batch_inputs| batch_inputs.len() == 1);
+    let batch_indexes =
+        inputs.iter().zip(0..).flat_map(|(batch_inputs, index)| batch_inputs.iter().map(move |_| index));
+    let origins = Origins::Mapped(batch_indexes.collect());
+    let slice = Slice::from_batches(&Vec::from_iter(inputs.into_iter().flatten()))?;
+    if has_batch_origins { Ok(slice) } else { Slice::merge(&[MergeInput::new(slice, origins)], &[HashRange::FULL]) }
+}
+
 async fn write_segment(
     context: &Arc<Context>,
     files: &Arc<SliceFiles>,
     id: SegmentId,
-    inputs: Vec<EventBatch>,
+    inputs: Vec<Vec<EventBatch>>,
     batches: Vec<NewBatch>,
 ) -> Result<NewSegment> {
-    let encode_segment = move || Slice::from_batches(&inputs).map(|slice| encode_file([&Piece::from(slice)]));
+    let encode_segment = move || encode_slice(inputs).map(|slice| encode_file([&Piece::from(slice)]));
     let content = context.environment().run_blocking(encode_segment).await?;
     let byte_count = content.len() as u64;
-    let holders = replicate_segment(context, files, WriteFile { key: FileKey::Segment(id), content }).await?;
+    let holders = replicate_segment(context, files, WriteFile { key: FileKey(id), content }).await?;
     Ok(NewSegment { number: id.number, holders, byte_count, batches })
 }

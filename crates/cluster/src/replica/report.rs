@@ -7,23 +7,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use userseq_catalog::{CatalogState, Progress, RangeProgress};
+use userseq_catalog::{CatalogState, Dataset, Progress, RangeProgress};
 use userseq_model::{HashRange, Result};
 use userseq_storage::StoreStatistics;
 
-use super::state::ReplicaKey;
-use super::{Replicas, Table};
+use super::Replicas;
+use super::state::Replica;
 use crate::status::ReadProgress;
 
 /// Replicas finish an epoch at nearly the same time. One report covers all that finish within this interval.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 /// A report reads every store, so a node with many reports less often.
-const REPORT_INTERVAL_PER_STORE: Duration = Duration::from_micros(30);
+const REPORT_INTERVAL_PER_STORE: Duration = Duration::from_micros(50);
 
 /// The sums from which each store derives its share of the node's memory.
 #[derive(Default)]
 pub(super) struct StoreTotals {
     pub event_count: u64,
+    pub unflushed_bytes: u64,
     pub unflushed_store_count: usize,
 }
 
@@ -40,16 +41,14 @@ impl Replicas {
                     Err(_) => return,
                 },
             };
-            if self.is_started() {
-                self.context.catalog.report_progress(self.describe_progress(available_bytes));
+            let (is_started, (progress, totals)) = (self.is_started(), self.describe_progress(available_bytes));
+            if is_started {
+                self.context.catalog.report_progress(progress);
             }
-            let stores = self.list_store_statistics();
-            self.context.set_unflushed_bytes(stores.iter().map(|store| store.memory_bytes).sum());
-            *self.totals.lock() = StoreTotals {
-                event_count: stores.iter().map(|store| store.event_count).sum(),
-                unflushed_store_count: stores.iter().filter(|store| store.memory_bytes > 0).count(),
-            };
-            tokio::time::sleep(MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * stores.len() as u32)).await;
+            self.context.set_unflushed_bytes(totals.unflushed_bytes);
+            *self.totals.lock() = totals;
+            let store_count = self.get_table().replicas.len() as u32;
+            tokio::time::sleep(MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * store_count)).await;
             tokio::select! {
                 biased;
                 () = replica_change => {}
@@ -63,44 +62,56 @@ impl Replicas {
     }
 
     pub async fn serve_progress(self: Arc<Self>, _: ReadProgress) -> Result<Progress> {
-        Ok(self.describe_progress(self.context.read_available_bytes().await?))
+        Ok(self.describe_progress(self.context.read_available_bytes().await?).0)
     }
 
-    fn describe_progress(&self, available_bytes: u64) -> Progress {
-        let (table, state) = (self.get_table(), self.context.catalog.get_state());
+    fn describe_progress(&self, available_bytes: u64) -> (Progress, StoreTotals) {
+        let (table, state, mut totals) = (self.get_table(), self.context.catalog.get_state(), StoreTotals::default());
         let partitions = table.placement.partitions.iter();
         let partitions = partitions.filter(|partition| partition.is_stored_on(self.context.node_id()));
-        let ranges = partitions.map(|partition| describe_range(&state, &table, partition.range)).collect();
-        Progress { placement_version: table.placement.version, ranges, available_bytes }
+        let mut ranges = Vec::from_iter(partitions.map(|partition| RangeProgress {
+            range: partition.range,
+            applied_sequence: state.closed_sequence,
+            durable_sequence: state.closed_sequence,
+            event_count: 0,
+            byte_count: 0,
+            is_recovering: false,
+        }));
+        for dataset in state.datasets.values() {
+            // The table has a replica of a dataset for every one of its ranges, or for none.
+            let mut replicas = table.iter_replicas(dataset.id, HashRange::FULL);
+            for progress in &mut ranges {
+                let replica = replicas.next().filter(|replica| replica.key.range == progress.range);
+                add_replica(&state, dataset, replica.map(Arc::as_ref), progress, &mut totals);
+            }
+        }
+        (Progress { placement_version: table.placement.version, ranges, available_bytes }, totals)
     }
 }
 
-fn describe_range(state: &CatalogState, table: &Table, range: HashRange) -> RangeProgress {
-    let mut progress = RangeProgress {
-        range,
-        applied_sequence: state.closed_sequence,
-        durable_sequence: state.closed_sequence,
-        event_count: 0,
-        byte_count: 0,
-        is_recovering: false,
-    };
-    for dataset in state.datasets.values() {
-        let replica = table.replicas.get(&ReplicaKey { dataset_id: dataset.id, range });
-        let (mut applied_sequence, mut durable_sequence) = (dataset.created_sequence, dataset.created_sequence);
-        match replica.and_then(|replica| replica.get_store()) {
-            Some(store) => {
-                let statistics = store.statistics();
-                progress.event_count += statistics.event_count;
-                progress.byte_count += statistics.disk_bytes + statistics.memory_bytes;
-                applied_sequence = applied_sequence.max(store.applied_sequence());
-                durable_sequence = durable_sequence.max(store.durable_sequence());
-            }
-            // The store of a new dataset is about to be created.
-            None if replica.is_none() && dataset.created_sequence >= state.log_floor => {}
-            None => progress.is_recovering = true,
+fn add_replica(
+    state: &CatalogState,
+    dataset: &Dataset,
+    replica: Option<&Replica>,
+    progress: &mut RangeProgress,
+    totals: &mut StoreTotals,
+) {
+    let (mut applied_sequence, mut durable_sequence) = (dataset.created_sequence, dataset.created_sequence);
+    match replica.and_then(Replica::get_store) {
+        Some(store) => {
+            let StoreStatistics { event_count, disk_bytes, memory_bytes, .. } = store.statistics();
+            progress.event_count += event_count;
+            progress.byte_count += disk_bytes + memory_bytes;
+            totals.event_count += event_count;
+            totals.unflushed_bytes += memory_bytes;
+            totals.unflushed_store_count += usize::from(memory_bytes > 0);
+            applied_sequence = applied_sequence.max(store.applied_sequence());
+            durable_sequence = durable_sequence.max(store.durable_sequence());
         }
-        progress.applied_sequence = progress.applied_sequence.min(applied_sequence);
-        progress.durable_sequence = progress.durable_sequence.min(durable_sequence);
+        // The store of a new dataset is about to be created.
+        None if replica.is_none() && dataset.created_sequence >= state.log_floor => {}
+        None => progress.is_recovering = true,
     }
-    progress
+    progress.applied_sequence = progress.applied_sequence.min(applied_sequence);
+    progress.durable_sequence = progress.durable_sequence.min(durable_sequence);
 }

@@ -4,8 +4,8 @@
 //! | index length: u32 little-endian | index: frame of [(hash range, byte count)] | slice | slice | ... |
 //! ```
 //!
-//! The frame carries the format version and the index's checksum; each slice carries its own. A range without rows
-//! has an entry of zero bytes, so that "no rows" differs from "not stored here".
+//! The frame carries the format version and the index's checksum; each slice carries its own. The ranges tile the hash
+//! space, and one without rows has zero bytes. Only formats 1 and 2 wrote more than one.
 
 use std::fmt;
 
@@ -17,36 +17,26 @@ use userseq_model::HashRange;
 use userseq_runtime::frame;
 use userseq_storage::{Slice, StorageError};
 
-/// Identifies the rows of a slice file. Every node that has the key has the same rows for any range that it stores.
+/// Names the files of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum FileKey {
-    Segment(SegmentId),
-}
+pub(crate) struct FileKey(pub SegmentId);
 
 impl FileKey {
     /// Reverses `to_string`.
     pub fn parse(text: &str) -> Option<Self> {
-        Some(match text.split('-').collect::<Vec<_>>()[..] {
-            ["segment", lease_id, number] => {
-                Self::Segment(SegmentId { lease_id: LeaseId(lease_id.parse().ok()?), number: number.parse().ok()? })
-            }
-            _ => return None,
-        })
+        let (lease_id, number) = text.strip_prefix("segment-")?.split_once('-')?;
+        Some(Self(SegmentId { lease_id: LeaseId(lease_id.parse().ok()?), number: number.parse().ok()? }))
     }
 
     /// Returns whether committed records prove that no replica will ever need the rows.
     pub fn is_garbage(self, state: &CatalogState) -> bool {
-        match self {
-            Self::Segment(segment_id) => state.is_segment_garbage(segment_id),
-        }
+        state.is_segment_garbage(self.0)
     }
 }
 
 impl fmt::Display for FileKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Segment(SegmentId { lease_id, number }) => write!(formatter, "segment-{lease_id}-{number}"),
-        }
+        write!(formatter, "segment-{}-{}", self.0.lease_id, self.0.number)
     }
 }
 

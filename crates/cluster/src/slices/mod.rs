@@ -3,7 +3,6 @@
 //! Invariants:
 //! - A file is indexed, and its write acknowledged, only once it is durable. It never changes.
 //! - A file is deleted only once [`FileKey::is_garbage`] holds.
-//! - Partitions are split but never merged, so one piece covers any partition that is at least as new as the file.
 //!
 //! A key can have several files (`slices/<key>.<nonce>`): a repair or a retry adds one and overwrites none.
 

@@ -29,7 +29,7 @@ fn count_rows(pieces: &[Piece]) -> usize {
 
 #[test]
 fn keys_round_trip_through_file_names() {
-    let segment = FileKey::Segment(SegmentId { lease_id: LeaseId(7), number: 0 });
+    let segment = FileKey(SegmentId { lease_id: LeaseId(7), number: 0 });
     assert_eq!(FileKey::parse(&segment.to_string()), Some(segment));
     assert_eq!(FileKey::parse("segment-7"), None);
 }
@@ -40,7 +40,7 @@ fn format_version_1_stays_readable() {
     let file = Bytes::from_static(&[13, 0, 0, 0, 1, 2, 0, 100, 0, 101, 232, 7, 0, 157, 21, 120, 209]);
     let ranges: Vec<HashRange> = decode_file("file", &file).unwrap().iter().map(|piece| piece.range).collect();
     assert_eq!(ranges, [HashRange::new(0, 100), HashRange::new(101, 1000)]);
-    assert_eq!(FileKey::parse("segment-7-8"), Some(FileKey::Segment(SegmentId { lease_id: LeaseId(7), number: 8 })));
+    assert_eq!(FileKey::parse("segment-7-8"), Some(FileKey(SegmentId { lease_id: LeaseId(7), number: 8 })));
 }
 
 #[test]

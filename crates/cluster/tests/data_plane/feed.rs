@@ -5,8 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::ErrorCode;
+use userseq_model::{ErrorCode, HashRange};
 use userseq_reference::{Commit, CommitKind};
+use userseq_runtime::frame;
+use userseq_storage::{Disk, Slice};
 
 use crate::harness::*;
 
@@ -154,5 +156,71 @@ async fn batches_are_refused_while_commits_stall_and_accepted_afterwards() {
     assert_eq!(codes[32..], [ErrorCode::Overloaded; 8]);
     cluster.network.unblock_links();
     cluster.ingest(0, 5..15).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_growing_share_of_the_batches_is_refused_while_the_replicas_are_behind() {
+    let mut config = create_config();
+    config.settings.max_unpublished_event_count = 100;
+    (config.catalog.repair_delay, config.catalog.last_copy_repair_delay) = (Duration::MAX / 2, Duration::MAX / 2);
+    let mut cluster = Cluster::start(6, config).await;
+    let batch_rate = 20;
+    for _ in 0..3 {
+        send_batches(&mut cluster, batch_rate, &[DATASET]).await;
+    }
+    let state = cluster.get_state();
+    let find_index = |node_id| (0..6).find(|&index| cluster.node(index).catalog().node_id() == node_id).unwrap();
+    let other_ids = state.members.keys().filter(|node_id| !state.voters.contains(**node_id));
+    let stopped_indexes = Vec::from_iter(other_ids.take(2).map(|node_id| find_index(*node_id)));
+    let entry_index = find_index(state.leader.unwrap());
+    for &index in &stopped_indexes {
+        cluster.cut_power(index).await;
+    }
+    let calls = (0..60 * batch_rate).map(async |number| {
+        sleep(Duration::from_millis(number * 1000 / batch_rate)).await;
+        let result = cluster.node(entry_index).ingest(DATASET, vec![create_batch(0..20, 0)], None).await;
+        result.inspect_err(|error| assert!(error.message.contains("behind the log"), "{error}")).is_ok()
+    });
+    let outcomes = join_all(calls).await;
+    let count_accepted = |outcomes: &[bool]| outcomes.iter().filter(|is_accepted| **is_accepted).count() as u64;
+    let counts = Vec::from_iter(outcomes.chunks(4 * batch_rate as usize).map(count_accepted));
+    assert_eq!(counts[0], 4 * batch_rate, "{counts:?}");
+    assert!((batch_rate..3 * batch_rate).contains(&counts[3]), "{counts:?}");
+    assert!(count_accepted(&outcomes) <= 16 * batch_rate, "{counts:?}");
+    for index in stopped_indexes {
+        cluster.start_node(index).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    cluster.node(entry_index).ingest(DATASET, vec![create_batch(0..20, 0)], None).await.unwrap();
+    cluster.check_events().await;
+}
+
+/// Returns the segment `file`, which holds one slice, in the layout of formats 1 and 2: with one slice per hash range.
+fn cut_segment_file(file: &bytes::Bytes) -> Vec<u8> {
+    let index_length = u32::from_le_bytes(*file.first_chunk().unwrap()) as usize;
+    let slice = Slice::decode(file.slice(4 + index_length..)).unwrap();
+    let pieces = Vec::from_iter(HashRange::FULL.split(3).map(|range| slice.cut(range).unwrap()));
+    let index = frame::encode(&Vec::from_iter(pieces.iter().map(|piece| (piece.hash_range(), piece.as_bytes().len()))));
+    let slices = pieces.iter().flat_map(|piece| piece.as_bytes().to_vec());
+    (index.len() as u32).to_le_bytes().into_iter().chain(index).chain(slices).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_that_were_cut_by_partition_reach_their_replicas() {
+    let mut config = create_busy_config(2);
+    config.settings.flush_interval = Duration::from_secs(3600);
+    let mut cluster = Cluster::start(6, config).await;
+    send_batches(&mut cluster, 5, &[DATASET]).await;
+    for index in 0..6 {
+        cluster.cut_power(index).await;
+        for path in cluster.list_files(index, "slices/") {
+            let disk = &cluster.disks[index];
+            disk.write_atomic(&path, &cut_segment_file(&disk.read(&path).unwrap())).unwrap();
+        }
+    }
+    for index in 0..6 {
+        cluster.start_node(index).await;
+    }
     cluster.check_events().await;
 }
