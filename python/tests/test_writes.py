@@ -129,3 +129,13 @@ def test_producer_reports_each_failed_event_once() -> None:
         except DeliveryError as error:
             failed_ids += [event["event_id"] for event in error.events]
     assert sorted(failed_ids) == list(range(50))
+
+
+def test_conflicting_rows_fail_a_load_and_are_counted(client: Client, dataset: str) -> None:
+    order = pa.Table.from_pylist([{**CLICK, "event_id": "o1", "revenue": revenue} for revenue in [10, 30, 10]])
+    with pytest.raises(RequestError, match=r"revenue = 10 .* revenue = 30"):
+        client.load(dataset, order)
+    assert dataset not in [other.name for other in client.list_datasets()]
+    commit = client.load(dataset, order, on_conflict="keep-first")
+    assert (commit.inserted_count, commit.replaced_count, commit.duplicate_count, commit.conflict_count) == (1, 0, 1, 1)
+    assert client.ingest(dataset, order).conflict_count == 1

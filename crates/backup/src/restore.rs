@@ -4,10 +4,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
 use userseq_client::sources::OffsetsBySource;
-use userseq_client::wire::{Commit, DatasetDefinition};
+use userseq_client::wire::{CommitOptions, DatasetDefinition, LoadCommit};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
-use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
+use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
 
 use crate::manifest::verify_sha256;
 use crate::snapshot::{count_events, read_parquet_metadata};
@@ -25,7 +25,7 @@ pub async fn restore_backup(
     (location, manifest): (&Location, &Manifest),
     concurrency: usize,
     report_progress: ReportProgress<'_>,
-) -> Result<Commit> {
+) -> Result<LoadCommit> {
     let schema = manifest.plan.dataset.to_schema();
     let has_events = match count_events(client, dataset, None).await {
         Err(BackupError::Request(error)) if error.code() == Some(ErrorCode::NotFound) => false,
@@ -45,7 +45,7 @@ pub async fn restore_backup(
     let loader = Loader { client, dataset, load_id: load.load_id };
     match load.committed {
         Some(commit) if has_events || commit.event_count == 0 => return Ok(commit),
-        Some(Commit { sequence, .. }) => {
+        Some(LoadCommit { sequence, .. }) => {
             return Err(BackupError::Refused(format!(
                 "dataset {dataset:?} has no events, but commit {sequence} restored this backup into it; \
                  wait until that is visible, or drop the dataset"
@@ -65,7 +65,9 @@ pub async fn restore_backup(
         finished_count += 1;
         report_progress(finished_count, manifest.files.len() as u64);
     }
-    Ok(client.commit_load_until(dataset, load.load_id, manifest.plan.complete_until).await?)
+    let options =
+        CommitOptions { complete_until: manifest.plan.complete_until, on_conflict: ConflictPolicy::KeepFirst };
+    Ok(client.commit_load(dataset, load.load_id, options).await?)
 }
 
 /// Stores those of `sources` that `dataset` lacks. Fails if it has any other offset, from which a consumer would skip or

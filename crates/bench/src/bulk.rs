@@ -63,7 +63,7 @@ async fn load_parts(
     loader.finish_part(0, totals).await?;
     let staging_seconds = start_time.elapsed().as_secs_f64();
     progress.set_prefix("Committing");
-    let commit = loader.commit().await?;
+    let commit = loader.commit(Default::default()).await?;
     Ok(LoadReport {
         sequence: commit.sequence,
         event_count: commit.event_count,

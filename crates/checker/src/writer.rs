@@ -8,7 +8,7 @@ use rand::Rng;
 use userseq_client::wire::{Commit, FinishedPart, SliceAddress};
 use userseq_client::{Client, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
-use userseq_model::{DeletionFilter, Event, EventBatch, Timestamp};
+use userseq_model::{ConflictPolicy, DeletionFilter, Event, EventBatch, Timestamp};
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, Write};
 use userseq_testkit::random::{Random, pick};
@@ -66,7 +66,7 @@ impl Session {
         WriteIndex { dataset, write: writes.len() - 1 }
     }
 
-    fn record_acknowledgement(&self, index: WriteIndex, Commit { sequence, event_count }: Commit) {
+    fn record_acknowledgement(&self, index: WriteIndex, Commit { sequence, event_count, .. }: Commit) {
         let acknowledgement = Acknowledgement { sequence, event_count, received_at: get_wall_time() };
         self.record.lock().histories[index.dataset].writes[index.write].acknowledgements.push(acknowledgement);
     }
@@ -107,7 +107,13 @@ impl Session {
         let name = &self.datasets[dataset_index].name;
         let (load_id, batches) = self.stage_load(dataset_index).await?;
         let index = self.record_write(dataset_index, CommitKind::Bulk, batches, get_wall_time());
-        let send = |client: Client| async move { client.commit_load(name, load_id).await };
+        let send = |client: Client| async move {
+            client.commit_load(name, load_id, ConflictPolicy::KeepFirst.into()).await.map(|commit| Commit {
+                sequence: commit.sequence,
+                event_count: commit.event_count,
+                conflict_count: 0,
+            })
+        };
         let commit = self.retry_request(Operation::BulkLoad, send).await?;
         self.record_acknowledgement(index, commit);
         self.record_acknowledgement(index, self.retry_request(Operation::BulkLoad, send).await?);
@@ -129,7 +135,7 @@ impl Session {
         let commit = self.connect_retrying_client()?.delete_events(&dataset.name, &filter).await;
         self.record_acknowledgement(
             index,
-            Commit { sequence: commit.context("a deletion failed")?.sequence, event_count: 0 },
+            Commit { sequence: commit.context("a deletion failed")?.sequence, event_count: 0, conflict_count: 0 },
         );
         Ok(())
     }

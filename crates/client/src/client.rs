@@ -8,14 +8,14 @@ use bytes::Bytes;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
-use userseq_model::{Timestamp, format_timestamp};
+use userseq_model::format_timestamp;
 
 use crate::ClientError;
 use crate::connection::{Connection, Json, Route};
 use crate::wire::{
-    ClusterStatus, Commit, DataAbandonment, Dataset, DatasetDefinition, DatasetList, Empty, FinishedPart,
-    IDEMPOTENCY_KEY_HEADER, InitRequest, InitResponse, Load, LoadRequest, NodeRemoval, Partition, PartitionList,
-    QueryList, RunningQuery, SliceAddress, SnapshotStatus, StagedSlice,
+    ClusterStatus, Commit, CommitOptions, DataAbandonment, Dataset, DatasetDefinition, DatasetList, Empty,
+    FinishedPart, IDEMPOTENCY_KEY_HEADER, InitRequest, InitResponse, Load, LoadCommit, LoadRequest, NodeRemoval,
+    Partition, PartitionList, QueryList, RunningQuery, SliceAddress, SnapshotStatus, StagedSlice,
 };
 
 type Result<T> = std::result::Result<T, ClientError>;
@@ -198,20 +198,11 @@ impl Client {
     }
 
     /// Commits the finished parts of a load atomically.
-    pub async fn commit_load(&self, dataset: &str, load_id: u64) -> Result<Commit> {
-        self.commit_load_until(dataset, load_id, None).await
-    }
-
-    /// Like [`Self::commit_load`], but does not advance the dataset's `complete_until` beyond the given one.
-    pub async fn commit_load_until(
-        &self,
-        dataset: &str,
-        load_id: u64,
-        complete_until: Option<Timestamp>,
-    ) -> Result<Commit> {
-        let parameters = [("complete_until", complete_until.map(format_timestamp))];
+    pub async fn commit_load(&self, dataset: &str, load_id: u64, options: CommitOptions) -> Result<LoadCommit> {
+        let complete_until = [("complete_until", options.complete_until.map(format_timestamp))];
         let segments = ["datasets", dataset, "loads", &load_id.to_string(), "commit"];
-        self.fetch((Method::POST, &segments), |request| request.query(&parameters)).await
+        let on_conflict = [("on_conflict", options.on_conflict)];
+        self.fetch((Method::POST, &segments), |request| request.query(&complete_until).query(&on_conflict)).await
     }
 
     /// Discards an uncommitted load.

@@ -36,7 +36,7 @@ pub use abandonment::describe_losses;
 pub use config::{NodeConfig, Settings};
 pub use deletion::UnpurgedNode;
 pub use export::Export;
-pub use load::{LoadHandle, SliceAddress};
+pub use load::{CommitOptions, LoadHandle, LoadReceipt, SliceAddress};
 pub use log::IngestTicket;
 pub use node::{CommitReceipt, Node};
 pub use query::Answer;

@@ -24,7 +24,7 @@ use crate::status::ReadProgress;
 use crate::widening::{reconcile_types, widen_dataset};
 use crate::{ClusterStatus, NodeConfig, log, status};
 
-/// The acknowledgement of a live batch or a bulk load.
+/// The acknowledgement of a live batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitReceipt {
     /// The position of the commit in the commit order.

@@ -13,6 +13,7 @@ mod body;
 mod builder;
 mod check;
 mod column_builders;
+mod conflicts;
 mod directory;
 mod error;
 mod evidence;

@@ -9,10 +9,10 @@ use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
-use userseq_client::wire::{Commit, FinishedPart, SLICE_CONTENT_TYPE, SliceAddress};
+use userseq_client::wire::{FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
 use userseq_formats::list_reload_checks;
-use userseq_model::EventBatch;
+use userseq_model::{ConflictPolicy, EventBatch};
 use userseq_storage::{Slice, StorageError};
 
 pub use grouping::{BatchGroup, group_into_slices, take_slice_batches};
@@ -108,8 +108,8 @@ impl Loader<'_> {
     }
 
     /// Commits the finished parts atomically.
-    pub async fn commit(&self) -> Result<Commit, ClientError> {
-        self.client.commit_load(self.dataset, self.load_id).await
+    pub async fn commit(&self, on_conflict: ConflictPolicy) -> Result<LoadCommit, ClientError> {
+        self.client.commit_load(self.dataset, self.load_id, on_conflict.into()).await
     }
 
     /// Discards the load. The cluster also does so for a load that stays idle.

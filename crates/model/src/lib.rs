@@ -7,6 +7,7 @@ mod critical_path;
 mod decimal;
 mod deletion;
 mod dictionary_builder;
+mod duplicates;
 mod error;
 mod event;
 mod hash_range;
@@ -27,11 +28,14 @@ pub use critical_path::CriticalPath;
 pub use decimal::{Amount, DECIMAL_SCALE, StoredDecimal, parse_and_round, parse_fixed_point};
 pub use deletion::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES};
 pub use dictionary_builder::DictionaryBuilder;
+pub use duplicates::{
+    ConflictPolicy, DuplicateCounts, LoadReport, TypeCounts, count_conflicts, describe_conflict, hash_identity,
+};
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
-pub use occurrence::{OccurrenceCounter, fingerprint_events};
+pub use occurrence::{OccurrenceCounter, fingerprint_events, fingerprint_rows};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
 pub use query::Query;

@@ -34,11 +34,13 @@ impl OccurrenceCounter {
 
 /// Returns a fingerprint of the events of `batches` that depends neither on their format nor on their order.
 pub fn fingerprint_events(batches: &[EventBatch]) -> u32 {
-    let hashes = batches.iter().flat_map(|batch| {
-        let mut encoding = RowEncoding::new(batch);
-        (0..batch.len()).map(move |row| encoding.hash_row(batch, row, Some(batch.event_ids.get(row))) as u32)
-    });
-    hashes.fold(0, u32::wrapping_add)
+    batches.iter().flat_map(fingerprint_rows).fold(0, u32::wrapping_add)
+}
+
+/// Returns a fingerprint of each event of `batch`, with its id and all its values.
+pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
+    let mut encoding = RowEncoding::new(batch);
+    (0..batch.len()).map(move |row| encoding.hash_row(batch, row, Some(batch.event_ids.get(row))) as u32)
 }
 
 /// Collects the prefix-free byte sequence that [`Hash`] writes for a row.

@@ -52,6 +52,15 @@ impl Mask {
         Ok(())
     }
 
+    /// Returns the number of hidden rows that `other`, a mask of the same run, does not hide.
+    pub fn count_rows_not_in(&self, other: Option<&Self>) -> usize {
+        let count_section = |(key, bitmap): (_, &Vec<u8>)| {
+            let pairs = bitmap.iter().zip(other?.sections.get(key)?);
+            Some(pairs.map(|(byte, other_byte)| (byte & other_byte).count_ones() as usize).sum::<usize>())
+        };
+        self.hidden_count - self.sections.iter().filter_map(count_section).sum::<usize>()
+    }
+
     /// Also hides the rows that `other`, a mask of the same run, hides.
     pub fn extend(&mut self, other: &Self) {
         for (key, other_bitmap) in &other.sections {

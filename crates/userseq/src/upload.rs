@@ -9,13 +9,14 @@ use clap::Args;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use userseq_client::ClientError;
-use userseq_client::wire::{Commit, FinishedPart, ReadReport};
+use userseq_client::wire::{FinishedPart, LoadCommit, LoadCounts, ReadReport};
 use userseq_formats::Input;
 use userseq_loader::{Loader, draw_attempt, group_into_slices};
-use userseq_model::{EventBatch, Schema};
+use userseq_model::{ConflictPolicy, ErrorCode, EventBatch, Schema};
 
 use crate::inputs::{count_cores, parse_inputs, start_input_bar};
 use crate::progress::start_spinner;
+use crate::render::escape_text;
 use crate::render::format_count;
 use crate::signals::TerminationSignals;
 
@@ -77,28 +78,56 @@ impl Part {
     }
 }
 
+/// What a load does with rows that have the identity of an earlier row and other values.
+#[derive(Args, Clone, Copy)]
+pub struct ConflictArguments {
+    /// What to do if over 1% of an event type's rows have the user_id, timestamp and event_id of an earlier row but
+    /// other values: commit nothing, or drop them
+    #[arg(long, value_name = "fail|keep-first", default_value = "fail")]
+    pub on_conflict: ConflictPolicy,
+}
+
 /// Commits a load once `upload` has finished its parts and counted their rounded values. If that fails or is
-/// interrupted, the load is aborted, unless the failure is temporary and the load `is_resumable`.
+/// interrupted, the load is aborted, unless the failure is temporary and the load `is_resumable`. A refused commit
+/// aborts it too.
 pub async fn complete_load(
     loader: &Loader<'_>,
+    on_conflict: ConflictPolicy,
     is_resumable: bool,
     upload: impl Future<Output = Result<u64>>,
-) -> Result<ReadReport<Commit>> {
+) -> Result<ReadReport<LoadCommit>> {
+    // If the cluster is unreachable, it discards the load by itself once the load has been idle.
+    let abort = async || _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
     let mut signals = TerminationSignals::install()?;
     let mut outcome = signals.run_interruptibly(upload).await;
     if is_resumable && outcome.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(ClientError::is_retryable))
     {
         outcome = outcome.context("the finished parts stay; repeat the command to resume");
     } else if outcome.is_err() {
-        // If the cluster is unreachable, it discards the load by itself once the load has been idle.
-        let _ = tokio::time::timeout(ABORT_TIMEOUT, loader.abort()).await;
+        abort().await;
     }
     let rounded_value_count = outcome?;
-    Ok(ReadReport { outcome: signals.run_interruptibly(commit_load(loader)).await?, rounded_value_count })
+    let outcome = signals.run_interruptibly(commit_load(loader, on_conflict)).await;
+    if outcome.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(is_refusal)) {
+        abort().await;
+    }
+    Ok(ReadReport { outcome: outcome?, rounded_value_count })
 }
 
 /// Commits the finished parts of a load.
-pub async fn commit_load(loader: &Loader<'_>) -> Result<Commit> {
-    let _spinner = start_spinner("Committing");
-    loader.commit().await.context("the load may or may not be committed; repeating the command adds no duplicates")
+pub async fn commit_load(loader: &Loader<'_>, on_conflict: ConflictPolicy) -> Result<LoadCommit> {
+    let spinner = start_spinner("Committing");
+    let commit = match loader.commit(on_conflict).await {
+        Err(error) if is_refusal(&error) => Err(error).context("nothing was committed")?,
+        outcome => outcome.context("the load may or may not be committed; repeating the command adds no duplicates")?,
+    };
+    drop(spinner);
+    if let Some(LoadCounts { conflict_count, conflict: Some(conflict), .. }) = &commit.counts {
+        eprintln!("warning: {conflict_count} conflicting rows were dropped; for example, {}", escape_text(conflict));
+    }
+    Ok(commit)
+}
+
+fn is_refusal(error: &ClientError) -> bool {
+    error.code() == Some(ErrorCode::Conflict)
 }

@@ -7,9 +7,9 @@ import secrets
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import timedelta
-from typing import Any, Self
+from typing import Any, Literal, Self
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -31,10 +31,18 @@ UNIT_SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600, "d": 86400}
 
 @dataclass(frozen=True)
 class Commit:
-    """The acknowledgement of a write. `event_count` includes duplicates."""
+    """The acknowledgement of a write. `event_count` counts all its rows, and the other counts say what became of them.
+
+    A live batch has only `conflict_count`. `conflict` names two rows of a load that conflict.
+    """
 
     sequence: int
     event_count: int
+    conflict_count: int = 0
+    inserted_count: int | None = None
+    replaced_count: int | None = None
+    duplicate_count: int | None = None
+    conflict: str | None = None
 
 
 @dataclass(frozen=True)
@@ -116,10 +124,19 @@ class Client:
             dataset, self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, idempotency_key)
         )
 
-    def load(self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None) -> Commit:
+    def load(
+        self,
+        dataset: str,
+        frame: DataFrame,
+        *,
+        idempotency_key: str | None = None,
+        on_conflict: Literal["fail", "keep-first"] = "fail",
+    ) -> Commit:
         """Commit `frame` as one atomic bulk load, which replaces earlier copies of its events.
 
-        A missing dataset is created with the frame's column types, and a failed load removes it again.
+        A missing dataset is created with the frame's column types, and a failed load removes it again. The load fails
+        if over 1% of an event type's rows have the identity of an earlier row but other values, unless `on_conflict`
+        is `"keep-first"`.
         """
         table = _frames.convert_to_table(frame)
         fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
@@ -129,15 +146,16 @@ class Client:
         if load["committed"]:
             return self._record_commit(dataset, load["committed"])
         load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
-        if not load["finished_parts"]:
-            try:
+        try:
+            if not load["finished_parts"]:
                 self._stage_table(f"{load_path}/parts/0", table)
-            except RequestError:
-                # The cluster also discards a load that stays idle.
-                with contextlib.suppress(UserseqError):
-                    self._request("DELETE", load_path)
-                raise
-        commit = self._request("POST", f"{load_path}/commit", extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+            commit_path = f"{load_path}/commit?on_conflict={quote(on_conflict)}"
+            commit = self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+        except RequestError:
+            # The cluster also discards a load that stays idle.
+            with contextlib.suppress(UserseqError):
+                self._request("DELETE", load_path)
+            raise
         return self._record_commit(dataset, commit)
 
     def create_producer(self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2) -> Producer:
@@ -196,7 +214,7 @@ class Client:
 
     def _record_commit(self, dataset: str, body: Mapping[str, Any]) -> Commit:
         self._written_sequences[dataset] = max(body["sequence"], self._written_sequences.get(dataset, 0))
-        return Commit(body["sequence"], body["event_count"])
+        return Commit(**{field.name: body[field.name] for field in fields(Commit) if field.name in body})
 
     def _request(
         self,

@@ -164,6 +164,7 @@ impl CatalogState {
         if !matches!(deletion.kind, DeletionKind::Expiry(_)) {
             self.redacted_index = self.position.index;
         }
+        self.redact_load_reports(self.deletions[&sequence].dataset_id);
     }
 
     /// Forgets the deletions at or below the log floor that are older than [`DELETION_RETENTION`].

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, ErrorCode, Timestamp};
+use userseq_model::{Error, ErrorCode, LoadReport, Timestamp};
 
 use super::{CatalogState, Dataset, DatasetId, IdempotencyKey, LogRecord, Proposal, Sequence, define_id, remove_where};
 use crate::Rejection;
@@ -93,6 +93,16 @@ impl CatalogState {
         match load.status {
             LoadStatus::Open | LoadStatus::Sealed => idle_time > timeout,
             LoadStatus::Committed(_) => idle_time > COMMITTED_LOAD_RETENTION && load.is_below(self.log_floor),
+        }
+    }
+
+    /// Removes the quoted rows from the reports of loads, except those of other datasets than `dataset_id`.
+    pub(super) fn redact_load_reports(&mut self, dataset_id: DatasetId) {
+        for (load_id, report) in self.load_reports.clone().iter().filter(|(_, report)| report.conflict.is_some()) {
+            if self.loads.get(load_id).is_none_or(|load| load.dataset_id == dataset_id) {
+                self.load_reports
+                    .insert(*load_id, Arc::new(LoadReport { conflict: None, ..LoadReport::clone(report) }));
+            }
         }
     }
 
@@ -211,12 +221,14 @@ pub struct CommitLoad {
     pub placement_version: u64,
     /// The greatest timestamp of the load's events that is not in the future.
     pub latest_timestamp: Option<Timestamp>,
+    /// What becomes of the load's rows.
+    pub report: Option<Arc<LoadReport>>,
 }
 
 impl CommitLoad {
-    /// Returns the command for a load without a latest timestamp.
+    /// Returns the command for a load without a latest timestamp or a report.
     pub fn new(load_id: LoadId, placement_version: u64) -> Self {
-        Self { load_id, placement_version, latest_timestamp: None }
+        Self { load_id, placement_version, latest_timestamp: None, report: None }
     }
 }
 
@@ -235,6 +247,9 @@ impl Proposal for CommitLoad {
         state.record_latest_timestamp(dataset_id, self.latest_timestamp);
         let sequence = state.allocate_sequence();
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
+        let reports = std::mem::take(&mut state.load_reports).into_iter();
+        state.load_reports = reports.filter(|(other_id, _)| state.loads.contains_key(other_id)).collect();
+        state.load_reports.extend(self.report.clone().map(|report| (load_id, report)));
         state.log.insert(sequence, LogRecord::Load(load_id));
         Ok(sequence)
     }

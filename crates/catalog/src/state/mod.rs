@@ -126,6 +126,9 @@ pub struct CatalogState {
     /// How far the events of each dataset reach. Read it with [`Self::get_completeness`].
     #[serde(default)]
     latest_timestamps: LatestTimestamps,
+    /// What became of the rows of the committed loads. Earlier releases recorded nothing.
+    #[serde(default)]
+    pub load_reports: OrdMap<LoadId, Arc<userseq_model::LoadReport>>,
 }
 
 impl CatalogState {

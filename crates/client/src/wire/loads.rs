@@ -1,9 +1,10 @@
 //! The bodies of bulk loads.
 
 use serde::{Deserialize, Serialize};
+use userseq_model::{ConflictPolicy, Timestamp};
 use utoipa::ToSchema;
 
-use super::{Commit, DatasetDefinition};
+use super::DatasetDefinition;
 
 /// Begins a bulk load.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -27,7 +28,50 @@ pub struct Load {
     /// The attempt that supplied each of `finished_parts`.
     pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is already committed.
-    pub committed: Option<Commit>,
+    pub committed: Option<LoadCommit>,
+}
+
+/// How a bulk load is committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CommitOptions {
+    /// The load does not advance the dataset's `complete_until` beyond this time.
+    pub complete_until: Option<Timestamp>,
+    /// What happens if many rows conflict.
+    pub on_conflict: ConflictPolicy,
+}
+
+impl From<ConflictPolicy> for CommitOptions {
+    fn from(on_conflict: ConflictPolicy) -> Self {
+        Self { complete_until: None, on_conflict }
+    }
+}
+
+/// The acknowledgement of a bulk load.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoadCommit {
+    /// The position of the commit. Pass it as `min_snapshot` to read the commit.
+    pub sequence: u64,
+    /// The number of rows received, duplicates included.
+    pub event_count: u64,
+    /// What became of them, unless an earlier release committed the load.
+    #[serde(flatten)]
+    pub counts: Option<LoadCounts>,
+}
+
+/// What became of the rows of a bulk load.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LoadCounts {
+    /// The events that the dataset did not have.
+    pub inserted_count: u64,
+    /// The events that replaced one of the same identity in the dataset.
+    pub replaced_count: u64,
+    /// The rows that were skipped because an earlier row of the load has their identity and their values.
+    pub duplicate_count: u64,
+    /// The rows that were dropped because an earlier row of the load has their identity and other values.
+    pub conflict_count: u64,
+    /// Names two such rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflict: Option<String>,
 }
 
 /// The bulk loads of a dataset that are running, or were committed in the last day.

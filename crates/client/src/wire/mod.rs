@@ -33,13 +33,16 @@ pub struct ErrorBody {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Empty {}
 
-/// The acknowledgement of a live batch or a bulk load.
+/// The acknowledgement of a live batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Commit {
     /// The position of the commit. Pass it as `min_snapshot` to read the commit.
     pub sequence: u64,
     /// The number of rows received, duplicates included.
     pub event_count: u64,
+    /// The rows that were dropped because an earlier row of the batch has their identity and other values.
+    #[serde(default)]
+    pub conflict_count: u64,
 }
 
 /// The answer to a request that had files or a body read.

@@ -3,11 +3,14 @@
 //! Invariant: the commit record is conditional on the placement under which every partition had the catalog's minimum
 //! of prepared, and therefore durable, copies.
 
-use tokio::time::Instant;
-use userseq_catalog::{CatalogError, CatalogState, CommitLoad, LoadId, LoadStatus, Partition, Rejection, SealLoad};
-use userseq_model::{Error, Result, Timestamp};
+use std::cmp::Reverse;
+use std::sync::Arc;
 
-use crate::CommitReceipt;
+use tokio::time::Instant;
+use userseq_catalog::{CatalogError, CatalogState, CommitLoad, LoadId, Partition, Rejection, SealLoad};
+use userseq_model::{DuplicateCounts, Error, LoadReport, Result, Timestamp};
+
+use super::{CommitOptions, LoadReceipt};
 use crate::context::{Context, create_unavailable_error};
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
@@ -25,32 +28,27 @@ enum Readiness {
 }
 
 /// Seals and commits a load. Repeating the call, on any node, continues the wait or returns the same receipt.
-///
-/// The load does not advance the dataset's `complete_until` beyond `max_timestamp`.
-pub(crate) async fn commit_load(context: &Context, load_id: LoadId, max_timestamp: Timestamp) -> Result<CommitReceipt> {
+pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: CommitOptions) -> Result<LoadReceipt> {
     let settings = context.settings();
-    let event_count = context.catalog.propose(SealLoad { load_id }).await?.count_events();
+    context.catalog.propose(SealLoad { load_id }).await?;
     let (mut last_seal_time, mut last_success_time) = (Instant::now(), Instant::now());
-    let mut sufficient_since = None;
+    let (mut sufficient_since, mut needs_counts) = (None, false);
     loop {
         let poll_time = Instant::now();
         let state = context.catalog.get_state();
-        if let LoadStatus::Committed(sequence) = state.get_load(load_id)?.status {
-            return Ok(CommitReceipt { sequence, event_count });
+        if let Some(receipt) = LoadReceipt::find(&state, state.get_load(load_id)?) {
+            return Ok(receipt);
         }
-        let polls = call_storing_nodes(context, PollLoad { load_id }).await;
+        let polls = call_storing_nodes(context, PollLoad { load_id, needs_counts }).await;
         match assess_placement(&state, &polls) {
             Ok(readiness) => {
                 last_success_time = Instant::now();
                 sufficient_since = (readiness >= Readiness::Sufficient).then(|| sufficient_since.unwrap_or(poll_time));
                 let has_waited = sufficient_since.is_some_and(|time| time.elapsed() >= settings.straggler_timeout);
-                if readiness == Readiness::Complete || has_waited {
-                    let latest_timestamp = find_latest_timestamp(&polls).min(Some(max_timestamp));
-                    let command = CommitLoad { load_id, placement_version: state.placement.version, latest_timestamp };
-                    match context.catalog.propose(command).await {
-                        Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
-                        result => return Ok(CommitReceipt { sequence: result?, event_count }),
-                    }
+                let is_ready = readiness == Readiness::Complete || has_waited;
+                let has_counts = std::mem::replace(&mut needs_counts, is_ready);
+                if is_ready && (!has_counts || propose_commit(context, &state, load_id, &polls, options).await?) {
+                    continue;
                 }
             }
             Err(error) if last_success_time.elapsed() >= 2 * settings.rpc_timeout => return Err(error),
@@ -63,6 +61,40 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId, max_timestam
         }
         tokio::time::sleep_until(poll_time + settings.retry_interval / 10).await;
     }
+}
+
+/// Commits a load whose every partition is prepared in `polls`. Returns `false` if the placement has changed.
+async fn propose_commit(
+    context: &Context,
+    state: &CatalogState,
+    load_id: LoadId,
+    polls: &Polls,
+    options: CommitOptions,
+) -> Result<bool> {
+    let (counts, replaced_count) = sum_counts(polls);
+    counts.check_policy(options.on_conflict)?;
+    let command = CommitLoad {
+        load_id,
+        placement_version: state.placement.version,
+        latest_timestamp: find_latest_timestamp(polls).min(Some(options.complete_until)),
+        report: Some(Arc::new(LoadReport::new(&counts, replaced_count))),
+    };
+    match context.catalog.propose(command).await {
+        Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(false),
+        outcome => Ok(outcome.map(|_| true)?),
+    }
+}
+
+/// Returns the load's rows and the number of events that it replaces, from one store of each hash range.
+fn sum_counts(polls: &Polls) -> (DuplicateCounts, u64) {
+    let outcomes = polls.values().flatten().flatten();
+    let mut summaries = Vec::from_iter(outcomes.filter_map(|(range, outcome)| Some((range, outcome.as_ref().ok()?))));
+    // Ranges are only ever split, so two of them are either disjoint or nested.
+    summaries.sort_by_key(|(range, summary)| (range.first, Reverse(range.last), Reverse(summary.replaced_count)));
+    summaries.dedup_by(|(range, _), (kept_range, _)| kept_range.covers(**range));
+    let mut counts = DuplicateCounts::default();
+    summaries.iter().for_each(|(_, summary)| counts.add(DuplicateCounts::clone(&summary.counts)));
+    (counts, summaries.iter().map(|(_, summary)| summary.replaced_count).sum())
 }
 
 fn find_latest_timestamp(polls: &Polls) -> Option<Timestamp> {

@@ -8,13 +8,17 @@ mod commit;
 mod staged;
 mod staging;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{AbortLoad, BeginLoad, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus};
-use userseq_model::{Error, ErrorCode, MAX_TIMESTAMP, Result, Timestamp};
+use userseq_catalog::{
+    AbortLoad, BeginLoad, CatalogState, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus, Sequence,
+};
+use userseq_model::{ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, Result, Timestamp};
 
 pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
-use crate::{CommitReceipt, Node};
+use crate::Node;
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,15 +41,39 @@ pub struct LoadHandle {
     /// The attempt that supplied each of `finished_parts`.
     pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is committed.
-    pub committed: Option<CommitReceipt>,
+    pub committed: Option<LoadReceipt>,
 }
 
-impl From<&Load> for LoadHandle {
-    fn from(load: &Load) -> Self {
-        let committed = match load.status {
-            LoadStatus::Committed(sequence) => Some(CommitReceipt { sequence, event_count: load.count_events() }),
-            LoadStatus::Open | LoadStatus::Sealed => None,
-        };
+/// The acknowledgement of a bulk load.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LoadReceipt {
+    /// The position of the commit in the commit order.
+    pub sequence: Sequence,
+    /// The number of rows received, duplicates included.
+    pub event_count: u64,
+    /// What became of them, unless an earlier release committed the load.
+    pub report: Option<Arc<LoadReport>>,
+}
+
+impl LoadReceipt {
+    fn find(state: &CatalogState, load: &Load) -> Option<Self> {
+        let LoadStatus::Committed(sequence) = load.status else { return None };
+        Some(Self { sequence, event_count: load.count_events(), report: state.load_reports.get(&load.id).cloned() })
+    }
+}
+
+/// How a bulk load is committed.
+#[derive(Clone, Copy, Debug)]
+pub struct CommitOptions {
+    /// The load does not advance the dataset's `complete_until` beyond this time.
+    pub complete_until: Timestamp,
+    /// What happens if many rows conflict. A refused load stays sealed, and can be committed with another policy.
+    pub on_conflict: ConflictPolicy,
+}
+
+impl LoadHandle {
+    fn new(state: &CatalogState, load: &Load) -> Self {
+        let committed = LoadReceipt::find(state, load);
         let (finished_parts, finished_attempts) =
             load.parts.iter().map(|(number, part)| (*number, part.attempt)).unzip();
         Self { load_id: load.id.0, finished_parts, finished_attempts, committed }
@@ -70,7 +98,8 @@ impl Node {
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
         let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint)));
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
-        Ok(LoadHandle::from(&*self.catalog().propose(BeginLoad { dataset_id, key }).await?))
+        let load = self.catalog().propose(BeginLoad { dataset_id, key }).await?;
+        Ok(LoadHandle::new(&self.catalog().get_state(), &load))
     }
 
     /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
@@ -92,15 +121,16 @@ impl Node {
         Ok(())
     }
 
-    /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
-    pub async fn commit_load(&self, load_id: u64) -> Result<CommitReceipt> {
-        self.commit_load_until(load_id, MAX_TIMESTAMP).await
+    /// Like [`Self::commit_load_with`], without a bound on `complete_until` or on conflicts.
+    pub async fn commit_load(&self, load_id: u64) -> Result<LoadReceipt> {
+        let options = CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::KeepFirst };
+        self.commit_load_with(load_id, options).await
     }
 
-    /// Like [`Self::commit_load`], for events that are complete only until `complete_until`, as those of a backup are.
-    pub async fn commit_load_until(&self, load_id: u64, complete_until: Timestamp) -> Result<CommitReceipt> {
+    /// Commits the finished parts of a load atomically, once the replicas have sorted them. Safe to repeat.
+    pub async fn commit_load_with(&self, load_id: u64, options: CommitOptions) -> Result<LoadReceipt> {
         self.catalog().check_ready()?;
-        commit::commit_load(&self.context, LoadId(load_id), complete_until).await
+        commit::commit_load(&self.context, LoadId(load_id), options).await
     }
 
     /// Discards a load that is not committed.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{CatalogState, Load, LoadId, LoadStatus};
+use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, StorageError};
@@ -17,6 +17,7 @@ use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use crate::context::{Context, wait_for};
 use crate::load::{FetchError, Selection};
+use crate::log::get_dataset_id;
 use crate::multicast::Multicast;
 use crate::query::predict_scanned_ranges;
 use crate::space::Reservation;
@@ -25,6 +26,8 @@ use crate::space::Reservation;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollLoad {
     pub load_id: LoadId,
+    /// Whether the summaries need their counts, whose size grows with the number of event types.
+    pub needs_counts: bool,
 }
 
 impl Request for PollLoad {
@@ -81,6 +84,7 @@ impl Replicas {
 
     /// Fails only if the store or the disk is unusable. A load that cannot be prepared must not stop the follower.
     async fn prepare_load(&self, store: &Arc<OpenStore>, load: &Load) -> Result<Preparation, StorageError> {
+        let earlier_sequence = find_last_unapplied_sequence(&self.context.catalog.get_state(), store, load);
         let _permit = self.limits.preparations.acquire().await;
         loop {
             let (selection, _reservation) = match self.select_rows(store, load).await {
@@ -94,26 +98,43 @@ impl Replicas {
             let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
-            let (environment, staged, rows) =
-                (self.context.environment().clone(), self.staged.clone(), selection.clone());
+            let (staged, rows) = (self.staged.clone(), selection.clone());
             let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
                 let read_inputs = |range| staged.read_inputs(&rows, range);
                 let load =
                     store.prepare_load_in_jobs(&dataset.schema, job_count.next_power_of_two() as usize, read_inputs)?;
-                store.warm_up_load(&load, &scanned_ranges)?;
-                let latest_timestamp = load.find_latest_timestamp(environment.get_wall_time())?;
-                Ok((load, PreparationSummary { latest_timestamp }))
+                store.warm_up_load(&load, &scanned_ranges).map(|()| load)
             });
             return match preparation.await {
-                Ok((load, summary)) => {
-                    Ok(Preparation::Prepared { load, written_bytes: store.statistics().written_bytes, summary })
-                }
+                Ok(prepared_load) => self.summarize_load(store, prepared_load, earlier_sequence).await,
                 // The store is intact, and the next selection copies the damaged rows from a peer.
                 Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
                 Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
                 Err(error) => Ok(Preparation::Failed(Error::from(error).into())),
             };
         }
+    }
+
+    /// Counts what `load` replaces, once `store` has applied `earlier_sequence` or has had some time to.
+    async fn summarize_load(
+        &self,
+        store: &Arc<OpenStore>,
+        mut load: PreparedLoad,
+        earlier_sequence: Sequence,
+    ) -> Result<Preparation, StorageError> {
+        let application = wait_for(&self.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
+        let _ = tokio::time::timeout(self.context.settings().rpc_timeout, application).await;
+        let wall_time = self.context.environment().get_wall_time();
+        let summarize = move |store: &OpenStore| {
+            let written_bytes = store.statistics().written_bytes;
+            let summary = PreparationSummary {
+                replaced_count: store.count_replaced_events(&mut load)?,
+                latest_timestamp: load.find_latest_timestamp(wall_time)?,
+                counts: Arc::new(load.get_counts().clone()),
+            };
+            Ok(Preparation::Prepared { load, written_bytes, summary })
+        };
+        store.run_job_at(&self.context, JobPriority::Low, summarize).await
     }
 
     /// Returns the rows of `load` for `store`, and the disk space for their runs.
@@ -165,14 +186,18 @@ impl Replicas {
         let completion = wait_for(&self.changes, || is_finished().then_some(()));
         let _ = tokio::time::timeout(self.context.settings().retry_interval, completion).await;
         let outcomes = self.list_outcomes(request.load_id).into_iter();
-        Ok(outcomes.filter_map(|(range, outcome)| Some((range, outcome?))).collect())
+        let trim_summary = |summary: PreparationSummary| PreparationSummary {
+            counts: if request.needs_counts { summary.counts } else { Arc::default() },
+            ..summary
+        };
+        Ok(outcomes.filter_map(|(range, outcome)| Some((range, outcome?.map(trim_summary)))).collect())
     }
 
     fn list_outcomes(&self, load_id: LoadId) -> Vec<(HashRange, Option<Result<PreparationSummary, FetchError>>)> {
         let Some(load) = self.context.catalog.get_state().loads.get(&load_id).cloned() else { return Vec::new() };
         let get_outcome = |replica: &Replica| match replica.get_store()?.preparations.lock().get(&load_id)? {
             Preparation::Failed(error) => Some(Err(error.clone())),
-            Preparation::Prepared { summary, .. } | Preparation::Taken(summary) => Some(Ok(*summary)),
+            Preparation::Prepared { summary, .. } | Preparation::Taken(summary) => Some(Ok(summary.clone())),
         };
         let table = self.get_table();
         let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);
@@ -192,4 +217,17 @@ fn list_pending_loads(state: &CatalogState, replica: &Replica, store: &OpenStore
     let mut loads: Vec<_> = dataset_loads.filter(|load| get_sequence(load) > Some(applied_sequence)).cloned().collect();
     loads.sort_by_key(|load| get_sequence(load));
     loads
+}
+
+/// Returns the last commit that `store` has yet to apply and that may add events for the sealed `load` to replace, or 0.
+fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &Load) -> Sequence {
+    let is_related = |commit: &Commit| match commit {
+        Commit::Segment(segment) => get_dataset_id(segment) == load.dataset_id,
+        Commit::Load(other) => other.dataset_id == load.dataset_id,
+        Commit::Deletion(deletion) => deletion.dataset_id == load.dataset_id,
+        Commit::Gap(_) => false,
+    };
+    let commits = state.iter_commits(store.applied_sequence(), state.last_sequence);
+    let commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit));
+    commits.last().map_or(0, |(sequence, _)| sequence)
 }

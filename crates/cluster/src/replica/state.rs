@@ -10,8 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
-use userseq_model::HashRange;
-use userseq_model::Timestamp;
+use userseq_model::{DuplicateCounts, HashRange, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
@@ -100,10 +99,14 @@ pub(super) enum Preparation {
 }
 
 /// What the commit of a load needs to know of one store's part of it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PreparationSummary {
     /// The greatest timestamp that is not in the future.
     pub latest_timestamp: Option<Timestamp>,
+    /// The events that the load replaced when it was prepared.
+    pub replaced_count: u64,
+    /// Empty in a poll that does not ask for it.
+    pub counts: Arc<DuplicateCounts>,
 }
 
 /// A store and the state that its tasks share. Its directory is not collected while it exists.
@@ -159,8 +162,9 @@ impl OpenStore {
     ) -> Option<(PreparedLoad, PreparationSummary)> {
         let mut preparations = self.preparations.lock();
         let preparation = preparations.get_mut(&load_id)?;
-        let Preparation::Prepared { summary, .. } = *preparation else { return None };
-        match std::mem::replace(preparation, Preparation::Taken(summary)) {
+        let Preparation::Prepared { summary, .. } = preparation else { return None };
+        let summary = summary.clone();
+        match std::mem::replace(preparation, Preparation::Taken(summary.clone())) {
             Preparation::Prepared { load, written_bytes, .. } if condition(written_bytes) => {
                 return Some((load, summary));
             }

@@ -12,7 +12,7 @@ use userseq_catalog::Dataset;
 use userseq_client::wire::{Commit, ReadReport};
 use userseq_cluster::CommitReceipt;
 use userseq_formats::{Format, read_body};
-use userseq_model::{Error, EventBatch, OccurrenceCounter, Result};
+use userseq_model::{Error, EventBatch, OccurrenceCounter, Result, count_conflicts};
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
@@ -48,13 +48,14 @@ pub(super) async fn commit_events(
     let ticket = api.node.issue_ingest_ticket()?;
     let batches = parse_events(&api, &dataset, format, bytes).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
-    let receipt = api.node.ingest_with_offsets(ticket, &dataset.name, batches, key.as_deref(), offsets).await?;
-    api.metrics.record_live_events(receipt.event_count);
-    Ok(Json(ReadReport { outcome: convert_receipt(receipt), rounded_value_count }))
-}
-
-pub(super) fn convert_receipt(CommitReceipt { sequence, event_count }: CommitReceipt) -> Commit {
-    Commit { sequence, event_count }
+    let count_conflicts = move || (count_conflicts(&batches), batches);
+    let slot = api.parser_slots.acquire().await;
+    let (conflict_count, batches) = api.environment.run_blocking(count_conflicts).await;
+    drop(slot);
+    let CommitReceipt { sequence, event_count } =
+        api.node.ingest_with_offsets(ticket, &dataset.name, batches, key.as_deref(), offsets).await?;
+    api.metrics.record_live_events(event_count);
+    Ok(Json(ReadReport { outcome: Commit { sequence, event_count, conflict_count }, rounded_value_count }))
 }
 
 pub(super) fn get_content_type(headers: &HeaderMap) -> &str {

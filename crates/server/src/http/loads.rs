@@ -9,17 +9,18 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
 use userseq_client::wire::{
-    Commit, Empty, FinishedPart, Load, LoadList, LoadRequest, LoadSummary, ReadReport, SLICE_CONTENT_TYPE, StagedSlice,
+    Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
+    SLICE_CONTENT_TYPE, StagedSlice,
 };
-use userseq_cluster::SliceAddress;
-use userseq_model::{Error, ErrorCode, EventBatch, MAX_TIMESTAMP, Result, parse_timestamp};
+use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
+use userseq_model::{ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, parse_timestamp};
 use userseq_storage::Slice;
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
 use super::datasets::convert_definition;
 use super::error::ApiResult;
-use super::events::{convert_receipt, get_content_type, parse_events, parse_format};
+use super::events::{get_content_type, parse_events, parse_format};
 use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
 use super::{Api, ApiState};
 use crate::security::Role;
@@ -35,6 +36,10 @@ pub(super) struct LoadPath {
 pub(super) struct CommitParameters {
     /// An RFC 3339 instant beyond which the load does not advance the dataset's `complete_until`.
     complete_until: Option<String>,
+    /// `fail` commits nothing if over 1% of an event type's rows conflict. `keep-first` drops any number of them.
+    #[serde(default)]
+    #[param(value_type = Option<String>)]
+    on_conflict: ConflictPolicy,
 }
 
 #[derive(Deserialize)]
@@ -149,17 +154,24 @@ pub(super) async fn finish_part(
     post,
     path = "/v1/datasets/{dataset}/loads/{load_id}/commit",
     params(CommitParameters),
-    responses((status = OK, body = Commit))
+    responses((status = OK, body = LoadCommit))
 )]
 pub(super) async fn commit_load(
     State(api): ApiState,
     access: DatasetAccess,
     Path(LoadPath { load_id }): Path<LoadPath>,
-    QueryString(CommitParameters { complete_until }): QueryString<CommitParameters>,
-) -> ApiResult<Json<Commit>> {
+    QueryString(CommitParameters { complete_until, on_conflict }): QueryString<CommitParameters>,
+) -> ApiResult<Json<LoadCommit>> {
     authorize_load(&api, &access, load_id).await?;
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
-    Ok(Json(convert_receipt(api.node.commit_load_until(load_id, complete_until).await?)))
+    Ok(Json(convert_receipt(api.node.commit_load_with(load_id, CommitOptions { complete_until, on_conflict }).await?)))
+}
+
+fn convert_receipt(LoadReceipt { sequence, event_count, report }: LoadReceipt) -> LoadCommit {
+    let convert_report = |LoadReport { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }| {
+        LoadCounts { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }
+    };
+    LoadCommit { sequence, event_count, counts: report.map(Arc::unwrap_or_clone).map(convert_report) }
 }
 
 /// Discards an uncommitted load. It succeeds if the load no longer exists, so it can be repeated.

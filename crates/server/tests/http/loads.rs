@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use userseq_client::wire::{DatasetDefinition, FinishedPart, SLICE_CONTENT_TYPE, SliceAddress};
-use userseq_model::ErrorCode;
+use userseq_model::{ConflictPolicy, ErrorCode};
 
 use crate::harness::{DATASET, TestCluster, create_csv};
 
@@ -30,9 +30,9 @@ async fn a_load_is_invisible_until_its_commit_and_safe_to_repeat() {
     assert_eq!(cluster.count_events(cluster.commit_csv(create_csv([500])).await.sequence).await, 1);
     assert_eq!(client.begin_load(DATASET, Some("nightly")).await.unwrap().finished_parts, [0, 1]);
 
-    let commit = client.commit_load(DATASET, load_id).await.unwrap();
-    assert_eq!(client.commit_load(DATASET, load_id).await.unwrap(), commit);
-    assert_eq!(client.begin_load(DATASET, Some("nightly")).await.unwrap().committed, Some(commit));
+    let commit = client.commit_load(DATASET, load_id, ConflictPolicy::KeepFirst.into()).await.unwrap();
+    assert_eq!(client.commit_load(DATASET, load_id, ConflictPolicy::KeepFirst.into()).await.unwrap(), commit);
+    assert_eq!(client.begin_load(DATASET, Some("nightly")).await.unwrap().committed, Some(commit.clone()));
     // User 59 has two identical rows in one commit, which are two events.
     assert_eq!((commit.event_count, cluster.count_events(commit.sequence).await), (101, 102));
     client.compact(DATASET).await.unwrap();
@@ -47,7 +47,10 @@ async fn an_aborted_load_cannot_commit() {
     for _ in 0..2 {
         cluster.client.abort_load(DATASET, load_id).await.unwrap();
     }
-    assert_eq!(cluster.client.commit_load(DATASET, load_id).await.unwrap_err().code(), Some(ErrorCode::NotFound));
+    assert_eq!(
+        cluster.client.commit_load(DATASET, load_id, ConflictPolicy::KeepFirst.into()).await.unwrap_err().code(),
+        Some(ErrorCode::NotFound)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 //! Bulk loads, step by step and as a loader that resumes after any error.
 
 use userseq_catalog::LoadPart;
-use userseq_cluster::{CommitReceipt, Node, SliceAddress};
+use userseq_cluster::{CommitReceipt, LoadReceipt, Node, SliceAddress};
 use userseq_model::{ErrorCode, EventBatch, Result};
 use userseq_storage::Slice;
 use userseq_testkit::CommitKind;
@@ -70,6 +70,7 @@ impl Client {
     async fn try_commit_load(&self, plan: &LoadPlan) -> Result<CommitReceipt> {
         let load_id = self.stage_load(plan).await?;
         let outcome = self.call_for_load(|node| async move { node.commit_load(load_id).await }).await;
+        let outcome = outcome.map(|LoadReceipt { sequence, event_count, .. }| CommitReceipt { sequence, event_count });
         if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
             // Its staged slices were on nodes that have left since, and the error says to send it again.
             self.call_for_load(|node| async move { node.abort_load(load_id).await }).await?;

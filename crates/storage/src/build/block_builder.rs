@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use userseq_model::{Id, IdColumn};
 
+use super::dropped_rows::DroppedRows;
 use super::index_builder::IndexBuilder;
 use super::ordered_rows::OrderedRows;
 use super::sort::sort_by_spread_key;
@@ -33,6 +34,8 @@ struct SectionBuilder {
     keys: Vec<SortKey>,
     user_indexes: Vec<u32>,
     end_offsets: Vec<u32>,
+    /// Covers all blocks of the run.
+    dropped_rows: DroppedRows,
 }
 
 impl SectionBuilder {
@@ -41,12 +44,21 @@ impl SectionBuilder {
         self.end_offsets.last().map_or(0, |&offset| offset as usize)
     }
 
-    fn finish_user(&mut self, user_index: u32, table: &mut Table, policy: DuplicatePolicy, scratch: &mut Vec<SortKey>) {
+    fn finish_user(
+        &mut self,
+        (user, user_index): (User, u32),
+        table: &mut Table,
+        policy: DuplicatePolicy,
+        scratch: &mut Vec<SortKey>,
+    ) {
         let start = self.finished_len();
         let keys = &mut self.keys[start..];
+        self.dropped_rows.add_rows(keys.len());
         if !keys.is_sorted_by(|left, right| left.0 < right.0) {
             sort_by_timestamp(keys, scratch);
-            let kept_count = resolve_ties(keys, table, policy);
+            let kept_count = resolve_ties(keys, table, policy, |table, kept_row, row| {
+                self.dropped_rows.record_drop(table, user, kept_row, row);
+            });
             self.keys.truncate(start + kept_count);
         }
         self.user_indexes.push(user_index);
@@ -91,7 +103,13 @@ fn sort_by_timestamp(keys: &mut [SortKey], scratch: &mut Vec<SortKey>) {
 }
 
 /// Orders keys of equal timestamp by event id and moves the kept ones to the front. Returns their count.
-fn resolve_ties(keys: &mut [SortKey], table: &mut Table, policy: DuplicatePolicy) -> usize {
+/// In a load, `record_drop` gets the kept row and the dropped one of each pair.
+fn resolve_ties(
+    keys: &mut [SortKey],
+    table: &mut Table,
+    policy: DuplicatePolicy,
+    mut record_drop: impl FnMut(&Table, u32, u32),
+) -> usize {
     let Some(mut start) = keys.windows(2).position(|pair| pair[0].0 == pair[1].0) else { return keys.len() };
     let mut kept_count = start;
     while start < keys.len() {
@@ -112,7 +130,11 @@ fn resolve_ties(keys: &mut [SortKey], table: &mut Table, policy: DuplicatePolicy
                     (DuplicatePolicy::RenumberDerived, StoredId::Plain(Id::Derived(occurrence))) => {
                         table.event_ids[row as usize] = IdColumn::DERIVED_TAG | u64::from(occurrence + 1);
                     }
-                    _ => continue,
+                    (DuplicatePolicy::RenumberDerived, _) => {
+                        record_drop(table, previous_row, row);
+                        continue;
+                    }
+                    (DuplicatePolicy::KeepFirst, _) => continue,
                 }
             }
             keys[kept_count] = keys[index];
@@ -162,10 +184,20 @@ impl BlockBuilder {
             section.keys.push((table.timestamps[row as usize], row));
         }
         for type_code in self.user_types.drain(..) {
-            self.sections[type_code as usize].finish_user(self.users.len() as u32, table, policy, &mut self.scratch);
+            self.sections[type_code as usize].finish_user(
+                (user, self.users.len() as u32),
+                table,
+                policy,
+                &mut self.scratch,
+            );
         }
         self.users.push(user);
         self.added_row_count += rows.len();
+    }
+
+    /// Returns what all blocks have dropped, by type code.
+    pub fn take_dropped_rows(&mut self) -> Vec<DroppedRows> {
+        self.sections.iter_mut().map(|section| std::mem::take(&mut section.dropped_rows)).collect()
     }
 
     /// Writes the collected users, if there are any, and starts a new block.

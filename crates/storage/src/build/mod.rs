@@ -6,6 +6,7 @@
 
 mod block_builder;
 mod chunks;
+mod dropped_rows;
 mod export;
 mod index_builder;
 mod large_user;
@@ -23,7 +24,7 @@ mod users;
 
 use std::sync::Arc;
 
-use userseq_model::{HashRange, Property, Schema};
+use userseq_model::{DuplicateCounts, HashRange, Property, Schema};
 
 pub(crate) use block_builder::DuplicatePolicy;
 pub(crate) use export::read_batches;
@@ -81,11 +82,25 @@ impl<'a> BuildPlan<'a> {
         options: &StoreOptions,
         directory: Option<&Directory>,
     ) -> Result<Vec<(RunView, Option<Arc<RunFile>>)>> {
+        self.build_counted_runs(range, options, directory, None)
+    }
+
+    /// Like [`Self::build_runs`]. For a load, it also adds the rows to `counts`.
+    pub fn build_counted_runs(
+        &self,
+        range: HashRange,
+        options: &StoreOptions,
+        directory: Option<&Directory>,
+        mut counts: Option<&mut DuplicateCounts>,
+    ) -> Result<Vec<(RunView, Option<Arc<RunFile>>)>> {
         let row_count = self.estimate_rows(range)?;
         let run_rows = options.run_rows.max(1);
         let dictionary_job_count = self.estimate_dictionary_bytes(range)?.div_ceil(options.max_dictionary_bytes.max(1));
         let job_count = row_count.div_ceil(run_rows).max(dictionary_job_count);
-        range.split(job_count).filter_map(|job| self.build_run(job, options, directory).transpose()).collect()
+        range
+            .split(job_count)
+            .filter_map(|job| self.build_run(job, options, directory, counts.as_deref_mut()).transpose())
+            .collect()
     }
 
     fn estimate_rows(&self, range: HashRange) -> Result<usize> {
@@ -97,6 +112,7 @@ impl<'a> BuildPlan<'a> {
         hash_range: HashRange,
         options: &StoreOptions,
         directory: Option<&Directory>,
+        counts: Option<&mut DuplicateCounts>,
     ) -> Result<Option<(RunView, Option<Arc<RunFile>>)>> {
         let mut writer = DictionaryWriter::new(directory, self.estimate_rows(hash_range)?)?;
         let (mut table, mut readers) =
@@ -110,6 +126,12 @@ impl<'a> BuildPlan<'a> {
             writer.write_table(table, block_rows)
         })?;
         drop(readers);
-        Ok(writer.finish(&table)?.map(|(run, file)| (RunView { run: Arc::new(run), hash_range, mask: None }, file)))
+        let dropped_rows = writer.block.take_dropped_rows();
+        let Some((run, file)) = writer.finish(&table)? else { return Ok(None) };
+        let run = Arc::new(run);
+        if let Some(counts) = counts {
+            dropped_rows::add_counts(dropped_rows, &run.open_transient_reader(), counts)?;
+        }
+        Ok(Some((RunView { run, hash_range, mask: None }, file)))
     }
 }

@@ -80,7 +80,7 @@ pub(super) struct RunWriter<'a> {
     output: RunOutput<'a>,
     properties: Vec<StoredProperty>,
     first_block_offset: usize,
-    block: BlockBuilder,
+    pub block: BlockBuilder,
     blocks: Vec<(BlockInfo, BlockDescriptor)>,
     indexes: IndexBuilder,
     duplicate_policy: DuplicatePolicy,

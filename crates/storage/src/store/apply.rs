@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use userseq_model::{HashRange, Schema, Timestamp};
+use userseq_model::{DuplicateCounts, HashRange, Schema, Timestamp};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
@@ -19,12 +19,18 @@ pub struct PreparedLoad {
     pub(super) runs: Vec<LayerRun>,
     /// The rows that the load replaces, by layer id and run.
     replaced_rows: BTreeMap<u64, Vec<Mask>>,
+    counts: DuplicateCounts,
 }
 
 impl PreparedLoad {
     /// Returns the number of distinct events.
     pub fn event_count(&self) -> u64 {
         self.runs.iter().map(|run| run.run.event_count() as u64).sum()
+    }
+
+    /// Returns the numbers of input rows, duplicates and conflicts.
+    pub fn get_counts(&self) -> &DuplicateCounts {
+        &self.counts
     }
 
     /// Returns the greatest timestamp of the events that is at most `bound`.
@@ -100,12 +106,14 @@ impl Store {
             directory_path: self.directory.path.clone(),
             runs: Vec::new(),
             replaced_rows: BTreeMap::new(),
+            counts: DuplicateCounts::default(),
         };
         for range in self.hash_range.split(job_count) {
-            let runs = BuildPlan::for_load(schema, &read_inputs(range)?).build_runs(
+            let runs = BuildPlan::for_load(schema, &read_inputs(range)?).build_counted_runs(
                 range,
                 &self.options,
                 Some(&self.directory),
+                Some(&mut load.counts),
             )?;
             load.runs.extend(runs.into_iter().map(LayerRun::new));
         }
@@ -118,6 +126,16 @@ impl Store {
     pub fn update_load(&self, load: &mut PreparedLoad) -> Result<()> {
         let layers = self.state.lock().list_layers_without(&load.replaced_rows);
         load.probe_layers(layers)
+    }
+
+    /// Like [`Self::update_load`], and returns the number of events of the newest snapshot that `load` replaces.
+    pub fn count_replaced_events(&self, load: &mut PreparedLoad) -> Result<u64> {
+        let layers = self.state.lock().list_layers_without(&BTreeMap::new());
+        load.probe_layers(
+            layers.iter().filter(|layer| !load.replaced_rows.contains_key(&layer.id)).cloned().collect(),
+        )?;
+        let views = layers.iter().flat_map(|layer| layer.iter_latest_views().zip(&load.replaced_rows[&layer.id]));
+        Ok(views.map(|(view, replaced_rows)| replaced_rows.count_rows_not_in(view.mask.as_deref()) as u64).sum())
     }
 
     /// Commits `load` at `sequence`, after all earlier commits were applied. From that snapshot on its events replace

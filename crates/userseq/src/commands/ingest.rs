@@ -46,6 +46,7 @@ struct Summary {
     /// The sequence of the last batch.
     sequence: Option<u64>,
     event_count: u64,
+    conflict_count: u64,
     batch_count: u64,
     #[serde(skip)]
     rounded_value_count: u64,
@@ -141,6 +142,7 @@ async fn send_batches(
         let commit = client.send_events(dataset, Format::Arrow.content_type(), body, None).await?;
         summary.sequence = Some(commit.sequence);
         summary.event_count += commit.event_count;
+        summary.conflict_count += commit.conflict_count;
         summary.batch_count += 1;
         summary.rounded_value_count += EventBatch::count_rounded_values(&batches);
         progress.set_message(format!("{} events", format_count(summary.event_count)));

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
-use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest, ReadReport};
+use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
 use userseq_formats::{check_inputs, open_inputs};
 use userseq_loader::Loader;
 
@@ -14,7 +14,7 @@ use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::escape_text;
-use crate::upload::{FileArguments, complete_load};
+use crate::upload::{ConflictArguments, FileArguments, complete_load};
 
 #[derive(Args)]
 #[command(
@@ -28,9 +28,11 @@ pub struct LoadArguments {
     /// Repeating the command with the same key returns the first commit instead of loading again
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
-    /// Only show the columns and any invalid rows. With --url, the files are checked against the dataset
+    /// Only show the columns and any invalid or conflicting rows. With --url, the files are checked against the dataset
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    conflicts: ConflictArguments,
     #[command(flatten)]
     input: InputArguments,
 }
@@ -51,6 +53,7 @@ impl LoadArguments {
                     urls: &urls,
                     settings: self.input.describe_settings(),
                     idempotency_key: self.idempotency_key.as_deref(),
+                    on_conflict: self.conflicts.on_conflict,
                     objects_per_node: self.source.threads.map(usize::from),
                 };
                 load.run(&client, arguments).await?
@@ -61,7 +64,7 @@ impl LoadArguments {
         print_json(&commit)
     }
 
-    async fn load_files(&self, client: &Client) -> Result<ReadReport<Commit>> {
+    async fn load_files(&self, client: &Client) -> Result<ReadReport<LoadCommit>> {
         let options = self.input.create_read_options()?;
         let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
@@ -77,7 +80,7 @@ impl LoadArguments {
         }
         let loader = Loader { client, dataset: &self.dataset, load_id: load.load_id };
         let upload = part.upload(&loader, 0, fingerprint, || self.input.report_rejected_rows(&options));
-        complete_load(&loader, false, async { Ok(upload.await?.rounded_value_count) }).await
+        complete_load(&loader, self.conflicts.on_conflict, false, async { Ok(upload.await?.rounded_value_count) }).await
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {
@@ -87,7 +90,7 @@ impl LoadArguments {
             Err(_) => None,
         };
         let spinner = start_spinner("Checking");
-        let report = check_inputs(&inputs, schema.as_ref())?;
+        let report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
         drop(spinner);
         match arguments.format {
             OutputFormat::Json => print_json(&report)?,

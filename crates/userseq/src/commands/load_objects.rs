@@ -8,8 +8,9 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
 use userseq_client::sources::{ObjectInput, ReadSettings};
-use userseq_client::wire::{Commit, DatasetDefinition, LoadRequest, ReadReport};
+use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
 use userseq_loader::Loader;
+use userseq_model::ConflictPolicy;
 use userseq_model::PropertyType;
 use userseq_s3::S3Url;
 
@@ -35,11 +36,12 @@ pub struct ObjectLoad<'a> {
     pub urls: &'a [&'a str],
     pub settings: ReadSettings,
     pub idempotency_key: Option<&'a str>,
+    pub on_conflict: ConflictPolicy,
     pub objects_per_node: Option<usize>,
 }
 
 impl ObjectLoad<'_> {
-    pub async fn run(self, client: &Client, arguments: &ClientArguments) -> Result<ReadReport<Commit>> {
+    pub async fn run(self, client: &Client, arguments: &ClientArguments) -> Result<ReadReport<LoadCommit>> {
         let mut inputs = Vec::new();
         for url in self.urls {
             let objects = client.list_objects(self.dataset, url).await?;
@@ -63,7 +65,10 @@ impl ObjectLoad<'_> {
             Ok(client.load_object(self.dataset, loader.load_id, part, input).await?.rounded_value_count)
         };
         let upload = self.distribute_objects("Loading", client, &inputs, arguments, load_object);
-        complete_load(&loader, self.idempotency_key.is_some(), async { Ok(upload.await?.into_iter().sum()) }).await
+        complete_load(&loader, self.on_conflict, self.idempotency_key.is_some(), async {
+            Ok(upload.await?.into_iter().sum())
+        })
+        .await
     }
 
     /// Returns the properties of all `inputs`. One whose types conflict is a `string`.

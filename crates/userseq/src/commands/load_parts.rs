@@ -16,7 +16,7 @@ use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_files;
 use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{print_json, print_outcome};
-use crate::upload::{FileArguments, commit_load};
+use crate::upload::{ConflictArguments, FileArguments, commit_load};
 
 const EXAMPLE: &str = "Example:
   userseq load-begin ads --idempotency-key 2026-11-30
@@ -123,6 +123,8 @@ pub struct CommitArguments {
     /// The number of parts. Nothing is committed unless exactly this many are finished
     #[arg(long = "parts", value_name = "COUNT")]
     part_count: usize,
+    #[command(flatten)]
+    conflicts: ConflictArguments,
 }
 
 impl CommitArguments {
@@ -135,7 +137,7 @@ impl CommitArguments {
             self.part_count,
             self.name.key
         );
-        let commit = commit_load(&loader).await?;
+        let commit = commit_load(&loader, self.conflicts.on_conflict).await?;
         wait_until_visible(&client, commit.sequence).await;
         print_json(&commit)
     }

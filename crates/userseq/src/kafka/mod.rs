@@ -44,6 +44,7 @@ pub struct Summary {
     /// The sequence of the last batch.
     pub sequence: Option<u64>,
     event_count: u64,
+    conflict_count: u64,
     dead_letter_count: u64,
 }
 

@@ -78,6 +78,7 @@ impl Worker {
         let mut summary = summary.lock();
         summary.sequence = summary.sequence.max(Some(commit.sequence));
         summary.event_count += commit.event_count;
+        summary.conflict_count += commit.conflict_count;
         summary.dead_letter_count += invalid_messages.len() as u64;
         Ok(())
     }

@@ -15,17 +15,68 @@ fn first_copy_wins_within_a_load_and_a_later_load_corrects_it() {
     let shell = Shell::start_cluster(1);
     shell.write_file("a.csv", format_purchases(&[(1, "1.5"), (2, "2")]));
     shell.write_file("b.csv", format_purchases(&[(1, "100")]));
-    let first_commit = shell.run_json("load ads a.csv b.csv --idempotency-key monday");
+    let first_commit = shell.run_json("load ads a.csv b.csv --idempotency-key monday --on-conflict keep-first");
     assert_eq!(first_commit["event_count"], 3);
     assert_eq!(sum_revenue(&shell), 3.5);
 
     assert!(shell.run_json("load ads b.csv")["sequence"].as_u64() > first_commit["sequence"].as_u64());
-    assert_eq!(shell.run_json("load ads a.csv b.csv --idempotency-key monday"), first_commit);
+    assert_eq!(shell.run_json("load ads a.csv b.csv --idempotency-key monday --on-conflict keep-first"), first_commit);
     for other_input in ["a.csv", "b.csv a.csv", "a.csv b.csv --timezone Asia/Tokyo"] {
         let error = shell.run_failing(&format!("load ads {other_input} --idempotency-key monday"));
         assert_contains(&error, &["input differs", "use a new key"]);
     }
     assert_eq!(sum_revenue(&shell), 102);
+}
+
+const ORDER_ROWS: &str = "user_id,timestamp,event_type,event_id,sku,revenue
+a,2026-03-01T10:00:00Z,purchase,o1,A,10
+a,2026-03-01T10:00:00Z,purchase,o1,B,30
+a,2026-03-01T10:00:00Z,purchase,o1,A,10
+";
+
+fn list_counts(commit: &serde_json::Value) -> [u64; 4] {
+    ["inserted_count", "replaced_count", "duplicate_count", "conflict_count"].map(|name| commit[name].as_u64().unwrap())
+}
+
+#[test]
+fn rows_of_one_order_are_refused_and_named_unless_the_first_is_to_be_kept() {
+    let shell = Shell::start_cluster(3);
+    // The conflicts are below 1% of all rows, but not of the purchases.
+    let clicks = String::from_iter((0..500).map(|index| format!("u{index},2026-03-01T09:00:00Z,click,c{index},,\n")));
+    shell.write_file("orders.csv", ORDER_ROWS.to_owned() + &clicks);
+    let expected = ["1 of 3 rows", r#""o1""#, r#"revenue = 10, sku = "A""#, r#"revenue = 30, sku = "B""#, "keep-first"];
+    assert_contains(&shell.run_failing("load ads orders.csv"), &expected);
+    assert_contains(&shell.run_failing(r#"query ads {"type":"count"}"#), &["ads"]);
+    let dry_run = shell.run_to_exit("load ads orders.csv --dry-run");
+    assert!(!dry_run.status.success());
+    assert_contains(&String::from_utf8_lossy(&dry_run.stdout), &[&expected[..], &["orders.csv"]].concat());
+    let report = shell.run_json("load ads orders.csv --dry-run --on-conflict keep-first");
+    assert_eq!((report["duplicate_count"].as_u64(), report["conflict_count"].as_u64()), (Some(1), Some(1)));
+
+    let commit = shell.run_json("load ads orders.csv --on-conflict keep-first");
+    assert_eq!(list_counts(&commit), [501, 0, 1, 1]);
+    assert_contains(commit["conflict"].as_str().unwrap(), &expected[1..4]);
+    assert_eq!(sum_revenue(&shell), 10);
+    assert_eq!(shell.run_json("ingest ads orders.csv")["conflict_count"], 1);
+
+    shell.run("load-begin ads --idempotency-key again");
+    shell.run("load-add ads --load again --part 0 orders.csv");
+    assert_contains(&shell.run_failing("load-commit ads --load again --parts 1"), &["nothing was committed"]);
+    assert_eq!(
+        list_counts(&shell.run_json("load-commit ads --load again --parts 1 --on-conflict keep-first")),
+        [0, 501, 1, 1]
+    );
+}
+
+#[test]
+fn one_percent_of_conflicts_is_reported_and_committed() {
+    let shell = Shell::start_cluster(1);
+    let purchases = Vec::from_iter((0..99).map(|id| (id, "1")).chain([(0, "2")]));
+    shell.write_file("first.csv", format_purchases(&purchases[..40]));
+    shell.write_file("all.csv", format_purchases(&purchases));
+    assert_eq!(list_counts(&shell.run_json("load ads first.csv")), [40, 0, 0, 0]);
+    assert_eq!(list_counts(&shell.run_json("load ads all.csv")), [59, 40, 0, 1]);
+    assert_eq!(list_counts(&shell.run_json("load ads first.csv")), [0, 40, 0, 0]);
 }
 
 #[test]
@@ -102,7 +153,7 @@ fn parts_from_several_processes_commit_together_in_part_order() {
     for process in [add_part(2), add_part(1), add_part(1)] {
         wait_for_success(process);
     }
-    let commit_command = format!("load-commit ads --load {key} --parts 3");
+    let commit_command = format!("load-commit ads --load {key} --parts 3 --on-conflict keep-first");
     assert_contains(&shell.run_failing(&commit_command), &["expected 3 parts", "[1, 2]"]);
     wait_for_success(add_part(0));
     assert_contains(&wait_for_success(add_part(2)), &[r#""already_finished":true"#]);

@@ -79,7 +79,16 @@ impl ClusterDataset {
         }
         let mut command = Command::new(BINARY);
         command
-            .args(["load", &self.name, "--format", "json", "--url", &self.cluster.list_urls().join(",")])
+            .args([
+                "load",
+                &self.name,
+                "--on-conflict",
+                "keep-first",
+                "--format",
+                "json",
+                "--url",
+                &self.cluster.list_urls().join(","),
+            ])
             .args(paths);
         let output = command.output()?;
         ensure!(output.status.success(), "load failed: {}", String::from_utf8_lossy(&output.stderr));

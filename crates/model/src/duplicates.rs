@@ -1,0 +1,189 @@
+//! Counts the rows of one write that repeat the identity of an earlier row.
+//!
+//! Such a row is a *duplicate* if it has the values of the first row, and a *conflict* otherwise. Neither is stored.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, ErrorCode, Event, EventBatch, Id, Result, Value, format_timestamp};
+
+/// A load is refused if more than this percentage of an event type's rows conflict. Its event ids then most likely
+/// identify something larger than an event, such as an order of several items.
+const MAX_CONFLICT_PERCENT: u64 = 1;
+
+/// What a bulk load does if many of its rows conflict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ConflictPolicy {
+    /// It commits nothing.
+    #[default]
+    Fail,
+    /// It keeps the first row of each identity.
+    #[serde(alias = "keep_first")]
+    KeepFirst,
+}
+
+impl FromStr for ConflictPolicy {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
+}
+
+/// The rows of one event type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TypeCounts {
+    /// All rows, duplicates and conflicts included.
+    pub row_count: u64,
+    /// The duplicates.
+    pub duplicate_count: u64,
+    /// The conflicts.
+    pub conflict_count: u64,
+    /// The result of [`describe_conflict`] for one conflict.
+    pub conflict: Option<String>,
+}
+
+impl TypeCounts {
+    fn add(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.duplicate_count += other.duplicate_count;
+        self.conflict_count += other.conflict_count;
+        self.conflict = self.conflict.take().or(other.conflict);
+    }
+}
+
+/// The rows of a load, by event type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DuplicateCounts(BTreeMap<String, TypeCounts>);
+
+impl Extend<(String, TypeCounts)> for DuplicateCounts {
+    fn extend<I: IntoIterator<Item = (String, TypeCounts)>>(&mut self, types: I) {
+        types.into_iter().for_each(|(event_type, counts)| self.0.entry(event_type).or_default().add(counts));
+    }
+}
+
+impl DuplicateCounts {
+    /// Adds the counts of other rows, none of which has the identity of one of these.
+    pub fn add(&mut self, other: Self) {
+        self.extend(other.0);
+    }
+
+    /// Returns the sums over all event types, with a conflict of the type that has the largest share of them.
+    pub fn sum_types(&self) -> TypeCounts {
+        let conflict = self.find_worst_type().and_then(|(_, counts)| counts.conflict.clone());
+        let mut sums = TypeCounts { conflict, ..TypeCounts::default() };
+        self.0.values().for_each(|counts| sums.add(counts.clone()));
+        sums
+    }
+
+    /// Fails with `conflict` if `policy` refuses a load of these rows.
+    pub fn check_policy(&self, policy: ConflictPolicy) -> Result<()> {
+        match self.find_worst_type() {
+            Some((event_type, TypeCounts { row_count, conflict_count, conflict, .. }))
+                if policy == ConflictPolicy::Fail && 100 * conflict_count > MAX_CONFLICT_PERCENT * row_count =>
+            {
+                let message = format!(
+                    "{conflict_count} of {row_count} rows of event type {event_type:?} would be dropped, because an \
+                     earlier row has the same user_id, timestamp and event_id but other values; for example, {}. \
+                     Give each row an event_id of its own or none, or accept the loss with --on-conflict keep-first \
+                     (on_conflict in HTTP and Python)",
+                    conflict.as_deref().unwrap_or_default()
+                );
+                Err(Error::new(ErrorCode::Conflict, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn find_worst_type(&self) -> Option<(&String, &TypeCounts)> {
+        let get_share = |counts: &TypeCounts| counts.conflict_count as f64 / counts.row_count.max(1) as f64;
+        self.0.iter().max_by(|left, right| get_share(left.1).total_cmp(&get_share(right.1)))
+    }
+}
+
+/// What became of the rows of a committed bulk load. The four counts add up to its rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// The events that the dataset did not have.
+    pub inserted_count: u64,
+    /// The events that replaced one of the same identity in the dataset.
+    pub replaced_count: u64,
+    /// The duplicates.
+    pub duplicate_count: u64,
+    /// The conflicts.
+    pub conflict_count: u64,
+    /// Names two rows that conflict.
+    pub conflict: Option<String>,
+}
+
+impl LoadReport {
+    /// Summarizes a load of `counts`, of whose distinct events the dataset had `replaced_count`.
+    pub fn new(counts: &DuplicateCounts, replaced_count: u64) -> Self {
+        let TypeCounts { row_count, duplicate_count, conflict_count, conflict } = counts.sum_types();
+        let inserted_count = row_count.saturating_sub(duplicate_count + conflict_count + replaced_count);
+        Self { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }
+    }
+}
+
+/// Names `first` and `later`, which have one identity, by that and by the properties in which they differ.
+pub fn describe_conflict(first: &Event, later: &Event) -> String {
+    /// Keeps the message short, whatever the rows.
+    const MAX_PROPERTY_COUNT: usize = 3;
+    let names =
+        first.properties.keys().chain(later.properties.keys().filter(|name| !first.properties.contains_key(*name)));
+    let names = Vec::from_iter(names.filter(|name| !has_same_value(first, later, name)).take(MAX_PROPERTY_COUNT));
+    let list_values = |event: &Event| {
+        let format_value = |name: &&String| match event.properties.get(*name).unwrap_or(&Value::Null) {
+            Value::String(text) => format!("{name} = {:?}", format!("{text:.100}")),
+            value => format!("{name} = {value}"),
+        };
+        Vec::from_iter(names.iter().map(format_value)).join(", ")
+    };
+    format!(
+        "the {:?} of user {:?} at {} with event_id {:?} has {} in its first row and {} in a later one",
+        first.event_type,
+        first.user_id.as_id().to_string(),
+        format_timestamp(first.timestamp),
+        first.event_id.as_id().to_string(),
+        list_values(first),
+        list_values(later)
+    )
+}
+
+/// An integer equals the decimal that it would be widened to.
+fn has_same_value(left: &Event, right: &Event, name: &str) -> bool {
+    let values = [left, right].map(|event| event.properties.get(name));
+    let amounts = values.map(|value| value.and_then(Value::to_amount));
+    values[0] == values[1] || (amounts[0].is_some() && amounts[0] == amounts[1])
+}
+
+/// Returns the number of conflicts in the live batch that consists of `batches`.
+pub fn count_conflicts(batches: &[EventBatch]) -> u64 {
+    let mut first_rows = foldhash::HashMap::default();
+    let mut conflict_count = 0;
+    for batch in batches {
+        first_rows.reserve(batch.len());
+        for row in (0..batch.len()).filter(|&row| !matches!(batch.event_ids.get(row), Id::Derived(_))) {
+            match first_rows.entry(hash_identity(batch, row)) {
+                Entry::Vacant(entry) => _ = entry.insert((batch, row)),
+                Entry::Occupied(entry) => {
+                    let (first, later) = (entry.get().0.get_event(entry.get().1), batch.get_event(row));
+                    let mut names = first.properties.keys().chain(later.properties.keys());
+                    conflict_count += u64::from(names.any(|name| !has_same_value(&first, &later, name)));
+                }
+            }
+        }
+    }
+    conflict_count
+}
+
+/// Returns a hash of the identity of `row`, which has an event id.
+pub fn hash_identity(batch: &EventBatch, row: usize) -> u64 {
+    let identity =
+        (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), batch.event_ids.get(row));
+    std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), identity)
+}
