@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use userseq_disk::Disk;
 use userseq_runtime::{Environment, NodeId, Peer, Request, Rpc};
-use userseq_storage::Disk;
 
 use crate::commit_rounds::CommitRounds;
 use crate::feed::Feed;
@@ -68,7 +68,7 @@ impl Context {
 
     pub fn take_out_of_service(&self, reason: &str) {
         if self.out_of_service_reason.set(reason.to_owned()).is_ok() {
-            tracing::error!(node = %self.get_peer(), reason, "the node is out of service until it restarts");
+            tracing::error!(node = %self.get_peer(), reason, "the node is out of service until it has restarted");
         }
     }
 

@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
+use userseq_disk::Disk;
 use userseq_runtime::{ClusterId, NodeId, Rpc};
-use userseq_storage::Disk;
 
 use crate::context::{AddressBook, Context};
 use crate::identity::IdentityFile;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
+use userseq_disk::Disk;
 use userseq_runtime::{ClusterId, Environment, NodeId, frame};
-use userseq_storage::Disk;
 
 use crate::{CatalogError, Position, VoterId, Voters};
 

@@ -162,7 +162,15 @@ impl<'a> Injection<'a> {
     fn remove_node(&mut self, index: usize) -> Result<()> {
         let (session, url) = (&*self.workload.session, &self.cluster.nodes[index].url.clone());
         session.nodes.lock().retain(|node| node.url != *url);
-        let remove = |client: Client| async move { client.remove_node(url).await };
+        let remove = |client: Client| async move {
+            loop {
+                match client.remove_node(url).await {
+                    // An open load still holds the node.
+                    Err(error) if error.code() == Some(ErrorCode::Conflict) => {}
+                    outcome => return outcome,
+                }
+            }
+        };
         self.workload.wait_for("the node is removed", session.retry_request(Operation::Administration, remove))?;
         self.cluster.kill_node(index)
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use userseq_catalog::{
-    Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, OFFSET_CONFLICT, Progress,
-    PutDataset, PutProvisionalDataset, Sequence,
+    Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, LoadStatus, OFFSET_CONFLICT,
+    Progress, PutDataset, PutProvisionalDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
@@ -115,14 +115,31 @@ impl Node {
     }
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
+    ///
+    /// Fails with `conflict` if only an open load holds the member, whose removal then completes once that load ends.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         let node_id = self.catalog().read_linearizable().await?.resolve_node_name(name)?;
         self.catalog().propose(DrainMember { node_id }).await?;
         let is_removed = |state: &CatalogState| {
             state.members.get(&node_id).is_none_or(|member| member.lifecycle == Lifecycle::Removed)
         };
-        self.context.wait_for(|state| is_removed(&state).then_some(())).await;
-        Ok(())
+        self.context.wait_for(|state| (is_removed(&state) || !state.refers_to(node_id)).then_some(())).await;
+        loop {
+            let removal = self.context.wait_for(|state| is_removed(&state).then_some(()));
+            if tokio::time::timeout(2 * self.context.settings().rpc_timeout, removal).await.is_ok() {
+                return Ok(());
+            }
+            let state = self.catalog().get_state();
+            if let Some(load) = state.loads.values().find(|load| load.status == LoadStatus::Open) {
+                let message = format!(
+                    "node {name} has moved its partitions, but may hold rows of the open load {} of dataset {:?}; it is \
+                     removed once that load is committed or aborted",
+                    load.id,
+                    state.get_dataset_by_id(load.dataset_id)?.name
+                );
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+        }
     }
 
     /// Creates a dataset or adds `properties` to it. `event_order` must be absent or equal to an existing one.

@@ -1,13 +1,14 @@
 //! Keeps the node from filling its disk.
 //!
 //! The steps that add bytes stop in this order: long jobs (merges, loads, copies), then new segments, which makes
-//! ingest answer `overloaded`, and last the replicas' application of the log. Flushes always have room.
+//! ingest answer `overloaded`, and last the replicas' application of the log. Flushes always have room. A rewrite
+//! that frees space may use most of the reserve, or a nearly full disk could never get rid of deleted events.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_storage::WithPath;
+use userseq_storage::{StoreStatistics, WithPath};
 
 use crate::context::Context;
 
@@ -58,9 +59,25 @@ impl Context {
 
     /// Reserves room for a long job that writes at most `byte_count` bytes, or fails with `overloaded`.
     pub async fn reserve_disk_space(self: &Arc<Self>, byte_count: u64) -> Result<Reservation> {
+        self.reserve_with_margin(byte_count, 2 * self.get_flush_bytes()).await
+    }
+
+    /// Reserves room to rewrite a store of `statistics` without its hidden rows, or fails with `overloaded`.
+    pub async fn reserve_rewrite_space(self: &Arc<Self>, statistics: StoreStatistics) -> Result<Reservation> {
+        let StoreStatistics { disk_bytes, visible_bytes, .. } = statistics;
+        // Dictionaries shrink less than the rows do.
+        let output_bytes = visible_bytes + visible_bytes / 4;
+        if output_bytes >= disk_bytes {
+            return self.reserve_disk_space(disk_bytes).await;
+        }
+        let unflushed_bytes = self.space.unflushed.load(Ordering::Relaxed);
+        self.reserve_with_margin(output_bytes, unflushed_bytes + self.settings().reserved_disk_bytes / 8).await
+    }
+
+    async fn reserve_with_margin(self: &Arc<Self>, byte_count: u64, margin_bytes: u64) -> Result<Reservation> {
         let reserved_bytes = self.space.reserved.fetch_add(byte_count, Ordering::Relaxed) + byte_count;
         let reservation = Reservation { context: self.clone(), byte_count };
-        self.check_disk_space(reserved_bytes).await.map(|()| reservation)
+        self.require_free_bytes(self.read_available_bytes().await?, reserved_bytes + margin_bytes).map(|()| reservation)
     }
 
     fn get_flush_bytes(&self) -> u64 {

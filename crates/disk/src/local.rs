@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, getrlimit};
 
-use super::local_reader::{Readers, evict_pages};
-use super::{Disk, DiskFile, DiskReader, split_path};
+use crate::local_reader::{Readers, evict_pages};
+use crate::{Disk, DiskFile, DiskReader, split_path};
 
 /// Readers keep at most this fraction of the process's file descriptors open.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
@@ -30,7 +30,7 @@ impl LocalDisk {
         Self::open_with_descriptors(root.into(), (descriptor_limit / DESCRIPTOR_LIMIT_DIVISOR) as usize)
     }
 
-    pub(super) fn open_with_descriptors(root: PathBuf, max_descriptor_count: usize) -> io::Result<Self> {
+    pub(crate) fn open_with_descriptors(root: PathBuf, max_descriptor_count: usize) -> io::Result<Self> {
         fs::create_dir_all(&root)?;
         match File::open(root.join("..")) {
             // A parent that cannot be read cannot be synced alone.

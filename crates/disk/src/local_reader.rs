@@ -14,13 +14,13 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
-use super::DiskReader;
+use crate::DiskReader;
 
 type Descriptor = Arc<OnceLock<File>>;
 
 /// The readers of one disk.
 #[derive(Debug)]
-pub(super) struct Readers {
+pub(crate) struct Readers {
     max_descriptor_count: usize,
     descriptor_count: AtomicUsize,
     next_id: AtomicU64,
@@ -74,7 +74,7 @@ impl Readers {
 }
 
 #[derive(Debug)]
-pub(super) struct LocalReader {
+pub(crate) struct LocalReader {
     readers: Arc<Readers>,
     byte_count: usize,
     key: (PathBuf, u64),
@@ -124,7 +124,7 @@ fn open_without_read_ahead(path: &Path) -> io::Result<File> {
 
 /// Drops the clean pages of `range`, which ends at a page boundary, and starts to write the dirty ones. A failure only
 /// costs memory.
-pub(super) fn evict_pages(file: &File, range: Range<usize>) {
+pub(crate) fn evict_pages(file: &File, range: Range<usize>) {
     let start = range.start - range.start % rustix::param::page_size();
     #[cfg(target_os = "linux")]
     if let Some(byte_count) = std::num::NonZero::new((range.end - start) as u64) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Disk, DiskFile, DiskReader, split_path};
+use crate::{Disk, DiskFile, DiskReader, split_path};
 
 #[derive(Clone, Debug, Default)]
 struct FileContent {

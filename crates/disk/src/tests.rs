@@ -1,6 +1,6 @@
 use std::io::{self, ErrorKind};
 
-use super::{Disk, LocalDisk, MemoryDisk};
+use crate::{Disk, LocalDisk, MemoryDisk};
 
 fn check_file_operations(disk: &dyn Disk) -> io::Result<()> {
     assert!(disk.list("a/b")?.is_empty());

@@ -5,9 +5,10 @@ mod http;
 mod listener;
 mod memory;
 mod objects;
+mod resumption;
 pub mod security;
 mod server;
 
 pub use config::NodeConfig;
-pub use server::{Server, ServerError, run_node};
+pub use server::{NodeExit, Server, ServerError, run_node};
 pub use userseq_runtime::ClusterId;

@@ -15,13 +15,14 @@ use userseq_catalog::CatalogConfig;
 use userseq_cluster::Node;
 use userseq_runtime::grpc::GrpcTransport;
 use userseq_runtime::{Environment, Rpc};
-use userseq_storage::LocalDisk;
+use userseq_storage::{Disk, LocalDisk};
 
 use crate::NodeConfig;
 use crate::http::{Api, create_router};
 use crate::listener::accept_connections;
 use crate::memory::{read_machine_memory_bytes, start_column_cache};
 use crate::objects::ObjectReader;
+use crate::resumption::wait_until_restart_is_due;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
 
 /// Holds the connections of a burst of dashboard queries.
@@ -72,14 +73,31 @@ pub enum ServerError {
     Node(#[from] userseq_model::Error),
 }
 
-/// Runs the node of this process until `shutdown` completes. The process should then exit: whatever was acknowledged
-/// is durable, and background jobs may still be running.
-pub async fn run_node(config: NodeConfig, shutdown: impl Future<Output = ()>) -> Result<(), ServerError> {
+/// Why [`run_node`] returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeExit {
+    /// The shutdown was requested.
+    Stopped,
+    /// A disk failure took the node out of service, and the disk works again.
+    RestartIsDue,
+}
+
+/// Runs the node of this process until `shutdown` completes, or until it should restart after a disk failure, which
+/// is after `restart_delay` unless space is freed sooner. The process should then exit or replace itself: whatever was
+/// acknowledged is durable, and background jobs may still be running.
+pub async fn run_node(
+    config: NodeConfig,
+    restart_delay: Duration,
+    shutdown: impl Future<Output = ()>,
+) -> Result<NodeExit, ServerError> {
     raise_open_file_limit();
-    let server = Server::start(config).await?;
-    shutdown.await;
+    let (server, node, disk) = Server::start_node(config).await?;
+    let exit = tokio::select! {
+        () = shutdown => NodeExit::Stopped,
+        () = wait_until_restart_is_due(&node, &disk, restart_delay) => NodeExit::RestartIsDue,
+    };
     let _ = tokio::time::timeout(STOP_TIMEOUT, server.stop()).await;
-    Ok(())
+    Ok(exit)
 }
 
 /// The usual soft limit of 1,024 descriptors is less than the connections of one busy node.
@@ -99,6 +117,10 @@ pub struct Server {
 impl Server {
     /// Starts to serve. The node joins its cluster in the background.
     pub async fn start(config: NodeConfig) -> Result<Self, ServerError> {
+        Ok(Self::start_node(config).await?.0)
+    }
+
+    async fn start_node(config: NodeConfig) -> Result<(Self, Node, Arc<dyn Disk>), ServerError> {
         let secret = config.secret_file.as_deref().map(ClusterSecret::read_file).transpose()?;
         if secret.is_none() {
             require_loopback(&config).await?;
@@ -119,13 +141,14 @@ impl Server {
         let disk = LocalDisk::open(&config.data_directory)
             .map_err(|source| ServerError::DataDirectory { path: config.data_directory.clone(), source })?;
         // The kernel keeps its page cache within the memory of a machine or a control group, but knows no other limit.
-        let disk = if config.memory_limit.is_some() { disk.without_page_cache() } else { disk };
+        let disk: Arc<dyn Disk> =
+            Arc::new(if config.memory_limit.is_some() { disk.without_page_cache() } else { disk });
         let node_config = create_node_config(&config);
-        let node = Node::start(node_config.clone(), rpc.clone(), Arc::new(disk)).await?;
-        let api = Api::new(environment.clone(), node, &node_config, secret, host, objects);
+        let node = Node::start(node_config.clone(), rpc.clone(), disk.clone()).await?;
+        let api = Api::new(environment.clone(), node.clone(), &node_config, secret, host, objects);
         environment.spawn(accept_connections(environment.clone(), listener, acceptor, create_router(api, rpc)));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
-        Ok(server)
+        Ok((server, node, disk))
     }
 
     /// The advertised `HOST:PORT`.

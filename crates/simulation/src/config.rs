@@ -1,10 +1,11 @@
 //! Random node settings, scaled down so that a few thousand events reach every threshold.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use userseq_catalog::CatalogConfig;
 use userseq_cluster::{NodeConfig, Settings};
-use userseq_storage::StoreOptions;
+use userseq_storage::{ColumnCache, StoreOptions};
 
 use crate::Random;
 
@@ -53,6 +54,8 @@ fn generate_settings(random: &Random) -> Settings {
             run_rows: random.pick([128, 1 << 20]),
             max_memory_layer_rows: random.pick([50, 1 << 20]),
             min_cached_rows: random.pick([0, 100, 1 << 20]),
+            // Scans then keep reading from the disks, and so meet the damage under a running node.
+            column_cache: Arc::new(ColumnCache::new(16 << 10)),
             ..StoreOptions::default()
         },
         fan_out: random.pick([2, 16]),

@@ -5,7 +5,6 @@
 
 mod build;
 mod cache;
-mod disk;
 mod error;
 mod format;
 mod identity;
@@ -22,7 +21,6 @@ pub mod sync;
 
 pub use build::{MergeInput, Origins};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
-pub use disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};
 pub use error::{Result, StorageError, WithPath};
 pub use format::{
     IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer, get_thread_read_time,
@@ -34,3 +32,4 @@ pub use run::{Block, BlockInfo, Candidates, Dictionary, Run, RunReader, Section,
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};
 pub use store::{Export, Installer, PreparedLoad, Store, StoreStatistics};
+pub use userseq_disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};

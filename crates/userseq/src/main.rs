@@ -15,6 +15,7 @@ mod logging;
 mod output;
 mod progress;
 mod render;
+mod restart;
 mod signals;
 mod upload;
 

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use userseq_disk::{Disk, DiskFile};
 use userseq_runtime::frame::{self, FrameError};
-use userseq_storage::{Disk, DiskFile};
 
 use super::{DIRECTORY, Entry, LogId, Vote};
 

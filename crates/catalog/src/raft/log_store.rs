@@ -12,8 +12,8 @@ use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use userseq_disk::{Disk, DiskFile};
 use userseq_runtime::Environment;
-use userseq_storage::{Disk, DiskFile};
 
 use super::log_file::{self, LogContent, Operation};
 use super::{Entry, LogId, Types, Vote, to_voters};

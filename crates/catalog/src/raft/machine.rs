@@ -11,9 +11,9 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
+use userseq_disk::Disk;
 use userseq_runtime::frame::{self, FrameError};
 use userseq_runtime::{Environment, JobPriority};
-use userseq_storage::Disk;
 
 use super::checkpoint_file::{Content, PATH};
 use super::{Entry, LogId, Outcome, Types, to_position, to_voters};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{AsyncRuntime, EntryPayload, StorageError};
+use userseq_disk::{Disk, MemoryDisk};
 use userseq_runtime::Environment;
-use userseq_storage::{Disk, MemoryDisk};
 
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;

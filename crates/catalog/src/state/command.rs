@@ -100,4 +100,5 @@ define_commands![
     CommitLoad,
     RecordUpgrade,
     WidenDataset,
+    RecordLoadReport,
 ];

@@ -212,6 +212,28 @@ impl Proposal for SealLoad {
     }
 }
 
+/// Records what will become of the rows of a sealed load. It changes nothing once the load is committed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecordLoadReport {
+    /// The load.
+    pub load_id: LoadId,
+    /// The counts.
+    pub report: Arc<LoadReport>,
+}
+
+impl Proposal for RecordLoadReport {
+    type Reply = ();
+
+    fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
+        let reports = std::mem::take(&mut state.load_reports).into_iter();
+        state.load_reports = reports.filter(|(load_id, _)| state.loads.contains_key(load_id)).collect();
+        if state.get_load(self.load_id)?.status == LoadStatus::Sealed {
+            state.load_reports.insert(self.load_id, self.report.clone());
+        }
+        Ok(())
+    }
+}
+
 /// Commits a sealed load. Repeating it returns the same sequence.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CommitLoad {
@@ -221,14 +243,12 @@ pub struct CommitLoad {
     pub placement_version: u64,
     /// The greatest timestamp of the load's events that is not in the future.
     pub latest_timestamp: Option<Timestamp>,
-    /// What becomes of the load's rows.
-    pub report: Option<Arc<LoadReport>>,
 }
 
 impl CommitLoad {
-    /// Returns the command for a load without a latest timestamp or a report.
+    /// Returns the command for a load without a latest timestamp.
     pub fn new(load_id: LoadId, placement_version: u64) -> Self {
-        Self { load_id, placement_version, latest_timestamp: None, report: None }
+        Self { load_id, placement_version, latest_timestamp: None }
     }
 }
 
@@ -247,9 +267,6 @@ impl Proposal for CommitLoad {
         state.record_latest_timestamp(dataset_id, self.latest_timestamp);
         let sequence = state.allocate_sequence();
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
-        let reports = std::mem::take(&mut state.load_reports).into_iter();
-        state.load_reports = reports.filter(|(other_id, _)| state.loads.contains_key(other_id)).collect();
-        state.load_reports.extend(self.report.clone().map(|report| (load_id, report)));
         state.log.insert(sequence, LogRecord::Load(load_id));
         Ok(sequence)
     }

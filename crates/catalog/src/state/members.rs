@@ -146,7 +146,7 @@ impl CatalogState {
     }
 
     /// Returns whether a partition, a segment or the Raft membership needs `node_id`.
-    pub(crate) fn refers_to(&self, node_id: NodeId) -> bool {
+    pub fn refers_to(&self, node_id: NodeId) -> bool {
         self.placement.partitions.iter().any(|partition| partition.is_stored_on(node_id))
             || self.segments.values().any(|segment| segment.holders.contains(&node_id))
             || self.voters.nodes.values().any(|voter| voter.peer.id == node_id)

@@ -22,7 +22,7 @@ async fn single_node_commits_publishes_and_restarts() {
 #[tokio::test(start_paused = true)]
 async fn init_founds_only_one_cluster() {
     let mut cluster = Cluster::start(3, 2).await;
-    cluster.restart_with_disk(0, userseq_storage::MemoryDisk::new()).await;
+    cluster.restart_with_disk(0, userseq_disk::MemoryDisk::new()).await;
     for node in &cluster.nodes {
         assert_eq!(node.catalog.init(3).await, Ok(false));
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use userseq_catalog::*;
+use userseq_disk::MemoryDisk;
 use userseq_runtime::Environment;
-use userseq_storage::MemoryDisk;
 
 use crate::harness::{Cluster, from_seconds, get_address};
 

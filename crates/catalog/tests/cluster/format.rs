@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use userseq_catalog::*;
+use userseq_disk::{Disk, MemoryDisk};
 use userseq_model::{Property, PropertyType};
-use userseq_storage::{Disk, MemoryDisk};
 
 use crate::harness::Cluster;
 

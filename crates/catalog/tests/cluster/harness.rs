@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use userseq_catalog::*;
+use userseq_disk::MemoryDisk;
 use userseq_model::HashRange;
 use userseq_runtime::memory::{MemoryHost, MemoryNetwork};
 use userseq_runtime::{Environment, NodeId};
-use userseq_storage::MemoryDisk;
 
 const COPY_DURATION: Duration = Duration::from_secs(1);
 /// The simulated data: events per hash range. The second range is a hot spot.

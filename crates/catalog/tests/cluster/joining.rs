@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tokio::time::sleep;
 use userseq_catalog::*;
+use userseq_disk::MemoryDisk;
 use userseq_runtime::ClusterId;
-use userseq_storage::MemoryDisk;
 
 use crate::harness::{Cluster, from_seconds, get_address};
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use tokio::time::sleep;
 use userseq_catalog::*;
+use userseq_disk::MemoryDisk;
 use userseq_runtime::NodeId;
-use userseq_storage::MemoryDisk;
 
 use crate::harness::{Cluster, count_events, from_seconds};
 

@@ -2,7 +2,7 @@
 
 use tokio::time::{Instant, sleep};
 use userseq_catalog::*;
-use userseq_storage::{Disk, MemoryDisk};
+use userseq_disk::{Disk, MemoryDisk};
 
 use crate::harness::{Cluster, from_seconds, get_address};
 

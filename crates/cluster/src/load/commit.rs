@@ -7,7 +7,9 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use userseq_catalog::{CatalogError, CatalogState, CommitLoad, LoadId, Partition, Rejection, SealLoad};
+use userseq_catalog::{
+    CatalogError, CatalogState, CommitLoad, LoadId, Partition, RecordLoadReport, Rejection, SealLoad,
+};
 use userseq_model::{DuplicateCounts, Error, LoadReport, Result, Timestamp};
 
 use super::{CommitOptions, LoadReceipt};
@@ -73,11 +75,14 @@ async fn propose_commit(
 ) -> Result<bool> {
     let (counts, replaced_count) = sum_counts(polls);
     counts.check_policy(options.on_conflict)?;
+    context
+        .catalog
+        .propose(RecordLoadReport { load_id, report: Arc::new(LoadReport::new(&counts, replaced_count)) })
+        .await?;
     let command = CommitLoad {
         load_id,
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).min(Some(options.complete_until)),
-        report: Some(Arc::new(LoadReport::new(&counts, replaced_count))),
     };
     match context.catalog.propose(command).await {
         Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(false),

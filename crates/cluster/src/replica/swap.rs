@@ -41,7 +41,7 @@ impl Replicas {
         loop {
             self.wait_until_rewrite_is_due(store).await;
             let turn = self.wait_for_rewrite_turn(store).await;
-            if let Ok(_reservation) = self.context.reserve_disk_space(store.statistics().disk_bytes).await {
+            if let Ok(_reservation) = self.context.reserve_rewrite_space(store.statistics()).await {
                 self.swap_base(store).await?;
                 self.purge_store(store).await?;
             }

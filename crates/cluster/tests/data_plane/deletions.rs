@@ -273,3 +273,24 @@ async fn a_load_and_the_expiry_after_it_share_one_rewrite() {
     assert!(sum_written_bytes(&cluster) - written_bytes < base_bytes * 3 / 2);
     cluster.check_events().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_frees_space_on_a_disk_that_is_below_its_reserve() {
+    let mut config = create_config();
+    config.settings.store = Default::default();
+    let reserved_bytes = config.settings.reserved_disk_bytes;
+    let mut cluster = Cluster::start(1, config).await;
+    cluster.load(0, 0..50_000).await;
+    cluster.wait_until_log_is_truncated().await;
+    wait_until("the staged slices are deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
+    let disk = cluster.disks[0].clone();
+    let count_run_bytes = || cluster.node(0).list_store_statistics().iter().map(|store| store.disk_bytes).sum::<u64>();
+    let initial_bytes = count_run_bytes();
+    disk.set_capacity(Some(disk.used_bytes() + reserved_bytes * 3 / 4));
+
+    let filter = DeletionFilter::Before(1_700_000_000_000_000 + 900 * 1_000_000);
+    let sequence = retry(async || cluster.node(0).delete_events(DATASET, filter.clone(), Some("key")).await).await;
+    wait_until("the space comes back", async || count_run_bytes() < initial_bytes / 4).await;
+    cluster.commits.push(Commit { sequence, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    cluster.check_events().await;
+}

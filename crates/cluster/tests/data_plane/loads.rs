@@ -120,3 +120,13 @@ async fn concurrent_slices_share_a_file_that_outlasts_a_power_loss_and_a_discard
     cluster.check_events().await;
     wait_until("the staged slices are deleted", async || cluster.list_files(0, "slices/").is_empty()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_a_node_names_the_open_load_that_holds_it() {
+    let mut cluster = Cluster::start(4, create_config()).await;
+    let load = cluster.stage_load(0, 0..100).await;
+    let error = cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap_err();
+    assert!(error.message.contains(&format!("open load {} of dataset {DATASET:?}", load.0)), "{error}");
+    cluster.commit_load(0, load).await;
+    cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap();
+}

@@ -134,6 +134,17 @@ impl Layer {
         self.list_durable_layers().iter().flat_map(|layer| &layer.runs).map(|run| run.estimate_rows().1).sum()
     }
 
+    /// Estimates the bytes that the visible rows take in the layer's files.
+    pub fn estimate_visible_bytes(&self) -> u64 {
+        let estimate_run = |run: &LayerRun| {
+            let (row_count, hidden_count) = run.estimate_rows();
+            run.run.byte_count() as u128 * row_count.saturating_sub(hidden_count) as u128
+                / run.run.event_count().max(1) as u128
+        };
+        let runs = self.list_durable_layers().iter().flat_map(|layer| &layer.runs);
+        runs.filter(|run| run.file.is_some()).map(estimate_run).sum::<u128>() as u64
+    }
+
     /// Counts a user once for each block.
     pub fn count_users(&self) -> usize {
         self.runs.iter().flat_map(|run| run.run.blocks()).map(|block| block.user_count).sum()

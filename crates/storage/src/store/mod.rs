@@ -55,6 +55,8 @@ pub struct StoreStatistics {
     pub memory_bytes: u64,
     /// The size of the run files of the retained snapshots.
     pub disk_bytes: u64,
+    /// An estimate of the part of `disk_bytes` that the events of the newest snapshot take.
+    pub visible_bytes: u64,
     /// The bytes written to disk since the store was opened.
     pub written_bytes: u64,
 }
@@ -193,6 +195,7 @@ impl Store {
             layer_count: state.iter_current_layers().count(),
             memory_bytes: count_bytes(true),
             disk_bytes: count_bytes(false),
+            visible_bytes: state.iter_current_layers().map(Layer::estimate_visible_bytes).sum(),
             written_bytes: self.directory.written_bytes.load(Ordering::Relaxed),
         }
     }

@@ -8,12 +8,13 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use userseq_s3::S3Url;
-use userseq_server::{ClusterId, NodeConfig, run_node};
+use userseq_server::{ClusterId, NodeConfig, NodeExit, run_node};
 
 use crate::allocator::{purge_in_small_units, release_free_memory};
 use crate::connection::parse_duration;
 use crate::directory_lock::lock_directory;
 use crate::logging::{LogFormat, start_logging};
+use crate::restart::RestartBackoff;
 use crate::signals::TerminationSignals;
 
 #[derive(Args)]
@@ -107,6 +108,11 @@ impl NodeArguments {
         };
         config.memory_limit.inspect(|_| purge_in_small_units());
         let mut signals = TerminationSignals::install()?;
-        Ok(run_node(config, async move { signals.wait().await }).await?)
+        let backoff = RestartBackoff::read_from_environment();
+        let shutdown = async move { signals.wait().await };
+        match run_node(config, backoff.get_delay(), shutdown).await? {
+            NodeExit::Stopped => Ok(()),
+            NodeExit::RestartIsDue => Err(backoff.restart_process()).context("cannot restart the node"),
+        }
     }
 }

@@ -7,6 +7,7 @@ mod completeness;
 #[cfg(feature = "kafka")]
 mod consume;
 mod deletion;
+mod disk_faults;
 mod documentation;
 mod files;
 mod ingest;

@@ -1,0 +1,48 @@
+//! Decides when a node that a disk failure has taken out of service should restart.
+//!
+//! The node never resumes within its boot, because the content of a file whose write or sync failed is unknown. A
+//! restart reads only what was synced before.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use userseq_cluster::Node;
+use userseq_storage::Disk;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const TEST_PATH: &str = "write-test";
+const TEST_BYTES: usize = 1 << 20;
+/// The free space that a node needs to start. It is also the gain that shows that someone has made room.
+const MIN_AVAILABLE_BYTES: u64 = 16 << 20;
+
+/// Returns once `node` is out of service and `disk` accepts writes again, and either has gained space or `delay` has
+/// passed.
+pub(crate) async fn wait_until_restart_is_due(node: &Node, disk: &Arc<dyn Disk>, delay: Duration) {
+    while node.catalog().get_out_of_service_reason().is_none() {
+        sleep(POLL_INTERVAL).await;
+    }
+    let (start_time, mut lowest_bytes) = (Instant::now(), u64::MAX);
+    loop {
+        let available_bytes = disk.available_bytes().unwrap_or(0);
+        lowest_bytes = lowest_bytes.min(available_bytes);
+        let has_gained_space = available_bytes - lowest_bytes >= MIN_AVAILABLE_BYTES;
+        if available_bytes >= MIN_AVAILABLE_BYTES && (has_gained_space || start_time.elapsed() >= delay) {
+            let disk = disk.clone();
+            if tokio::task::spawn_blocking(move || test_write(&*disk)).await.is_ok_and(|outcome| outcome.is_ok()) {
+                return tracing::warn!("the disk accepts writes again, so the node restarts");
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn test_write(disk: &dyn Disk) -> io::Result<()> {
+    let write_file = || {
+        let mut file = disk.create_file(TEST_PATH)?;
+        file.append(&vec![0xFF; TEST_BYTES])?;
+        file.sync()
+    };
+    write_file().and(disk.remove_file(TEST_PATH))
+}

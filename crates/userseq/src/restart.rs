@@ -1,0 +1,40 @@
+//! Restarts a node in its own process, so that it needs no supervisor and keeps its process id.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{env, io};
+
+/// Passes the number of restarts in a row to the next program.
+const COUNT_VARIABLE: &str = "USERSEQ_RESTART_COUNT";
+const MIN_DELAY: Duration = Duration::from_secs(2);
+const MAX_DELAY: Duration = Duration::from_mins(5);
+
+/// Doubles the delay with each restart of a node whose disk keeps failing.
+pub struct RestartBackoff {
+    restart_count: u32,
+    start_time: Instant,
+}
+
+impl RestartBackoff {
+    pub fn read_from_environment() -> Self {
+        let restart_count = env::var(COUNT_VARIABLE).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
+        Self { restart_count, start_time: Instant::now() }
+    }
+
+    pub fn get_delay(&self) -> Duration {
+        MIN_DELAY.saturating_mul(2u32.saturating_pow(self.restart_count)).min(MAX_DELAY)
+    }
+
+    /// Replaces the process by a new run of its command line. Returns only if that fails.
+    pub fn restart_process(&self) -> io::Error {
+        let restart_count = if self.start_time.elapsed() > 2 * MAX_DELAY { 0 } else { self.restart_count + 1 };
+        let mut arguments = env::args_os();
+        // Unlike the executable's path, this names the running release even if an upgrade has replaced the file.
+        Command::new("/proc/self/exe")
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .env(COUNT_VARIABLE, restart_count.to_string())
+            .exec()
+    }
+}
