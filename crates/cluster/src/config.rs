@@ -141,7 +141,7 @@ pub struct Settings {
     pub max_load_job_bytes: u64,
     /// The mean time between two flushes of a replica. The log is retained for up to twice as long.
     pub flush_interval: Duration,
-    /// The mean time between two verifications of all checksums of a replica.
+    /// The mean time between two verifications of all checksums of a replica. A node with little data takes less.
     pub scrub_interval: Duration,
     /// A replica waits a second for every this many events of the dataset on its node, and at most 12 hours, before it
     /// rewrites its files without the deleted events.

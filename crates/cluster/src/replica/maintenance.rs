@@ -21,6 +21,11 @@ use crate::multicast::Multicast;
 
 /// The timeout of one node's part of a compaction, whose duration grows with its data.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// Scrubs read about 2 MB a second, so a node with little data finds damage long before `scrub_interval`.
+const SCRUBBED_EVENTS_PER_SECOND: u64 = 200_000;
+/// The scrub of a store costs as much as this many more events.
+const SCRUB_STORE_COST: u64 = 100_000;
+const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(40);
 
 /// Merges everything up to `sequence` into the base of each of the recipient's stores, and returns their ranges.
 #[derive(Serialize, Deserialize)]
@@ -155,7 +160,9 @@ impl Replicas {
 
     async fn scrub_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            let delay = self.context.environment().add_jitter(self.context.settings().scrub_interval);
+            let node_cost = self.totals.lock().event_count + self.get_table().replicas.len() as u64 * SCRUB_STORE_COST;
+            let interval = Duration::from_secs(node_cost / SCRUBBED_EVENTS_PER_SECOND).max(MIN_SCRUB_INTERVAL);
+            let delay = self.context.environment().add_jitter(interval.min(self.context.settings().scrub_interval));
             let _ = timeout(delay, store.scrub_request.notified()).await;
             let _permit = self.limits.scrubs.acquire().await;
             store.run_job_at(&self.context, JobPriority::Background, |store| store.scrub()).await?;

@@ -223,11 +223,16 @@ impl Replicas {
         Err(if is_new_dataset { Refusal::Behind } else { Refusal::NotReplica })
     }
 
-    /// Starts a scrub of the stores that intersect `range`. Those that fail it are replaced by a copy from a peer.
+    /// Starts a scrub of the stores that intersect `range`, and then of the dataset's others, since damage rarely comes
+    /// alone. Those that fail it are replaced by a copy from a peer.
     pub fn report_corruption(&self, dataset_id: DatasetId, range: HashRange) {
         let table = self.get_table();
-        let stores = table.iter_replicas(dataset_id, range).filter_map(|replica| replica.get_store());
-        stores.for_each(|store| store.scrub_request.notify_one());
+        let replicas = table.iter_replicas(dataset_id, range).chain(
+            table
+                .iter_replicas(dataset_id, HashRange::FULL)
+                .filter(|replica| replica.key.range.intersect(range).is_none()),
+        );
+        replicas.filter_map(|replica| replica.get_store()).for_each(|store| store.scrub_request.notify_one());
     }
 
     /// Creates or renews a pin, and returns the snapshot that it retains in every store that still has it.

@@ -38,8 +38,9 @@ fn damage_to_the_runs_of_a_running_node_changes_no_answer_and_is_repaired() {
             file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
         }
     }
-    // The first query has its columns in memory. The second must read others from the damaged files.
+    // Columns that are in memory stay intact. An export also reads the event ids, which queries leave on disk.
     assert_eq!(run_query(&cached_query), expected_rows);
+    shell.run("export ads damaged");
     let uncached_query = json!({"type": "count", "breakdown": ["campaign", "page"], "sum": "revenue", "cache": false});
     let mut answers = Vec::new();
     wait_until("the damaged files are replaced", || {
@@ -49,6 +50,8 @@ fn damage_to_the_runs_of_a_running_node_changes_no_answer_and_is_repaired() {
     .unwrap();
     shell.run("load copy intact");
     let expected_answer = shell.query_rows("copy", uncached_query);
+    assert_eq!(shell.run_json("load copy damaged")["replaced_count"], 100_000);
+    assert_eq!(shell.query_rows("copy", cached_query.clone()), expected_rows);
     assert!(answers.iter().all(|answer| *answer == expected_answer));
     assert_eq!(run_query(&cached_query), expected_rows);
 }
