@@ -21,6 +21,8 @@ const MIN_ROWS_PER_KEY: usize = 8;
 /// Fewer rows say too little about the size of an index.
 const MIN_SAMPLE_ROWS: usize = 1 << 16;
 const PAGE_LEN: usize = 1 << 14;
+/// Pairs are collected without a branch in a buffer of this length.
+const PAIR_BATCH_LEN: usize = 256;
 const RECENT_PAIR_BITS: u32 = 11;
 
 struct PropertyIndex {
@@ -144,15 +146,17 @@ impl PropertyIndex {
     #[inline]
     fn add_pairs(&mut self, keys: impl Iterator<Item = u32>, codes: &[u32], entries: &[u32]) {
         let (start, mut recent_pairs) = (self.pairs.len(), [u64::MAX; 1 << RECENT_PAIR_BITS]);
-        let mut end = start;
-        self.pairs.resize(start + codes.len(), 0);
+        let (mut batch, mut batch_len) = ([0; PAIR_BATCH_LEN], 0);
         for ((key, &code), &entry) in keys.zip(codes).zip(entries) {
             let pair = if code == 0 { u64::MAX } else { u64::from(key) << 32 | u64::from(entry) };
             let recent = &mut recent_pairs[(key.wrapping_mul(0x9E37_79B1) >> (32 - RECENT_PAIR_BITS)) as usize];
-            self.pairs[end] = pair;
-            end += usize::from((std::mem::replace(recent, pair) != pair) & (code != 0));
+            batch[batch_len] = pair;
+            batch_len += usize::from((std::mem::replace(recent, pair) != pair) & (code != 0));
+            if batch_len == PAIR_BATCH_LEN {
+                self.pairs.extend_from_slice(&batch[..std::mem::take(&mut batch_len)]);
+            }
         }
-        self.pairs.truncate(end);
+        self.pairs.extend_from_slice(&batch[..batch_len]);
         let keys = self.pairs[start..].iter().map(|pair| (pair >> 32) as u32);
         self.key_bounds = keys.fold(self.key_bounds, |(min, max), key| (min.min(key), max.max(key)));
     }

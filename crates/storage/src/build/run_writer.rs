@@ -17,6 +17,9 @@ use crate::{Result, Run, StoreOptions};
 const MIN_INDEXED_ROWS: usize = 1 << 16;
 /// Smaller runs in memory are soon merged again, so they get neither indexes nor compressed text.
 const MIN_LASTING_MEMORY_ROWS: usize = 1 << 19;
+/// A file is written through a buffer that is reserved for a block or a dictionary, so that it is not copied to grow.
+const MAX_RESERVED_BYTES: usize = 48 << 20;
+const TYPICAL_ROW_BYTES: usize = 48;
 
 /// The bytes of a run, and where they go.
 struct RunOutput<'a> {
@@ -41,9 +44,10 @@ impl<'a> DictionaryWriter<'a> {
     /// Starts a run of about `row_count` rows, as a file of `directory` or, without one, in memory.
     pub fn new(directory: Option<&'a Directory>, row_count: usize) -> Result<Self> {
         let file = directory.map(Directory::create_run_file).transpose()?;
+        let buffer_bytes = if file.is_some() { (row_count * TYPICAL_ROW_BYTES).min(MAX_RESERVED_BYTES) } else { 0 };
         Ok(Self {
             is_lasting: file.is_some() || row_count >= MIN_LASTING_MEMORY_ROWS,
-            output: RunOutput { file, container: ContainerWriter::default() },
+            output: RunOutput { file, container: ContainerWriter::with_capacity(buffer_bytes) },
             dictionaries: Vec::new(),
         })
     }

@@ -51,7 +51,7 @@ impl BuildPlan<'_> {
             readers.push(SourceReader::new(source, table_indexes));
         }
         for uses in survey.used_codes {
-            let mut merger = DictionaryMerger::default();
+            let mut merger = DictionaryMerger::new(uses.iter().map(|used| &used.codes));
             let addresses = Vec::from_iter(uses.iter().map(|used| (used.reader_index, used.source_property_index)));
             for UsedCodes { reader_index, source_property_index, codes } in uses {
                 let source = readers[reader_index].source;

@@ -88,6 +88,7 @@ impl Table {
         self.type_codes.reserve(row_count);
         self.timestamps.reserve(row_count);
         self.event_ids.reserve(row_count);
+        self.event_id_pool.reserve(row_count);
         self.properties.iter_mut().for_each(|property| property.cells.reserve_rows(row_count));
     }
 

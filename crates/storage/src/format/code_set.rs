@@ -101,7 +101,6 @@ impl CodeMap {
 }
 
 /// Merges the used entries of several dictionaries into one.
-#[derive(Default)]
 pub(crate) struct DictionaryMerger {
     sorter: TextSorter,
     /// The entries that were added from each dictionary.
@@ -109,6 +108,13 @@ pub(crate) struct DictionaryMerger {
 }
 
 impl DictionaryMerger {
+    /// Prepares for the entries of `used_sets`.
+    pub fn new<'a>(used_sets: impl Iterator<Item = &'a CodeSet>) -> Self {
+        let mut sorter = TextSorter::default();
+        sorter.reserve(used_sets.map(CodeSet::count_entries).sum());
+        Self { sorter, used_sets: Vec::new() }
+    }
+
     /// Adds the entries of `texts` that are `used`.
     pub fn add_column(&mut self, used: CodeSet, texts: &TextColumn) {
         used.iter_entries().for_each(|index| self.sorter.add(texts.get(index).into()));

@@ -98,6 +98,11 @@ impl IdPool {
         self.texts.is_empty() && self.uuids.is_empty()
     }
 
+    /// Reserves memory for `count` more UUIDs. Only the part that is used takes physical memory.
+    pub fn reserve(&mut self, count: usize) {
+        self.uuids.reserve(count);
+    }
+
     pub fn clear(&mut self) {
         self.texts.clear();
         self.uuids.clear();

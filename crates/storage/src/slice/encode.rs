@@ -18,7 +18,10 @@ use crate::format::{
 };
 use crate::{Result, StorageError};
 
-const TYPICAL_ROW_BYTES: usize = 20;
+const TYPICAL_ROW_BYTES: usize = 12;
+const TYPICAL_VALUE_BYTES: usize = 2;
+/// A dataset with more properties has sparse ones.
+const TYPICAL_MAX_VALUE_COUNT: usize = 32;
 
 /// A column of a batch, with the positions of its rows in the slice.
 type Input<'a, T> = (&'a T, &'a [u32]);
@@ -28,7 +31,10 @@ pub(super) fn encode_batches(batches: &[EventBatch], has_origins: bool) -> Resul
     let schema = check_batches(batches)?;
     let users = RowUsers::new(batches.iter().map(|batch| &batch.user_ids), |id| id.hash_user());
     let RowOrder { positions, user_words, user_offsets } = RowOrder::new(&users);
-    let mut writer = ContainerWriter::with_capacity(positions.len() * TYPICAL_ROW_BYTES);
+    let mut writer = ContainerWriter::with_capacity(
+        positions.len()
+            * (TYPICAL_ROW_BYTES + TYPICAL_VALUE_BYTES * schema.properties.len().min(TYPICAL_MAX_VALUE_COUNT)),
+    );
     let user_offset_column = writer.write_column(user_offsets.iter().map(|&offset| offset.into()));
     let user_id_column = IdsDescriptor::write_words(&mut writer, &user_words, &users.pool);
     drop(users);
@@ -109,6 +115,7 @@ impl<'a> Encoder<'a> {
 
     fn write_event_ids(&mut self) -> Pages<IdPage> {
         let (mut words, mut pool) = (vec![0; self.row_count], IdPool::default());
+        pool.reserve(self.inputs.iter().map(|(batch, _)| batch.event_ids.texts.len()).sum());
         for &(EventBatch { event_ids: ids, .. }, positions) in &self.inputs {
             if ids.texts.is_empty() {
                 scatter_values(ids.words.iter().copied(), positions, &mut words);
@@ -164,15 +171,17 @@ impl<'a> Encoder<'a> {
 fn scatter_strings(inputs: &[Input<DictionaryColumn>], row_count: usize) -> (Cells, SortedTexts) {
     // The batches of one Parquet row group share their entries.
     let groups = Vec::from_iter(inputs.chunk_by(|left, right| left.0.dictionary == right.0.dictionary));
-    let (mut merger, mut value_count) = (DictionaryMerger::default(), 0);
+    let (mut used_sets, mut value_count) = (Vec::new(), 0);
     for group in &groups {
         let mut used = CodeSet::new(group[0].0.dictionary.len());
         for (DictionaryColumn { codes, .. }, _) in *group {
             codes.iter().for_each(|&code| used.insert(code as usize));
             value_count += codes.iter().filter(|&&code| code != 0).count();
         }
-        merger.add_column(used, &group[0].0.dictionary);
+        used_sets.push(used);
     }
+    let mut merger = DictionaryMerger::new(used_sets.iter());
+    groups.iter().zip(used_sets).for_each(|(group, used)| merger.add_column(used, &group[0].0.dictionary));
     let (texts, code_maps) = merger.finish(TextOrder::Arbitrary);
     let columns = groups.iter().zip(&code_maps).flat_map(|(group, code_map): (_, &CodeMap)| {
         let create_cell = move |&code: &u32| Cell { number: 0, code: code_map.translate(code as usize) };

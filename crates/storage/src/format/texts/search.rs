@@ -1,10 +1,10 @@
 //! Reads and searches many consecutive strings, decompressing them in bulk.
 
-use std::iter;
 use std::ops::Range;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x64};
 use memchr::memmem::Finder;
-use memchr::{memchr, memchr_iter, memrchr};
 
 use super::symbols::{TERMINATOR, has_terminator};
 use super::text::{TextForm, decode_utf8};
@@ -17,8 +17,8 @@ const CHUNK_LEN: usize = 128;
 /// Decoded strings.
 enum Chunk<'a> {
     One(StoredText<'a>),
-    /// Each string ends with [`TERMINATOR`].
-    Terminated(&'a [u8]),
+    /// Strings that are each followed by [`TERMINATOR`], and the position of each terminator.
+    Terminated(&'a [u8], &'a [usize]),
 }
 
 impl Texts<'_> {
@@ -34,14 +34,12 @@ impl Texts<'_> {
         self.visit_chunks(range, |indexes, chunk| {
             match chunk {
                 Chunk::One(text) => visit(indexes.start, text),
-                Chunk::Terminated(bytes) => {
-                    let (texts, mut ends, mut start) = (decode_utf8(bytes)?, iter_terminators(bytes), 0);
-                    for index in indexes {
-                        let end = ends.next()?;
+                Chunk::Terminated(bytes, ends) => {
+                    let (texts, mut start) = (decode_utf8(bytes)?, 0);
+                    for (index, &end) in indexes.zip(ends) {
                         visit(index, texts[start..end].into());
                         start = end + 1;
                     }
-                    return (start == bytes.len()).then_some(());
                 }
             }
             Some(())
@@ -76,17 +74,16 @@ impl Texts<'_> {
                     let text = text.spell(buffer);
                     finder.find(text.as_bytes()).inspect(|_| visit(indexes.start, text));
                 }
-                Chunk::Terminated(mut bytes) if !has_terminator => {
-                    let mut index = indexes.start;
-                    while let Some(position) = finder.find(bytes).filter(|_| index < indexes.end) {
-                        let start = memrchr(TERMINATOR, &bytes[..position]).map_or(0, |terminator| terminator + 1);
-                        let end = position + memchr(TERMINATOR, &bytes[position..])?;
-                        index += memchr_iter(TERMINATOR, &bytes[..start]).count();
-                        visit(Some(index).filter(|index| indexes.contains(index))?, decode_utf8(&bytes[start..end])?);
-                        (index, bytes) = (index + 1, &bytes[end + 1..]);
+                Chunk::Terminated(bytes, ends) if !has_terminator => {
+                    let (mut count, mut start) = (0, 0);
+                    while let Some(offset) = finder.find(&bytes[start..]).filter(|_| count < ends.len()) {
+                        count += ends[count..].iter().take_while(|&&end| end < start + offset).count();
+                        start = count.checked_sub(1).map_or(0, |previous| ends[previous] + 1);
+                        visit(indexes.start + count, decode_utf8(&bytes[start..ends[count]])?);
+                        (start, count) = (ends[count] + 1, count + 1);
                     }
                 }
-                Chunk::Terminated(_) => {}
+                Chunk::Terminated(..) => {}
             }
             Some(())
         })
@@ -99,13 +96,15 @@ impl Texts<'_> {
         range: Range<usize>,
         mut visit: impl FnMut(Range<usize>, Chunk) -> Option<()>,
     ) -> Result<()> {
-        let mut bytes = Vec::new();
+        let (mut bytes, mut ends) = (Vec::new(), Vec::new());
         for (page, first_index, indexes) in self.descriptor.pages.iter_range(range) {
             let outcome = match self.read_page(page)? {
                 Page::Compressed(mut page) => indexes.clone().step_by(CHUNK_LEN).try_for_each(|start| {
                     let end = indexes.end.min(start + CHUNK_LEN);
                     page.symbols.decompress(page.get_codes(start..end)?, &mut bytes);
-                    visit(first_index + start..first_index + end, Chunk::Terminated(&bytes))
+                    dispatch!(Level::new(), simd => find_terminators(simd, &bytes, &mut ends));
+                    let is_valid = ends.len() == end - start && bytes.last() == Some(&TERMINATOR);
+                    visit(first_index + start..first_index + end, is_valid.then_some(Chunk::Terminated(&bytes, &ends))?)
                 }),
                 mut page => indexes.clone().try_for_each(|index| {
                     visit(first_index + index..first_index + index + 1, Chunk::One(page.get(index)?))
@@ -117,22 +116,24 @@ impl Texts<'_> {
     }
 }
 
-/// Returns the positions of the terminators. It tests 8 bytes per step, which beats a call of `memchr` for each short
-/// string.
-#[inline]
-fn iter_terminators(bytes: &[u8]) -> impl Iterator<Item = usize> {
-    const LOW_BITS: u64 = u64::from_ne_bytes([0x7F; 8]);
-    let (words, remainder) = bytes.as_chunks::<8>();
-    let mut last_word = [!TERMINATOR; 8];
-    last_word[..remainder.len()].copy_from_slice(remainder);
-    let (mut words, mut flags, mut end) = (words.iter().copied().chain([last_word]), 0u64, 0);
-    iter::from_fn(move || {
-        while flags == 0 {
-            let word = u64::from_le_bytes(words.next()?) ^ u64::from_ne_bytes([TERMINATOR; 8]);
-            (flags, end) = (!(((word & LOW_BITS) + LOW_BITS) | word | LOW_BITS), end + 8);
+/// Replaces the content of `positions` by those of the terminators in `bytes`.
+#[inline(always)]
+fn find_terminators<S: Simd>(simd: S, bytes: &[u8], positions: &mut Vec<usize>) {
+    let (vectors, remainder) = bytes.as_chunks::<64>();
+    let mut last_vector = [!TERMINATOR; 64];
+    last_vector[..remainder.len()].copy_from_slice(remainder);
+    positions.clear();
+    for (vector, start) in vectors.iter().chain([&last_vector]).zip((0..).step_by(64)) {
+        let mut flags = u8x64::from_slice(simd, vector).simd_eq(u8x64::splat(simd, TERMINATOR)).to_bitmask();
+        let len = positions.len() + flags.count_ones() as usize;
+        // Most vectors of long strings have no terminator or one, so the first is appended without a branch.
+        loop {
+            positions.push(start + flags.trailing_zeros() as usize);
+            flags &= flags.wrapping_sub(1);
+            if flags == 0 {
+                break;
+            }
         }
-        let position = end - 8 + flags.trailing_zeros() as usize / 8;
-        flags &= flags - 1;
-        Some(position)
-    })
+        positions.truncate(len);
+    }
 }

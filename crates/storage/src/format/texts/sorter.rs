@@ -52,6 +52,13 @@ pub(crate) struct SortedTexts {
 }
 
 impl TextSorter {
+    /// Reserves memory for `count` more strings, which saves copying the lists as they grow. Only the part that is
+    /// used takes physical memory.
+    pub fn reserve(&mut self, count: usize) {
+        self.codes.reserve(count);
+        self.uuids.reserve(count);
+    }
+
     #[inline]
     pub fn add(&mut self, text: StoredText) {
         let text = match text.0 {
