@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use userseq_model::{EventBatch, HashRange, Schema};
 
-use crate::build::{BuildPlan, DuplicatePolicy, read_batches};
+use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
-use crate::{PackedColumn, Result, Run, Slice, StoreOptions};
+use crate::{MergeInput, PackedColumn, Result, Run, Slice, StoreOptions};
 
 /// A run, its rows that are hidden in one snapshot, and the hash range for which it is valid.
 #[derive(Clone, Debug)]
@@ -73,7 +73,8 @@ impl Snapshot {
     /// Builds an in-memory snapshot from `batches`, read as one bulk load.
     pub fn from_batches(schema: &Schema, batches: &[EventBatch]) -> Result<Self> {
         let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
-        let plan = BuildPlan::for_slices(schema, &slices, DuplicatePolicy::RenumberDerived);
+        let inputs = MergeInput::from_slices(&slices);
+        let plan = BuildPlan::for_load(schema, &inputs);
         let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
         Ok(Self { sequence: 1, hash_range: HashRange::FULL, runs: runs.into_iter().map(|(view, _)| view).collect() })
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Sequence};
 use userseq_model::{DeletionFilter, Error, HashRange, Result};
-use userseq_storage::{MergeInput, Origins, Slice, StorageError};
+use userseq_storage::{MergeInput, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
@@ -90,13 +90,12 @@ impl Replicas {
         let sequence = step.through;
         let (epoch, catalog) = (state.epochs.get(&sequence).copied(), self.context.catalog.clone());
         let apply = move |store: &OpenStore| {
-            let slices = order_rows(inputs, store.hash_range())?;
             store.apply_unless_frozen(epoch, || {
                 // This replica may have reported a segment as lost while it was being read.
                 let state = catalog.get_state();
                 let has_holder = |id| state.segments.get(id).is_some_and(|segment| !segment.holders.is_empty());
                 if segment_ids.iter().all(has_holder) {
-                    store.apply_live(sequence, &dataset.schema, &slices)?;
+                    store.apply_live_inputs(sequence, &dataset.schema, &inputs)?;
                 }
                 Ok(())
             })
@@ -218,14 +217,4 @@ fn plan_action(
         Commit::Segment(segment) if get_dataset_id(segment) == dataset_id => None,
         Commit::Load(_) | Commit::Segment(_) | Commit::Deletion(_) | Commit::Gap(_) => Some(Action::Skip { sequence }),
     })
-}
-
-/// Returns slices that hold the rows of `inputs` in `range` in commit order, without those of void batches. Blocks.
-fn order_rows(mut inputs: Vec<MergeInput>, range: HashRange) -> Result<Vec<Slice>, StorageError> {
-    let is_merged = |input: &MergeInput| input.origins == Origins::Stored;
-    if inputs.iter().any(|input| !input.excluded_origins.is_empty() || is_merged(input) && inputs.len() > 1) {
-        return Ok(vec![Slice::merge(&inputs, &[range])?]);
-    }
-    inputs.sort_by(|left, right| left.origins.cmp(&right.origins));
-    Ok(inputs.into_iter().map(|input| input.slice).collect())
 }

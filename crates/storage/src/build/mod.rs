@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use userseq_model::{DuplicateCounts, HashRange, Property, Schema};
 
-pub(crate) use block_builder::DuplicatePolicy;
+use block_builder::DuplicatePolicy;
 pub(crate) use export::read_batches;
 use run_writer::DictionaryWriter;
 pub use slice_merge::{MergeInput, Origins};
@@ -35,7 +35,7 @@ use source::Source;
 
 use crate::format::TextOrder;
 use crate::store::{Directory, RunFile};
-use crate::{Result, RunView, Slice, StoreOptions};
+use crate::{Result, RunView, StoreOptions};
 
 /// Blocks get fewer rows where the decoded properties of one would exceed this size.
 const MAX_DECODED_PROPERTY_BYTES: usize = 192 << 20;
@@ -48,12 +48,9 @@ pub(crate) struct BuildPlan<'a> {
 }
 
 impl<'a> BuildPlan<'a> {
-    pub fn for_slices(schema: &Schema, slices: &'a [Slice], duplicate_policy: DuplicatePolicy) -> Self {
-        let sources = slices
-            .iter()
-            .map(|slice| Source::Slice { slice, origins: &Origins::Fixed(0), excluded_origins: &[] })
-            .collect();
-        Self { sources, properties: schema.properties.clone(), duplicate_policy }
+    /// Plans live commits. The new origins of `inputs` give the commit order, and are not stored.
+    pub fn for_live_commits(schema: &Schema, inputs: &'a [MergeInput]) -> Self {
+        Self { duplicate_policy: DuplicatePolicy::KeepFirst, ..Self::for_load(schema, inputs) }
     }
 
     /// Plans a bulk load. The new origins of `inputs` give the input order, and are not stored.
@@ -117,7 +114,7 @@ impl<'a> BuildPlan<'a> {
         let mut writer = DictionaryWriter::new(directory, self.estimate_rows(hash_range)?)?;
         let (mut table, mut readers) =
             self.open_readers(&[hash_range], TextOrder::Sorted, |texts| writer.write(&texts))?;
-        table.stores_origins = self.duplicate_policy == DuplicatePolicy::KeepFirst;
+        table.stores_origins = matches!(self.sources.first(), Some(Source::Run { .. }));
         table.compresses_event_ids = directory.is_some();
         let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
         let block_rows = options.block_rows.min(max_block_rows).max(1);

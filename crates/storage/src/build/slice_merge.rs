@@ -44,6 +44,11 @@ impl MergeInput {
         Self { slice, origins, excluded_origins: Vec::new() }
     }
 
+    /// Returns all rows of `slices` as inputs of one origin.
+    pub(crate) fn from_slices(slices: &[Slice]) -> Vec<Self> {
+        slices.iter().map(|slice| Self::new(slice.clone(), Origins::Fixed(0))).collect()
+    }
+
     pub(super) fn as_source(&self) -> Source<'_> {
         Source::Slice { slice: &self.slice, origins: &self.origins, excluded_origins: &self.excluded_origins }
     }

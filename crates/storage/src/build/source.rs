@@ -5,6 +5,7 @@ use std::ops::Range;
 use userseq_model::HashRange;
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
+use crate::packed::{OwnedColumn, Packing};
 use crate::{Origins, PackedColumn, Result, RunReader, RunView, Slice};
 
 /// A slice or a run.
@@ -94,9 +95,17 @@ impl<'a> Source<'a> {
     ) -> Result<()> {
         let Some(range) = range.intersect(self.hash_range()) else { return Ok(()) };
         match *self {
-            Self::Slice { slice, .. } => {
+            Self::Slice { slice, excluded_origins, .. } => {
                 let group = RowGroup::from_slice(slice);
-                visit(group, group.find_rows(slice.read_users()?.find(range))?, None)
+                let rows = group.find_rows(slice.read_users()?.find(range))?;
+                if excluded_origins.is_empty() {
+                    return visit(group, rows, None);
+                }
+                let origins = slice.container.read_column(&group.columns.origins)?;
+                let mut hidden = OwnedColumn::zeroed(Packing { len: rows.end, base: 0, scale: 1, width: 1 });
+                let excluded_rows = rows.clone().filter(|&row| excluded_origins.contains(&(origins.get(row) as u32)));
+                excluded_rows.for_each(|row| hidden.fill(row..row + 1, 1));
+                visit(group, rows, Some(hidden.as_column()))
             }
             Self::Run { view, .. } => view.run.find_block_indexes(range).try_for_each(|block_index| {
                 let reader = view.run.open_transient_reader();

@@ -7,10 +7,10 @@ use userseq_model::{DuplicateCounts, HashRange, Schema, Timestamp};
 use super::Store;
 use super::layer::{Layer, LayerRun};
 use super::state::{MissedCommit, State};
-use crate::build::{BuildPlan, DuplicatePolicy};
+use crate::build::BuildPlan;
 use crate::latest_timestamp::find_latest_timestamp;
 use crate::mask::Mask;
-use crate::{MergeInput, Origins, Result, RunView, Slice, StorageError};
+use crate::{MergeInput, Result, RunView, Slice, StorageError};
 
 /// The runs of a bulk load that is not committed yet. Dropping it deletes them; they do not survive a restart.
 #[derive(Debug)]
@@ -57,11 +57,16 @@ impl Store {
     /// An event whose identity the store already has is dropped, and rows outside the store's range are ignored.
     /// Nothing happens if `sequence` was already applied, or after an error.
     pub fn apply_live(&self, sequence: u64, schema: &Schema, slices: &[Slice]) -> Result<()> {
+        self.apply_live_inputs(sequence, schema, &MergeInput::from_slices(slices))
+    }
+
+    /// Like [`Self::apply_live`], for rows whose commit order is that of their new origins, then that of `inputs`.
+    pub fn apply_live_inputs(&self, sequence: u64, schema: &Schema, inputs: &[MergeInput]) -> Result<()> {
         let _apply_guard = self.apply_lock.lock();
         if sequence <= self.applied_sequence() {
             return Ok(());
         }
-        let plan = BuildPlan::for_slices(schema, slices, DuplicatePolicy::KeepFirst);
+        let plan = BuildPlan::for_live_commits(schema, inputs);
         let runs = plan.build_runs(self.hash_range, &self.options, None)?;
         let mut state = self.state.lock();
         let older_runs: Vec<RunView> = state.iter_current_layers().flat_map(Layer::iter_latest_views).collect();
@@ -90,8 +95,7 @@ impl Store {
     /// `slices` are in input order. Identical rows without an event id are numbered across all slices; of other rows
     /// with one identity the first is kept.
     pub fn prepare_load(&self, schema: &Schema, slices: &[Slice]) -> Result<PreparedLoad> {
-        let create_input = |slice: &Slice| MergeInput::new(slice.clone(), Origins::Fixed(0));
-        self.prepare_load_in_jobs(schema, 1, |_| Ok(slices.iter().map(create_input).collect()))
+        self.prepare_load_in_jobs(schema, 1, |_| Ok(MergeInput::from_slices(slices)))
     }
 
     /// Like [`Self::prepare_load`], for input that exceeds memory. The store's hash range is split into `job_count`

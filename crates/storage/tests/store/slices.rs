@@ -91,3 +91,27 @@ fn uuids_take_16_bytes_and_keep_their_exact_spelling() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn live_inputs_keep_the_copy_of_the_lowest_origin_and_nothing_of_excluded_rows() -> Result<()> {
+    let schema = create_full_schema();
+    let create_slice = |pages: &[&str]| {
+        let create_batch = |&page: &&str| {
+            let mut events = create_tied_events(&["1".to_owned()]);
+            events[0].properties.insert("page".into(), page.into());
+            EventBatch::from_events(&schema, &events)
+        };
+        Slice::from_batches(&Vec::from_iter(pages.iter().map(create_batch)))
+    };
+    let inputs = [
+        MergeInput::new(create_slice(&["late"])?, Origins::Fixed(2)),
+        MergeInput { slice: create_slice(&["void", "first"])?, origins: Origins::Stored, excluded_origins: vec![0] },
+    ];
+    let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
+    store.apply_live_inputs(1, &schema, &inputs)?;
+    let snapshot = store.snapshot(1)?;
+    let pages = Vec::from_iter(scan_snapshot(&snapshot)?.into_iter().map(|event| event.properties["page"].clone()));
+    assert_eq!(pages, ["first".into()]);
+    assert_eq!(snapshot.runs()[0].run().open_reader().dictionary(0)?.find("void")?, None);
+    Ok(())
+}
