@@ -39,6 +39,38 @@ on a shared machine (32 cores, load above 100), three times each in alternation,
 
 librdkafka is compiled from C, so it is behind the Cargo feature `kafka`.
 
+## A topic that reuses its offsets
+
+A recreated topic that had grown past the stored offset lost its first messages without a word. Each fault of this section
+was found by reading librdkafka, and then reproduced against its built-in broker before the fix.
+
+| option | outcome |
+|---|---|
+| Store the topic's id | The Rust binding does not expose it, old brokers have none, and a truncated log keeps it. |
+| **Store a checksum of the last message, and read that message again** | Chosen. It covers both, and another cluster with the same topic name. It proves nothing if retention or compaction has removed that message, or if both topics have a transaction marker there. |
+
+The checksums are the offsets of a second source, so snapshots, backups and the catalog's checkpoint needed no change.
+
+Checking only at the start was not enough. Under a running consumer librdkafka takes the new topic's id and goes on at its old
+offsets, which its source marks as unfinished. It says so only in a debug line, which the consumer now watches for. A
+reconnection or a pause also repeats the check, on a new client: the old one's positions may be ahead of what was read.
+
+## Throughput
+
+A profile is flat: about 2 µs of CPU per message, over librdkafka, copying, parsing and page faults. So the partitions are
+divided among workers, each with its own client and its own commits. Ten million messages of 100 bytes in 64 partitions went
+from the built-in broker into three nodes, three times each in alternation, including start-up and visibility. The machine's
+32 cores had a load of 118 to 188 from other work, so only the ratios mean much:
+
+| workers | reading overlaps parsing and committing | million messages per second |
+|---|---|---|
+| 1 | no | 0.26, 0.28, 0.32 |
+| 1 | yes | 0.35, 0.41, 0.52 |
+| 8 | no | 0.61, 0.61, 1.06 |
+| **8** | **yes** | 0.73, 0.79, 1.19 |
+
+With a load of 75 to 103 and a raised priority, eight workers without the overlap reached 0.98, 1.24 and 1.49.
+
 ## Objects
 
 A node copies an object to an unnamed file and maps it, instead of reading Parquet by ranges. A load reads every column
@@ -53,3 +85,8 @@ accepts 100 per connection. A first regression test looked for empty chunks and 
 client never delivers them.
 
 object_store asks the link-local metadata address for credentials when it finds none. `userseq-s3` refuses instead.
+
+Its ten retries can all fall within two seconds of throttling, its timeout covers a whole upload, and its paths cannot hold
+`//`. A client of our own would have had to repeat its handling of endpoints, credentials and encryption, so a thin HTTP layer
+below it changes the timeout and escapes the empty segments. The first version of that layer sent uploads down the path for
+downloads: the library's `is_empty` returns the opposite for the body of a `PUT`.

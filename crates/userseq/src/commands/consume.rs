@@ -15,7 +15,7 @@ use crate::kafka::{Consumer, DeadLetterTopic, Topic, create_client_config, serve
 use crate::output::print_json;
 use crate::signals::TerminationSignals;
 
-/// Each has its own connections to the brokers, and up to 100 MB of messages.
+/// Each has its own connections to the brokers, and up to about 150 MB of messages.
 const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 
 #[derive(Args)]

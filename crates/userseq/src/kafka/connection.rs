@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use parking_lot::Mutex;
+use rdkafka::config::RDKafkaLogLevel;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
@@ -17,6 +19,7 @@ use crate::render::escape_text;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ERROR_DRAIN_TIME: Duration = Duration::from_millis(200);
+const UNKNOWN_TOPIC_ID: &str = "AAAAAAAAAAAAAAAAAAAAAA";
 const DEFAULT_PROPERTIES: [(&str, &str); 2] = [
     // librdkafka would stop fetching for a second whenever its queue is full (`journal/source-offsets.md`).
     ("fetch.queue.backoff.ms", "10"),
@@ -40,24 +43,39 @@ pub fn create_client_config(brokers: &str, path: Option<&Path>) -> Result<Client
     Ok(config)
 }
 
-/// Keeps librdkafka's explanation of its last error, such as why a TLS handshake failed. The error has only a code.
+/// What librdkafka reports only to callbacks.
 #[derive(Default)]
-pub(super) struct LastReason(Mutex<Option<String>>);
+pub(super) struct Notifications {
+    /// The explanation of the last error, such as why a TLS handshake failed. The error itself has only a code.
+    last_reason: Mutex<Option<String>>,
+    has_new_topic_id: AtomicBool,
+}
 
-impl ClientContext for LastReason {
+impl ClientContext for Notifications {
+    /// If the topic is recreated, librdkafka goes on at its old offsets, and says so only in its debug log.
+    fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
+        if message.split_once(" changed id from ").is_some_and(|(_, ids)| !ids.starts_with(UNKNOWN_TOPIC_ID)) {
+            self.has_new_topic_id.store(true, Ordering::Relaxed);
+        }
+    }
+
     fn error(&self, error: KafkaError, reason: &str) {
         use RDKafkaErrorCode::{AllBrokersDown, PartitionEOF};
         if !matches!(error.rdkafka_error_code(), Some(AllBrokersDown | PartitionEOF)) {
-            *self.0.lock() = Some(escape_text(reason));
+            *self.last_reason.lock() = Some(escape_text(reason));
         }
     }
 }
 
-impl ConsumerContext for LastReason {}
+impl ConsumerContext for Notifications {}
 
-impl LastReason {
+impl Notifications {
+    pub fn has_new_topic_id(&self) -> bool {
+        self.has_new_topic_id.load(Ordering::Relaxed)
+    }
+
     pub fn explain_error(&self, error: KafkaError) -> anyhow::Error {
-        match self.0.lock().take() {
+        match self.last_reason.lock().take() {
             Some(reason) => anyhow!("{error}: {reason}"),
             None => error.into(),
         }
@@ -72,7 +90,7 @@ pub struct Topic {
 }
 
 pub(super) struct TopicConnection {
-    pub consumer: StreamConsumer<LastReason>,
+    pub consumer: StreamConsumer<Notifications>,
     topic: String,
 }
 
@@ -85,7 +103,8 @@ impl TopicConnection {
         }
         // The reader itself decides where to go on if its offset is gone.
         config.set("auto.offset.reset", "error").set("enable.auto.commit", "false").set("enable.partition.eof", "true");
-        let consumer = config.create_with_context(LastReason::default()).context("invalid Kafka configuration")?;
+        config.set("debug", "metadata").set_log_level(RDKafkaLogLevel::Debug);
+        let consumer = config.create_with_context(Notifications::default()).context("invalid Kafka configuration")?;
         Ok(Self { consumer, topic: topic.name.clone() })
     }
 

@@ -36,6 +36,8 @@ use self::worker::{Stop, Worker};
 
 /// Lets the consumer that won a conflict get ahead, so that two consumers do not keep repeating each other's work.
 const CONFLICT_DELAY: Duration = Duration::from_secs(2);
+/// How long an added partition is left to another consumer that turns out to read it, and may since have stopped.
+const CONTEST_TIMEOUT: Duration = Duration::from_secs(60);
 const METADATA_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What this process has committed.
@@ -73,8 +75,7 @@ impl Consumer {
             bail!("topic {:?} has no partition {partition}", self.topic.name);
         }
         let first_count = self.fetch_first_partition_count(topic_partitions.len()).await?;
-        // An added partition that another consumer turns out to read is left to it.
-        let mut contested_partitions = BTreeSet::new();
+        let mut contested_partitions = BTreeSet::<u32>::new();
         loop {
             let is_assigned = |partition: &u32| {
                 let is_inherited =
@@ -86,9 +87,10 @@ impl Consumer {
                 stop = self.run_workers(partitions) => {
                     let Stop::Conflict(partitions) = stop? else { return Ok(()) };
                     eprintln!("warning: another consumer has committed these messages; resuming at its offsets");
-                    contested_partitions.extend(partitions);
+                    contested_partitions.extend(partitions.difference(&self.partitions).filter(|_| !self.partitions.is_empty()));
                     tokio::time::sleep(CONFLICT_DELAY).await;
                 }
+                () = tokio::time::sleep(CONTEST_TIMEOUT), if !contested_partitions.is_empty() => contested_partitions.clear(),
                 partitions = wait_for_other_partitions(&connection, &topic_partitions) => topic_partitions = partitions,
             }
         }

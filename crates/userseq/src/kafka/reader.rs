@@ -87,6 +87,7 @@ impl TopicReader {
             self.last_poll_time.filter(|time| time.elapsed() < MAX_POLL_INTERVAL).map(|_| Instant::now());
         while let Some(event) = next_event.filter(|_| self.last_poll_time.is_some()) {
             match event {
+                _ if self.connection.consumer.context().has_new_topic_id() => self.last_poll_time = None,
                 Ok(message) if self.is_new(&message)? => {
                     last_indexes.insert(message.partition().cast_unsigned(), messages.len());
                     byte_count += message.payload().map_or(0, <[u8]>::len);

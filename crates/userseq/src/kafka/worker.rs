@@ -1,4 +1,4 @@
-//! Copies some partitions of the topic, one batch after the other.
+//! Copies some partitions of the topic, committing one batch after the other.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,6 +6,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use rdkafka::Message;
 use rdkafka::message::OwnedMessage;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use userseq_client::ClientError;
 use userseq_formats::{Format, encode_live_body};
 use userseq_model::{ErrorCode, OffsetRange, OffsetUpdate};
@@ -42,23 +44,23 @@ impl Worker {
     }
 
     async fn copy_partitions(&self, stored_positions: &mut Positions) -> Result<()> {
-        let mut reader = TopicReader::open(&self.consumer.topic, self.partitions.clone(), stored_positions.clone())?;
-        while !(self.consumer.stops_at_end && reader.has_reached_end()) {
-            let mut messages = reader.read_batch().await?;
+        let reader = TopicReader::open(&self.consumer.topic, self.partitions.clone(), stored_positions.clone())?;
+        let ((sender, mut batches), mut reading) = (mpsc::channel(1), JoinSet::new());
+        reading.spawn(read_batches(reader, self.consumer.stops_at_end, sender));
+        while let Some((mut messages, positions)) = batches.recv().await {
             // The partitions of the messages fit one update. Others may have passed only markers, and follow.
             let batch_partitions: BTreeSet<u32> =
                 messages.iter().map(|message| message.partition().cast_unsigned()).collect();
-            let mut ranges = list_advances(stored_positions, reader.positions());
+            let mut ranges = list_advances(stored_positions, &positions);
             ranges.sort_by_key(|range| !batch_partitions.contains(&range.partition));
             // A tombstone deletes a key from a compacted topic, and is no event.
             messages.retain(|message| message.payload().is_some());
             for ranges in ranges.chunks(OffsetUpdate::MAX_PARTITION_COUNT) {
                 self.commit_messages(&std::mem::take(&mut messages), ranges.to_vec()).await?;
-                stored_positions
-                    .extend(ranges.iter().map(|range| (range.partition, reader.positions()[&range.partition])));
+                stored_positions.extend(ranges.iter().map(|range| (range.partition, positions[&range.partition])));
             }
         }
-        Ok(())
+        reading.join_next().await.expect("the set has one task")?
     }
 
     async fn commit_messages(&self, messages: &[OwnedMessage], partitions: Vec<OffsetRange>) -> Result<()> {
@@ -96,6 +98,19 @@ impl Worker {
         );
         Ok(())
     }
+}
+
+/// Sends each batch with the positions after it. One batch is read while the previous one is parsed and committed.
+async fn read_batches(
+    mut reader: TopicReader,
+    stops_at_end: bool,
+    sender: mpsc::Sender<(Vec<OwnedMessage>, Positions)>,
+) -> Result<()> {
+    while !(stops_at_end && reader.has_reached_end()) {
+        let permit = sender.reserve().await?;
+        permit.send((reader.read_batch().await?, reader.positions().clone()));
+    }
+    Ok(())
 }
 
 fn list_advances(stored_positions: &Positions, positions: &Positions) -> Vec<OffsetRange> {

@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::process::{Child, Command, Stdio};
 
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
-use rdkafka::bindings::{rd_kafka_handle_mock_cluster, rd_kafka_mock_partition_delete_records};
+use rdkafka::bindings::{
+    rd_kafka_handle_mock_cluster, rd_kafka_mock_partition_delete_records, rd_kafka_mock_topic_delete,
+};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::Headers;
 use rdkafka::mocking::MockCluster;
@@ -50,6 +52,16 @@ impl Broker {
 
     fn get_mock(&self) -> MockCluster<'_, DefaultProducerContext> {
         self.get_owner().mock_cluster().unwrap()
+    }
+
+    fn recreate_topic(&mut self) {
+        // SAFETY: as in `delete_messages_before`.
+        let outcome = unsafe {
+            rd_kafka_mock_topic_delete(rd_kafka_handle_mock_cluster(self.get_owner().native_ptr()), c"events".as_ptr())
+        };
+        assert_eq!(outcome, RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR);
+        self.get_mock().create_topic("events", PARTITION_COUNT, 1).unwrap();
+        self.producer = create_config(&self.address).create().unwrap();
     }
 
     /// Does what retention does to partition 0.
@@ -233,6 +245,25 @@ fn a_recreated_topic_that_has_passed_the_offsets_is_an_error() {
     let error = shell.run_failing(&recreated_broker.format_command("--until-end"));
     assert_contains(&error, &["recreated or truncated", "offset 9 ", "--source"]);
     assert_eq!(shell.count_events("ads"), 31);
+}
+
+#[test]
+fn a_topic_that_is_recreated_under_a_running_consumer_is_an_error() {
+    let (shell, mut broker) = (start_cluster(1), Broker::start());
+    let mut consumer = Background(shell.spawn(&broker.format_command("")));
+    broker.produce_events(0..30);
+    wait_for_event_count(&shell, 31);
+    send_signal(&consumer.0, Signal::STOP);
+    broker.recreate_topic();
+    broker.produce_events(100..200);
+    send_signal(&consumer.0, Signal::CONT);
+    wait_until(
+        "the consumer stops or skips",
+        || Ok(consumer.0.try_wait()?.is_some() || shell.count_events("ads") > 31),
+    )
+    .unwrap();
+    assert_eq!(shell.count_events("ads"), 31);
+    assert_contains(&std::io::read_to_string(consumer.0.stderr.take().unwrap()).unwrap(), &["recreated"]);
 }
 
 #[test]

@@ -121,6 +121,8 @@ fn nodes_load_a_prefix_like_local_files_and_a_backup_restores() {
     assert_eq!(shell.run_json("load ads s3://logs/ads --idempotency-key first"), commit);
     shell.variables = list_variables(&server.endpoint);
     shell.run("backup ads s3://logs/backups/ads");
+    // A request for a key with an empty segment is signed twice.
+    shell.run("export ads s3://logs/exports//ads");
     shell.run("restore restored s3://logs/backups/ads");
     let query = json!({"type": "count", "breakdown": ["event_type", "campaign"], "sum": "revenue"});
     let expected_rows = shell.query_rows("local", query.clone());
