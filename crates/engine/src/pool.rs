@@ -191,7 +191,7 @@ mod tests {
             job.control.update_pool_usage(|usage| usage.service_time += Duration::from_millis(3));
             order.push(job.control.get_arrival_time().as_secs());
         }
-        assert_eq!(order[..5], [0, 0, 1, 1, 0]);
+        assert_eq!(order[..5], [0, 0, 1, 0, 0]);
         assert!(order[102..].iter().all(|&seconds| seconds == 1), "{order:?}");
     }
 

@@ -16,6 +16,9 @@ use super::protocol::Probe;
 
 /// How often a peer that answers no other call is probed, while a call to it is outstanding or it is believed to be down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// A peer that answers is probed less often as a call gets older, since calls are long when the cluster is busiest.
+const PROBE_BACKOFF_DIVISOR: u32 = 2;
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the choice of the least busy replica waits for their answers.
 const LOAD_PROBE_TIMEOUT: Duration = Duration::from_millis(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,6 +48,10 @@ struct PeerHealth {
 impl PeerHealth {
     fn is_silent_for(&self, duration: Duration) -> bool {
         self.silent_since.is_some_and(|since| since.elapsed() >= duration)
+    }
+
+    fn has_answered_within(&self, duration: Duration) -> bool {
+        self.silent_since.is_none() && self.last_probe_end.is_some_and(|end| end.elapsed() < duration)
     }
 
     /// Returns whether a probe is due, and records its start if so.
@@ -102,9 +109,13 @@ impl HealthMonitor {
 
     /// Returns once `peer` has left its probes unanswered for `duration`.
     pub async fn wait_until_silent(&self, peer: &Peer, duration: Duration) {
+        let start = Instant::now();
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            self.start_probe(peer);
+            let max_idle_time = (start.elapsed() / PROBE_BACKOFF_DIVISOR).min(MAX_PROBE_INTERVAL);
+            if !self.update_peer(peer, |health| health.has_answered_within(max_idle_time)) {
+                self.start_probe(peer);
+            }
             if self.update_peer(peer, |health| health.is_silent_for(duration)) {
                 return;
             }
