@@ -8,7 +8,7 @@ without any node talking to thousands.
 |---|---|
 | Every node a Raft learner | The leader sends N streams. Rejected on paper. |
 | Send the whole state on each change | The state holds minutes of commit records. Rejected on paper. |
-| **Long-poll a parent for committed commands and apply them locally** | Chosen. A child that is too far behind gets the whole state. |
+| **Long-poll a parent for committed commands and apply them locally** | Chosen. A child that is too far behind gets the whole state. [Later changes](live-feed-at-scale.md#the-catalogs-feed). |
 
 Idempotency keys are the one large part of the state, so only voters store them; they look the keys up before a command
 enters the tree. Measured in a release build on a shared machine, at 1,500 keyed batches a second after 70 minutes: 149 MB

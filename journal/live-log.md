@@ -4,8 +4,8 @@
 are 1.5 to 5 million events/s with three replicas, 1,500 small batches a second, and visibility within 3 s.
 
 **Design.** A writer groups batches for up to 10 ms, sorts them by user hash into one segment, syncs it on three nodes and
-commits it in the catalog. Each store pulls its hash range once per epoch. Segments and the staged slices of bulk loads
-share one file format, one index, one fetch path and one garbage collector.
+commits it in the catalog. Each store pulls its hash range once per epoch. [The live feed in a large cluster](live-feed-at-scale.md)
+has what replaced those pulls.
 
 **Roofline.** Storage spends about 70 ns per event on the slice, once, and 430 ns per replica to apply, merge and flush
 (`write-path.md`). That is 1.4 µs per event, or 23 million events/s on 32 cores before parsing, HTTP and the kernel. A

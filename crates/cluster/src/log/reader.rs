@@ -20,15 +20,17 @@ use userseq_storage::MergeInput;
 use super::parts::{Part, RangeSet, iter_references};
 use super::relay::Relay;
 use super::sources::{ReadClass, SegmentSources};
-use super::steps::{LiveStep, Step, get_step_byte_limit, plan_step};
+use super::steps::{LiveStep, Step, get_read_byte_limit, plan_step};
 use crate::context::{Context, create_unavailable_error};
 use crate::slices::SliceFiles;
 
 /// The number of newest epochs that are read through relays.
 const LIVE_EPOCH_COUNT: usize = 3;
 const MAX_WINDOW_STEP_COUNT: usize = 16;
-/// A window takes no further step once it has this fraction of the bytes of the largest step.
+/// A window takes no further step once it has this fraction of the bytes that a node may read at a time.
 const WINDOW_BYTES_DIVISOR: u64 = 4;
+/// The holders read whole segments, however few rows a node needs.
+const MAX_WINDOW_BYTES: u64 = 512 << 20;
 /// The newest windows stay in memory for the stores that have not reached them yet.
 const RETAINED_WINDOW_COUNT: usize = 3;
 
@@ -158,7 +160,8 @@ impl LogReader {
 
     /// Returns the steps that share a window with `first_step`.
     fn list_later_steps(&self, state: &CatalogState, first_step: &LiveStep) -> Vec<LiveStep> {
-        let byte_limit = get_step_byte_limit(state, &self.context.config) / WINDOW_BYTES_DIVISOR;
+        let byte_limit =
+            (get_read_byte_limit(state, &self.context.config) / WINDOW_BYTES_DIVISOR).min(MAX_WINDOW_BYTES);
         let (mut steps, mut after, mut byte_count) = (Vec::new(), first_step.through, first_step.byte_count);
         while byte_count < byte_limit
             && steps.len() + 1 < MAX_WINDOW_STEP_COUNT

@@ -41,15 +41,16 @@ pub(crate) fn get_dataset_id(segment: &Segment) -> DatasetId {
     segment.batches[0].dataset_id
 }
 
-/// Returns the most bytes of a step of several segments. Even if all its rows have one user, they fit in one slice.
-pub(super) fn get_step_byte_limit(state: &CatalogState, config: &NodeConfig) -> u64 {
-    let group_count = state.members.len().div_ceil(REPLICA_COUNT) as u64;
-    (config.get_node_step_byte_limit() * group_count).min(MAX_SLICE_ROWS as u64 * MIN_ROW_BYTES)
+/// Returns the bytes of segments of which an average node's share is as much as it may read at a time.
+pub(super) fn get_read_byte_limit(state: &CatalogState, config: &NodeConfig) -> u64 {
+    config.get_node_step_byte_limit() * state.members.len().div_ceil(REPLICA_COUNT) as u64
 }
 
 /// Returns the step after the sequence `after`, or `None` if that ends the last closed epoch.
 pub(crate) fn plan_step<'a>(state: &'a CatalogState, config: &NodeConfig, after: Sequence) -> Option<Step<'a>> {
-    let (epoch, byte_limit) = (state.iter_epochs(after).next()?, get_step_byte_limit(state, config));
+    let epoch = state.iter_epochs(after).next()?;
+    // Even if all rows of a step have one user, they must fit in one slice.
+    let byte_limit = get_read_byte_limit(state, config).min(MAX_SLICE_ROWS as u64 * MIN_ROW_BYTES);
     let mut step = LiveStep { after, through: after, segments: Vec::new(), byte_count: 0 };
     for (sequence, commit) in state.iter_commits(after, epoch.sequence) {
         match commit {
