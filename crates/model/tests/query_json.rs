@@ -99,7 +99,8 @@ fn only_fractional_credit_has_a_tolerance() {
     let compare = |model, difference| {
         let [expected, actual] =
             [0, difference].map(|offset| build_attribution(model, Amount::from_billionths(1_000_000_000 + offset)));
-        compare_results(&expected, &actual)
+        let json = serde_json::json!({"type": "attribution", "conversion": {}, "touches": [{}], "models": [model]});
+        compare_results(&Query::parse(&json.to_string(), &Schema::default()).unwrap(), &expected, &actual)
     };
     assert_eq!(compare(AttributionModel::Linear, 500), Ok(()));
     assert!(compare(AttributionModel::Linear, 5_000).is_err());

@@ -5,6 +5,7 @@ use userseq_model::query::{Analysis, Sample};
 use userseq_model::{Query, QueryResult, Result, Timestamp};
 
 use crate::attribution::Credits;
+use crate::completeness::mark_rows;
 use crate::event::EventRef;
 use crate::lookups::Listing;
 use crate::matcher::passes_user_filters;
@@ -91,25 +92,27 @@ impl<'a> Accumulator<'a> {
         self.credits.merge(other.credits);
     }
 
-    /// Returns the result. `watermark` only decides which retention periods are complete.
-    pub fn finish(self, watermark: Timestamp) -> Result<QueryResult> {
+    /// Returns the result. `complete_until` only decides the mark `open` and which retention periods are complete.
+    pub fn finish(self, complete_until: Timestamp) -> Result<QueryResult> {
         match &self.query.sample {
             Some(sample) => Ok(self.listing.finish_users(sample.limit)),
-            None => self.finish_analysis(watermark),
+            None => self.finish_analysis(complete_until),
         }
     }
 
-    fn finish_analysis(self, watermark: Timestamp) -> Result<QueryResult> {
+    fn finish_analysis(self, complete_until: Timestamp) -> Result<QueryResult> {
         let Self { query, table, credits, listing } = self;
-        Ok(match &query.analysis {
+        let mut result = match &query.analysis {
             Analysis::Users(_) => listing.finish_users(query.limit),
             Analysis::Timeline(analysis) => listing.finish_timeline(analysis, query.limit),
             Analysis::Count(analysis) => count::finish(query, analysis, table),
             Analysis::Funnel(analysis) => funnel::finish(query, analysis, table),
-            Analysis::Retention(analysis) => retention::finish(query, analysis, table, watermark),
-            Analysis::Paths(_) => paths::finish(query, table),
+            Analysis::Retention(analysis) => retention::finish(query, analysis, table, complete_until),
+            Analysis::Paths(analysis) => paths::finish(query, analysis, table),
             Analysis::Attribution(analysis) => credits.finish(query, analysis)?,
             Analysis::Frequency(analysis) => frequency::finish(query, analysis, table),
-        })
+        };
+        mark_rows(query, &mut result, complete_until);
+        Ok(result)
     }
 }

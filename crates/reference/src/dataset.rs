@@ -82,10 +82,10 @@ impl<'a> Dataset<'a> {
     }
 
     /// Answers `query` over the commits whose sequence is at most `snapshot`.
-    pub fn run_query(&self, query: &Query, snapshot: u64, watermark: Timestamp) -> Result<QueryResult> {
+    pub fn run_query(&self, query: &Query, snapshot: u64, complete_until: Timestamp) -> Result<QueryResult> {
         let mut accumulator = Accumulator::new(query);
         accumulator.add_users(self, snapshot);
-        accumulator.finish(watermark)
+        accumulator.finish(complete_until)
     }
 
     /// Returns the number of events in `snapshot`.

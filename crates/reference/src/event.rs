@@ -54,27 +54,28 @@ impl<'a> EventRef<'a> {
         self.timestamp.cmp(&other.timestamp).then_with(|| self.compare_tied(other, schema))
     }
 
-    /// Returns the non-null values, with numbers as decimals rounded half away from zero to six places.
-    fn get_identifying_values(self) -> BTreeMap<String, Value> {
-        let mut values = self.to_event().properties;
-        for value in values.values_mut() {
-            if let Some(Amount(trillionths)) = value.to_amount() {
-                let millionths = (trillionths + trillionths.signum() * 500_000) / 1_000_000;
-                *value = Value::Decimal(Amount::from_millionths(millionths));
-            }
-        }
-        values
-    }
-
     fn compare_tied(self, other: Self, schema: &Schema) -> Ordering {
         let get_type_key = |event: Self| {
             let rank = schema.event_order.iter().position(|name| name == event.event_type());
             (rank.unwrap_or(usize::MAX), event.event_type())
         };
+        let get_values = |event: Self| round_identifying_values(event.to_event().properties);
         let compare_ids = || match (self.event_id(), other.event_id()) {
-            (None, None) => self.get_identifying_values().cmp(&other.get_identifying_values()),
+            (None, None) => get_values(self).cmp(&get_values(other)),
             (left, right) => left.cmp(&right),
         };
         get_type_key(self).cmp(&get_type_key(other)).then_with(compare_ids)
     }
+}
+
+/// Returns what identifies an event without an id: its `values`, with numbers as decimals that are rounded half away
+/// from zero to six places.
+pub fn round_identifying_values(mut values: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
+    for value in values.values_mut() {
+        if let Some(Amount(trillionths)) = value.to_amount() {
+            let millionths = (trillionths + trillionths.signum() * 500_000) / 1_000_000;
+            *value = Value::Decimal(Amount::from_millionths(millionths));
+        }
+    }
+    values
 }

@@ -10,9 +10,11 @@
 mod accumulator;
 mod attribution;
 mod calendar;
+mod completeness;
 mod count;
 mod dataset;
 mod event;
+mod flows;
 mod frequency;
 mod funnel;
 mod lookups;
@@ -23,4 +25,6 @@ mod table;
 mod tagged_values;
 
 pub use accumulator::{Accumulator, Counters};
+pub use completeness::is_response_open;
 pub use dataset::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};
+pub use event::round_identifying_values;

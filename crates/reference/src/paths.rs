@@ -4,6 +4,7 @@ use userseq_model::query::{Direction, Paths};
 use userseq_model::{PathRow, Query, QueryResult, Value};
 
 use crate::event::EventRef;
+use crate::flows::compute_flows;
 use crate::matcher::{is_match, is_match_in_range};
 use crate::table::{RowKey, Table};
 
@@ -43,13 +44,14 @@ fn get_label(paths: &Paths, event: EventRef) -> Value {
     }
 }
 
-pub fn finish(query: &Query, table: Table) -> QueryResult {
+pub fn finish(query: &Query, paths: &Paths, table: Table) -> QueryResult {
     let (mut rows, _) = table.select_rows(usize::MAX, |key, counters| PathRow {
         path: key.group.iter().map(Value::to_string).collect(),
         users: counters[0] as u64,
     });
     let total_users = rows.iter().map(|row| row.users).sum();
+    let flows = paths.flow_label_count.map(|label_count| compute_flows(&rows, paths.depth, label_count));
     let truncated = rows.len() > query.limit;
     rows.truncate(query.limit);
-    QueryResult::Paths { rows, truncated, total_users, flows: None }
+    QueryResult::Paths { rows, truncated, total_users, flows }
 }

@@ -34,7 +34,7 @@ pub fn add_user(query: &Query, retention: &Retention, events: &[EventRef], table
     table.add(key, &[vec![1], has_returned].concat());
 }
 
-pub fn finish(query: &Query, retention: &Retention, table: Table, watermark: Timestamp) -> QueryResult {
+pub fn finish(query: &Query, retention: &Retention, table: Table, complete_until: Timestamp) -> QueryResult {
     let calendar = Calendar { timezone: &query.timezone, interval: retention.interval };
     let (rows, truncated) = table.select_rows(query.limit, |RowKey { group, period }, counters| {
         let cohort = period.expect("a retention row has a cohort");
@@ -48,7 +48,7 @@ pub fn finish(query: &Query, retention: &Retention, table: Table, watermark: Tim
             cohort,
             cohort_size: counters[0] as u64,
             users: to_user_counts(&counters[1..]),
-            complete_periods: period_ends.filter(|end| *end <= watermark).count(),
+            complete_periods: period_ends.filter(|end| *end <= complete_until).count(),
             open: false,
             partial: false,
         }

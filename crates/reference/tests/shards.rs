@@ -23,7 +23,7 @@ fn merged_shards_of_a_snapshot_equal_a_replay_of_its_commits() {
         let shards =
             [0, 1].map(|shard| list_commits(&scenario, |event| event.user_id.as_id().hash_user() % 2 == shard));
         for operation in &scenario.operations {
-            let Operation::Query(json, watermark) = operation else { continue };
+            let Operation::Query(json, complete_until) = operation else { continue };
             let query = Query::parse(&json.to_string(), &scenario.schema).unwrap();
             let [mut merged, other] = shards.each_ref().map(|commits| {
                 let mut accumulator = Accumulator::new(&query);
@@ -32,8 +32,8 @@ fn merged_shards_of_a_snapshot_equal_a_replay_of_its_commits() {
                 accumulator
             });
             merged.merge(other);
-            let expected = expected_dataset.run_query(&query, LATEST_SNAPSHOT, *watermark);
-            assert_eq!(merged.finish(*watermark), expected, "seed {seed}, query {json}");
+            let expected = expected_dataset.run_query(&query, LATEST_SNAPSHOT, *complete_until);
+            assert_eq!(merged.finish(*complete_until), expected, "seed {seed}, query {json}");
         }
     }
 }

@@ -12,9 +12,10 @@ pub trait TestDataset {
     /// Folds the delta into the base.
     fn compact(&mut self, schema: &Schema) -> Result<()>;
 
-    /// Answers a query over every commit so far. A system that has no clock of its own uses `watermark`; the
-    /// watermark that was used is returned.
-    fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)>;
+    /// Answers a query over every commit so far. A system that does not track `complete_until` itself uses the
+    /// given one. Returns the result and the `complete_until` that applied.
+    fn run_query(&mut self, schema: &Schema, json: &str, complete_until: Timestamp)
+    -> Result<(QueryResult, Timestamp)>;
 }
 
 /// The reference engine as a [`TestDataset`].
@@ -34,8 +35,13 @@ impl TestDataset for ReferenceDataset {
         Ok(())
     }
 
-    fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
+    fn run_query(
+        &mut self,
+        schema: &Schema,
+        json: &str,
+        complete_until: Timestamp,
+    ) -> Result<(QueryResult, Timestamp)> {
         let query = Query::parse(json, schema)?;
-        Ok((Dataset::replay(schema, &self.commits).run_query(&query, LATEST_SNAPSHOT, watermark)?, watermark))
+        Ok((Dataset::replay(schema, &self.commits).run_query(&query, LATEST_SNAPSHOT, complete_until)?, complete_until))
     }
 }

@@ -68,10 +68,10 @@ impl<F: Fn(&Scenario) -> Option<Error>> Shrinker<F> {
     }
 
     fn simplify_query(&mut self, index: usize) {
-        let Operation::Query(json, watermark) = self.scenario.operations[index].clone() else { return };
+        let Operation::Query(json, complete_until) = self.scenario.operations[index].clone() else { return };
         for candidate in list_smaller_values(&json) {
             if Query::parse(&candidate.to_string(), &self.scenario.schema).is_ok()
-                && self.try_change(|operations| operations[index] = Operation::Query(candidate, watermark))
+                && self.try_change(|operations| operations[index] = Operation::Query(candidate, complete_until))
             {
                 return self.simplify_query(index);
             }
@@ -143,8 +143,13 @@ mod tests {
             self.0.compact(schema)
         }
 
-        fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
-            self.0.run_query(schema, json, watermark)
+        fn run_query(
+            &mut self,
+            schema: &Schema,
+            json: &str,
+            complete_until: Timestamp,
+        ) -> Result<(QueryResult, Timestamp)> {
+            self.0.run_query(schema, json, complete_until)
         }
     }
 

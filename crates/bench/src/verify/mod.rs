@@ -111,7 +111,7 @@ impl<'a> Verifier<'a> {
         let mut mismatches: Vec<String> = count_mismatches.collect();
         for (counters, ParsedAnswer { query_json, query, response }) in check.counters.into_iter().zip(&self.answers) {
             let expected = Accumulator::from_counters(query, counters).finish(response.get_complete_until())?;
-            if let Err(difference) = compare_results(&expected, &response.result) {
+            if let Err(difference) = compare_results(query, &expected, &response.result) {
                 mismatches.push(format!("query {query_json} at snapshot {}: {difference}", response.snapshot));
             }
         }

@@ -36,6 +36,7 @@ async fn run_query(cluster: &Cluster, index: usize, fields: &str) -> Result<Arc<
     let query = Query::parse(&query_json, &create_schema()).unwrap();
     let reference = Dataset::replay(&create_schema(), &cluster.commits);
     compare_results(
+        &query,
         &reference.run_query(&query, response.snapshot, response.get_complete_until()).unwrap(),
         &response.result,
     )

@@ -7,10 +7,10 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::{Map, Value, json};
-use userseq_model::{Event, QueryResult, Schema, Timestamp, compare_results};
+use userseq_model::{Event, Query, QueryResult, Schema, Timestamp};
 use userseq_testkit::random::{Random, create_random, pick};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
-use userseq_testkit::{CommitKind, ReferenceDataset, TestDataset};
+use userseq_testkit::{CommitKind, ReferenceDataset, TestDataset, check_result};
 
 use crate::StoredDataset;
 
@@ -29,7 +29,8 @@ impl LookupDataset {
     fn check_lookup(&mut self, schema: &Schema, query: &Value) -> Result<Value> {
         let (actual, _) = self.stored.run_query(schema, &query.to_string(), 0)?;
         let (expected, _) = self.reference.run_query(schema, &query.to_string(), 0)?;
-        compare_results(&expected, &actual).map_err(anyhow::Error::msg).with_context(|| format!("lookup {query}"))?;
+        check_result(&Query::parse(&query.to_string(), schema)?, &expected, &actual)
+            .with_context(|| format!("lookup {query}"))?;
         Ok(serde_json::to_value(actual)?)
     }
 

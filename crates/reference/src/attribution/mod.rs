@@ -7,11 +7,12 @@ mod shapley;
 mod shares;
 mod touches;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use userseq_model::query::{Attribution, AttributionModel};
+use userseq_model::query::{Attribution, AttributionModel, CreditMeasure};
 use userseq_model::{Amount, AttributionRow, Credit, Query, QueryResult, Result, Value};
 
 use self::journeys::Journey;
@@ -124,11 +125,12 @@ impl Credits {
             self.model_tables.entry(AttributionModel::Markov).or_default().add(RowKey { group, period: None }, &credit);
         }
         let (mut rows, mut truncated) = (Vec::new(), false);
+        let model_limit = if attribution.rank_by.is_some() { usize::MAX } else { query.limit };
         for &model in &attribution.models {
             let mut table = round_counters(self.model_tables.remove(&model).unwrap_or_default());
             table.add_ungrouped_row(query, attribution.interval, 2);
             let (model_rows, is_model_truncated) =
-                table.select_rows(query.limit, |RowKey { group, period }, counters| AttributionRow {
+                table.select_rows(model_limit, |RowKey { group, period }, counters| AttributionRow {
                     model,
                     group,
                     period,
@@ -140,6 +142,9 @@ impl Credits {
             rows.extend(model_rows);
             truncated |= is_model_truncated;
         }
+        if let Some(measure) = attribution.rank_by {
+            truncated = select_common_groups(&mut rows, attribution, measure, query.limit);
+        }
         let mut total = self.attributed;
         add_counters(&mut total, self.unattributed);
         let [total, unattributed] = [total, self.unattributed].map(|counters| {
@@ -148,6 +153,30 @@ impl Credits {
         });
         Ok(QueryResult::Attribution { rows, truncated, total, unattributed })
     }
+}
+
+/// Keeps the rows of the `limit` groups that have the most of `measure` over all models and periods, and orders the
+/// rows of each model by that. Returns whether a group was removed.
+fn select_common_groups(
+    rows: &mut Vec<AttributionRow>,
+    attribution: &Attribution,
+    measure: CreditMeasure,
+    limit: usize,
+) -> bool {
+    let mut sizes: BTreeMap<Vec<Value>, i128> = BTreeMap::new();
+    for row in rows.iter() {
+        *sizes.entry(row.group.clone()).or_default() += match measure {
+            CreditMeasure::Conversions => row.conversions.0,
+            CreditMeasure::Value => row.value.0,
+        };
+    }
+    let mut groups = Vec::from_iter(sizes.keys());
+    groups.sort_by_key(|group| Reverse(sizes[*group]));
+    let ranks: BTreeMap<&Vec<Value>, usize> = groups.into_iter().zip(0..).collect();
+    rows.retain(|row| ranks[&row.group] < limit);
+    let get_model_index = |row: &AttributionRow| attribution.models.iter().position(|model| *model == row.model);
+    rows.sort_by_cached_key(|row| (get_model_index(row), ranks[&row.group], row.period));
+    sizes.len() > limit
 }
 
 /// Iterates over the touches in the range that are later than the last conversion in it.

@@ -7,35 +7,37 @@ use userseq_model::{CountRow, Event, FrequencyRow, PathRow, Query, QueryResult, 
 
 use crate::attribution::run_attribution;
 use crate::definitions::*;
+use crate::flows::compute_flows;
 use crate::funnel::run_funnel;
 
-pub fn run_query(query: &Query, users: &[Vec<Event>], watermark: Timestamp) -> QueryResult {
+pub fn run_query(query: &Query, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {
     match &query.analysis {
-        Analysis::Count(count) => run_count(query, count, users),
-        Analysis::Funnel(funnel) => run_funnel(query, funnel, users),
-        Analysis::Retention(retention) => run_retention(query, retention, users, watermark),
+        Analysis::Count(count) => run_count(query, count, users, complete_until),
+        Analysis::Funnel(funnel) => run_funnel(query, funnel, users, complete_until),
+        Analysis::Retention(retention) => run_retention(query, retention, users, complete_until),
         Analysis::Paths(paths) => run_paths(query, paths, users),
-        Analysis::Attribution(attribution) => run_attribution(query, attribution, users),
+        Analysis::Attribution(attribution) => run_attribution(query, attribution, users, complete_until),
         Analysis::Frequency(frequency) => run_frequency(query, frequency, users),
         Analysis::Users(_) | Analysis::Timeline(_) => unreachable!("the scenarios draw no lookups"),
     }
 }
 
-fn run_count(query: &Query, count: &Count, users: &[Vec<Event>]) -> QueryResult {
+fn run_count(query: &Query, count: &Count, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {
     let events = users.concat();
     let matches = list_matches_in_range(query, &count.events, &events);
     let matches = matches.iter().map(|index| &events[*index]);
     let rows = list_cells(query, count.interval, matches.clone()).into_iter().map(|cell| {
         let events: Vec<&Event> =
             matches.clone().filter(|event| get_cell(query, count.interval, event) == cell).collect();
+        let (open, partial) = compute_marks(query, count.interval, &cell, 0, complete_until);
         let row = CountRow {
             group: cell.0.clone(),
             period: cell.1,
             events: events.len() as u64,
             users: events.chunk_by(|left, right| left.user_id == right.user_id).count() as u64,
             sum: count.sum.as_ref().map(|field| sum_field(Some(field), events.iter().copied())),
-            open: false,
-            partial: false,
+            open,
+            partial,
         };
         (cell, events.len() as i128, row)
     });
@@ -43,7 +45,7 @@ fn run_count(query: &Query, count: &Count, users: &[Vec<Event>]) -> QueryResult 
     QueryResult::Count { rows, truncated }
 }
 
-fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], watermark: Timestamp) -> QueryResult {
+fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {
     let mut rows: BTreeMap<Cell, RetentionRow> = BTreeMap::new();
     for events in users {
         let Some(&start_index) = list_matches_in_range(query, &retention.start, events).first() else { continue };
@@ -56,14 +58,15 @@ fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], wat
             (cohort_ends, ends) = (list_ends(ends[0]), list_ends(start.timestamp));
         }
         let cell = get_cell(query, Some(retention.interval), start);
+        let (_, partial) = compute_marks(query, Some(retention.interval), &cell, 0, complete_until);
         let row = rows.entry(cell.clone()).or_insert(RetentionRow {
             group: cell.0,
             cohort: cell.1.unwrap(),
             cohort_size: 0,
             users: vec![0; ends.len()],
-            complete_periods: cohort_ends.iter().filter(|end| **end <= watermark).count(),
-            open: false,
-            partial: false,
+            complete_periods: cohort_ends.iter().filter(|end| **end <= complete_until).count(),
+            open: retention.mode == RetentionMode::OnOrAfter,
+            partial,
         });
         row.cohort_size += 1;
         for period in 0..ends.len() {
@@ -103,12 +106,14 @@ fn run_paths(query: &Query, paths: &Paths, users: &[Vec<Event>]) -> QueryResult 
         path.truncate(paths.depth + 1);
         *user_counts.entry(path).or_default() += 1;
     }
+    let user_paths = Vec::from_iter(user_counts.iter().flat_map(|(path, users)| vec![path.clone(); *users as usize]));
+    let flows = paths.flow_label_count.map(|label_count| compute_flows(&user_paths, paths.depth, label_count));
     let total_users = user_counts.values().sum();
     let rows = user_counts.into_iter().map(|(path, users)| {
         ((path.iter().map(|label| label.as_str().into()).collect(), None), users.into(), PathRow { path, users })
     });
     let (rows, truncated) = apply_limit(query, rows);
-    QueryResult::Paths { rows, truncated, total_users, flows: None }
+    QueryResult::Paths { rows, truncated, total_users, flows }
 }
 
 fn run_frequency(query: &Query, frequency: &Frequency, users: &[Vec<Event>]) -> QueryResult {

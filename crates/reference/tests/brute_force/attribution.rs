@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use userseq_model::query::{Attribution, AttributionModel, Touch};
-use userseq_model::{Amount, AttributionRow, Credit, Event, Query, QueryResult, Value};
+use userseq_model::query::{Attribution, AttributionModel, CreditMeasure, Touch};
+use userseq_model::{Amount, AttributionRow, Credit, Event, Query, QueryResult, Timestamp, Value};
 
 use crate::definitions::*;
 use crate::markov::compute_markov_shares;
@@ -125,13 +125,19 @@ fn compute_share(attribution: &Attribution, model: AttributionModel, touches: &[
     }
 }
 
-pub fn run_attribution(query: &Query, attribution: &Attribution, users: &[Vec<Event>]) -> QueryResult {
+pub fn run_attribution(
+    query: &Query,
+    attribution: &Attribution,
+    users: &[Vec<Event>],
+    complete_until: Timestamp,
+) -> QueryResult {
     let mut journeys: Vec<Journey> = Vec::new();
     for events in users {
         let indexes = list_matches_in_range(query, &attribution.conversion, events);
         journeys.extend(indexes.iter().map(|index| (&events[*index], list_touches(attribution, events, *index))));
     }
-    let (mut rows, mut truncated) = (Vec::new(), false);
+    // The rows that share a limit: those of one model, or of all with `rank_by`.
+    let mut rankings: BTreeMap<Option<AttributionModel>, Vec<_>> = BTreeMap::new();
     for &model in &attribution.models {
         // Each conversion and a share of it, by cell.
         let mut shares: BTreeMap<Cell, Vec<(&Event, f64)>> =
@@ -139,28 +145,24 @@ pub fn run_attribution(query: &Query, attribution: &Attribution, users: &[Vec<Ev
         for (cell, conversion, share) in list_shares(query, attribution, model, users, &journeys) {
             shares.entry(cell).or_default().push((conversion, share));
         }
-        let model_rows = shares.into_iter().map(|(cell, shares)| {
+        for (cell, shares) in shares {
             let Credit { conversions, value } = sum_shares(attribution, &shares);
-            (
-                cell.clone(),
-                conversions.0,
-                AttributionRow {
-                    model,
-                    group: cell.0,
-                    period: cell.1,
-                    conversions,
-                    value,
-                    open: false,
-                    partial: false,
-                },
-            )
-        });
-        let model_rows =
-            model_rows.filter(|(cell, size, row)| *size != 0 || row.value.0 != 0 || *cell == Cell::default());
-        let (model_rows, is_model_truncated) = apply_limit(query, model_rows);
-        rows.extend(model_rows);
-        truncated |= is_model_truncated;
+            let (open, partial) = compute_marks(query, attribution.interval, &cell, 0, complete_until);
+            let size = if attribution.rank_by == Some(CreditMeasure::Value) { value } else { conversions };
+            let (group, period) = cell.clone();
+            let row = AttributionRow { model, group, period, conversions, value, open, partial };
+            if conversions.0 != 0 || value.0 != 0 || cell == Cell::default() {
+                rankings.entry(attribution.rank_by.is_none().then_some(model)).or_default().push((cell, size.0, row));
+            }
+        }
     }
+    let (mut rows, mut truncated) = (Vec::new(), false);
+    for ranking in rankings.into_values() {
+        let (ranked_rows, is_ranking_truncated) = apply_limit(query, ranking.into_iter());
+        rows.extend(ranked_rows);
+        truncated |= is_ranking_truncated;
+    }
+    rows.sort_by_key(|row| attribution.models.iter().position(|model| *model == row.model));
     let sum_credit = |max_touch_count: usize| {
         let conversions =
             journeys.iter().filter(|(_, touches)| touches.len() <= max_touch_count).map(|(event, _)| *event);

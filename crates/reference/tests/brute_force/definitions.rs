@@ -14,7 +14,10 @@ pub fn list_users(schema: &Schema, query: &Query, events: &[Event]) -> Vec<Vec<E
         let type_rank = schema.event_order.iter().take_while(|name| **name != event.event_type).count();
         // The spelling of a derived id is empty, so it comes first.
         let id = event.event_id.as_id().to_string();
-        let derived_order = matches!(event.event_id, OwnedId::Derived(_)).then(|| event.properties.clone());
+        let derived_order = match event.event_id {
+            OwnedId::Derived(occurrence) => Some((round_properties(event), occurrence)),
+            _ => None,
+        };
         (event.user_id.clone(), event.timestamp, type_rank, event.event_type.clone(), id.len(), id, derived_order)
     });
     let users = events.chunk_by(|left, right| left.user_id == right.user_id).filter(|events| {
@@ -24,6 +27,18 @@ pub fn list_users(schema: &Schema, query: &Query, events: &[Event]) -> Vec<Vec<E
             .all(|filter| filter.counts.contains(&(list_matches_in_range(query, &filter.matcher, events).len() as u64)))
     });
     users.map(<[Event]>::to_vec).collect()
+}
+
+/// Returns the properties of `event` with each decimal at the nearest millionth; a tie goes away from zero.
+pub fn round_properties(event: &Event) -> BTreeMap<String, Value> {
+    let mut properties = event.properties.clone();
+    for value in properties.values_mut() {
+        if let Value::Decimal(amount) = value {
+            let remainder = amount.0 % 1_000_000;
+            amount.0 += remainder / 500_000 * 1_000_000 - remainder;
+        }
+    }
+    properties
 }
 
 pub fn get_value(event: &Event, field: &Field) -> Value {
@@ -95,6 +110,21 @@ pub type Cell = (Vec<Value>, Option<Date>);
 
 pub fn get_cell(query: &Query, interval: Option<Interval>, event: &Event) -> Cell {
     (get_group(query, event), interval.map(|interval| iter_periods(query, interval, event.timestamp).next().unwrap().0))
+}
+
+/// Returns the marks `open` and `partial` of the row of `cell`. `window` is how far the analysis looks ahead.
+pub fn compute_marks(
+    query: &Query,
+    interval: Option<Interval>,
+    cell: &Cell,
+    window: i64,
+    complete_until: Timestamp,
+) -> (bool, bool) {
+    let (Some(interval), Some(period)) = (interval, cell.1) else { return (false, false) };
+    let start = query.timezone.to_timestamp(period.into()).unwrap().as_microsecond();
+    let last_instant = iter_periods(query, interval, start).next().unwrap().1 - 1;
+    let is_open = [last_instant, query.range.end - 1].iter().all(|instant| instant + window >= complete_until);
+    (is_open, !query.range.contains(&start) || !query.range.contains(&last_instant))
 }
 
 /// Returns the cells of `events`, and the cell `[]` if the query has neither a breakdown nor an interval.

@@ -104,7 +104,9 @@ fn build_times(bounds: &[i64], durations: &[i64]) -> TimeToConvert {
     }
 }
 
-pub fn run_funnel(query: &Query, funnel: &Funnel, users: &[Vec<Event>]) -> QueryResult {
+pub fn run_funnel(query: &Query, funnel: &Funnel, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {
+    let limit_sum: Option<i64> = funnel.step_limits[1..].iter().copied().sum();
+    let window = limit_sum.filter(|sum| *sum < funnel.window).unwrap_or(funnel.window);
     let summarize = if funnel.order == StepOrder::Any { summarize_unordered_chains } else { summarize_ordered_chains };
     let users: Vec<BTreeSet<Summary>> = users.iter().map(|events| summarize(query, funnel, events)).collect();
     let mut cells = list_cells(query, funnel.interval, [].iter());
@@ -117,12 +119,13 @@ pub fn run_funnel(query: &Query, funnel: &Funnel, users: &[Vec<Event>]) -> Query
             firsts.map(|(_, _, start, end)| end - start).collect()
         };
         let users: Vec<u64> = (1..=funnel.steps.len()).map(|step| list_durations(step).len() as u64).collect();
+        let (open, partial) = compute_marks(query, funnel.interval, &cell, window, complete_until);
         let time_to_convert =
             funnel.time_to_convert.as_ref().map(|bounds| build_times(bounds, &list_durations(users.len())));
         (
             cell.clone(),
             users[0].into(),
-            FunnelRow { group: cell.0, period: cell.1, users, time_to_convert, open: false, partial: false },
+            FunnelRow { group: cell.0, period: cell.1, users, time_to_convert, open, partial },
         )
     });
     let (rows, truncated) = apply_limit(query, rows);

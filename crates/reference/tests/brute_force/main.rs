@@ -3,6 +3,7 @@
 mod analyses;
 mod attribution;
 mod definitions;
+mod flows;
 mod funnel;
 mod markov;
 
@@ -21,7 +22,7 @@ struct BruteForce {
 
 /// Returns what identifies `event`: its properties count only if its id is derived.
 fn get_identity(event: &Event) -> Event {
-    let mut identity = event.clone();
+    let mut identity = Event { properties: definitions::round_properties(event), ..event.clone() };
     if !matches!(event.event_id, OwnedId::Derived(_)) {
         identity.properties.clear();
     }
@@ -37,7 +38,8 @@ impl TestDataset for BruteForce {
         for (index, row) in rows.iter().enumerate() {
             let mut event = row.clone();
             if let OwnedId::Derived(occurrence) = &mut event.event_id {
-                *occurrence = rows[..index].iter().filter(|earlier| *earlier == row).count() as u32;
+                *occurrence =
+                    rows[..index].iter().filter(|earlier| get_identity(earlier) == get_identity(row)).count() as u32;
             }
             let identity = get_identity(&event);
             let is_first_copy = identities_in_commit.insert(identity.clone());
@@ -54,10 +56,15 @@ impl TestDataset for BruteForce {
         Ok(())
     }
 
-    fn run_query(&mut self, schema: &Schema, json: &str, watermark: Timestamp) -> Result<(QueryResult, Timestamp)> {
+    fn run_query(
+        &mut self,
+        schema: &Schema,
+        json: &str,
+        complete_until: Timestamp,
+    ) -> Result<(QueryResult, Timestamp)> {
         let query = Query::parse(json, schema)?;
         let users = definitions::list_users(schema, &query, &self.events);
-        Ok((analyses::run_query(&query, &users, watermark), watermark))
+        Ok((analyses::run_query(&query, &users, complete_until), complete_until))
     }
 }
 

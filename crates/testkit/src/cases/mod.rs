@@ -16,6 +16,10 @@ use crate::{TestDataset, check_result};
 /// 2025-06-01T00:00:00Z, in seconds.
 const MIDNIGHT_SECONDS: i64 = 1_748_736_000;
 
+/// The `complete_until` of the cases, in seconds after midnight: 2025-06-12T13:46:39Z. A case that depends on it has its
+/// last event there.
+const COMPLETE_UNTIL_SECONDS: i64 = 999_999;
+
 /// Defines one test per case. `$create_dataset` is an expression that returns `anyhow::Result` of a new dataset.
 #[macro_export]
 macro_rules! define_case_tests {
@@ -33,6 +37,8 @@ macro_rules! define_case_tests {
             a_tiny_weight_keeps_the_precision_of_a_large_value
             a_zero_position_weight_gives_no_credit credit_falls_in_the_period_of_the_conversion
             shapley_ignores_repeated_groups markov_shares_follow_the_removal_effects markov_refuses_too_many_groups
+            marks_follow_the_range_and_the_window flows_cover_the_paths_beyond_the_limit
+            one_ranking_lists_the_same_groups_for_all_models
             frequency_stops_at_the_conversion colliding_hashes_stay_two_users);
     };
     ($create_dataset:expr; $($case:ident)*) => {
@@ -80,7 +86,8 @@ pub fn expect_result(dataset: &mut dyn TestDataset, query: Json, mut expected: J
     expected["truncated"] = (expected["truncated"] == true).into();
     let query = Query::parse(&json, &schema)?;
     let expected = QueryResult::from_json(query.query_type(), &expected.to_string())?;
-    let (actual, _) = dataset.run_query(&schema, &json, i64::MAX)?;
+    let complete_until = (MIDNIGHT_SECONDS + COMPLETE_UNTIL_SECONDS) * MICROS_PER_SECOND;
+    let (actual, _) = dataset.run_query(&schema, &json, complete_until)?;
     check_result(&query, &expected, &actual).with_context(|| format!("query {json}"))
 }
 

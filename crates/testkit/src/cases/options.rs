@@ -119,7 +119,7 @@ pub fn a_tiny_weight_keeps_the_precision_of_a_large_value(dataset: &mut dyn Test
 
 /// One click serves purchases on two dates.
 pub fn credit_falls_in_the_period_of_the_conversion(dataset: &mut dyn TestDataset) -> Result<()> {
-    load_users(dataset, &["C(x)@0 P$10@86399 P$20@86400"])?;
+    load_users(dataset, &["C(x)@0 P$10@86399 P$20@86400", "I@999999"])?;
     let query = set_field(create_attribution("linear", json!({"event": "click"})), "interval", "day".into());
     let rows = [("2025-06-01", 10), ("2025-06-02", 20)].map(|(period, value)| {
         json!({"model": "linear", "group": ["x"], "period": period, "conversions": 1, "value": value})
@@ -159,4 +159,52 @@ pub fn frequency_stops_at_the_conversion(dataset: &mut dyn TestDataset) -> Resul
                        "max_frequency": 2});
     let row = json!({"group": [], "reach": 2, "events": 4, "users": [1, 1], "converters": [1, 0]});
     expect_result(dataset, query, json!({"rows": [row]}))
+}
+
+/// June 11 ends 49,599 s before the last event, so its row is open only under a longer window. `from` cuts that day.
+pub fn marks_follow_the_range_and_the_window(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@950000", "C@999999"])?;
+    for (within, is_open) in [("49599s", false), ("49600s", true)] {
+        let query = json!({"type": "funnel", "steps": [{}, {"within": within}], "interval": "day",
+                           "from": "2025-06-11T00:00:01Z", "to": "2025-06-13"});
+        let rows = json!([{"group": [], "period": "2025-06-11", "users": [1, 0], "open": is_open, "partial": true},
+                          {"group": [], "period": "2025-06-12", "users": [1, 0], "open": true}]);
+        expect_result(dataset, query, json!({"rows": rows}))?;
+    }
+    let query = json!({"type": "count", "interval": "month", "to": "2025-06-12T13:46:39Z"});
+    let row = json!({"group": [], "period": "2025-06-01", "events": 1, "users": 1, "partial": true});
+    expect_result(dataset, query, json!({"rows": [row]}))
+}
+
+/// The most common path ends after the anchor, but the most common label of step 1 is in two rarer ones.
+pub fn flows_cover_the_paths_beyond_the_limit(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["I@1", "I@1", "I@1 V@2", "I@1 V@2 P@3", "I@1 C@2 P@3"])?;
+    let query = json!({"type": "paths", "anchor": {"event": "impression"}, "depth": 2, "limit": 1, "flows": 1});
+    let nodes = json!([
+        {"step": 0, "kind": "label", "label": "impression", "users": 5},
+        {"step": 1, "kind": "label", "label": "page_view", "users": 2},
+        {"step": 1, "kind": "other", "users": 1},
+        {"step": 1, "kind": "end", "users": 2},
+        {"step": 2, "kind": "label", "label": "purchase", "users": 2},
+        {"step": 2, "kind": "end", "users": 1},
+    ]);
+    let links = [(0, 1, 2), (0, 2, 1), (0, 3, 2), (1, 4, 1), (1, 5, 1), (2, 4, 1)]
+        .map(|(source, target, users)| json!({"source": source, "target": target, "users": users}));
+    let expected = json!({"rows": [{"path": ["impression"], "users": 2}], "total_users": 5, "truncated": true,
+                          "flows": {"nodes": nodes, "links": links}});
+    expect_result(dataset, query, expected)
+}
+
+/// Over both models, x has 4 conversions worth 4, y half of one worth 50, and z one and a half worth 150.
+pub fn one_ranking_lists_the_same_groups_for_all_models(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@0 P$1@1 P$1@2", "C(y)@0 C(z)@1 P$100@2"])?;
+    let query = json!({"type": "attribution", "conversion": {"event": "purchase"}, "value": "revenue",
+                       "touches": [{"event": "click"}], "models": ["last_touch", "linear"], "breakdown": ["campaign"],
+                       "rank_by": "value", "limit": 2});
+    let rows = [("last_touch", "z", 1.0, 100), ("linear", "z", 0.5, 50), ("linear", "y", 0.5, 50)].map(
+        |(model, campaign, conversions, value)| {
+            json!({"model": model, "group": [campaign], "conversions": conversions, "value": value})
+        },
+    );
+    expect_result(dataset, query, json!({"rows": rows, "truncated": true, "total": {"conversions": 3, "value": 102}}))
 }

@@ -3,8 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
-use userseq_model::{Amount, Event, EventBatch, OwnedId, Query, StoredDecimal, Value};
-use userseq_reference::Dataset;
+use userseq_model::{Event, EventBatch, OwnedId, Query};
+use userseq_reference::{Dataset, round_identifying_values};
 
 use super::{Export, Guarantee, History, Violation};
 use crate::check_result;
@@ -34,12 +34,8 @@ fn number_identical_events(events: impl Iterator<Item = Event>) -> HashSet<Event
     let mut occurrence_counts = HashMap::new();
     let number_event = |event: Event| {
         let OwnedId::Derived(_) = event.event_id else { return event };
-        let mut identity = Event { event_id: OwnedId::Derived(0), ..event.clone() };
-        for value in identity.properties.values_mut() {
-            if let Some(decimal) = value.to_amount().and_then(StoredDecimal::from_amount) {
-                *value = Value::Decimal(Amount::from_millionths(decimal.to_millionths()));
-            }
-        }
+        let properties = round_identifying_values(event.properties.clone());
+        let identity = Event { event_id: OwnedId::Derived(0), properties, ..event.clone() };
         let count = occurrence_counts.entry(identity).or_insert(0);
         *count += 1;
         Event { event_id: OwnedId::Derived(*count - 1), ..event }

@@ -4,13 +4,16 @@
 //! sequence. A write without an acknowledgement is one that must never commit, such as an aborted load. All times come
 //! from one clock.
 
+mod completeness;
 mod exports;
 mod reads;
 mod writes;
 
 use rayon::prelude::*;
-use userseq_model::{EventBatch, QueryResponse, Schema, Timestamp};
+use userseq_model::{EventBatch, MIN_TIMESTAMP, QueryResponse, Schema, Timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
+
+use self::completeness::LatestTimestamps;
 
 /// A live batch, a bulk load or a deletion, with all its retries.
 #[derive(Clone, Debug)]
@@ -81,6 +84,8 @@ pub enum Guarantee {
     MonotonicReads,
     /// Every write acknowledged before the watermark is in the snapshot, and `lag_seconds` is now minus the watermark.
     Watermark,
+    /// `complete_until` follows the events of the snapshot, and the mark `open` of a response follows it.
+    Completeness,
 }
 
 /// A broken guarantee.
@@ -105,12 +110,21 @@ pub struct History {
     pub exports: Vec<Export>,
     /// How far a node's clock may be from the recorder's, in microseconds.
     pub clock_tolerance: i64,
+    /// When the nodes had been upgraded from an earlier release. `complete_until` is checked from then on.
+    pub upgraded_at: Timestamp,
 }
 
 impl History {
     /// Starts an empty history whose nodes share the recorder's clock.
     pub fn new(schema: Schema) -> Self {
-        Self { schema, writes: Vec::new(), reads: Vec::new(), exports: Vec::new(), clock_tolerance: 0 }
+        Self {
+            schema,
+            writes: Vec::new(),
+            reads: Vec::new(),
+            exports: Vec::new(),
+            clock_tolerance: 0,
+            upgraded_at: MIN_TIMESTAMP,
+        }
     }
 
     /// Returns the acknowledged writes as the reference's commits.
@@ -128,7 +142,9 @@ impl History {
         let commits = self.list_commits();
         let dataset = Dataset::replay(&self.schema, &commits);
         let mut violations = writes::check_writes(self);
-        violations.par_extend(self.reads.par_iter().flat_map_iter(|read| reads::check_read(self, &dataset, read)));
+        let latest_timestamps = LatestTimestamps::new(self);
+        let check_read = |read| reads::check_read(self, &dataset, &latest_timestamps, read);
+        violations.par_extend(self.reads.par_iter().flat_map_iter(check_read));
         violations.extend(reads::check_monotonic_reads(self));
         violations.extend(self.exports.iter().filter_map(|export| exports::check_export(self, &dataset, export)));
         violations

@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use userseq_model::{MICROS_PER_SECOND, Query, format_timestamp};
 use userseq_reference::Dataset;
 
-use super::{Guarantee, History, Read, Violation};
+use super::{Guarantee, History, LatestTimestamps, Read, Violation};
 use crate::check_result;
 
 /// `lag_seconds` may be rounded to milliseconds.
@@ -18,12 +18,22 @@ fn describe_violation(guarantee: Guarantee, read: &Read, cause: &str) -> Violati
     Violation { guarantee, message }
 }
 
-pub(super) fn check_read(history: &History, dataset: &Dataset, read: &Read) -> Vec<Violation> {
+pub(super) fn check_read(
+    history: &History,
+    dataset: &Dataset,
+    latest_timestamps: &LatestTimestamps,
+    read: &Read,
+) -> Vec<Violation> {
+    let check_completeness = |query: &Query| match read.sent_at >= history.upgraded_at {
+        true => latest_timestamps.check_response(query, &read.response),
+        false => Ok(()),
+    };
     let outcomes = match Query::parse(&read.query_json, &history.schema) {
-        Ok(query) => vec![
-            (Guarantee::ExactAnswer, check_answer(dataset, &query, read)),
-            (Guarantee::SnapshotBounds, check_snapshot_bounds(history, &query, read)),
+        Ok(ref query) => vec![
+            (Guarantee::ExactAnswer, check_answer(dataset, query, read)),
+            (Guarantee::SnapshotBounds, check_snapshot_bounds(history, query, read)),
             (Guarantee::Watermark, check_watermark(history, read)),
+            (Guarantee::Completeness, check_completeness(query)),
         ],
         Err(error) => vec![(Guarantee::ExactAnswer, Err(anyhow::Error::new(error).context("the query is invalid")))],
     };

@@ -107,3 +107,10 @@ fn reports_exports_with_other_events_or_answers() {
     assert_reported(Guarantee::ExactExport, |history| add_export(history, 1, 2, 2));
     assert_reported(Guarantee::ExactExport, |history| add_export(history, 1, 1, 3));
 }
+
+#[test]
+fn reports_complete_until_that_follows_a_future_event_or_misses_a_past_one() {
+    assert_reported(Guarantee::Completeness, |history| history.reads[0].response.complete_until = Some(0));
+    assert_reported(Guarantee::Completeness, |history| history.writes[0].batches[0].timestamps[0] = 0);
+    assert_reported(Guarantee::Completeness, |history| history.reads[0].response.open = true);
+}

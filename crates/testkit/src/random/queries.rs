@@ -13,7 +13,8 @@ use super::{Domain, EXTREME_PROPERTY, Random, TEXTS, pick, pick_skewed};
 const INTERVALS: [&str; 4] = ["day", "day", "week", "month"];
 const MODELS: [&str; 7] = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
 /// Parts of the errors for options that are valid alone, but not together.
-const REFUSALS: [&str; 3] = ["cannot be combined", "needs a breakdown", "order any takes at most"];
+const REFUSALS: [&str; 4] =
+    ["cannot be combined", "requires the field value", "needs a breakdown", "order any takes at most"];
 const REGEXES: [&str; 6] = ["a", "^a.*c$", "(?i)b", "^$", "[0-9]{2}", "ick|view"];
 
 /// Returns `value` with the given probability, and otherwise null, which leaves its field out.
@@ -132,16 +133,17 @@ impl Domain {
 
     fn generate_paths(&self, random: &mut Random) -> Json {
         json!({
-                    "type": "paths",
-                    "anchor": self.generate_matcher(random),
-                    "direction": keep_sometimes(0.8, pick(random, &["forward", "backward", "backward"]).into(), random),
-                    "events": keep_sometimes(0.5, self.generate_matcher(random), random),
-                    "label": keep_sometimes(0.6, self.pick_field(random).0.into(), random),
-                    "depth": keep_sometimes(0.8, pick(random, &[0, 1, 1, 2, 2, 3, 7, 16]).into(), random),
-                    "window": keep_sometimes(0.6, self.generate_duration(random, 0), random),
-                    "collapse_repeats": keep_sometimes(0.7, random.random_bool(0.3).into(), random),
-                    "end": keep_sometimes(0.3, self.generate_matcher(random), random),
-                    "idle_gap": keep_sometimes(0.3, self.generate_duration(random, 0), random),
+            "type": "paths",
+            "anchor": self.generate_matcher(random),
+            "direction": keep_sometimes(0.8, pick(random, &["forward", "backward", "backward"]).into(), random),
+            "events": keep_sometimes(0.5, self.generate_matcher(random), random),
+            "label": keep_sometimes(0.6, self.pick_field(random).0.into(), random),
+            "depth": keep_sometimes(0.8, pick(random, &[0, 1, 1, 2, 2, 3, 7, 16]).into(), random),
+            "window": keep_sometimes(0.6, self.generate_duration(random, 0), random),
+            "collapse_repeats": keep_sometimes(0.7, random.random_bool(0.3).into(), random),
+            "end": keep_sometimes(0.3, self.generate_matcher(random), random),
+            "idle_gap": keep_sometimes(0.3, self.generate_duration(random, 0), random),
+            "flows": keep_sometimes(0.4, pick(random, &[1, 1, 2, 3, 100]).into(), random),
         })
     }
 
@@ -178,6 +180,7 @@ impl Domain {
             "touches": touches,
             "value": keep_sometimes(0.8, pick(random, &["quantity", "revenue"]).into(), random),
             "models": keep_sometimes(0.9, models, random),
+            "rank_by": keep_sometimes(0.35, pick(random, &["conversions", "value", "value"]).into(), random),
             "half_life": keep_sometimes(0.7, half_life, random),
             "reset_on_conversion": keep_sometimes(0.5, random.random_bool(0.7).into(), random),
             "match_property": keep_sometimes(0.25, self.pick_field(random).0.into(), random),

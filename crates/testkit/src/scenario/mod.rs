@@ -82,7 +82,7 @@ pub enum Operation {
     Commit(CommitKind, Vec<Event>),
     /// A full compaction.
     Compact,
-    /// A query and its watermark.
+    /// A query and its `complete_until`.
     Query(serde_json::Value, Timestamp),
 }
 
@@ -115,9 +115,9 @@ impl Scenario {
                     dataset.commit(&schema, kind.clone(), events).context("commit failed")?;
                 }
                 Operation::Compact => dataset.compact(&schema).context("compaction failed")?,
-                Operation::Query(json, watermark) => {
+                Operation::Query(json, complete_until) => {
                     let json = json.to_string();
-                    check_query(dataset, &reference, sequence, &schema, &json, *watermark)
+                    check_query(dataset, &reference, sequence, &schema, &json, *complete_until)
                         .with_context(|| format!("query {json}"))?;
                 }
             }
@@ -135,7 +135,7 @@ impl Scenario {
     }
 }
 
-/// Draws a query with any options, and its watermark.
+/// Draws a query with any options, and its `complete_until`.
 fn generate_query(random: &mut Random, domain: &Domain) -> Operation {
     let mut query = domain.generate_query(random);
     if query["type"] == "attribution" && random.random_bool(0.1) {
@@ -154,12 +154,12 @@ fn check_query(
     snapshot: u64,
     schema: &Schema,
     json: &str,
-    watermark: Timestamp,
+    complete_until: Timestamp,
 ) -> Result<()> {
-    let outcome = dataset.run_query(schema, json, watermark);
-    let watermark = outcome.as_ref().map_or(watermark, |(_, watermark)| *watermark);
+    let outcome = dataset.run_query(schema, json, complete_until);
+    let complete_until = outcome.as_ref().map_or(complete_until, |(_, complete_until)| *complete_until);
     let query = Query::parse(json, schema)?;
-    let expected = reference.run_query(&query, snapshot, watermark)?;
+    let expected = reference.run_query(&query, snapshot, complete_until)?;
     if let QueryResult::Attribution { total, .. } = &expected
         && total.value.0.abs() >= Amount::from_integer(MAX_TOTAL_VALUE).0
     {
@@ -195,8 +195,8 @@ impl fmt::Display for Scenario {
                     }
                 }
                 Operation::Compact => writeln!(formatter, "compact")?,
-                Operation::Query(json, watermark) => {
-                    writeln!(formatter, "query at watermark {}: {json}", format_timestamp(*watermark))?
+                Operation::Query(json, complete_until) => {
+                    writeln!(formatter, "query at complete_until {}: {json}", format_timestamp(*complete_until))?
                 }
             }
         }

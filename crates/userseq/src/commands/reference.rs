@@ -11,7 +11,7 @@ use userseq_client::deletions::DeletionRequest;
 use userseq_client::wire::DatasetDefinition;
 use userseq_formats::{Input, open_inputs};
 use userseq_model::{EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
-use userseq_reference::{Commit, CommitKind, Dataset};
+use userseq_reference::{Commit, CommitKind, Dataset, is_response_open};
 
 use super::query::read_query;
 use crate::inputs::{InputArguments, count_cores, infer_schema, parse_inputs, read_text_file, start_input_bar};
@@ -162,7 +162,7 @@ fn answer_query(query: &Query, schema: &Schema, commits: &[Commit], watermark: T
         snapshot,
         watermark,
         complete_until,
-        open: query.has_open_window(complete_until),
+        open: is_response_open(query, complete_until.unwrap_or(MIN_TIMESTAMP)),
         lag_seconds: 0.0,
         result,
         warnings: unknown_types.iter().map(|name| format!("no event has the type {name:?}")).collect(),
