@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use userseq_model::Timestamp;
 
-use super::super::grow_to;
 use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
-use super::event_lists::{Columns, EventList, ListReader, fits_lists};
+use super::event_lists::{Columns, EventList, ListReader, fits_lists, has_ties};
 use super::steps::{StepSet, build_step_set};
 use crate::control::get_heap_bytes;
+use crate::scan::simd::vectorize;
 use crate::scan::{ChunkBuffer, Groups, Piece, SortedRuns, User, WorkList};
 
 #[derive(Clone, Copy)]
@@ -27,6 +27,7 @@ pub(super) struct AdjacentPass {
     events: SortedRuns<Event>,
     /// The events of one piece.
     piece_events: Vec<Event>,
+    columns: EventColumns,
     /// The events of the breakdown step.
     grouped: EventList,
     /// For each of those: its index among all events, then its depth and its finish.
@@ -39,8 +40,8 @@ pub(super) struct AdjacentPass {
 
 impl AdjacentPass {
     pub fn new(reader: ListReader) -> Self {
-        let (events, piece_events, grouped, indexes, depths, finishes, timestamps, rows) = Default::default();
-        Self { reader, events, piece_events, grouped, indexes, depths, finishes, timestamps, rows }
+        let (events, piece_events, columns, grouped, indexes, depths, finishes, timestamps, rows) = Default::default();
+        Self { reader, events, piece_events, columns, grouped, indexes, depths, finishes, timestamps, rows }
     }
 
     /// Records the chains of `user`. Returns false, having recorded nothing, if the user has too many events, or some
@@ -55,28 +56,32 @@ impl AdjacentPass {
         for piece in steps.get_all_events(user).pieces.iter().rev() {
             self.read_piece(steps, user, piece, &times);
         }
-        let Self { reader, events, grouped, indexes, depths, finishes, .. } = self;
+        let Self { reader, events, columns, grouped, indexes, depths, finishes, .. } = self;
         let events = &*events.merge(|event| event.time);
-        if events
-            .iter()
-            .zip(events.iter().skip(1))
-            .fold(false, |is_tied, (left, right)| is_tied | (left.time == right.time))
-        {
+        columns.split_events(events);
+        if has_ties(&columns.times) {
             return false;
         }
-        let (step, columns) =
-            (steps.breakdown_step, Columns { grouper: Some(&mut counts.grouper), ..Columns::default() });
-        reader.read_list(steps.get_series(user, step), &times, columns, grouped);
-        indexes.assign_selected(
-            events.iter().enumerate().map(|(index, event)| (event.steps >> step & 1 != 0, index as u32)),
+        vectorize(
+            #[inline(always)]
+            || columns.compute_depths(steps),
         );
-        let (depths, finishes) =
-            (&mut grow_to(depths, indexes.len())[..indexes.len()], grow_to(finishes, indexes.len()));
-        for ((index, depth), finish) in indexes.iter().zip(&mut *depths).zip(&mut *finishes) {
-            let chain = (*index as usize).checked_sub(step).map_or(&[][..], |start| &events[start..]);
-            let chain = &chain[..chain.len().min(steps.count)];
-            *depth = Some(find_depth(steps, chain)).filter(|depth| *depth as usize > step).unwrap_or(0);
-            *finish = chain.last().map_or(0, |event| event.time);
+        let step = steps.breakdown_step;
+        let grouped_columns = Columns { grouper: Some(&mut counts.grouper), ..Columns::default() };
+        reader.read_list(steps.get_series(user, step), &times, grouped_columns, grouped);
+        indexes.assign_selected(
+            columns.steps.iter().enumerate().map(|(index, steps)| (steps >> step & 1 != 0, index as u32)),
+        );
+        let find_depth = |index: &u32| {
+            let depth = columns.depths.get((*index as usize).wrapping_sub(step)).copied().unwrap_or(0);
+            depth * u32::from(depth as usize > step)
+        };
+        depths.clear();
+        depths.extend(indexes.iter().map(find_depth));
+        let find_finish = |index: &u32| columns.times.get(*index as usize + steps.count - 1).copied().unwrap_or(0);
+        finishes.clear();
+        if counts.has_durations() {
+            finishes.extend(indexes.iter().map(find_finish));
         }
         let groups = Groups::new(&grouped.groups, counts.grouper.group_count());
         counts.add_chains(ChainColumns { groups, depths, starts: &grouped.times, finishes });
@@ -130,6 +135,7 @@ impl AdjacentPass {
     pub fn memory_bytes(&self) -> usize {
         self.reader.memory_bytes()
             + self.events.memory_bytes()
+            + self.columns.memory_bytes()
             + self.grouped.memory_bytes()
             + get_heap_bytes(&self.piece_events)
             + get_heap_bytes(&self.indexes)
@@ -138,19 +144,52 @@ impl AdjacentPass {
     }
 }
 
-/// Returns the number of steps that the consecutive events of `chain` fill, without a branch on their contents.
-#[inline(always)]
-fn find_depth(steps: &Steps, chain: &[Event]) -> u32 {
-    let Some(start) = chain.first() else { return 0 };
-    let mut is_reached = (start.steps & 1 != 0) & (start.time < steps.start_times.end);
-    let mut depth = u32::from(is_reached);
-    for (pair, step) in chain.windows(2).zip(1..) {
-        let (previous, event) = (pair[0], pair[1]);
-        is_reached &= (event.steps >> step & 1 != 0)
-            & (event.time - start.time <= steps.window)
-            & (event.time - previous.time <= steps.limits[step].unwrap_or(steps.window))
-            & (!steps.continues_hold(step) | (event.value == previous.value));
-        depth += u32::from(is_reached);
+/// The merged events, and the depth of the chain that starts at each.
+#[derive(Clone, Default)]
+struct EventColumns {
+    times: Vec<Timestamp>,
+    steps: Vec<StepSet>,
+    values: Vec<u32>,
+    depths: Vec<u32>,
+}
+
+impl EventColumns {
+    fn split_events(&mut self, events: &[Event]) {
+        let Self { times, steps, values, .. } = self;
+        times.clear();
+        steps.clear();
+        values.clear();
+        times.extend(events.iter().map(|event| event.time));
+        steps.extend(events.iter().map(|event| event.steps));
+        values.extend(events.iter().map(|event| event.value));
     }
-    depth
+
+    #[inline(always)]
+    fn compute_depths(&mut self, steps: &Steps) {
+        let start_count = self.times.partition_point(|time| *time < steps.start_times.end);
+        self.depths.clear();
+        self.depths.extend(self.steps[..start_count].iter().map(|steps| steps & 1));
+        for step in 1..steps.count.min(self.times.len()) {
+            let len = start_count.min(self.times.len() - step);
+            let (window, limit) = (steps.window, steps.limits[step].unwrap_or(steps.window));
+            let (depths, matched_steps, is_held) =
+                (&mut self.depths[..len], &self.steps[step..][..len], steps.continues_hold(step));
+            let (starts, previous_times, times) =
+                (&self.times[..len], &self.times[step - 1..][..len], &self.times[step..][..len]);
+            let (previous_values, values) = (&self.values[step - 1..][..len], &self.values[step..][..len]);
+            for index in 0..len {
+                let is_reached = (depths[index] == step as u32)
+                    & (matched_steps[index] >> step & 1 != 0)
+                    & (times[index] - starts[index] <= window)
+                    & (times[index] - previous_times[index] <= limit)
+                    & (!is_held | (values[index] == previous_values[index]));
+                depths[index] += u32::from(is_reached);
+            }
+        }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        get_heap_bytes(&self.times)
+            + [&self.steps, &self.values, &self.depths].into_iter().map(get_heap_bytes).sum::<usize>()
+    }
 }

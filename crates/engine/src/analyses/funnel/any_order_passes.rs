@@ -41,8 +41,10 @@ impl AnyOrderPasses {
             let starts = &list.times[..list.times.partition_point(|time| *time < steps.start_times.end)];
             reserve_charged(depths, starts.len());
             reserve_charged(finishes, starts.len());
-            depths.splice(.., std::iter::repeat_n(0, starts.len()));
-            finishes.splice(.., starts.iter().copied());
+            depths.clear();
+            depths.resize(starts.len(), 0);
+            finishes.clear();
+            finishes.extend_from_slice(starts);
             for (events, roles) in lists.iter().zip(&steps.roles) {
                 add_steps(starts, &events.times, roles.steps.count_ones() as usize, steps.window, depths, finishes);
             }

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
+use userseq_model::Timestamp;
 use userseq_model::query::Funnel;
-use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
 
 use super::super::{grow_to, swap_states};
 use super::Steps;
+use super::durations::Durations;
 use super::steps::iter_steps;
 use crate::control::get_heap_bytes;
 use crate::scan::simd::vectorize;
@@ -65,22 +66,11 @@ struct UserDepths {
     group_count: usize,
 }
 
-#[derive(Clone, Default)]
-struct Durations {
-    bounds: Vec<i64>,
-    /// Per group: the current user's earliest complete chain.
-    chains: Vec<Chain>,
-    /// The groups in which the current user has one.
-    user_groups: Vec<usize>,
-    /// Per group: the sum of the durations, then the users in each bucket.
-    counters: Vec<i128>,
-}
-
 impl FunnelCounts {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, omits_first_step: bool) -> Self {
         let step_count = funnel.steps.len();
-        let durations = funnel.time_to_convert.clone().map(|bounds| Durations { bounds, ..Durations::default() });
-        let duration_bytes = durations.as_ref().map_or(0, |durations| durations.get_width() * size_of::<i128>());
+        let durations = funnel.time_to_convert.clone().map(Durations::new);
+        let duration_bytes = durations.as_ref().map_or(0, Durations::count_group_bytes);
         let grouper = Grouper::for_breakdown(plan, (step_count + 1) * size_of::<u32>() + duration_bytes);
         let (user_depths, user_counts, timestamps) = Default::default();
         Self {
@@ -105,8 +95,7 @@ impl FunnelCounts {
         self.grouper.align_codes(series, |left, right| {
             swap_rows(&mut self.user_counts, self.step_count, left, right);
             if let Some(durations) = &mut self.durations {
-                let width = durations.get_width();
-                swap_rows(&mut durations.counters, width, left, right);
+                durations.swap_groups(left, right);
             }
         });
     }
@@ -118,19 +107,17 @@ impl FunnelCounts {
         if let Some(durations) = &mut self.durations
             && chain.depth == self.step_count
         {
-            durations.add_chain(group, chain);
+            durations.add_chain(group, chain.start, chain.finish);
         }
     }
 
     /// Records many chains of the current user.
     pub fn add_chains(&mut self, ChainColumns { groups, depths, starts, finishes }: ChainColumns) {
         self.user_depths.raise_each_depth(groups, depths, self.step_count);
-        let Some(durations) = &mut self.durations else { return };
-        groups.for_each_with(depths.iter().zip(starts).zip(finishes), |group, ((&depth, &start), &finish)| {
-            if depth as usize == self.step_count {
-                durations.add_chain(group, Chain { depth: depth as usize, start, finish });
-            }
-        });
+        if let Some(durations) = &mut self.durations {
+            let are_complete = depths.iter().map(|depth| *depth as usize == self.step_count);
+            durations.add_chains(groups, are_complete.zip(starts.iter().zip(finishes)));
+        }
     }
 
     /// Records a chain of `depth` that ends at `finish` for every match among `rows`.
@@ -147,7 +134,7 @@ impl FunnelCounts {
             self.user_depths.raise_depths(groups, depth);
             if let Some(durations) = self.durations.as_mut().filter(|_| depth == self.step_count) {
                 groups.for_each_with(chunk.read_timestamps(&mut self.timestamps), |group, &start| {
-                    durations.add_chain(group, Chain { depth, start, finish });
+                    durations.add_chain(group, start, finish);
                 });
             }
         });
@@ -174,25 +161,27 @@ impl FunnelCounts {
         self.open_groups = None;
         let UserDepths { depths, groups, group_count } = &mut self.user_depths;
         let user_counts = grow_to(&mut self.user_counts, depths.len() * self.step_count);
-        for &group in &groups[..std::mem::take(group_count)] {
+        let groups = &groups[..std::mem::take(group_count)];
+        if let Some(durations) = &mut self.durations {
+            durations.end_user(
+                groups
+                    .iter()
+                    .map(|group| *group as usize)
+                    .filter(|group| usize::from(depths[*group]) == self.step_count),
+            );
+        }
+        for &group in groups {
             let depth = std::mem::take(&mut depths[group as usize]);
             user_counts[group as usize * self.step_count + usize::from(depth) - 1] += 1;
-        }
-        if let Some(durations) = &mut self.durations {
-            durations.end_user();
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let duration_bytes =
-            self.durations.as_ref().map_or(0, |Durations { chains, user_groups, counters, .. }| {
-                get_heap_bytes(chains) + get_heap_bytes(user_groups) + get_heap_bytes(counters)
-            });
         self.grouper.memory_bytes()
             + get_heap_bytes(&self.user_depths.depths)
             + get_heap_bytes(&self.user_depths.groups)
             + get_heap_bytes(&self.user_counts)
-            + duration_bytes
+            + self.durations.as_ref().map_or(0, Durations::memory_bytes)
     }
 
     /// Adds, per group, the users at each depth and then the counters of the durations.
@@ -206,14 +195,14 @@ impl FunnelCounts {
                 counters[0] = -counters[1..].iter().sum::<i128>();
             }
             if let Some(durations) = self.durations.as_ref().filter(|_| counters.len() == self.step_count) {
-                counters.extend(&durations.counters[group * durations.get_width()..][..durations.get_width()]);
+                counters.extend(durations.iter_counters(group));
             }
             self.grouper.add_to_sums(group, &counters, output);
         }
     }
 }
 
-fn swap_rows<T: Clone + Default>(counters: &mut Vec<T>, width: usize, left: usize, right: usize) {
+pub(super) fn swap_rows<T: Clone + Default>(counters: &mut Vec<T>, width: usize, left: usize, right: usize) {
     (0..width).for_each(|offset| swap_states(counters, left * width + offset, right * width + offset));
 }
 
@@ -301,44 +290,5 @@ impl DepthRaiser<'_> {
         self.groups[self.group_count] = group as u32;
         self.group_count += usize::from((self.depths[group] == 0) & (depth > 0));
         self.depths[group] = self.depths[group].max(depth);
-    }
-}
-
-impl Durations {
-    fn get_width(&self) -> usize {
-        self.bounds.len() + 2
-    }
-
-    #[inline]
-    fn add_chain(&mut self, group: usize, chain: Chain) {
-        let best = &mut grow_to(&mut self.chains, group + 1)[group];
-        if chain.is_better(best) && std::mem::replace(best, chain).depth == 0 {
-            self.user_groups.push(group);
-        }
-    }
-
-    fn end_user(&mut self) {
-        let width = self.get_width();
-        let counters = grow_to(&mut self.counters, self.chains.len() * width);
-        for group in self.user_groups.drain(..) {
-            let Chain { start, finish, .. } = std::mem::take(&mut self.chains[group]);
-            counters[group * width] += i128::from(finish - start);
-            counters[group * width + 1 + self.bounds.partition_point(|bound| *bound <= finish - start)] += 1;
-        }
-    }
-}
-
-/// Builds the distribution from the counters that follow those of the depths. Missing ones are 0.
-pub(super) fn build_time_to_convert(bounds: &[i64], counters: &[i128]) -> TimeToConvert {
-    let get_counter = |index: usize| counters.get(index).copied().unwrap_or(0);
-    let user_count: i128 = counters.iter().skip(1).sum();
-    let bounds = bounds.iter().map(|bound| Some(Amount::from_millionths((*bound).into()))).chain([None]);
-    TimeToConvert {
-        mean_seconds: (user_count > 0)
-            .then(|| Amount::from_billionths((get_counter(0) * 1000 + user_count / 2) / user_count)),
-        buckets: bounds
-            .zip(1..)
-            .map(|(below_seconds, index)| DurationBucket { below_seconds, users: get_counter(index) as u64 })
-            .collect(),
     }
 }

@@ -8,6 +8,7 @@ use userseq_model::Timestamp;
 use super::Steps;
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_charged;
+use crate::scan::simd::vectorize;
 use crate::scan::{Chunk, ChunkBuffer, EventId, EventRef, Grouper, Plan, Series, SortedRuns, User};
 
 /// A user whose rows, at one time per step each, take more than this is read in slabs instead.
@@ -18,6 +19,15 @@ const MAX_USER_BYTES: usize = 32 << 20;
 pub(super) fn fits_lists(steps: &Steps, user: User) -> bool {
     let row_bytes = steps.count.next_power_of_two().max(4) * size_of::<Timestamp>();
     user.get_union(0..steps.roles.len()).count_rows() * row_bytes <= MAX_USER_BYTES
+}
+
+/// Returns whether two of the sorted `times` are equal.
+pub(super) fn has_ties(times: &[Timestamp]) -> bool {
+    let pairs = times.iter().zip(times.get(1..).unwrap_or_default());
+    vectorize(
+        #[inline(always)]
+        || pairs.fold(false, |has_ties, (left, right)| has_ties | (left == right)),
+    )
 }
 
 /// The columns that were not asked for are empty.

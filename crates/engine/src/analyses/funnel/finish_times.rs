@@ -44,7 +44,11 @@ impl<const N: usize> StepTimes<N> {
     /// Returns the number of times up to `max_time`.
     #[inline(always)]
     pub fn count_until(&self, max_time: Timestamp) -> usize {
-        self.0.iter().map(|time| usize::from(*time <= max_time)).sum()
+        let mut bits = 0u32;
+        for (step, time) in self.0.iter().enumerate() {
+            bits |= u32::from(*time <= max_time) << step;
+        }
+        bits.count_ones() as usize
     }
 
     /// Returns the chain from `start` that has those of these times that lie in its window.

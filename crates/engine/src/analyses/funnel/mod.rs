@@ -16,6 +16,7 @@ mod any_order_passes;
 mod batch_search;
 mod costs;
 mod counts;
+mod durations;
 mod event_lists;
 mod finish_times;
 mod first_step;
@@ -103,7 +104,7 @@ impl GroupedAnalysis for Funnel {
                 time_to_convert: self
                     .time_to_convert
                     .as_ref()
-                    .map(|bounds| counts::build_time_to_convert(bounds, duration_counters)),
+                    .map(|bounds| durations::build_time_to_convert(bounds, duration_counters)),
                 open: false,
                 partial: false,
             }

@@ -106,22 +106,31 @@ impl<const N: usize> StepJoin<N> {
             );
         }
         let (Depths { starts, window, depths, finishes, last_step }, own_depth) = (output, transition.step + 1);
-        self.join_events(
-            transition,
-            depths,
-            starts,
-            #[inline(always)]
-            move |start, times| (own_depth + times.count_until(start + window)) as u32,
-        );
-        if !finishes.is_empty() && depths.contains(&(last_step as u32 + 1)) {
-            self.join_events(
+        if finishes.is_empty() {
+            return self.join_events(
                 transition,
-                finishes,
+                depths,
                 starts,
                 #[inline(always)]
-                move |_, times| times.0[last_step % N],
+                move |start, times| (own_depth + times.count_until(start + window)) as u32,
             );
         }
+        // An incomplete chain has no finish, so its depth is stored there, below all times.
+        self.join_events(
+            transition,
+            finishes,
+            starts,
+            #[inline(always)]
+            move |start, times| {
+                let depth = own_depth + times.count_until(start + window);
+                select_unpredictable(depth > last_step, times.0[last_step % N], Timestamp::MIN + depth as i64)
+            },
+        );
+        let decode_depth = |finish: i64| finish.abs_diff(Timestamp::MIN).min(last_step as u64 + 1) as u32;
+        vectorize(
+            #[inline(always)]
+            || depths.iter_mut().zip(finishes).for_each(|(depth, finish)| *depth = decode_depth(*finish)),
+        );
     }
 
     /// Sets the element of `outputs` of each event from its element of `inputs`, and from when the chains through it

@@ -8,13 +8,12 @@ use userseq_model::Timestamp;
 use super::super::grow_to;
 use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
-use super::event_lists::{Columns, EventList, ListReader, fits_lists};
+use super::event_lists::{Columns, EventList, ListReader, fits_lists, has_ties};
 use super::finish_times::StepTimes;
 use super::held_starts::find_held_starts;
 use super::latest_starts::NO_START;
 use super::step_join::{Depths, StepJoin, Transition};
 use crate::control::get_heap_bytes;
-use crate::scan::simd::vectorize;
 use crate::scan::{EventRef, Groups, Piece, User, WorkList, rank_times};
 
 /// A step is reduced to the successors of the previous step's events if it has this many events for each of them.
@@ -90,6 +89,10 @@ impl<const N: usize> StepPasses<N> {
                 &mut has_ids,
                 needs_event_ids(steps, user, step + 1, step > 0 || only_start.is_none()),
             );
+            if steps.held.contains(&step) && !has_held_starts && step == steps.held.start {
+                // No state outlives a user, so the held values can be renumbered freely.
+                self.reader.held_grouper.align_codes(steps.get_series(user, step), |_, _| {});
+            }
             let columns = Columns {
                 has_ids: compares_ids || has_ids,
                 has_values: steps.held.contains(&step),
@@ -144,13 +147,13 @@ impl<const N: usize> StepPasses<N> {
                 Columns::default(),
                 &mut self.exclusions,
             );
-            rank_times(&self.exclusions.times, &events.times, |time| *time, ranks);
+            rank_sorted_times(&self.exclusions.times, &events.times, 0, ranks);
             for (bound, rank) in self.bounds.iter_mut().zip(&*ranks) {
                 *bound =
                     self.exclusions.times.get((*rank as usize).wrapping_sub(1)).map_or(*bound, |time| *time.max(bound));
             }
         }
-        rank_times(&previous.times, &events.times, |time| time + 1 - min_gap, ranks);
+        rank_sorted_times(&previous.times, &events.times, 1 - min_gap, ranks);
         let starts = if step > 1 { &self.starts } else { &previous.times };
         for (bound, rank) in self.bounds.iter_mut().zip(&*ranks) {
             let index = (*rank as usize).wrapping_sub(1);
@@ -240,11 +243,18 @@ fn needs_event_ids(steps: &Steps, user: User, step: usize, is_previous_whole: bo
         && !(is_previous_whole && includes(step - 1, step))
 }
 
-fn has_ties(times: &[Timestamp]) -> bool {
-    vectorize(
-        #[inline(always)]
-        || times.iter().zip(&times[1..]).fold(false, |has_ties, (left, right)| has_ties | (left == right)),
-    )
+/// Sets each of `ranks` to the number of `times` below its element of the ascending `targets` plus `offset`.
+fn rank_sorted_times(times: &[Timestamp], targets: &[Timestamp], offset: i64, ranks: &mut [u32]) {
+    if targets.len() * MIN_EVENTS_PER_SUCCESSOR < times.len() {
+        return rank_times(times, targets, |target| target + offset, ranks);
+    }
+    let mut count = 0;
+    for (target, rank) in targets.iter().zip(ranks) {
+        while times.get(count).is_some_and(|time| *time < target + offset) {
+            count += 1;
+        }
+        *rank = count as u32;
+    }
 }
 
 /// Returns whether an event of `previous` has the time of another event in `events`, whose times are distinct.

@@ -56,11 +56,13 @@ impl Strategy {
             && steps.continues_hold(1)
             && !steps.overlaps_other[0]
             && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
+        // Their numbers are at hand, so reading every start costs less than searching for some.
+        let has_few_held_values = plan.key.as_ref().is_some_and(|key| key.id_count().is_some());
         let is_forward_join = is_held_starts
             && has_only_time_rules
             && steps.count <= forward_join::MAX_STEPS
             && step_limits.iter().all(Option::is_none)
-            && plan.key.as_ref().is_some_and(|key| key.id_count().is_some());
+            && has_few_held_values;
         let is_flat_passes = match order {
             // Before the first held step a later event can beat an earlier one, so an exclusion needs both.
             StepOrder::Sequential => !(1..=steps.held.start).any(|step| steps.restricts_entry(step)),
@@ -70,8 +72,9 @@ impl Strategy {
         let strategies = [
             (Self::BatchSearch, is_batch_search),
             (Self::ForwardJoin, is_forward_join),
-            (Self::HeldStarts, is_held_starts),
+            (Self::HeldStarts, is_held_starts && !has_few_held_values),
             (Self::FlatPasses, is_flat_passes),
+            (Self::HeldStarts, is_held_starts && has_few_held_values),
             (Self::General, true),
         ];
         strategies.into_iter().filter_map(|(strategy, is_applicable)| is_applicable.then_some(strategy)).collect()

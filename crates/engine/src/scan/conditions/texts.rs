@@ -21,6 +21,9 @@ const MAX_COMPARED_RANGES: usize = 4;
 /// With more ranges than this, looking each up in an index costs more than it is likely to save.
 const MAX_INDEXED_RANGES: usize = 1024;
 
+/// Searching for one operand costs as much as reading this many entries in sequence.
+const ENTRIES_PER_SEARCH: usize = 64;
+
 /// The codes of one run that pass a predicate. Code 0 is null, and code `c` is entry `c - 1`.
 pub(super) struct AcceptedCodes {
     /// Sorted and disjoint. It is set once all codes are evaluated, to `None` if there are too many ranges.
@@ -60,16 +63,12 @@ fn search_ranges(
     dictionary: &Dictionary,
 ) -> Result<Option<Vec<RangeInclusive<i64>>>, StorageError> {
     let to_codes = |indexes: Range<usize>| vec![indexes.start as i64 + 1..=indexes.end as i64];
-    let find_codes = |operands: &[Value]| {
-        let indexes = operands.iter().filter_map(|operand| dictionary.find(get_text(operand)).transpose());
-        let mut codes = indexes.map(|index| Ok(index? as i64 + 1)).collect::<Result<Vec<_>, StorageError>>()?;
-        codes.sort_unstable();
-        Ok::<_, StorageError>(codes)
-    };
     let mut ranges = match predicate {
-        Predicate::In(operands) => join_codes(find_codes(operands)?.into_iter(), usize::MAX).unwrap_or_default(),
+        Predicate::In(operands) => {
+            join_codes(find_codes(operands, dictionary)?.into_iter(), usize::MAX).unwrap_or_default()
+        }
         Predicate::NotIn(operands) => {
-            let bounds = [vec![-1], find_codes(operands)?, vec![dictionary.len() as i64 + 1]].concat();
+            let bounds = [vec![-1], find_codes(operands, dictionary)?, vec![dictionary.len() as i64 + 1]].concat();
             bounds.windows(2).map(|pair| pair[0] + 1..=pair[1] - 1).collect()
         }
         Predicate::Less(operand) => to_codes(0..dictionary.find_lower_bound(get_text(operand))?),
@@ -85,6 +84,22 @@ fn search_ranges(
     };
     ranges.retain(|range| !range.is_empty());
     Ok(Some(ranges))
+}
+
+/// Returns the ascending codes of those `operands` that are in `dictionary`.
+fn find_codes(operands: &[Value], dictionary: &Dictionary) -> Result<Vec<i64>, StorageError> {
+    let (texts, mut codes) = (operands.iter().map(get_text), Vec::new());
+    if operands.len() * ENTRIES_PER_SEARCH > dictionary.len() {
+        let texts: foldhash::HashSet<&str> = texts.collect();
+        let add_code = |index: usize, text: &str| codes.extend(texts.contains(text).then_some(index as i64 + 1));
+        dictionary.visit_texts(0..dictionary.len(), add_code)?;
+    } else {
+        for text in texts {
+            codes.extend(dictionary.find(text)?.map(|index| index as i64 + 1));
+        }
+        codes.sort_unstable();
+    }
+    Ok(codes)
 }
 
 /// Joins the ascending `codes` into ranges, unless that takes more than `max_range_count`.

@@ -176,7 +176,7 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
 
     #[inline]
     pub fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
-        if self.listed_rows.is_empty() {
+        if self.is_dense() {
             simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
         } else {
             self.gather_values(buffer, |row| column.get(row));
@@ -186,7 +186,7 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
 
     #[inline]
     pub fn read_codes<'b>(&self, codes: &PackedColumn, buffer: &'b mut ChunkBuffer<u32>) -> &'b mut [u32] {
-        if self.listed_rows.is_empty() {
+        if self.is_dense() {
             simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut buffer.0.0);
         } else {
             self.gather_values(buffer, |row| codes.get(row) as u32);
@@ -205,9 +205,16 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         buffer.get_slice(self)
     }
 
+    /// Returns whether decoding all rows costs less than reading the matches one by one.
+    #[inline]
+    fn is_dense(&self) -> bool {
+        const ROWS_PER_GATHERED_VALUE: usize = 24;
+        self.listed_rows.is_empty() && self.len * ROWS_PER_GATHERED_VALUE >= self.rows.len()
+    }
+
     #[inline(never)]
     fn gather_values<T>(&self, buffer: &mut ChunkBuffer<T>, get_value: impl Fn(usize) -> T) {
-        buffer.0.0.iter_mut().zip(self.listed_rows).for_each(|(value, row)| *value = get_value(*row as usize));
+        buffer.0.0.iter_mut().zip(self.iter_rows()).for_each(|(value, row)| *value = get_value(row));
     }
 
     /// Returns the ids of a text field.

@@ -378,10 +378,11 @@ impl Numbering {
         let fields = &source.fields[fields];
         match self {
             Self::Direct { radixes, order, .. } => {
-                let mut digits =
-                    fields.iter().map(|field| field.get(row).unwrap_or(0) as u32).chain([period]).zip(radixes);
-                let first_digit = digits.next().map_or(0, |(id, _)| order.get_digit(id));
-                digits.fold(first_digit, |group, (digit, radix)| group * *radix + digit)
+                let Some((first_field, other_fields)) = fields.split_first() else { return period };
+                let first_digit = order.get_digit(first_field.get_id(row));
+                let digits = other_fields.iter().zip(&radixes[1..]);
+                let group = digits.fold(first_digit, |group, (field, radix)| group * radix + field.get_id(row));
+                radixes.get(fields.len()).map_or(group, |radix| group * radix + period)
             }
             Self::Hashed(groups) => groups.get_group(fields, row, period),
             Self::Ids { group_count } => {

@@ -56,14 +56,7 @@ impl EntryChunk {
     pub fn select_entries(&mut self, entries: Range<usize>, mask: Option<&[u64]>, user_indexes: &PackedColumn) {
         self.indexes.clear();
         if let Some(mask) = mask {
-            let word_indexes = entries.start / MASK_ROWS..entries.end.div_ceil(MASK_ROWS);
-            for (word_index, mut word) in word_indexes.clone().zip(mask[word_indexes].iter().copied()) {
-                while word != 0 {
-                    let entry = word_index * MASK_ROWS + word.trailing_zeros() as usize;
-                    self.indexes.push_if(entries.contains(&entry), entry.wrapping_sub(entries.start) as u8);
-                    word &= word - 1;
-                }
-            }
+            visit_bits(mask, entries.clone(), |entry| self.indexes.push((entry - entries.start) as u8));
         } else {
             self.indexes.extend((0..entries.len()).map(|index| index as u8));
         }
@@ -120,7 +113,12 @@ impl EntryChunk {
     pub fn count_matches(&mut self, bound: &BoundSource) -> bool {
         let (Some(&first), Some(&last)) = (self.indexes.first(), self.indexes.last()) else { return false };
         let rows = self.get_rows(first).start..self.get_rows(last).end;
-        if rows.len() > MAX_TESTED_ROWS_PER_ENTRY * self.indexes.len() {
+        if rows.len() > MAX_TESTED_ROWS_PER_ENTRY * self.indexes.len() || !self.is_dense() {
+            // Their searches follow soon.
+            self.indexes
+                .iter()
+                .filter(|_| !self.is_dense())
+                .for_each(|index| bound.source.test.prefetch_row(self.get_rows(*index).start));
             return false;
         }
         let Self { indexes, row_offsets, match_counts, row_mask, mask_ranks, .. } = self;
@@ -181,4 +179,33 @@ impl EntryChunk {
         add_pieces(&bound.source, &indexes);
         self.indexes = indexes;
     }
+}
+
+/// Visits those of `entries` whose bit in `mask` is set.
+#[inline]
+fn visit_bits(mask: &[u64], entries: Range<usize>, mut visit: impl FnMut(usize)) {
+    let word_indexes = entries.start / MASK_ROWS..entries.end.div_ceil(MASK_ROWS);
+    for (word_index, mut word) in word_indexes.clone().zip(mask[word_indexes].iter().copied()) {
+        while word != 0 {
+            let entry = word_index * MASK_ROWS + word.trailing_zeros() as usize;
+            if entries.contains(&entry) {
+                visit(entry);
+            }
+            word &= word - 1;
+        }
+    }
+}
+
+/// Starts loading those `entries` of `bound` that an index has selected, if they are too few to be read in sequence.
+pub(super) fn prefetch_entries(bound: &BoundSource, entries: Range<usize>) -> Result<(), StorageError> {
+    const MIN_ENTRIES_PER_SELECTED: usize = 32;
+    let section = &bound.source.section;
+    if let Some(mask) = &bound.entries
+        && bound.entry_count * MIN_ENTRIES_PER_SELECTED < section.entry_count()
+    {
+        let columns =
+            [section.user_indexes()?, section.user_offsets()?, section.first_timestamps()?, section.last_timestamps()?];
+        visit_bits(mask, entries, |entry| columns.iter().for_each(|column| simd::prefetch_row(column, entry)));
+    }
+    Ok(())
 }

@@ -26,6 +26,8 @@ pub(super) struct BoundSource<'a> {
     pub source: Source<'a>,
     /// The source is valid only for these entries. The others have no match.
     pub entries: EntryMask,
+    /// The number of those entries.
+    pub entry_count: usize,
     /// If the section has hidden rows: their mask, and the faster source for the users who have none.
     pub unmasked: Option<(PackedColumn<'a>, Source<'a>)>,
     /// An index into [`UnitSources::blocks`].
@@ -61,7 +63,9 @@ impl<'a> UnitSources<'a> {
                         Some(hidden_rows) => (source.without_rows(hidden_rows), Some((hidden_rows, source))),
                         None => (source, None),
                     };
-                    bound_sources.push(BoundSource { source, entries, unmasked, block_index });
+                    let count_bits = |mask: &Vec<u64>| mask.iter().map(|word| word.count_ones() as usize).sum();
+                    let entry_count = entries.as_ref().map_or(section.entry_count(), count_bits);
+                    bound_sources.push(BoundSource { source, entries, entry_count, unmasked, block_index });
                     has_source = true;
                 }
             }
@@ -72,11 +76,7 @@ impl<'a> UnitSources<'a> {
 
     /// Returns a bound on the users who have an event of the selection `selection_index`.
     pub(super) fn count_entries(&self, selection_index: usize) -> usize {
-        let count_source = |bound: &BoundSource| match &bound.entries {
-            Some(mask) => mask.iter().map(|word| word.count_ones() as usize).sum(),
-            None => bound.source.section.entry_count(),
-        };
-        self.selections[selection_index].iter().map(count_source).sum()
+        self.selections[selection_index].iter().map(|bound| bound.entry_count).sum()
     }
 
     /// Returns the number of batches for the users of `unit` who can have events of all required selections.

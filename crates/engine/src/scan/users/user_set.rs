@@ -10,7 +10,7 @@ use std::rc::Rc;
 use userseq_model::HashRange;
 use userseq_storage::{StorageError, StoredId};
 
-use super::entries::{CHUNK_LEN, EntryChunk};
+use super::entries::{CHUNK_LEN, EntryChunk, prefetch_entries};
 use super::numbering::UserNumbering;
 use super::sources::{BoundSource, UnitSources};
 use crate::scan::events::chunk::split_rows;
@@ -95,7 +95,8 @@ impl<'a> UserSet<'a> {
     fn find_users_with(&self, selection_index: usize) -> Result<Vec<bool>, StorageError> {
         let (mut has_rows, times) = (vec![false; self.is_member.len()], self.get_times(selection_index));
         self.visit_entries(selection_index, |bound, chunk| {
-            if !bound.source.test.accepts_all() || !bound.source.is_within(times) {
+            // An index has already removed nearly all entries that have no match.
+            if (!bound.source.test.accepts_all() && bound.entries.is_none()) || !bound.source.is_within(times) {
                 Self::read_matching_rows(bound, chunk, times)?;
             }
             chunk.indexes.iter().for_each(|index| has_rows[chunk.users[usize::from(*index)] as usize] = true);
@@ -133,6 +134,7 @@ impl<'a> UserSet<'a> {
             let entries =
                 if is_whole_block { 0..section.entry_count() } else { section.find_entries(indexes.clone())? };
             let (user_indexes, first_index) = (section.user_indexes()?, indexes.start as u32);
+            prefetch_entries(bound, entries.clone())?;
             for entries in split_rows(entries, CHUNK_LEN) {
                 chunk.select_entries(entries, bound.entries.as_deref(), &user_indexes);
                 if chunk.indexes.is_empty() {
