@@ -14,6 +14,9 @@ use crate::top_groups::GroupFilter;
 const BYTES_PER_GROUP: usize = 24;
 /// The counts of this many groups are summed over the threads at a time.
 const SUMMED_GROUP_COUNT: usize = 512;
+/// The first rows of a large user are loaded this many users ahead.
+const PREFETCH_DISTANCE: usize = 4;
+const PREFETCHED_ROWS: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct EventCounter {
@@ -93,7 +96,12 @@ impl EventCounter {
             });
         });
         let mut pieces = Vec::new();
-        for user in other_users {
+        for (index, &user) in other_users.iter().enumerate() {
+            if let Some(&later_user) = other_users.get(index + PREFETCH_DISTANCE).filter(|_| needs_values) {
+                for cursor in batch.selections[selection_index].iter_user(later_user) {
+                    cursor.source.prefetch_values(cursor.rows().start..cursor.rows().start + PREFETCHED_ROWS);
+                }
+            }
             pieces.clear();
             pieces.extend(batch.selections[selection_index].iter_pieces(user));
             let series = Series { pieces: &pieces };

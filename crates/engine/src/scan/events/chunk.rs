@@ -31,6 +31,12 @@ impl<T: Copy + Default> Default for ChunkBuffer<T> {
 }
 
 impl<T> ChunkBuffer<T> {
+    /// Returns all elements, including the [slack](simd::OUTPUT_SLACK) after those of any chunk.
+    #[inline]
+    pub fn get_all(&self) -> &[T] {
+        &self.0.0
+    }
+
     /// Returns one element for each event of `chunk`.
     #[inline]
     pub fn get_slice(&mut self, chunk: &Chunk) -> &mut [T] {

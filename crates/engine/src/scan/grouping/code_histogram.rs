@@ -6,12 +6,13 @@
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_charged;
 use crate::scan::events::chunk::CHUNK_ROWS;
+use crate::scan::simd::{OUTPUT_SLACK, select_where_zero};
 
 /// The histogram is emptied once it has this many codes, or before a count can overflow.
 const MAX_CODE_COUNT: usize = CHUNK_ROWS;
 const MAX_EVENT_COUNT: usize = u16::MAX as usize - 2 * CHUNK_ROWS;
-/// It is abandoned if, after this many events, more than half of them had a new code.
-const TRIAL_EVENT_COUNT: usize = 1 << 16;
+/// The histogram of more codes misses the second-level cache as often as the node's tables do.
+pub(super) const MAX_CODE_BOUND: usize = 1 << 18;
 
 #[derive(Clone, Default)]
 pub(super) struct CodeHistogram {
@@ -21,35 +22,29 @@ pub(super) struct CodeHistogram {
     code_count: usize,
     event_count: usize,
     counts: Vec<u32>,
-    total_event_count: usize,
-    total_code_count: usize,
+    previous_counts: Vec<u16>,
 }
 
 impl CodeHistogram {
-    #[inline]
-    pub fn is_worthwhile(&self) -> bool {
-        self.total_event_count < TRIAL_EVENT_COUNT || 2 * self.total_code_count < self.total_event_count
-    }
-
     /// Adds at most a chunk of `codes`, which are below `code_bound`. Returns whether it must be emptied now.
-    #[inline]
-    pub fn add_codes(&mut self, codes: &[u32], code_bound: usize) -> bool {
+    /// [`OUTPUT_SLACK`] elements follow the first `len`.
+    #[inline(never)]
+    pub fn add_codes(&mut self, codes: &[u32], len: usize, code_bound: usize) -> bool {
         if self.counts_by_code.len() < code_bound {
             reserve_charged(&mut self.counts_by_code, code_bound);
             self.counts_by_code.resize(code_bound, 0);
-            self.codes.resize(MAX_CODE_COUNT + CHUNK_ROWS, 0);
+            self.codes.resize(MAX_CODE_COUNT + CHUNK_ROWS + OUTPUT_SLACK, 0);
+            self.previous_counts.resize(CHUNK_ROWS, 0);
         }
-        let (counts, mut code_count) = (&mut self.counts_by_code[..], self.code_count);
-        let listed_codes: &mut [u32; MAX_CODE_COUNT + CHUNK_ROWS] = self.codes.first_chunk_mut().expect("it was sized");
-        for &code in codes {
-            let count = &mut counts[code as usize];
-            // The remainder changes nothing, but spares a bounds check.
-            listed_codes[code_count % listed_codes.len()] = code;
-            code_count += usize::from(*count == 0);
-            *count += 1;
+        // Listing a new code in this loop would make each store wait for an earlier count.
+        let counts = &mut self.counts_by_code[..];
+        for (code, previous_count) in codes[..len].iter().zip(&mut self.previous_counts) {
+            let count = &mut counts[*code as usize];
+            *previous_count = std::mem::replace(count, *count + 1);
         }
-        (self.code_count, self.event_count) = (code_count, self.event_count + codes.len());
-        code_count >= MAX_CODE_COUNT || self.event_count > MAX_EVENT_COUNT
+        self.code_count += select_where_zero(codes, len, &self.previous_counts, &mut self.codes[self.code_count..]);
+        self.event_count += len;
+        self.code_count >= MAX_CODE_COUNT || self.event_count > MAX_EVENT_COUNT
     }
 
     /// Removes and returns the distinct codes and their counts.
@@ -59,8 +54,7 @@ impl CodeHistogram {
         self.counts.clear();
         self.counts
             .extend(codes.iter().map(|code| u32::from(std::mem::take(&mut self.counts_by_code[*code as usize]))));
-        self.total_event_count += std::mem::take(&mut self.event_count);
-        self.total_code_count += codes.len();
+        self.event_count = 0;
         (codes, &self.counts)
     }
 
@@ -79,7 +73,9 @@ mod tests {
             let (mut histogram, mut totals) = (CodeHistogram::default(), vec![0; code_bound]);
             let codes = Vec::from_iter((0..100 * code_bound.max(2000)).map(|index| (index % code_bound) as u32));
             for (index, chunk) in codes.chunks(CHUNK_ROWS).enumerate() {
-                if histogram.add_codes(chunk, code_bound) || (index + 1) * CHUNK_ROWS >= codes.len() {
+                if histogram.add_codes(&[chunk, &[0; OUTPUT_SLACK]].concat(), chunk.len(), code_bound)
+                    || (index + 1) * CHUNK_ROWS >= codes.len()
+                {
                     let (codes, counts) = histogram.take_counts();
                     codes.iter().zip(counts).for_each(|(code, count)| totals[*code as usize] += *count as usize);
                 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use userseq_model::Timestamp;
 
-use super::code_histogram::CodeHistogram;
+use super::code_histogram::{CodeHistogram, MAX_CODE_BOUND};
 use super::code_order::CodeOrder;
 use super::hashed_groups::HashedGroups;
 use super::local_key::LocalKey;
@@ -85,7 +85,10 @@ impl Grouper {
                     order: CodeOrder::default(),
                 }
             }
-            _ => Numbering::Hashed(HashedGroups::new(id_counts(), period_count)),
+            _ => Numbering::Hashed(HashedGroups::new(
+                plan.iter_fields().skip(fields.start).take(fields.len()),
+                period_count,
+            )),
         };
         let (histogram, groups, ids, timestamps) = Default::default();
         let next_density_check = if fields.len() == 1 && !has_period { FIRST_DENSITY_CHECK } else { usize::MAX };
@@ -203,7 +206,7 @@ impl Grouper {
         else {
             return false;
         };
-        if rows.len() < MIN_HISTOGRAM_ROWS || !self.histogram.is_worthwhile() {
+        if rows.len() < MIN_HISTOGRAM_ROWS || ids.code_count() > MAX_CODE_BOUND {
             return false;
         }
         let mut empty_histogram = |histogram: &mut CodeHistogram| {
@@ -213,7 +216,8 @@ impl Grouper {
             visit(Groups::new(groups, *group_count), counts);
         };
         piece.for_each_chunk(rows, |chunk| {
-            if self.histogram.add_codes(chunk.read_codes(codes, &mut self.ids), ids.code_count()) {
+            chunk.read_codes(codes, &mut self.ids);
+            if self.histogram.add_codes(self.ids.get_all(), chunk.len(), ids.code_count()) {
                 empty_histogram(&mut self.histogram);
             }
         });
@@ -261,12 +265,13 @@ impl Grouper {
         self.next_density_check = 2 * group_count;
         let dictionary = self.plan.iter_fields().nth(self.fields.start).and_then(|field| field.dictionary());
         let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
-        if dictionary.is_none_or(|strings| strings.read().entries().len() >= max_id_count) {
-            return;
-        }
+        let id_count = dictionary.map(|strings| strings.read().entries().len() + 1);
+        let Some(id_count) = id_count.filter(|id_count| *id_count <= max_id_count) else { return };
+        // This gives the states their final size at once.
+        swap_groups(id_count - 1, id_count - 1);
         // The id whose state is at each of the old numbers, if any.
         let mut ids = Vec::from_iter((0..group_count).map(|group| Some(self.get_key(group).values[0] as usize)));
-        self.numbering = Numbering::Ids { group_count: ids.iter().flatten().max().map_or(0, |id| id + 1) };
+        self.numbering = Numbering::Ids { group_count: id_count };
         for group in 0..group_count {
             while let Some(id) = ids[group].filter(|id| *id != group) {
                 swap_groups(group, id);

@@ -6,6 +6,7 @@
 use super::key_table::KeyTable;
 use super::local_key::LocalKey;
 use crate::scan::events::source::FieldColumn;
+use crate::scan::plan::FieldPlan;
 use crate::scan::simd::vectorize;
 use crate::scan::{Chunk, ChunkBuffer};
 
@@ -13,6 +14,8 @@ use crate::scan::{Chunk, ChunkBuffer};
 pub(crate) struct HashedGroups {
     /// The widest first, which keeps the keys dense.
     parts: Vec<KeyPart>,
+    /// If so, the id of the number is the group, and `groups` stays empty.
+    is_one_number: bool,
     groups: KeyTable,
     keys: ChunkBuffer<u64>,
     ids: ChunkBuffer<u32>,
@@ -38,9 +41,10 @@ fn to_number_key(number: i64) -> u64 {
 }
 
 impl HashedGroups {
-    /// `id_counts` bounds the ids of each field, where a bound is known.
-    pub fn new(id_counts: impl Iterator<Item = Option<usize>>, period_count: Option<usize>) -> Self {
-        let fields = id_counts.enumerate().map(|(index, id_count)| (Some(index), id_count));
+    pub fn new<'a>(fields: impl Iterator<Item = &'a FieldPlan>, period_count: Option<usize>) -> Self {
+        let fields = Vec::from_iter(fields);
+        let is_one_number = period_count.is_none() && matches!(fields[..], [field] if field.dictionary().is_none());
+        let fields = fields.iter().enumerate().map(|(index, field)| (Some(index), field.id_count()));
         let create_part = |(field_index, id_count): (_, Option<usize>)| {
             let bit_count = id_count.map_or(u32::BITS, |count| count.next_power_of_two().ilog2());
             let (prefixes, numbers) = Default::default();
@@ -54,12 +58,12 @@ impl HashedGroups {
             used_bit_count = part.bit_count + if part.shortens_key { u32::BITS } else { used_bit_count };
         }
         let (groups, keys, ids, numbers) = Default::default();
-        Self { parts, groups, keys, ids, numbers }
+        Self { parts, is_one_number, groups, keys, ids, numbers }
     }
 
     #[inline]
     pub fn group_count(&self) -> usize {
-        self.groups.keys().len()
+        if self.is_one_number { self.parts[0].numbers.keys().len() + 1 } else { self.groups.keys().len() }
     }
 
     #[inline]
@@ -69,14 +73,17 @@ impl HashedGroups {
             let prefix = if part.shortens_key { part.prefixes.intern_key(key).into() } else { key };
             prefix << part.bit_count | u64::from(id)
         });
-        self.groups.intern_key(key)
+        if self.is_one_number { key as u32 } else { self.groups.intern_key(key) }
     }
 
     /// Sets `groups` to the group of each event of `chunk`. If periods count, they are passed in `groups`.
     pub fn read_groups(&mut self, fields: &[FieldColumn], chunk: &Chunk, groups: &mut [u32]) {
         if let ([part], [field]) = (&mut self.parts[..], fields) {
             let ids = part.read_ids(field, chunk, &mut self.ids, &mut self.numbers);
-            return self.groups.intern_keys(ids, u64::from, groups);
+            return match self.is_one_number {
+                true => groups.copy_from_slice(ids),
+                false => self.groups.intern_keys(ids, u64::from, groups),
+            };
         }
         let keys = self.keys.get_slice(chunk);
         keys.fill(0);
@@ -101,7 +108,8 @@ impl HashedGroups {
 
     #[inline]
     pub fn get_key(&self, group: usize) -> LocalKey {
-        let (mut local_key, mut key) = (LocalKey::default(), self.groups.keys()[group]);
+        let mut key = if self.is_one_number { group as u64 } else { self.groups.keys()[group] };
+        let mut local_key = LocalKey::default();
         for part in self.parts.iter().rev() {
             match (part.field_index, key & ((1 << part.bit_count) - 1)) {
                 (None, period) => local_key.period = period as u32,

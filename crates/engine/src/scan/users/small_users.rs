@@ -6,10 +6,12 @@ use userseq_model::Timestamp;
 
 use crate::scan::conditions::filter::MASK_ROWS;
 use crate::scan::events::chunk::{CHUNK_ROWS, ChunkMask};
-use crate::scan::{Batch, Chunk, Cursor, WorkList, simd};
+use crate::scan::{Batch, Chunk, Cursor, NEVER, Source, simd};
 
 /// A user with more rows is worth a chunk of their own.
 const MAX_USER_ROWS: usize = 128;
+/// Decoding more rows between two users costs more than another chunk.
+const MAX_GAP_ROWS: usize = 256;
 /// The user of this many rows is written at once.
 const BLOCK_LEN: usize = 16;
 
@@ -19,7 +21,7 @@ pub(crate) type RowUsers = [u32; CHUNK_ROWS + simd::OUTPUT_SLACK];
 impl<'a> Batch<'a> {
     /// Passes to `visit` the events of the users whose rows in the selection `selection_index` are few, consecutive and
     /// all in `times`, with the user of each row from the chunk's first on. No user is divided among chunks.
-    /// Returns the other users who have rows.
+    /// Returns the other users who have rows, in the order of their first cursors.
     pub fn visit_small_users(
         &self,
         selection_index: usize,
@@ -27,50 +29,81 @@ impl<'a> Batch<'a> {
         mut visit: impl FnMut(&Chunk<'a, '_>, &RowUsers),
     ) -> Vec<u32> {
         let (cursors, mut other_users) = (&self.selections[selection_index], Vec::new());
-        let mut is_small = vec![false; cursors.as_slice().len()];
-        for &user in &self.users {
-            let Some(index) = cursors.find_first_index(user) else { continue };
-            let cursor = &cursors.as_slice()[index as usize];
-            let is_only_cursor = cursor.find_next_index(crate::scan::NEVER).is_none();
-            let is_in_times = (cursor.first_time >= times.start) & (cursor.last_time < times.end);
-            let is_small_user = is_only_cursor & is_in_times & (cursor.rows().len() <= MAX_USER_ROWS);
-            is_small[index as usize] = is_small_user & (cursor.first_time < times.end);
-            other_users.push_if(!is_small_user, user);
+        let mut is_member = vec![self.users.len() == self.user_count; self.user_count];
+        if self.users.len() < self.user_count {
+            self.users.iter().for_each(|user| is_member[*user as usize] = true);
         }
-        let mut small_cursors = Vec::new();
-        small_cursors.assign_selected(is_small.into_iter().zip(cursors.as_slice()));
-        let (mut remaining, mut users) = (&small_cursors[..], [0; _]);
-        while let Some(first) = remaining.first() {
-            let mut mask = ChunkMask::default();
-            let cursor_count = mark_rows(remaining, &mut mask, &mut users);
-            let rows = first.rows().start..remaining[cursor_count - 1].rows().end;
-            Chunk::select_matches(first.source, rows, &mut mask).inspect(|chunk| visit(chunk, &users));
-            remaining = &remaining[cursor_count..];
+        let mut window = Window { source: None, rows: 0..0, flips: [0; _], users: [0; _] };
+        for (cursor, index) in cursors.as_slice().iter().zip(0..).skip(1) {
+            if !is_member[cursor.user as usize] || cursors.find_first_index(cursor.user) != Some(index) {
+                continue;
+            }
+            let is_only_cursor = cursor.find_next_index(NEVER).is_none();
+            let is_in_times = times.contains(&cursor.first_time) & (cursor.last_time < times.end);
+            if is_only_cursor & is_in_times & (cursor.rows().len() <= MAX_USER_ROWS) {
+                if !window.can_take(cursor) {
+                    window.flush(&mut visit);
+                    window.begin(cursor);
+                }
+                window.add_cursor(cursor);
+            } else {
+                other_users.push(cursor.user);
+            }
         }
+        window.flush(&mut visit);
         other_users
     }
 }
 
-/// Sets the bit and the user of each row of the first of `cursors` that fit one chunk, and returns their number.
-#[inline]
-fn mark_rows(cursors: &[&Cursor], mask: &mut ChunkMask, users: &mut RowUsers) -> usize {
-    let (source, first_row, mut end) = (cursors[0].source, cursors[0].rows().start, 0);
-    // Each cursor flips the bits at its start and its end, so a prefix sum over the bits marks its rows.
-    let mut flips = [0u64; CHUNK_ROWS / MASK_ROWS + 1];
-    let mut mark_cursor = |cursor: &Cursor| {
-        let rows = cursor.rows().start.wrapping_sub(first_row)..cursor.rows().end.wrapping_sub(first_row);
-        if !std::ptr::eq(cursor.source, source) || !(end..CHUNK_ROWS).contains(&rows.start) || rows.end > CHUNK_ROWS {
-            return false;
+/// The rows of the next chunk.
+struct Window<'a> {
+    source: Option<&'a Source<'a>>,
+    rows: Range<usize>,
+    /// One bit per row, set where a range of selected rows starts or ends. A prefix sum marks the selected rows.
+    flips: [u64; CHUNK_ROWS / MASK_ROWS + 1],
+    users: RowUsers,
+}
+
+impl<'a> Window<'a> {
+    #[inline(always)]
+    fn can_take(&self, cursor: &Cursor<'a>) -> bool {
+        self.source.is_some_and(|source| std::ptr::eq(source, cursor.source))
+            & (cursor.rows().start.wrapping_sub(self.rows.end) <= MAX_GAP_ROWS)
+            & (cursor.rows().end <= self.rows.start + CHUNK_ROWS)
+    }
+
+    fn begin(&mut self, cursor: &Cursor<'a>) {
+        (self.source, self.rows, self.flips) = (Some(cursor.source), cursor.rows().start..cursor.rows().start, [0; _]);
+        self.flip_row(self.rows.start);
+    }
+
+    #[inline(always)]
+    fn flip_row(&mut self, row: usize) {
+        self.flips[(row - self.rows.start) / MASK_ROWS] ^= 1 << ((row - self.rows.start) % MASK_ROWS);
+    }
+
+    #[inline(always)]
+    fn add_cursor(&mut self, cursor: &Cursor) {
+        let Range { mut start, end } = cursor.rows();
+        if start != self.rows.end {
+            [self.rows.end, start].into_iter().for_each(|row| self.flip_row(row));
         }
-        [rows.start, rows.end].into_iter().for_each(|row| flips[row / MASK_ROWS] ^= 1 << (row % MASK_ROWS));
-        rows.clone().step_by(BLOCK_LEN).for_each(|row| users[row..][..BLOCK_LEN].fill(cursor.user));
-        end = rows.end;
-        true
-    };
-    let cursor_count = cursors.iter().take_while(|cursor| mark_cursor(cursor)).count();
-    mask.iter_mut().zip(flips).fold(0, |carry, (word, flips)| {
-        *word = [1, 2, 4, 8, 16, 32].into_iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ carry;
-        (*word as i64 >> 63) as u64
-    });
-    cursor_count
+        while start < end {
+            self.users[start - self.rows.start..][..BLOCK_LEN].fill(cursor.user);
+            start += BLOCK_LEN;
+        }
+        self.rows.end = end;
+    }
+
+    #[inline(never)]
+    fn flush(&mut self, visit: &mut impl FnMut(&Chunk<'a, '_>, &RowUsers)) {
+        let Some(source) = self.source else { return };
+        self.flip_row(self.rows.end);
+        let mut mask = ChunkMask::default();
+        mask.iter_mut().zip(self.flips).take(self.rows.len().div_ceil(MASK_ROWS)).fold(0, |carry, (word, flips)| {
+            *word = [1, 2, 4, 8, 16, 32].into_iter().fold(flips, |bits, shift| bits ^ bits << shift) ^ carry;
+            (*word as i64 >> 63) as u64
+        });
+        Chunk::select_matches(source, self.rows.clone(), &mut mask).inspect(|chunk| visit(chunk, &self.users));
+    }
 }
