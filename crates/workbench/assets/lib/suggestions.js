@@ -5,13 +5,12 @@ import { runQuery } from "./api.js";
 const SUGGESTION_LIMIT = 200;
 const MAIN_EVENT_TYPE_COUNT = 4;
 const CACHE_MILLISECONDS = 60_000;
+const WINDOW_MILLISECONDS = [3_600_000, 86_400_000];
 
 /** Promises of responses, by dataset and query. */
 const cache = new Map();
 
-function countValues(dataset, property, event, conditions) {
-  const where = [{ property, op: "is_not_null" }, ...conditions];
-  const query = { type: "count", events: { event, where }, breakdown: [property], limit: SUGGESTION_LIMIT };
+function runCachedQuery(dataset, query) {
   const key = JSON.stringify([dataset.name, query]);
   if (!cache.has(key)) {
     cache.set(key, runQuery(dataset, query));
@@ -23,6 +22,22 @@ function countValues(dataset, property, event, conditions) {
   return cache.get(key);
 }
 
+/**
+ * Counts the values in the shortest recent window that fills the list, or else in the whole dataset. Grouping all
+ * events by a property such as an auction id would cost a hundred times more than any analysis.
+ */
+async function countValues(dataset, property, event, conditions) {
+  const where = [{ property, op: "is_not_null" }, ...conditions];
+  const query = { type: "count", events: { event, where }, breakdown: [property], limit: SUGGESTION_LIMIT };
+  const { complete_until: end } = await runCachedQuery(dataset, { type: "count", to: "1970-01-02" });
+  for (const milliseconds of end && property !== "event_type" ? WINDOW_MILLISECONDS : []) {
+    const from = new Date(Date.parse(end) - milliseconds).toISOString();
+    const response = await runCachedQuery(dataset, { ...query, from });
+    if (response.truncated) return response;
+  }
+  return runCachedQuery(dataset, query);
+}
+
 export function getPropertyType(dataset, property) {
   const type = dataset.properties[property];
   return property === "event_type" || type === "unknown" ? "string" : type;
@@ -30,7 +45,7 @@ export function getPropertyType(dataset, property) {
 
 /**
  * Returns `{value, eventCount}` for frequent values of `property` on the types `event`. If there are too many to list,
- * they are the most frequent of those that contain `searchText`.
+ * they are the most frequent recent ones of those that contain `searchText`.
  */
 export async function suggestValues(dataset, property, { event, searchText = "" } = {}) {
   let response = await countValues(dataset, property, event, []);
