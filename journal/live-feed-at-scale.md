@@ -33,8 +33,7 @@ relays it would make each of them fetch ten nodes' rows for one.
 
 With all later changes, 48 nodes on 8 cores took 240,000 events/s, which is production's 15,000 rows per node and second.
 The median node used 3.4 to 4.1% of a core and received 20 messages a second, a writer 8 to 12% and 110, the leader 190.
-The profile is flat. A store still merges its parts before it builds its run; letting the build order them would save one
-of four passes over a row.
+The profile is flat. In those runs a store merged its parts before it built its run; the build now orders them itself.
 
 ## Writers and the leader
 One writer for every 60,000 events/s, up to 2√N, each in another replica group. The first version allowed them 200
@@ -63,7 +62,9 @@ less than 0.5 s.
 ## Overload
 Refusing everything above a lag oscillates: the lag is the age of the oldest unpublished epoch, so it stays high until the
 backlog is gone, and the replicas then idle. The refused share follows the backlog divided by the rate of publishing
-instead, which responds at once. This was reasoned, and tested only with stalled replicas.
+instead, which responds at once. In a fluid model of two minutes at twice the capacity, the replicas never idled, the lag
+peaked at 12 s, and it was normal 10 s afterwards; at ten times the capacity it peaked at 57 s, since nothing is refused
+during the first 5 s of lag. Real nodes were tested only with stalled replicas and with a starved core.
 
 | 60 nodes on one core, 120 senders, 0.5 queries/s | result |
 |---|---|

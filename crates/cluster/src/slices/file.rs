@@ -41,7 +41,6 @@ impl fmt::Display for FileKey {
 }
 
 /// All rows of one [`FileKey`] whose user hash is in `range`.
-#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub range: HashRange,
     /// `None` if there are no such rows.
