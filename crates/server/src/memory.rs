@@ -13,7 +13,7 @@ const GROWTH_BYTES_PER_MILLISECOND: u64 = 3_000_000;
 const HEADROOM_DIVISOR: u64 = 4;
 const MAX_HEADROOM_BYTES: u64 = 8 << 30;
 /// The cache keeps this fraction of the limit in any case.
-const MIN_CACHE_DIVISOR: u64 = 16;
+const MIN_CACHE_DIVISOR: u64 = 8;
 
 /// Returns the physical memory of the machine, or the limit of this process's control group if that is lower.
 pub(crate) fn read_machine_memory_bytes() -> io::Result<u64> {

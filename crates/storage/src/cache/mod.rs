@@ -24,6 +24,11 @@ const ENTRY_OVERHEAD_BYTES: usize = 96;
 pub trait CacheValue: Send + Sync + 'static {
     /// Returns the size of the value's heap allocations.
     fn byte_count(&self) -> usize;
+
+    /// Returns whether computing the value again would read many times its size. Such values are evicted last.
+    fn is_summary(&self) -> bool {
+        false
+    }
 }
 
 impl<T: Copy + Send + Sync + 'static> CacheValue for Vec<T> {
@@ -47,6 +52,12 @@ struct CachedEntry {
     byte_count: usize,
 }
 
+impl CachedEntry {
+    fn count_summary_bytes(&self) -> usize {
+        if self.entry.value.is_summary() { self.byte_count } else { 0 }
+    }
+}
+
 /// The counters of a [`ColumnCache`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CacheStatistics {
@@ -61,12 +72,19 @@ pub struct CacheStatistics {
 struct State {
     entries: Vec<CachedEntry>,
     byte_count: usize,
+    /// The part of `byte_count` in [summaries](CacheValue::is_summary).
+    summary_bytes: usize,
     capacity_bytes: usize,
     /// The state of the generator that picks candidates for eviction.
     random_state: u64,
 }
 
 impl State {
+    fn subtract_size(&mut self, cached: &CachedEntry) {
+        self.byte_count -= cached.byte_count;
+        self.summary_bytes -= cached.count_summary_bytes();
+    }
+
     /// Removes random entries that were not referenced recently. In a loop over more data than fits, LRU and CLOCK
     /// would evict each entry just before its next use. Drop the result after releasing the lock.
     #[must_use]
@@ -75,10 +93,12 @@ impl State {
         while self.byte_count > self.capacity_bytes {
             self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             let index = (self.random_state >> 32) as usize % self.entries.len();
-            if !self.entries[index].entry.is_referenced.swap(false, Ordering::Relaxed) {
+            let entry = &self.entries[index].entry;
+            let is_protected = entry.value.is_summary() && self.summary_bytes <= self.capacity_bytes / 4 * 3;
+            if !is_protected && !entry.is_referenced.swap(false, Ordering::Relaxed) {
                 let cached = self.entries.swap_remove(index);
                 cached.entry.is_cached.store(false, Ordering::Relaxed);
-                self.byte_count -= cached.byte_count;
+                self.subtract_size(&cached);
                 evicted_entries.push(cached);
             }
         }
@@ -96,7 +116,7 @@ pub struct ColumnCache {
 impl ColumnCache {
     /// Creates an empty cache.
     pub fn new(capacity_bytes: usize) -> Self {
-        let state = State { entries: Vec::new(), byte_count: 0, capacity_bytes, random_state: 0 };
+        let state = State { entries: Vec::new(), byte_count: 0, summary_bytes: 0, capacity_bytes, random_state: 0 };
         Self { state: Mutex::new(state), next_owner_id: 0.into(), read_bytes: 0.into() }
     }
 
@@ -152,8 +172,10 @@ impl CacheOwner {
         }
         self.has_inserted.store(true, Ordering::Relaxed);
         let byte_count = entry.value.byte_count() + ENTRY_OVERHEAD_BYTES;
+        let cached = CachedEntry { entry: entry.clone(), owner_id: self.id, byte_count };
         let mut state = self.cache.state.lock();
-        state.entries.push(CachedEntry { entry: entry.clone(), owner_id: self.id, byte_count });
+        state.summary_bytes += cached.count_summary_bytes();
+        state.entries.push(cached);
         state.byte_count += byte_count;
         let _evicted_entries = state.evict_excess();
         drop(state);
@@ -165,7 +187,7 @@ impl Drop for CacheOwner {
         if *self.has_inserted.get_mut() {
             let mut state = self.cache.state.lock();
             let removed_entries: Vec<_> = state.entries.extract_if(.., |cached| cached.owner_id == self.id).collect();
-            state.byte_count -= removed_entries.iter().map(|cached| cached.byte_count).sum::<usize>();
+            removed_entries.iter().for_each(|cached| state.subtract_size(cached));
             drop(state);
         }
     }

@@ -67,3 +67,26 @@ fn dropping_an_owner_frees_only_its_entries() {
     assert_eq!(cache.get_statistics().byte_count, VALUE_BYTES + ENTRY_OVERHEAD_BYTES);
     assert_eq!(Vec::from_iter(slots.iter().map(CacheSlot::is_loaded)), [true, false, false, false]);
 }
+
+#[test]
+fn a_summary_outlasts_a_loop_over_many_columns() -> Result<()> {
+    struct Summary;
+
+    impl super::CacheValue for Summary {
+        fn byte_count(&self) -> usize {
+            VALUE_BYTES
+        }
+
+        fn is_summary(&self) -> bool {
+            true
+        }
+    }
+
+    let ((cache, owner), slot) = (create_cache(10), CacheSlot::default());
+    Pins::default().get_or_load(&slot, Some(&owner), || Ok(Summary))?;
+    count_loads(&create_slots(1000), Some(&owner));
+    assert!(slot.is_loaded());
+    cache.set_capacity(VALUE_BYTES);
+    assert!(!slot.is_loaded());
+    Ok(())
+}

@@ -42,6 +42,11 @@ pub(crate) struct ColumnDescriptor {
 }
 
 impl ColumnDescriptor {
+    /// Returns whether the whole column of a file is in memory.
+    pub fn is_loaded(&self) -> bool {
+        self.slot.is_loaded()
+    }
+
     /// Returns whether the column was read from a file and is still in memory.
     pub fn is_cached(&self) -> bool {
         self.slot.is_loaded()

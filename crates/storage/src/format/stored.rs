@@ -204,7 +204,7 @@ impl Container {
     ) -> Result<(PackedColumn<'_>, usize)> {
         let range = self.locate_column(column)?;
         let file = match &self.stored.content {
-            Content::File(file) if file.has_pages() && !range.is_empty() && !column.slot.is_loaded() => file,
+            Content::File(file) if file.has_pages() && !range.is_empty() && !column.is_loaded() => file,
             _ => return Ok((self.read_column(column)?, indexes.start)),
         };
         let end_index = indexes.end.min(column.packing.len);

@@ -14,8 +14,6 @@ use super::Side;
 use super::entries::Entries;
 use crate::{CacheSlot, CacheValue, Result};
 
-/// A disk reads about this many bytes in sequence in the time of one search by page.
-const BYTES_PER_SEARCH: usize = 256 << 10;
 /// 0.3% of the absent rows pass.
 const BITS_PER_ROW: usize = 12;
 
@@ -25,13 +23,13 @@ pub(crate) struct RecentFilters(Mutex<HashMap<(usize, u32), Arc<FilterState>>>);
 
 #[derive(Debug, Default)]
 struct FilterState {
-    /// The searches by page since the filter was last built.
+    /// The searches since the filter was last built.
     search_count: AtomicUsize,
     slot: CacheSlot<RecentRows>,
 }
 
 /// The (user hash, timestamp) of each row from `first_time` on.
-struct RecentRows {
+pub(super) struct RecentRows {
     first_time: i64,
     keys: BloomFilter,
 }
@@ -40,9 +38,18 @@ impl CacheValue for RecentRows {
     fn byte_count(&self) -> usize {
         self.keys.num_bits() / 8
     }
+
+    fn is_summary(&self) -> bool {
+        true
+    }
 }
 
 impl RecentRows {
+    /// Returns `false` only if the section has no row with `user_hash` and `timestamp`.
+    pub fn may_contain(&self, user_hash: u64, timestamp: i64) -> bool {
+        timestamp < self.first_time || self.keys.contains_hash(hash_key(user_hash, timestamp))
+    }
+
     fn build(side: Side, first_time: i64) -> Result<Self> {
         let (entries, mut keys) = (Entries::read(side)?, Vec::new());
         for entry in (0..entries.count()).filter(|&entry| entries.get_time_range(entry).1 >= first_time) {
@@ -62,54 +69,24 @@ fn hash_key(user_hash: u64, timestamp: i64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&timestamp.to_le_bytes(), user_hash)
 }
 
-/// The filter of one section, which passes everything until it is built.
-pub(super) struct SectionFilter<'a> {
-    side: Side<'a>,
-    state: Arc<FilterState>,
-    earliest_searched_time: i64,
-    rows: Option<&'a RecentRows>,
-}
-
-impl<'a> SectionFilter<'a> {
-    /// Opens the filter of `side` for searches from `earliest_searched_time` on.
-    pub fn open(side: Side<'a>, earliest_searched_time: i64) -> Result<Self> {
-        let key = (side.block.index(), side.section.type_code());
-        let state = side.section.run.recent_filters.0.lock().entry(key).or_default().clone();
-        let mut filter = Self { side, state, earliest_searched_time, rows: None };
-        if filter.state.slot.is_loaded() {
-            filter.load_rows()?;
-        }
-        Ok(filter)
-    }
-
-    /// Returns `false` only if the section has no row with `user_hash` and `timestamp`.
-    pub fn may_contain(&self, user_hash: u64, timestamp: i64) -> bool {
-        self.rows
-            .is_none_or(|rows| timestamp < rows.first_time || rows.keys.contains_hash(hash_key(user_hash, timestamp)))
-    }
-
-    /// Counts one search by page, and builds the filter if it is due.
-    pub fn record_search(&mut self) -> Result<()> {
-        let column_bytes = self.side.section.descriptor.rows.timestamps.packing.byte_count();
-        if self.rows.is_none()
-            && self.state.search_count.fetch_add(1, Ordering::Relaxed) > column_bytes / BYTES_PER_SEARCH
+/// Returns the filter of `side` for `search_count` searches from `earliest_time` on, unless it is not worth building yet.
+pub(super) fn load_filter(side: Side<'_>, search_count: usize, earliest_time: i64) -> Result<Option<&RecentRows>> {
+    let Side { block, section } = side;
+    let state = section.run.recent_filters.0.lock().entry((block.index(), section.type_code())).or_default().clone();
+    if !state.slot.is_loaded() {
+        if state.search_count.fetch_add(search_count, Ordering::Relaxed) + search_count
+            <= side.count_affordable_searches()
         {
-            self.state.search_count.store(0, Ordering::Relaxed);
-            self.load_rows()?;
+            return Ok(None);
         }
-        Ok(())
+        state.search_count.store(0, Ordering::Relaxed);
     }
-
-    fn load_rows(&mut self) -> Result<()> {
-        let Side { block, section } = self.side;
-        // The events seen so far are a sample, so later ones may be somewhat older.
-        let margin = section.time_range().1.saturating_sub(self.earliest_searched_time) / 4;
-        let rows = section.run.get_or_compute(&self.state.slot, |run| {
-            let block = run.read_block(block.index())?;
-            let section = block.find_section(section.type_code()).expect("both readers read the same run");
-            RecentRows::build(Side { block, section }, self.earliest_searched_time.saturating_sub(margin))
-        })?;
-        self.rows = Some(rows);
-        Ok(())
-    }
+    // The events seen so far are a sample, so later ones may be somewhat older.
+    let margin = section.time_range().1.saturating_sub(earliest_time) / 4;
+    let rows = section.run.get_or_compute(&state.slot, |run| {
+        let block = run.read_block(block.index())?;
+        let section = block.find_section(section.type_code()).expect("both readers read the same run");
+        RecentRows::build(Side { block, section }, earliest_time.saturating_sub(margin))
+    });
+    rows.map(Some)
 }

@@ -2,7 +2,7 @@
 //!
 //! The sparser run is read in order and each of its rows is searched in the denser one. Time ranges of runs, sections
 //! and users rule out most rows first, and the cold id columns are read only where timestamps are equal.
-//! A block in a file that is searched for only a few users is read by page ([`paged`]), or not at all ([`filter`]).
+//! Of a section that is only on disk, a [`filter`] rules out most other rows, and a few are searched by page ([`paged`]).
 
 mod entries;
 mod filter;
@@ -15,14 +15,15 @@ use userseq_model::HashRange;
 
 use self::entries::{Entries, Matches, match_entries};
 pub(crate) use self::filter::RecentFilters;
+use self::filter::load_filter;
 use crate::mask::Mask;
 use crate::{Block, Result, Run, RunView, Section};
 
 /// The target is read in order unless it is this many times denser. A new layer's users mostly have only recent rows,
 /// which the other run's time range rules out at once; its own time range, widened by late events, rules out nothing.
 const TARGET_PREFERENCE: usize = 4;
-/// A block is searched by page if it has this many times more rows than are searched in it.
-const PAGED_SEARCH_RATIO: usize = 256;
+/// A disk reads about this many bytes in sequence in the time of one search by page.
+const BYTES_PER_SEARCH: usize = 256 << 10;
 
 /// Returns the rows of `target`, hidden or not, whose identity is also that of a visible row of one of `others`.
 pub(crate) fn find_copies(target: &RunView, others: &[RunView]) -> Result<Mask> {
@@ -72,10 +73,6 @@ fn visit_section_pairs(
             let inner_block = inner_reader.read_block(inner_index)?;
             let Some(range) = inner_block.info().hash_range().intersect(range) else { continue };
             let outer_users = outer_block.find_users(range)?;
-            let outer_row_count =
-                outer_block.info().event_count * outer_users.len() / outer_block.info().user_count.max(1);
-            let is_paged =
-                !inner.is_in_memory() && outer_row_count * PAGED_SEARCH_RATIO < inner_block.info().event_count;
             for outer_section in outer_block.sections().filter(|_| !outer_users.is_empty()) {
                 let inner_code = inner_codes.get(&outer.event_types()[outer_section.type_code() as usize]);
                 let Some(inner_section) = inner_code.and_then(|&code| inner_block.find_section(code)) else { continue };
@@ -84,7 +81,7 @@ fn visit_section_pairs(
                         outer_entries: outer_section.find_entries(outer_users.clone())?,
                         outer: Side { block: outer_block, section: outer_section },
                         inner: Side { block: inner_block, section: inner_section },
-                        is_paged,
+                        is_repeated,
                     })?;
                 }
             }
@@ -100,11 +97,23 @@ struct Side<'a> {
     section: Section<'a>,
 }
 
+impl Side<'_> {
+    fn is_in_memory(&self) -> bool {
+        self.section.run.is_in_memory() || self.section.descriptor.rows.timestamps.is_loaded()
+    }
+
+    /// Returns the number of searches by page that cost as much as reading the whole section.
+    fn count_affordable_searches(&self) -> usize {
+        let timestamp_bytes = self.section.descriptor.rows.timestamps.packing.byte_count();
+        (timestamp_bytes + self.block.info().user_count * size_of::<u64>()) / BYTES_PER_SEARCH
+    }
+}
+
 struct SectionPair<'a> {
     outer: Side<'a>,
     inner: Side<'a>,
     outer_entries: Range<usize>,
-    is_paged: bool,
+    is_repeated: bool,
 }
 
 impl SectionPair<'_> {
@@ -112,12 +121,19 @@ impl SectionPair<'_> {
     fn find_matches(&self, matches: &mut Matches) -> Result<()> {
         let outer = Entries::read(self.outer)?;
         let is_candidate = |&entry: &usize| overlaps(outer.get_time_range(entry), self.inner.section.time_range());
-        let mut outer_entries = self.outer_entries.clone().filter(is_candidate).peekable();
-        if outer_entries.peek().is_none() {
+        let mut outer_entries = Vec::from_iter(self.outer_entries.clone().filter(is_candidate));
+        if outer_entries.is_empty() {
             return Ok(());
         }
-        if self.is_paged {
-            return paged::find_matches(&outer, outer_entries, self.inner, matches);
+        if !self.inner.is_in_memory() {
+            let earliest_time = self.outer.section.run().time_range().0;
+            let filter =
+                if self.is_repeated { load_filter(self.inner, outer_entries.len(), earliest_time)? } else { None };
+            let searches = paged::list_searches(&outer, &outer_entries, self.inner, filter)?;
+            if searches.len() <= self.inner.count_affordable_searches() {
+                return paged::find_matches(&outer, &searches, self.inner, matches);
+            }
+            outer_entries = searches.into_iter().map(|search| search.outer_entry).collect();
         }
         let (inner, mut cursor) = (Entries::read(self.inner)?, 0);
         for outer_entry in outer_entries {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::entries::{Entries, Matches, UserRows, match_entries};
-use super::filter::SectionFilter;
+use super::filter::RecentRows;
 use super::{Side, overlaps};
 use crate::Result;
 use crate::format::{ColumnDescriptor, Container};
@@ -11,28 +11,42 @@ use crate::format::{ColumnDescriptor, Container};
 /// A search reads the rest of its range at once when that has at most this many values.
 const MAX_WINDOW_LEN: usize = 512;
 
-/// Appends the matches of `outer_entries` in `inner`.
-pub(super) fn find_matches(
+/// The rows of one outer entry that the inner section may have.
+pub(super) struct Search {
+    pub outer_entry: usize,
+    time_range: (i64, i64),
+}
+
+/// Returns a search for each of `outer_entries` that has rows which neither the time range of `inner` nor its `filter`
+/// rules out.
+pub(super) fn list_searches(
     outer: &Entries,
-    outer_entries: impl Iterator<Item = usize>,
+    outer_entries: &[usize],
     inner: Side,
-    matches: &mut Matches,
-) -> Result<()> {
-    let mut filter = SectionFilter::open(inner, outer.side.section.run().time_range().0)?;
-    // The pages of one user are unlikely to be needed again, and would evict the filters.
+    filter: Option<&RecentRows>,
+) -> Result<Vec<Search>> {
+    let ((first_time, last_time), mut searches) = (inner.section.time_range(), Vec::new());
+    for &outer_entry in outer_entries {
+        let (hash, rows) = (outer.get_hash(outer_entry), outer.read_rows(outer_entry)?);
+        let is_candidate = |&time: &i64| {
+            (first_time..=last_time).contains(&time) && filter.is_none_or(|filter| filter.may_contain(hash, time))
+        };
+        let times = || rows.indexes.clone().map(|index| rows.timestamps.get(index));
+        let time_range = times().find(is_candidate).and_then(|first| Some((first, times().rfind(is_candidate)?)));
+        searches.extend(time_range.map(|time_range| Search { outer_entry, time_range }));
+    }
+    Ok(searches)
+}
+
+/// Appends the matches of `searches` in `inner`.
+pub(super) fn find_matches(outer: &Entries, searches: &[Search], inner: Side, matches: &mut Matches) -> Result<()> {
+    // The pages of one user are unlikely to be needed again.
     let container = inner.section.run.container.reopen();
-    let (first_time, last_time) = inner.section.time_range();
-    for outer_entry in outer_entries {
+    for &Search { outer_entry, time_range } in searches {
         let (hash, outer_rows) = (outer.get_hash(outer_entry), outer.read_rows(outer_entry)?);
-        let timestamps = outer_rows.timestamps.iter_range(outer_rows.indexes.clone());
-        let mut candidates =
-            timestamps.filter(|&time| (first_time..=last_time).contains(&time) && filter.may_contain(hash, time));
-        let Some(first_candidate) = candidates.next() else { continue };
-        let time_range = (first_candidate, candidates.last().unwrap_or(first_candidate));
         visit_user_rows(inner, &container, hash, time_range, |inner_rows| {
             match_entries(&outer_rows, inner_rows, matches)
         })?;
-        filter.record_search()?;
     }
     Ok(())
 }
