@@ -33,6 +33,19 @@ network or cache, so it ranks designs and predicts nothing. Seconds, 1,000 queri
   0.49 / 1.28 at 6/s. One neighbour that takes 60% of a remainder over 30 ms did better, needs no change to the order of a scan,
   and keeps extra data cached on one side only.
 
+## On one machine
+Twelve nodes, two on each of six cores, with 90 million events, at 25 queries/s. Other work kept the machine at a load average
+of 70 to 120, and the two versions also differ in their engine and format. Three alternating runs of 400 queries, in ms:
+
+| | 0.2.0: p50 | p99 | now: p50 | p99 |
+|---|---|---|---|---|
+| No fault | 55, 57, 40 | 306, 385, 175 | 67, 70, 63 | 293, 380, 205 |
+| Four busy loops on the core of two nodes | 162, 138, 195 | 1,783, 852, 1,024 | 203, 105, 110 | 746, 601, 692 |
+| One node killed | 47, 89, 57 | 177, 412, 309 | 83, 67, 63 | 301, 330, 214 |
+
+Only the slow core shows a gain. A scan here takes 7 ms of CPU, near the limit below which speeds are not sampled. Scans took
+a fifth more CPU than in 0.2.0; how much of that comes from shares that span several stores was not separated.
+
 ## Placement
 | option | outcome |
 |---|---|
