@@ -25,8 +25,10 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const DELEGATION_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// A call waits this much longer if its hedge would repeat a heavy user.
 const HEAVY_USER_HEDGE_DELAY: Duration = Duration::from_millis(500);
-/// A call waits this much longer if a successor can take over, which repeats no work and reads less cold data.
-const TAKEOVER_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A divided scan waits this much longer, also in later rounds, where a hedge scans anew what the node has kept.
+const DIVIDED_HEDGE_DELAY: Duration = Duration::from_millis(600);
+/// A delegation of divided scans waits this much longer. It is nearly always late because of one of its scans.
+const DIVIDED_DELEGATION_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 impl Tree {
     /// Returns the first result for the ranges of `call`: from its own node, or from the other replicas once that node
@@ -66,7 +68,8 @@ impl Tree {
         let hedge = async {
             let extra_delay = HEAVY_USER_HEDGE_DELAY * call.has_heavy_user().into()
                 + DELEGATION_HEDGE_DELAY * call.is_delegation.into()
-                + TAKEOVER_HEDGE_DELAY * call.shares[0].successor.is_some().into();
+                + DIVIDED_HEDGE_DELAY * round.is_divided.into()
+                + DIVIDED_DELEGATION_HEDGE_DELAY * (round.is_divided && call.is_delegation).into();
             let median_duration = *siblings.median_time.wait().await - siblings.start;
             tokio::time::sleep_until(
                 siblings.start + MIN_HEDGE_DELAY.max(median_duration * HEDGE_DELAY_FACTOR) + extra_delay,

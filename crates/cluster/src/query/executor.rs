@@ -163,6 +163,7 @@ impl Executor {
             arrival_time: grant.arrival_time,
             dataset_size: self.tree.planner.get_dataset_size(pinned.dataset_id),
             rotation: rotation_counter.fetch_add(1, Ordering::Relaxed),
+            is_divided: grant.assignment.is_some(),
             depth: 0,
         };
         let assignment = match grant.assignment {

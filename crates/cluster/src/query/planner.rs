@@ -9,8 +9,9 @@ use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Peer};
 
 use super::health::HealthMonitor;
-use super::plan::{FAN_OUT, Rank, Share, coalesce_ranges, cut_subtrees, divide_ranges, list_delegates};
+use super::plan::{FAN_OUT, Rank, Share, Successor, coalesce_ranges, cut_subtrees, divide_ranges, list_delegates};
 use super::protocol::{DatasetSize, Round};
+use super::scan_slots::Priority;
 use crate::context::Context;
 
 /// The nodes that were already asked for some ranges, and why they did not answer.
@@ -73,19 +74,23 @@ impl Planner {
         let view = View { state: self.context.catalog.get_state(), health: &self.health, exclusions };
         let calls = match cut_subtrees(shares) {
             Some(subtrees) => subtrees.into_iter().map(|subtree| view.plan_delegation(round, subtree)).collect(),
-            None => view.plan_scans(shares),
+            None => view.plan_scans(round, shares),
         };
         calls.map_err(|range| describe_exhaustion(range, exclusions))
     }
 
-    /// Returns the end of `share` that its successor replicates, if that is healthy.
+    /// Returns the end of `share` that its successor may take over, if that is healthy.
     pub fn find_takeover_range(&self, share: &Share, exclusions: &Exclusions) -> Option<HashRange> {
         let view = View { state: self.context.catalog.get_state(), health: &self.health, exclusions };
-        let node_id = share.successor.filter(|node_id| view.get_rank(*node_id) == Rank::Healthy)?;
+        let Successor { node_id, max_width } =
+            share.successor.filter(|next| view.get_rank(next.node_id) == Rank::Healthy)?;
         let last_range = *share.ranges.last()?;
         let partitions = view.state.placement.find_partitions(last_range).iter().rev();
         let first_partition = partitions.take_while(|partition| partition.replicas.contains(&node_id)).last()?;
-        Some(HashRange::new(first_partition.range.first.max(last_range.first), last_range.last))
+        Some(HashRange::new(
+            first_partition.range.first.max(last_range.first).max(last_range.last.saturating_sub(max_width)),
+            last_range.last,
+        ))
     }
 }
 
@@ -105,11 +110,13 @@ impl View<'_> {
         }
     }
 
-    fn plan_scans(&self, shares: &[Share]) -> Result<Vec<Call>, HashRange> {
+    fn plan_scans(&self, round: &Round, shares: &[Share]) -> Result<Vec<Call>, HashRange> {
         let mut calls = Vec::new();
         for share in shares {
             let shares = match self.get_rank(share.node_id) {
                 Rank::Healthy => vec![share.clone()],
+                // Another replica would have to scan what this one has kept.
+                Rank::Degraded if round.priority == Priority::LaterRound => vec![share.clone()],
                 _ => divide_ranges(&self.state.placement, &share.ranges, |node_id| self.get_rank(node_id), |_| 1.0)?,
             };
             for share in shares {

@@ -32,6 +32,8 @@ pub(super) struct Round {
     pub dataset_size: Option<DatasetSize>,
     /// Selects among equally good delegates and replicas. It is the same in every round of a query.
     pub rotation: usize,
+    /// Whether all replicas scan. A hedge then repeats a long scan, on data that may not be cached.
+    pub is_divided: bool,
     /// How many times the ranges have been delegated.
     pub depth: u8,
 }
@@ -105,7 +107,7 @@ impl Failure {
 #[derive(Serialize, Deserialize)]
 pub(super) struct ScanRecord {
     pub share: Share,
-    /// The wall time without the waits for the snapshot and for other scans, or 0 if it says nothing of the node's speed.
+    /// The wall time without the waits for the snapshot, other scans and the disk, or 0 if it says nothing of the node's speed.
     pub busy_seconds: f64,
 }
 

@@ -119,8 +119,11 @@ impl Scanner {
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
         tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
+        if share.successor.is_some() && !usage.disk_time.is_zero() {
+            self.replicas.request_warm_up(round.dataset_id, &share.ranges);
+        }
         let busy_seconds = match round.priority {
-            Priority::FirstRound => critical_path.scan_seconds + critical_path.disk_seconds,
+            Priority::FirstRound => critical_path.scan_seconds,
             _ => 0.0,
         };
         let share = Share { node_id: self.node_id, ranges: Vec::clone(&ranges), successor: None, ..share };

@@ -1,7 +1,8 @@
 //! Estimates the relative speed of each node from the scans of recent queries.
 //!
 //! All nodes scan for the same queries, so comparing them within a query cancels its cost. A speed includes whatever
-//! else delays a scan: other roles of the node, other processes, a cold cache, or denser data.
+//! else delays a scan: other roles of the node, other processes, or denser data. It excludes reads from disk: moving
+//! a share away from a cold node would make its neighbours cold.
 
 use std::collections::BTreeMap;
 
@@ -36,10 +37,7 @@ impl SpeedSample {
     /// Returns `None` if the scans were too few or too short to tell.
     pub fn new(scans: &[ScanRecord]) -> Option<Self> {
         let scans = Vec::from_iter(scans.iter().filter(|scan| !scan.share.has_heavy_user && scan.busy_seconds > 0.0));
-        let get_log_speed = |scan: &ScanRecord| {
-            let width: u128 = scan.share.ranges.iter().map(|range| range.width()).sum();
-            (width as f64 / scan.busy_seconds).ln()
-        };
+        let get_log_speed = |scan: &ScanRecord| (scan.share.sum_widths() as f64 / scan.busy_seconds).ln();
         let median_seconds = find_median(scans.iter().map(|scan| scan.busy_seconds))?;
         let median = find_median(scans.iter().map(|scan| get_log_speed(scan)))?;
         let log_speeds = scans.iter().map(|scan| (scan.share.node_id, (get_log_speed(scan) - median) as f32)).collect();

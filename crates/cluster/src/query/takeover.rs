@@ -103,7 +103,7 @@ impl Tree {
     /// Returns the last hash that the scan keeps, once it has given up some.
     async fn shorten_when_late(&self, call: &Call, scan_id: u64, exclusions: &Exclusions, siblings: &Siblings) -> u64 {
         let Some(successor) = call.shares[0].successor else { return std::future::pending().await };
-        siblings.wait_until_free(successor).await;
+        siblings.wait_until_free(successor.node_id).await;
         loop {
             tokio::time::sleep(MIN_LAG.max(siblings.start.elapsed() / LAG_DIVISOR)).await;
             if let Some(range) = self.planner.find_takeover_range(&call.shares[0], exclusions)
@@ -130,7 +130,7 @@ impl Tree {
         exclusions: &Exclusions,
     ) -> Result<Option<Aggregate>, Failure> {
         let (node_id, ranges) = (
-            share.successor.unwrap_or(share.node_id),
+            share.successor.map_or(share.node_id, |successor| successor.node_id),
             Vec::from_iter(share.ranges.iter().filter_map(|part| part.intersect(range))),
         );
         if ranges.is_empty() {

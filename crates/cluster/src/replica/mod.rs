@@ -23,6 +23,7 @@ mod recovery;
 mod report;
 mod state;
 mod swap;
+mod warm_up;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -105,6 +106,9 @@ pub(crate) struct Replicas {
     table: Mutex<Arc<Table>>,
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
+    /// The newest request for a warm-up that has not started.
+    pending_warm_up: Mutex<Option<(DatasetId, Vec<HashRange>)>>,
+    warm_up_request: Notify,
     /// As of the last progress report.
     totals: Mutex<StoreTotals>,
     /// The snapshot and the expiry time of each pin, by dataset and pin id.
@@ -140,6 +144,8 @@ impl Replicas {
             limits,
             table: Mutex::default(),
             changes: Notify::new(),
+            pending_warm_up: Mutex::default(),
+            warm_up_request: Notify::new(),
             totals: Mutex::default(),
             pins: Mutex::default(),
         });
@@ -160,6 +166,7 @@ impl Replicas {
         context.environment().spawn(replicas.clone().record_idle_intervals());
         context.environment().spawn(replicas.clone().report_progress());
         context.environment().spawn(replicas.clone().release_snapshots());
+        context.environment().spawn(replicas.clone().warm_up_margins());
         replicas
     }
 

@@ -10,7 +10,7 @@ use crate::run::SectionDescriptor;
 use crate::{Result, Section};
 
 /// Columns that no scan has asked for fill at most this percentage of the cache.
-const MAX_SPECULATIVE_PERCENTAGE: usize = 75;
+const MAX_SPECULATIVE_PERCENTAGE: usize = 85;
 
 /// The parts of a store that are cached.
 #[derive(Default)]
@@ -52,20 +52,45 @@ impl Store {
         if self.warm_up_runs(&load.runs)? {
             return Ok(());
         }
-        let has_room = |_: Section, _| {
-            let statistics = self.options.column_cache.get_statistics();
-            statistics.byte_count < statistics.capacity_bytes / 100 * MAX_SPECULATIVE_PERCENTAGE
-        };
-        read_columns(&load.runs, expected_ranges, has_room)
+        read_columns(&load.runs, expected_ranges, |_, _| self.has_cache_room())
+    }
+
+    /// Caches, of the users in `ranges`, the columns that are cached of any of `stores`, while there is room.
+    pub fn warm_up_ranges(stores: &[&Self], ranges: &[HashRange]) -> Result<()> {
+        let columns = stores.iter().flat_map(|store| store.read_cache_profile().columns).collect();
+        let profile = CacheProfile { ranges: Vec::new(), columns };
+        for store in stores {
+            let runs = Vec::from_iter(store.list_stored_layers().into_iter().flat_map(|layer| layer.runs));
+            read_columns(&runs, ranges, |section, index| store.has_cache_room() && profile.has_column(section, index))?;
+        }
+        Ok(())
+    }
+
+    fn has_cache_room(&self) -> bool {
+        let statistics = self.options.column_cache.get_statistics();
+        statistics.byte_count < statistics.capacity_bytes / 100 * MAX_SPECULATIVE_PERCENTAGE
+    }
+
+    fn list_stored_layers(&self) -> Vec<Layer> {
+        self.state
+            .lock()
+            .iter_current_layers()
+            .filter(|layer| layer.is_flushed() && !layer.is_cached())
+            .cloned()
+            .collect()
+    }
+
+    fn read_cache_profile(&self) -> CacheProfile {
+        self.list_stored_layers()
+            .iter()
+            .max_by_key(|layer| layer.estimate_visible_rows())
+            .map(CacheProfile::new)
+            .unwrap_or_default()
     }
 
     /// Caches the parts of `runs` that are cached of the store, and returns whether there are any such.
     pub(super) fn warm_up_runs(&self, runs: &[LayerRun]) -> Result<bool> {
-        let state = self.state.lock();
-        let stored_layers = state.iter_current_layers().filter(|layer| layer.is_flushed() && !layer.is_cached());
-        let largest_layer = stored_layers.max_by_key(|layer| layer.estimate_visible_rows()).cloned();
-        drop(state);
-        let profile = largest_layer.as_ref().map(CacheProfile::new).unwrap_or_default();
+        let profile = self.read_cache_profile();
         read_columns(runs, &profile.ranges, |section, property_index| profile.has_column(section, property_index))?;
         Ok(!profile.ranges.is_empty())
     }

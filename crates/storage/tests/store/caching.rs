@@ -55,6 +55,8 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
     store.compact()?;
     assert_eq!(scan_range(&store, &cache, FIRST_HALF)?, 0);
     assert!(scan_range(&store, &cache, last_hashes)? > 0);
+    Store::warm_up_ranges(&[&store], &[HashRange::FULL])?;
+    assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
     Ok(())
 }
 

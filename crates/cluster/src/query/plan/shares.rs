@@ -42,10 +42,24 @@ pub struct Share {
     pub node_id: NodeId,
     /// Coalesced.
     pub ranges: Vec<HashRange>,
-    /// The replica that takes over the end of the last range if this node is slow. Usually its own share follows there.
-    pub successor: Option<NodeId>,
+    pub successor: Option<Successor>,
     /// Whether the scan may take much longer than others on any replica, so that it goes to the least busy one.
     pub has_heavy_user: bool,
+}
+
+impl Share {
+    /// Returns the number of hashes.
+    pub fn sum_widths(&self) -> u128 {
+        self.ranges.iter().map(|range| range.width()).sum()
+    }
+}
+
+/// The replica that takes over the end of a share if its node is slow. Usually its own share follows there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    pub node_id: NodeId,
+    /// The most hashes to take: half as many as its own share has. More would make a slow replica the next straggler.
+    pub max_width: u64,
 }
 
 /// Adjacent partitions that have the same replicas.
@@ -253,6 +267,7 @@ struct ShareList {
 impl ShareList {
     /// Ranges must be added in hash order.
     fn add_range(&mut self, node_id: NodeId, range: HashRange, successor: Option<NodeId>) {
+        let successor = successor.map(|node_id| Successor { node_id, max_width: 0 });
         let empty_share = Share { node_id, ranges: Vec::new(), successor, has_heavy_user: false };
         let share = self.ordinary_shares.entry(node_id).or_insert(empty_share);
         share.ranges.push(range);
@@ -263,7 +278,12 @@ impl ShareList {
         self.heavy_shares.push(Share { node_id, ranges: vec![range], successor: None, has_heavy_user: true });
     }
 
-    fn into_shares(self) -> Vec<Share> {
+    fn into_shares(mut self) -> Vec<Share> {
+        let widths =
+            BTreeMap::from_iter(self.ordinary_shares.iter().map(|(node_id, share)| (*node_id, share.sum_widths())));
+        for successor in self.ordinary_shares.values_mut().filter_map(|share| share.successor.as_mut()) {
+            successor.max_width = widths.get(&successor.node_id).map_or(0, |width| (width / 2) as u64);
+        }
         let shares = self.heavy_shares.into_iter().chain(self.ordinary_shares.into_values());
         shares.map(|share| Share { ranges: coalesce_ranges(share.ranges), ..share }).collect()
     }

@@ -68,7 +68,13 @@ fn equal_replicas_scan_a_third_each() {
     let shares = divide_by_speed(&create_groups(1), |_| 1.0);
     let ranges: Vec<HashRange> = shares.iter().flat_map(|share| share.ranges.clone()).collect();
     assert_eq!(ranges, HashRange::FULL.split(3).collect::<Vec<_>>());
-    assert_eq!(Vec::from_iter(shares.iter().map(|share| share.successor.unwrap().0)), [1, 2, 0]);
+    assert_eq!(Vec::from_iter(shares.iter().map(|share| share.successor.unwrap().node_id.0)), [1, 2, 0]);
+}
+
+#[test]
+fn a_slow_successor_takes_over_little() {
+    let shares = divide_by_speed(&create_groups(1), |number| [4.0, 1.0, 3.0][number as usize]);
+    assert_eq!(shares[0].successor, Some(Successor { node_id: NodeId(1), max_width: 1 << 60 }));
 }
 
 #[test]
@@ -77,7 +83,8 @@ fn a_ring_gives_each_node_one_range_in_proportion_to_its_speed() {
     let shares = divide_by_speed(&create_ring(300), get_speed);
     assert!(measure_imbalance(&shares, get_speed) < 1.13, "{}", measure_imbalance(&shares, get_speed));
     assert!(shares.iter().map(|share| share.ranges.len()).sum::<usize>() <= 301);
-    let is_followed_by_successor = |share: &&Share| share.successor == Some(NodeId((share.node_id.0 + 1) % 300));
+    let is_followed_by_successor =
+        |share: &&Share| share.successor.unwrap().node_id == NodeId((share.node_id.0 + 1) % 300);
     assert!(shares.iter().filter(is_followed_by_successor).count() >= 295);
 }
 
