@@ -17,7 +17,7 @@ use crate::directory_lock::lock_directory;
 use crate::host_list::{Host, read_hosts, select_seeds};
 use crate::inputs::count_cores;
 use crate::local_cluster::{LocalCluster, NodeOptions, list_ports};
-use crate::output::print_outcome;
+use crate::output::{OutputFormat, print_json, print_text};
 use crate::render::escape_text;
 use crate::signals::TerminationSignals;
 
@@ -115,7 +115,10 @@ impl CheckArguments {
         let summary = format!("All {node_count} nodes on {host_count} hosts are up and fully replicated.");
         let lines = Vec::from_iter(problems.iter().take(MAX_LISTED_PROBLEMS).map(|problem| escape_text(problem)));
         let text = if problems.is_empty() { summary } else { lines.join("\n") };
-        print_outcome(arguments.format, &json!({"problems": problems}), &text)?;
+        match arguments.format {
+            OutputFormat::Json => print_json(&json!({"problems": problems}))?,
+            OutputFormat::Table => print_text(text + "\n")?,
+        }
         ensure!(problems.is_empty(), "the cluster has {} problems", problems.len());
         Ok(())
     }
