@@ -130,7 +130,7 @@ impl DictionaryMerger {
                 }
             })?;
         } else {
-            texts.visit(used.iter_entries(), |text| self.sorter.add(text))?;
+            texts.visit_selected(used.iter_entries(), |text| self.sorter.add(text))?;
         }
         self.used_sets.push(used);
         Ok(())

@@ -117,3 +117,15 @@ fn each_layout_is_chosen_where_it_fits_and_keeps_every_value() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_changed_byte_leaves_a_uuid_only_if_it_is_spelled_again_exactly() {
+    for text in ["67e55044-10b1-426f-9247-bb680e5fe0c8", "67E5504410B1426F9247BB680E5FE0C8"] {
+        for (index, byte) in (0..text.len()).flat_map(|index| (0..128).map(move |byte| (index, byte))) {
+            let mut changed = text.to_owned();
+            changed.replace_range(index..=index, char::from(byte).encode_utf8(&mut [0; 4]));
+            StyledUuid::parse(&changed).inspect(|uuid| assert_eq!(uuid.spell(&mut IdBuffer::default()), changed));
+        }
+        assert!(StyledUuid::parse(&format!("é{}", &text[2..])).is_none());
+    }
+}

@@ -3,22 +3,23 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
-use uuid::fmt::{Hyphenated, Simple};
+use uuid_simd::{AsOut, AsciiCase};
 
 use super::{ColumnDescriptor, Container, ContainerWriter};
 use crate::{PackedColumn, Result};
 
+const HYPHENATED_LEN: usize = 36;
+const DIGIT_COUNT: usize = 32;
 /// Rotating the high half by this many bits moves the version to its top, where packing removes it.
 const VERSION_ROTATION: u32 = 48;
 
 /// Room for the text of an id that is not stored as text.
 #[derive(Clone, Copy, Debug)]
-pub struct IdBuffer([u8; Hyphenated::LENGTH]);
+pub struct IdBuffer([u8; HYPHENATED_LEN]);
 
 impl Default for IdBuffer {
     fn default() -> Self {
-        Self([0; Hyphenated::LENGTH])
+        Self([0; HYPHENATED_LEN])
     }
 }
 
@@ -52,11 +53,14 @@ impl StyledUuid {
     #[inline]
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let bytes = text.as_bytes();
-        let has_hyphens = bytes.len() == Hyphenated::LENGTH;
-        if !has_hyphens && bytes.len() != Simple::LENGTH {
+        let has_hyphens = bytes.len() == HYPHENATED_LEN;
+        if !has_hyphens && bytes.len() != DIGIT_COUNT {
             return None;
         }
-        let halves = Uuid::try_parse_ascii(bytes).ok()?.as_u64_pair().into();
+        let mut octets = [0; 16];
+        let parse = if has_hyphens { uuid_simd::parse_hyphenated } else { uuid_simd::parse_simple };
+        let number = u128::from_be_bytes(*parse(bytes, octets.as_out()).ok()?);
+        let halves = [(number >> 64) as u64, number as u64];
         // Bit 6 is set only in letters, and bit 5 is clear only in uppercase ones.
         let words = bytes.as_chunks::<4>().0.iter().map(|&word| u32::from_le_bytes(word));
         let (lower, upper) =
@@ -73,13 +77,17 @@ impl StyledUuid {
 
     #[inline]
     pub(crate) fn spell(self, buffer: &mut IdBuffer) -> &str {
-        let uuid = Uuid::from_u64_pair(self.halves[0], self.halves[1]);
-        match self.style {
-            UuidStyle::Lowercase => uuid.hyphenated().encode_lower(&mut buffer.0),
-            UuidStyle::Uppercase => uuid.hyphenated().encode_upper(&mut buffer.0),
-            UuidStyle::LowercaseWithoutHyphens => uuid.simple().encode_lower(&mut buffer.0),
-            UuidStyle::UppercaseWithoutHyphens => uuid.simple().encode_upper(&mut buffer.0),
-        }
+        let octets = (u128::from(self.halves[0]) << 64 | u128::from(self.halves[1])).to_be_bytes();
+        let is_uppercase = matches!(self.style, UuidStyle::Uppercase | UuidStyle::UppercaseWithoutHyphens);
+        let case = if is_uppercase { AsciiCase::Upper } else { AsciiCase::Lower };
+        let text: &[u8] = if self.style.has_hyphens() {
+            uuid_simd::format_hyphenated(&octets, buffer.0.as_out(), case)
+        } else {
+            let digits = buffer.0.first_chunk_mut().expect("the buffer has room for the digits");
+            uuid_simd::format_simple(&octets, digits.as_out(), case)
+        };
+        // SAFETY: hexadecimal digits and hyphens are ASCII.
+        unsafe { str::from_utf8_unchecked(text) }
     }
 
     /// Returns whether the letter case matters for this number.

@@ -113,7 +113,7 @@ impl<'a> Dictionary<'a> {
         mut visit: impl FnMut(usize, &str),
     ) -> Result<()> {
         let (buffer, mut visited_indexes) = (&mut TextBuffer::default(), indexes.clone());
-        self.texts.visit(indexes.map(|index| self.get_stored_index(index)), |text| {
+        self.texts.visit_selected(indexes.map(|index| self.get_stored_index(index)), |text| {
             visited_indexes.next().inspect(|&index| visit(index, text.spell(buffer)));
         })
     }

@@ -14,11 +14,6 @@ const MAX_SYMBOL_BYTES: usize = 8;
 /// The library draws 16 kB from the sample.
 const SAMPLE_TEXT_COUNT: usize = 2048;
 
-#[inline]
-pub(super) fn has_terminator(text: &str) -> bool {
-    memchr::memchr(TERMINATOR, text.as_bytes()).is_some()
-}
-
 /// The substring of each code.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(try_from = "Vec<Vec<u8>>", into = "Vec<Vec<u8>>")]
@@ -90,38 +85,26 @@ impl SymbolTable {
 }
 
 /// Compresses strings with a symbol table that was trained on similar ones.
-pub(super) struct TextCompressor {
-    compressor: Compressor,
-    terminated_text: Vec<u8>,
-}
+pub(super) struct TextCompressor(Compressor);
 
 impl TextCompressor {
     pub fn train(texts: &TextColumn) -> Self {
         let indexes = (0..texts.len()).step_by(texts.len().div_ceil(SAMPLE_TEXT_COUNT).max(1));
         let sample = Vec::from_iter(indexes.map(|index| [texts.get(index).as_bytes(), &[TERMINATOR]].concat()));
-        let compressor = Compressor::train(&sample.iter().map(Vec::as_slice).collect());
-        Self { compressor, terminated_text: Vec::new() }
+        Self(Compressor::train(&sample.iter().map(Vec::as_slice).collect()))
     }
 
     pub fn create_symbol_table(&self) -> SymbolTable {
-        let (symbols, lengths) = (self.compressor.symbol_table(), self.compressor.symbol_lengths());
+        let (symbols, lengths) = (self.0.symbol_table(), self.0.symbol_lengths());
         SymbolTable {
             symbols: std::array::from_fn(|code| symbols.get(code).copied().unwrap_or(Symbol::ZERO)),
             lengths: std::array::from_fn(|code| lengths.get(code).copied().unwrap_or(0)),
         }
     }
 
-    /// Appends the codes of `text` and its terminator to `output`.
-    #[inline]
-    pub fn compress(&mut self, text: &str, output: &mut Vec<u8>) {
-        self.terminated_text.clear();
-        self.terminated_text.extend_from_slice(text.as_bytes());
-        self.terminated_text.push(TERMINATOR);
-        output.reserve(2 * self.terminated_text.len() + MAX_SYMBOL_BYTES);
-        // SAFETY: a byte takes at most two bytes of codes, which were reserved, and the call initializes `len` bytes.
-        unsafe {
-            let len = self.compressor.compress_into(&self.terminated_text, output.spare_capacity_mut());
-            output.set_len(output.len() + len);
-        }
+    /// Appends the codes of each of `texts`, which end with their terminators, to `output`, and the offset at which they
+    /// end to `end_offsets`.
+    pub fn compress(&self, texts: &[&[u8]], output: &mut Vec<u8>, end_offsets: &mut Vec<u64>) {
+        self.0.compress_bulk_into::<{ Compressor::DEFAULT_BULK_LANES }>(texts, output, end_offsets);
     }
 }

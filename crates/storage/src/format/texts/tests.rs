@@ -59,7 +59,10 @@ fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Resu
         for step in [3, 500] {
             let (indexes, mut writer) = ((0..expected.len()).step_by(step), ContainerWriter::default());
             let copy = TextsDescriptor::copy(&mut writer, texts, indexes.clone(), indexes.len())?;
-            let expected_copy = Vec::from_iter(indexes.map(|index| expected[index].clone()));
+            let expected_copy = Vec::from_iter(indexes.clone().map(|index| expected[index].clone()));
+            let mut selected = Vec::new();
+            texts.visit_selected(indexes, |text| selected.push(text.spell(buffer).to_owned()))?;
+            assert_eq!(selected, expected_copy);
             assert_eq!(list_texts(copy.bind(&open_columns(writer)?))?, expected_copy);
         }
     }

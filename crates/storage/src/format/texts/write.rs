@@ -1,10 +1,11 @@
 //! Writes lists of strings, choosing the encoding of each page.
 
-use std::mem::take;
+use std::mem::{replace, take};
 
+use memchr::memchr_iter;
 use userseq_model::TextColumn;
 
-use super::symbols::{TextCompressor, has_terminator};
+use super::symbols::{TERMINATOR, TextCompressor};
 use super::text::TextForm;
 use super::{
     PageDescriptor, PlainTextsDescriptor, SortedTexts, StoredText, TextBuffer, Texts, TextsDescriptor, UUID_MIDDLE_BITS,
@@ -52,12 +53,32 @@ impl<'a> PageWriter<'a> {
     }
 
     #[inline]
-    fn push_compressed(&mut self, append_codes: impl FnOnce(&mut Vec<u8>)) {
+    fn push_compressed(&mut self, codes: &[u8]) {
         if !(1..PAGE_LEN).contains(&self.code_offsets.len()) {
             self.finish_page();
         }
         self.code_offsets.push(self.codes.len() as u64);
-        append_codes(&mut self.codes);
+        self.codes.extend_from_slice(codes);
+    }
+
+    /// Writes `texts` as one compressed page, and returns whether it could: none may contain the terminator.
+    fn write_compressed_page(&mut self, texts: &[StoredText], compressor: &TextCompressor) -> bool {
+        let (mut bytes, mut ends, buffer) = (Vec::new(), Vec::with_capacity(texts.len()), &mut TextBuffer::default());
+        for text in texts {
+            bytes.extend_from_slice(text.spell(buffer).as_bytes());
+            bytes.push(TERMINATOR);
+            ends.push(bytes.len());
+        }
+        if memchr_iter(TERMINATOR, &bytes).count() != texts.len() {
+            return false;
+        }
+        let terminated_texts = ends.iter().scan(0, |start, &end| Some(&bytes[replace(start, end)..end]));
+        self.finish_page();
+        self.code_offsets.push(0);
+        compressor.compress(&Vec::from_iter(terminated_texts), &mut self.codes, &mut self.code_offsets);
+        self.code_offsets.pop();
+        self.finish_page();
+        true
     }
 
     fn finish_page(&mut self) {
@@ -95,7 +116,7 @@ impl TextsDescriptor {
         {
             return PlainTextsDescriptor::write(writer, texts).into();
         }
-        let mut compressor = is_compressed.then(|| TextCompressor::train(&sorted.texts));
+        let compressor = is_compressed.then(|| TextCompressor::train(&sorted.texts));
         let (mut pages, buffer) = (PageWriter::new(writer), &mut TextBuffer::default());
         let (mut texts, mut page) = (sorted.iter(), Vec::new());
         loop {
@@ -106,16 +127,15 @@ impl TextsDescriptor {
                 return Self { pages: pages.finish(), symbols };
             }
             let are_uuids = page.iter().all(|text| matches!(text.0, TextForm::Uuid(_)));
-            let mut compressor = compressor
-                .as_mut()
-                .filter(|_| !are_uuids && !page.iter().any(|text| has_terminator(text.spell(buffer))));
+            if !are_uuids
+                && compressor.as_ref().is_some_and(|compressor| pages.write_compressed_page(&page, compressor))
+            {
+                continue;
+            }
             for text in &page {
-                match (text.0, &mut compressor) {
-                    (TextForm::Uuid(uuid), _) if are_uuids => pages.push_uuid(uuid),
-                    (_, Some(compressor)) => {
-                        pages.push_compressed(|codes| compressor.compress(text.spell(buffer), codes))
-                    }
-                    (_, None) => pages.push_plain(text.spell(buffer)),
+                match text.0 {
+                    TextForm::Uuid(uuid) if are_uuids => pages.push_uuid(uuid),
+                    _ => pages.push_plain(text.spell(buffer)),
                 }
             }
         }
@@ -133,7 +153,7 @@ impl TextsDescriptor {
         texts.visit(indexes, |text: StoredText| match text.0 {
             TextForm::Uuid(uuid) => pages.push_uuid(uuid),
             TextForm::Compressed(codes, _) if symbols.is_some() => {
-                pages.push_compressed(|output| output.extend_from_slice(codes));
+                pages.push_compressed(codes);
             }
             _ => pages.push_plain(text.spell(buffer)),
         })?;
