@@ -1,7 +1,7 @@
 //! A scan that outgrows its memory budget fails before it allocates a multiple of it.
 
 use anyhow::Result;
-use userseq_engine::{Engine, ScanControl, ScanError, ScanRequest};
+use userseq_engine::{Engine, Partial, ScanControl, ScanError, ScanRequest};
 use userseq_model::{ErrorCode, Event, HashRange, OwnedId, PropertyType, Schema, Value};
 use userseq_testkit::CommitKind;
 
@@ -50,5 +50,38 @@ fn the_budget_is_checked_within_one_user() -> Result<()> {
         let memory_bytes = exceed_budget(&format!(r#"{{"type": {analysis}, "breakdown": "page"}}"#), 1)?;
         assert!(memory_bytes <= 2 * BUDGET_BYTES, "{analysis} asked for {memory_bytes} bytes");
     }
+    Ok(())
+}
+
+/// Counts the events whose unique `url` passes `condition`, under `control`.
+fn count_unique_urls(condition: &str, control: &ScanControl) -> Result<Result<Partial, ScanError>> {
+    let (schema, mut layout) = (Schema::with_properties([("url", PropertyType::String)])?, Layout::create_plain()?);
+    let create_event = |index: u64| Event {
+        user_id: OwnedId::Integer(index % 100),
+        timestamp: 0,
+        event_type: "click".to_owned(),
+        event_id: OwnedId::Integer(index),
+        properties: [("url".to_owned(), Value::String(format!("https://shop.example/products/{index}")))].into(),
+    };
+    layout.commit(1, &schema, &CommitKind::Bulk, &Vec::from_iter((0..GROUP_COUNT).map(create_event)))?;
+    let query = format!(r#"{{"type": "count", "events": {{"where": [{{"property": "url", {condition}}}]}}}}"#);
+    let inputs = [(layout.get_snapshots(1)?.remove(0), HashRange::FULL)];
+    Ok(Engine::new(0).scan(&ScanRequest::new(0, &query, &schema)?, &inputs, control))
+}
+
+#[test]
+fn a_condition_on_a_unique_property_needs_less_than_two_bytes_per_value() -> Result<()> {
+    for condition in [r#""op": "eq", "value": "https://shop.example/products/7""#, r#""op": "regex", "value": "7$""#] {
+        let partial = count_unique_urls(condition, &ScanControl::new(2 * GROUP_COUNT as usize))??;
+        assert_eq!(partial.event_count(), GROUP_COUNT);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_accepted_codes_of_a_condition_are_charged() -> Result<()> {
+    let control = ScanControl::new(GROUP_COUNT as usize / 16);
+    let outcome = count_unique_urls(r#""op": "contains", "value": "absent""#, &control)?;
+    assert!(matches!(outcome, Err(ScanError::Query(error)) if error.code == ErrorCode::TooLarge));
     Ok(())
 }

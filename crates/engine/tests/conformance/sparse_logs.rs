@@ -31,12 +31,14 @@ fn generate_events(seed: u64, event_count: u64) -> Vec<Event> {
             ("country", format!("country_{}", user % 7)),
             ("url", format!("https://shop.example/{}?click={seed}-{index}", random.random_range(0..50))),
         ];
+        let texts = properties.map(|(name, text)| (name, Value::String(text)));
+        let placement = ("placement", Value::Integer(random.random_range(0..40)));
         Event {
             user_id: OwnedId::Integer(user),
             timestamp: origin + random.random_range(0..30 * MICROS_PER_DAY),
             event_type: event_type.to_owned(),
             event_id: OwnedId::Integer(index),
-            properties: properties.map(|(name, text)| (name.to_owned(), Value::String(text))).into(),
+            properties: texts.into_iter().chain([placement]).map(|(name, value)| (name.to_owned(), value)).collect(),
         }
     };
     (0..event_count).map(generate_event).collect()
@@ -63,6 +65,8 @@ fn list_queries() -> Vec<Json> {
             json!({"type": "count", "events": click, "user_filters": [{"event": "impression", "where": conditions, "min_count": 2}]}),
             json!({"type": "funnel", "steps": [impression, click, purchase]}),
             json!({"type": "funnel", "steps": [impression, click], "breakdown": ["country"], "interval": "week"}),
+            json!({"type": "funnel", "steps": [impression, click, purchase], "breakdown": ["placement"],
+                   "hold_constant": {"property": "placement", "steps": [1, 2]}}),
             json!({"type": "retention", "start": click, "return": impression, "periods": 40, "mode": "on_or_after"}),
             json!({"type": "attribution", "conversion": purchase, "touches": [impression], "breakdown": ["advertiser"]}),
         ];
@@ -87,6 +91,7 @@ fn pruned_scans_match_the_reference() -> Result<()> {
     operations.insert(0, Operation::Commit(CommitKind::Bulk, base));
     operations.push(Operation::Commit(CommitKind::Live, generate_events(2, 2_000)));
     operations.extend(list_queries().into_iter().map(|query| Operation::Query(query, 0)));
-    let schema = Schema::with_properties(["advertiser", "country", "url"].map(|name| (name, PropertyType::String)))?;
+    let texts = ["advertiser", "country", "url"].map(|name| (name, PropertyType::String));
+    let schema = Schema::with_properties(texts.into_iter().chain([("placement", PropertyType::Integer)]))?;
     Scenario { schema, operations }.check(&mut StoredDataset::with_large_blocks(1)?)
 }

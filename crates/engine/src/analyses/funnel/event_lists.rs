@@ -12,7 +12,7 @@ use crate::scan::simd::vectorize;
 use crate::scan::{Chunk, ChunkBuffer, EventId, EventRef, Grouper, Plan, Series, SortedRuns, User};
 
 /// A user whose rows, at one time per step each, take more than this is read in slabs instead.
-const MAX_USER_BYTES: usize = 32 << 20;
+const MAX_USER_BYTES: usize = 16 << 20;
 
 /// Returns whether all events of `user` may be decoded at once.
 #[inline]

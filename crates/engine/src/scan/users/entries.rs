@@ -183,7 +183,7 @@ impl EntryChunk {
 
 /// Visits those of `entries` whose bit in `mask` is set.
 #[inline]
-fn visit_bits(mask: &[u64], entries: Range<usize>, mut visit: impl FnMut(usize)) {
+pub(super) fn visit_bits(mask: &[u64], entries: Range<usize>, mut visit: impl FnMut(usize)) {
     let word_indexes = entries.start / MASK_ROWS..entries.end.div_ceil(MASK_ROWS);
     for (word_index, mut word) in word_indexes.clone().zip(mask[word_indexes].iter().copied()) {
         while word != 0 {

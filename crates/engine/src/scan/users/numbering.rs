@@ -5,6 +5,8 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use userseq_storage::{Block, StorageError, StoredId};
 
+pub(super) const NO_NUMBER: u32 = u32::MAX;
+
 /// The first block is the densest and holds most users, so the others are merged against it. Only the users that it
 /// lacks enter a hash table.
 #[derive(Default)]
@@ -15,11 +17,13 @@ pub(crate) struct UserNumbering<'a> {
 }
 
 impl<'a> UserNumbering<'a> {
-    /// Returns the numbers of the users of `block` at `indexes`, or `None` if they count from 0.
+    /// Returns the numbers of the users of `block` at `indexes`, or `None` if they count from 0. A user whose element of
+    /// `is_needed` is false may get [`NO_NUMBER`].
     pub fn assign_numbers(
         &mut self,
         block: &Block<'a>,
         indexes: Range<usize>,
+        is_needed: Option<&[bool]>,
     ) -> Result<Option<Vec<u32>>, StorageError> {
         let Some((first_block, first_indexes)) = self.first_block.clone().filter(|_| !indexes.is_empty()) else {
             self.user_count += indexes.len() as u32;
@@ -30,6 +34,9 @@ impl<'a> UserNumbering<'a> {
         let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
         let mut candidates = first_indexes.clone();
         let numbers = indexes.map(|index| {
+            if is_needed.is_some_and(|is_needed| !is_needed[index]) {
+                return NO_NUMBER;
+            }
             let (hash, id) = (hashes.get(index), ids.get(index));
             if !candidates.is_empty()
                 && first_hashes.get(candidates.start) == hash

@@ -5,6 +5,7 @@ use std::cell::OnceCell;
 use userseq_model::HashRange;
 use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
 
+use super::entries::visit_bits;
 use crate::scan::Plan;
 use crate::scan::conditions::matcher::{EntryMask, SectionInput};
 use crate::scan::driver::unit::Unit;
@@ -16,10 +17,18 @@ const BATCH_USER_COUNT: usize = 4096;
 
 pub(crate) struct UnitSources<'a> {
     pub plan: &'a Plan,
-    /// The blocks that have a source, each with the hashes of the users to read from it.
-    pub(super) blocks: Vec<(Block<'a>, HashRange)>,
+    /// The blocks that have a source.
+    pub(super) blocks: Vec<UnitBlock<'a>>,
     /// Indexed by selection.
     pub(super) selections: Vec<Vec<BoundSource<'a>>>,
+}
+
+pub(super) struct UnitBlock<'a> {
+    pub block: Block<'a>,
+    /// The users to read from it.
+    pub hash_range: HashRange,
+    /// If few of its users have an entry in some source: whether each one does.
+    pub has_entries: Option<Vec<bool>>,
 }
 
 pub(super) struct BoundSource<'a> {
@@ -50,7 +59,6 @@ impl<'a> UnitSources<'a> {
             let (run_index, run) = (address.run_index, &plan.runs[address.run_index]);
             let (block, block_index) = (reader.read_block(address.block_index)?, sources.blocks.len());
             let hash_range = unit.hash_range.intersect(run.hash_range).expect("the unit lists blocks that overlap it");
-            let mut has_source = false;
             for section in block.sections() {
                 section_id += 1;
                 let input =
@@ -66,10 +74,16 @@ impl<'a> UnitSources<'a> {
                     let count_bits = |mask: &Vec<u64>| mask.iter().map(|word| word.count_ones() as usize).sum();
                     let entry_count = entries.as_ref().map_or(section.entry_count(), count_bits);
                     bound_sources.push(BoundSource { source, entries, entry_count, unmasked, block_index });
-                    has_source = true;
                 }
             }
-            sources.blocks.extend(has_source.then_some((block, hash_range)));
+            let block_sources = sources.selections.iter().flat_map(|bound_sources| {
+                bound_sources.iter().rev().take_while(|bound| bound.block_index == block_index)
+            });
+            if block_sources.clone().next().is_some() {
+                // The users of the first block are numbered at no cost.
+                let has_entries = if block_index == 0 { None } else { mark_users(block, block_sources)? };
+                sources.blocks.push(UnitBlock { block, hash_range, has_entries });
+            }
         }
         Ok(sources)
     }
@@ -84,4 +98,24 @@ impl<'a> UnitSources<'a> {
         let entry_counts = self.plan.required_selections.iter().map(|index| self.count_entries(*index));
         entry_counts.fold(unit.user_count.max(1), usize::min).div_ceil(BATCH_USER_COUNT)
     }
+}
+
+/// Returns whether each user of `block` has an entry in `sources`, unless most do.
+fn mark_users<'a, 'source: 'a>(
+    block: Block,
+    sources: impl Iterator<Item = &'a BoundSource<'source>> + Clone,
+) -> Result<Option<Vec<bool>>, StorageError> {
+    if 2 * sources.clone().map(|bound| bound.entry_count).sum::<usize>() > block.info().user_count {
+        return Ok(None);
+    }
+    let mut has_entries = vec![false; block.info().user_count];
+    for BoundSource { source, entries, .. } in sources {
+        let user_indexes = source.section.user_indexes()?;
+        let mark_user = |entry: usize| has_entries[user_indexes.get(entry) as usize] = true;
+        match entries {
+            Some(mask) => visit_bits(mask, 0..user_indexes.len(), mark_user),
+            None => (0..user_indexes.len()).for_each(mark_user),
+        }
+    }
+    Ok(Some(has_entries))
 }

@@ -11,8 +11,8 @@ use userseq_model::HashRange;
 use userseq_storage::{StorageError, StoredId};
 
 use super::entries::{CHUNK_LEN, EntryChunk, prefetch_entries};
-use super::numbering::UserNumbering;
-use super::sources::{BoundSource, UnitSources};
+use super::numbering::{NO_NUMBER, UserNumbering};
+use super::sources::{BoundSource, UnitBlock, UnitSources};
 use crate::scan::events::chunk::split_rows;
 use crate::scan::{Batch, Cursors, WorkList};
 
@@ -39,16 +39,19 @@ impl<'a> UserSet<'a> {
     /// Returns the users of `hash_range` who pass the user filters, and may have events of the required selections.
     pub fn new(sources: &'a UnitSources<'a>, hash_range: HashRange) -> Result<Self, StorageError> {
         let (mut numbering, mut blocks) = (UserNumbering::default(), Vec::new());
-        for (block, block_range) in &sources.blocks {
+        for UnitBlock { block, hash_range: block_range, has_entries } in &sources.blocks {
             let indexes = block_range.intersect(hash_range).map_or(Ok(0..0), |range| block.find_users(range))?;
-            blocks.push(BlockUsers { numbers: numbering.assign_numbers(block, indexes.clone())?, indexes });
+            blocks.push(BlockUsers {
+                numbers: numbering.assign_numbers(block, indexes.clone(), has_entries.as_deref())?,
+                indexes,
+            });
         }
         let member_count = numbering.user_count as usize;
         let (blocks, is_member) = (blocks.into(), vec![true; member_count]);
         let mut users = Self { sources, blocks, is_member, member_count, chunk: Rc::default() };
         for &selection_index in &sources.plan.required_selections {
             // A pass that leaves most users is not worth its cost.
-            let unit_user_count: usize = sources.blocks.iter().map(|(block, _)| block.info().user_count).sum();
+            let unit_user_count: usize = sources.blocks.iter().map(|block| block.block.info().user_count).sum();
             if 2 * sources.count_entries(selection_index) < unit_user_count {
                 users.retain_users_with(selection_index)?;
             }
@@ -130,7 +133,7 @@ impl<'a> UserSet<'a> {
         let chunk = &mut *self.chunk.borrow_mut();
         for bound in self.sources.selections[selection_index].iter().rev().filter(|_| !self.is_empty()) {
             let (BlockUsers { indexes, numbers }, section) = (&self.blocks[bound.block_index], bound.source.section);
-            let is_whole_block = indexes.len() == self.sources.blocks[bound.block_index].0.info().user_count;
+            let is_whole_block = indexes.len() == self.sources.blocks[bound.block_index].block.info().user_count;
             let entries =
                 if is_whole_block { 0..section.entry_count() } else { section.find_entries(indexes.clone())? };
             let (user_indexes, first_index) = (section.user_indexes()?, indexes.start as u32);
@@ -180,11 +183,14 @@ impl<'a> UserSet<'a> {
     /// Returns the hash and id of each user of [`Self::read_batch`].
     pub fn list_user_ids(&self) -> Result<Vec<(u64, StoredId<'a>)>, StorageError> {
         let mut users = vec![None; self.is_member.len()];
-        for ((block, _), BlockUsers { indexes, numbers }) in self.sources.blocks.iter().zip(&*self.blocks) {
+        for (UnitBlock { block, .. }, BlockUsers { indexes, numbers }) in self.sources.blocks.iter().zip(&*self.blocks)
+        {
             let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
             for (offset, index) in indexes.clone().enumerate() {
                 let number = numbers.as_ref().map_or(offset, |numbers| numbers[offset] as usize);
-                users[number] = self.is_member[number].then(|| (hashes.get(index) as u64, ids.get(index)));
+                if number != NO_NUMBER as usize && self.is_member[number] {
+                    users[number] = Some((hashes.get(index) as u64, ids.get(index)));
+                }
             }
         }
         Ok(users.into_iter().flatten().collect())
