@@ -271,16 +271,17 @@ impl DepthRaiser<'_> {
     /// Raises up to 64 groups. Listing the new ones afterwards keeps each store's address independent of earlier loads.
     #[inline(always)]
     fn raise_block(&mut self, groups: &[u32], depths: &[u32]) {
-        let mut new_groups = 0u64;
+        let (user_depths, mut new_groups) = (&mut *self.depths, 0u64);
         for (&group, &depth) in groups.iter().zip(depths).rev() {
-            let old_depth = self.depths[group as usize];
-            self.depths[group as usize] = old_depth.max(depth as u8);
+            let old_depth = user_depths[group as usize];
+            user_depths[group as usize] = old_depth.max(depth as u8);
             new_groups = new_groups << 1 | u64::from((old_depth == 0) & (depth > 0));
         }
-        for slot in &mut self.groups[self.group_count..][..new_groups.count_ones() as usize] {
+        let slots = &mut self.groups[self.group_count..][..new_groups.count_ones() as usize];
+        self.group_count += slots.len();
+        for slot in slots {
             *slot = groups[new_groups.trailing_zeros() as usize];
             new_groups &= new_groups - 1;
-            self.group_count += 1;
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::hint::select_unpredictable;
 
+use fearless_simd::{Level, Simd, dispatch};
 use userseq_model::Timestamp;
 
 use super::super::grow_to;
@@ -27,6 +28,7 @@ pub(super) struct Transition<'a, const N: usize> {
     pub deadlines: Option<&'a [Timestamp]>,
     /// The least time between the two events: 1 if they could otherwise be the same, and else 0.
     pub min_gap: i64,
+    pub window: i64,
     /// If the steps share the held value: a bound on its groups.
     pub value_count: Option<usize>,
     /// Whether the earliest event of the next step has the best chains.
@@ -36,7 +38,6 @@ pub(super) struct Transition<'a, const N: usize> {
 /// The chains through each event of a step.
 pub(super) struct Depths<'a> {
     pub starts: &'a [Timestamp],
-    pub window: i64,
     /// Is set to the number of steps up to the last that lies in the window, taking the event's own for granted.
     pub depths: &'a mut [u32],
     /// Unless it is empty, it is set to the time of `last_step`.
@@ -93,7 +94,7 @@ impl<const N: usize> StepJoin<N> {
             outputs,
             &transition.events.times,
             #[inline(always)]
-            move |time, times| StepTimes::from_fn(|step| times.0[step].min(own_step.0[step].max(time))),
+            move |time, times, _| StepTimes::from_fn(|step| times.0[step].min(own_step.0[step].max(time))),
         );
     }
 
@@ -105,14 +106,14 @@ impl<const N: usize> StepJoin<N> {
                 || self.join_segments(transition, output),
             );
         }
-        let (Depths { starts, window, depths, finishes, last_step }, own_depth) = (output, transition.step + 1);
+        let (Depths { starts, depths, finishes, last_step }, own_depth) = (output, transition.step + 1);
         if finishes.is_empty() {
             return self.join_events(
                 transition,
                 depths,
                 starts,
                 #[inline(always)]
-                move |start, times| (own_depth + times.count_until(start + window)) as u32,
+                move |_, _, later_count| (own_depth + later_count) as u32,
             );
         }
         // An incomplete chain has no finish, so its depth is stored there, below all times.
@@ -121,8 +122,8 @@ impl<const N: usize> StepJoin<N> {
             finishes,
             starts,
             #[inline(always)]
-            move |start, times| {
-                let depth = own_depth + times.count_until(start + window);
+            move |_, times, later_count| {
+                let depth = own_depth + later_count;
                 select_unpredictable(depth > last_step, times.0[last_step % N], Timestamp::MIN + depth as i64)
             },
         );
@@ -133,15 +134,15 @@ impl<const N: usize> StepJoin<N> {
         );
     }
 
-    /// Sets the element of `outputs` of each event from its element of `inputs`, and from when the chains through it
-    /// first reach each later step.
+    /// Sets the element of `outputs` of each event from its element of `inputs`, from when the chains through it
+    /// first reach each later step, and from how many of those times lie in the window from its input.
     #[inline(always)]
     fn join_events<T>(
         &mut self,
         transition: &Transition<N>,
         outputs: &mut [T],
         inputs: &[Timestamp],
-        get_output: impl Fn(Timestamp, StepTimes<N>) -> T + Copy,
+        get_output: impl Fn(Timestamp, StepTimes<N>, usize) -> T + Copy,
     ) {
         let next_values = transition.value_count.map_or(&[][..], |_| &transition.next_events.values);
         let (slots, mut slot_count) = (grow_to(&mut self.slots, transition.value_count.unwrap_or(0)), 1);
@@ -152,24 +153,22 @@ impl<const N: usize> StepJoin<N> {
         }
         self.chains.clear();
         let state = (&*slots, grow_to(&mut self.chains, slot_count as usize));
-        vectorize(
-            #[inline(always)]
-            || match (transition.value_count, transition.deadlines) {
-                (None, None) => run_pass::<N, false, false, T>(transition, state, outputs, inputs, get_output),
-                (None, Some(_)) => run_pass::<N, false, true, T>(transition, state, outputs, inputs, get_output),
-                (Some(_), None) => run_pass::<N, true, false, T>(transition, state, outputs, inputs, get_output),
-                (Some(_), Some(_)) => run_pass::<N, true, true, T>(transition, state, outputs, inputs, get_output),
-            },
-        );
+        let columns = (outputs, inputs);
+        dispatch!(Level::new(), simd => match (transition.value_count, transition.deadlines) {
+            (None, None) => run_pass::<_, _, N, false, false>(simd, transition, state, columns, get_output),
+            (None, Some(_)) => run_pass::<_, _, N, false, true>(simd, transition, state, columns, get_output),
+            (Some(_), None) => run_pass::<_, _, N, true, false>(simd, transition, state, columns, get_output),
+            (Some(_), Some(_)) => run_pass::<_, _, N, true, true>(simd, transition, state, columns, get_output),
+        });
         next_values.iter().for_each(|value| slots[*value as usize] = 0);
     }
 
     /// Without a held value, all events between two events of the next step have the same chains.
     #[inline(always)]
     fn join_segments(&mut self, transition: &Transition<N>, output: Depths) {
-        let Transition { step, events, next_events, next_times, deadlines, min_gap, is_earliest_best, .. } =
+        let Transition { step, events, next_events, next_times, deadlines, min_gap, window, is_earliest_best, .. } =
             *transition;
-        let Depths { starts, window, depths, finishes, last_step } = output;
+        let Depths { starts, depths, finishes, last_step } = output;
         let ranks = &mut grow_to(&mut self.ranks, next_events.len() + 1)[..=next_events.len()];
         rank_times(&events.times, &next_events.times, |time| time + 1 - min_gap, &mut ranks[1..]);
         depths[ranks[next_events.len()] as usize..].fill(step as u32 + 1);
@@ -209,14 +208,14 @@ impl<const N: usize> StepJoin<N> {
 
 /// The loop of [`StepJoin::join_events`].
 #[inline(always)]
-fn run_pass<const N: usize, const IS_HELD: bool, const HAS_DEADLINES: bool, T>(
+fn run_pass<S: Simd, T, const N: usize, const IS_HELD: bool, const HAS_DEADLINES: bool>(
+    simd: S,
     transition: &Transition<N>,
     (slots, held_chains): (&[u32], &mut [OpenChains<N>]),
-    outputs: &mut [T],
-    inputs: &[Timestamp],
-    get_output: impl Fn(Timestamp, StepTimes<N>) -> T,
+    (outputs, inputs): (&mut [T], &[Timestamp]),
+    get_output: impl Fn(Timestamp, StepTimes<N>, usize) -> T,
 ) {
-    let Transition { events, next_events, next_times, deadlines, min_gap, is_earliest_best, .. } = *transition;
+    let Transition { events, next_events, next_times, deadlines, min_gap, window, is_earliest_best, .. } = *transition;
     let (len, next_len) = (events.len(), next_events.len());
     let (times, inputs, outputs) = (&events.times[..len], &inputs[..len], &mut outputs[..len]);
     let (next_event_times, next_times) = (&next_events.times[..next_len], &next_times[..next_len]);
@@ -235,6 +234,8 @@ fn run_pass<const N: usize, const IS_HELD: bool, const HAS_DEADLINES: bool, T>(
             chains.add_event(next_event_times[next_count], &next_times[next_count], HAS_DEADLINES, is_earliest_best);
         }
         let chains = if IS_HELD { &held_chains[slots[values[index] as usize] as usize] } else { &only_chains };
-        outputs[index] = get_output(inputs[index], chains.get_times(HAS_DEADLINES.then(|| deadlines[index])));
+        let step_times = chains.get_times(HAS_DEADLINES.then(|| deadlines[index]));
+        outputs[index] =
+            get_output(inputs[index], step_times, step_times.count_in_vectors(simd, inputs[index] + window));
     }
 }

@@ -199,6 +199,7 @@ impl<const N: usize> StepPasses<N> {
             next_times,
             deadlines: (!bounds.is_empty()).then_some(bounds),
             min_gap: i64::from(has_next_step && steps.may_repeat_event[step + 1]),
+            window: steps.window,
             value_count: is_held.then(|| reader.held_grouper.group_count()),
             is_earliest_best: step >= steps.held.start
                 && !(step + 2..max_depth).any(|step| steps.restricts_entry(step)),
@@ -210,7 +211,7 @@ impl<const N: usize> StepPasses<N> {
         let depths = &mut grow_to(depths, starts.len())[..starts.len()];
         let finishes = if self.has_durations { grow_to(finishes, starts.len()) } else { &mut [] };
         let (window, last_step) = (steps.window, steps.count - 1);
-        join.compute_depths(&transition, Depths { starts, window, depths, finishes, last_step });
+        join.compute_depths(&transition, Depths { starts, depths, finishes, last_step });
         if step > 0 {
             let chains = depths.iter_mut().zip(starts).zip(&events.times);
             chains.for_each(|((depth, start), time)| *depth *= u32::from(*time <= start + window));
