@@ -46,6 +46,20 @@ of 70 to 120, and the two versions also differ in their engine and format. Three
 Only the slow core shows a gain. A scan here takes 7 ms of CPU, near the limit below which speeds are not sampled. Scans took
 a fifth more CPU than in 0.2.0; how much of that comes from shares that span several stores was not separated.
 
+## The first run on 300 machines
+With 37.5 billion events, p50 / p99 were 0.44 / 1.86 s at 2 queries/s and 1.66 / 4.26 s at 6/s. At 8/s, 39 of 400 queries were
+refused. CPU use was even (43 to 57% at 6/s), so the shares worked. But a few nodes, different in each run, had a backlog of
+seconds while no busier than the rest; one was the last for 56% of a run's queries. The model has nothing like it. These causes
+were found by reading, and changed together:
+
+| suspect | change |
+|---|---|
+| A fast node's tail went to a successor up to four times slower. | A takeover is at most half of the successor's own share. |
+| A later round takes milliseconds, so it was hedged after 50 ms, and its hedge is a whole scan. A late leaf also had both subtrees above it scanned again. | Divided scans wait 0.6 s longer, and their delegations 3.6 s. |
+| Reads from disk made a node look slow, which moved its share to cold neighbours. | Speeds exclude them, and margins are cached in the background. |
+| A mean of clamped logarithms hides rare long stalls. | Lateness lowers a node's speed directly. |
+| Sixteen running queries of 2.4 s each allow only 6.7/s. | Up to 32 run in a large cluster. |
+
 ## Placement
 | option | outcome |
 |---|---|

@@ -10,7 +10,7 @@ use userseq_storage::sync;
 use crate::ScanError;
 
 /// Twice the queries that a cluster runs at a time.
-const MAX_ENTRY_COUNT: usize = 32;
+const MAX_ENTRY_COUNT: usize = 64;
 
 /// The query, and the sequence and range of each input.
 pub(crate) type CacheKey = (u128, Vec<(u64, HashRange)>);

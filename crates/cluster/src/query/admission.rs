@@ -20,7 +20,7 @@ use super::admission_queue::{AdmissionQueue, TICKET_LIFETIME, Ticket};
 use super::balancer::{Assignment, Balancer};
 use super::health::HealthMonitor;
 use super::plan::Rank;
-use super::protocol::ScanRecord;
+use super::protocol::Cost;
 use super::speeds::SpeedSample;
 use crate::context::Context;
 
@@ -117,8 +117,8 @@ impl Admission {
     }
 
     /// Lets the shares of later queries follow the speeds that the first round of a query has shown.
-    pub fn report_scans(&self, scans: &[ScanRecord]) {
-        if let Some(sample) = SpeedSample::new(scans) {
+    pub fn report_scans(&self, cost: &Cost) {
+        if let Some(sample) = SpeedSample::new(&cost.scans, &cost.hedged_nodes) {
             self.send_update(self.list_queue_nodes().first(), Update::AddSample(sample));
         }
     }
@@ -134,6 +134,7 @@ impl Admission {
     async fn enqueue_ticket(&self, Enqueue { ticket, max_wait, needs_shares }: Enqueue) -> Result<Status> {
         let start_signal = {
             let mut queue = self.queue.lock();
+            queue.set_node_count(self.context.catalog.get_state().members.len());
             if let Some(coordinator) = queue.find_duplicate(ticket).filter(|_| max_wait.is_none()) {
                 return Ok(Status::Duplicate(coordinator));
             }

@@ -17,7 +17,10 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
 /// Enough to keep every core busy while other queries wait for the network or for a straggler.
-pub(super) const MAX_RUNNING_QUERIES: usize = 16;
+const MIN_WINDOW: usize = 16;
+/// Some node of a large cluster is always late, so it runs a query for every this many nodes, up to [`MAX_WINDOW`].
+const NODES_PER_RUNNING_QUERY: usize = 8;
+const MAX_WINDOW: usize = 32;
 /// A ticket that is not renewed for this long belongs to a coordinator that has stopped.
 pub(super) const TICKET_LIFETIME: Duration = Duration::from_secs(3);
 /// A query is refused if it would finish later than this at the recent rate, or once it has waited this long.
@@ -57,6 +60,8 @@ struct Entry {
 pub(super) struct AdmissionQueue {
     /// In order of arrival.
     entries: Vec<Entry>,
+    /// The number of queries that run at a time.
+    window: usize,
     last_completion_time: Instant,
     /// The moving average of the time between two completions while the cluster is busy.
     completion_interval: Duration,
@@ -68,10 +73,15 @@ impl AdmissionQueue {
     pub fn new() -> Self {
         Self {
             entries: Vec::new(),
+            window: MIN_WINDOW,
             last_completion_time: Instant::now(),
             completion_interval: Duration::ZERO,
             refusals: BTreeMap::new(),
         }
+    }
+
+    pub fn set_node_count(&mut self, node_count: usize) {
+        self.window = (node_count / NODES_PER_RUNNING_QUERY).clamp(MIN_WINDOW, MAX_WINDOW);
     }
 
     /// Returns the coordinator of the newest other ticket for the same query as `ticket`.
@@ -118,7 +128,7 @@ impl AdmissionQueue {
         let entry = self.entries.remove(index);
         if entry.is_running() {
             // With fewer queries, the interval measures their arrivals and not the cluster.
-            if self.entries.len() >= MAX_RUNNING_QUERIES / 2 {
+            if self.entries.len() >= self.window / 2 {
                 let interval = self.last_completion_time.max(entry.arrival_time).elapsed().min(MAX_COMPLETION_INTERVAL);
                 self.completion_interval =
                     (self.completion_interval * (RATE_SAMPLE_COUNT - 1) + interval) / RATE_SAMPLE_COUNT;
@@ -134,7 +144,7 @@ impl AdmissionQueue {
         self.refusals.retain(|_, (time, _)| time.elapsed() < 4 * REFUSAL_DECAY_TIME);
         let mut running: Vec<Ticket> =
             self.entries.iter().filter(|entry| entry.is_running()).map(|entry| entry.ticket).collect();
-        while running.len() < MAX_RUNNING_QUERIES {
+        while running.len() < self.window {
             let count_running = |entry: &&Entry| {
                 let in_zone = || running.iter().filter(|other| other.zone_hash == entry.ticket.zone_hash);
                 (in_zone().count(), in_zone().filter(|other| other.coordinator == entry.ticket.coordinator).count())
@@ -165,7 +175,7 @@ impl AdmissionQueue {
         let burst_count = MAX_DELAY.div_duration_f64(self.completion_interval).clamp(min_count, max_count);
         let refusal_count = self.count_recent_refusals(zone_hash) * self.refusals.len() as f64;
         let capacity = burst_count / (1.0 + refusal_count / HALVING_REFUSAL_COUNT);
-        (capacity.round() as usize).max(MAX_RUNNING_QUERIES + 2)
+        (capacity.round() as usize).max(self.window + 2)
     }
 
     fn count_recent_refusals(&self, zone_hash: u64) -> f64 {
@@ -252,9 +262,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn tickets_start_in_order_of_arrival() {
         let mut model = Model::new();
-        model.submit_queries(MAX_RUNNING_QUERIES + 2);
+        model.submit_queries(MIN_WINDOW + 2);
         for _ in 0..2 {
-            assert!(model.is_running(MAX_RUNNING_QUERIES - 1) && !model.is_running(MAX_RUNNING_QUERIES));
+            assert!(model.is_running(MIN_WINDOW - 1) && !model.is_running(MIN_WINDOW));
             model.complete_queries(1, 0).await;
         }
     }
@@ -282,9 +292,9 @@ mod tests {
     async fn the_backlog_of_a_node_or_a_zone_neither_refuses_nor_delays_the_queries_of_others() {
         for (flooding_count, other_numbers) in [(1, [3, 4]), (100, [1, 2])] {
             let mut model = Model::new();
-            model.submit_queries(MAX_RUNNING_QUERIES);
+            model.submit_queries(MIN_WINDOW);
             model.complete_queries(100, 1).await;
-            model.complete_queries(MAX_RUNNING_QUERIES, 0).await;
+            model.complete_queries(MIN_WINDOW, 0).await;
             let refusal_count: usize =
                 (0..300).map(|index| model.submit_to_coordinator(1, index % flooding_count * 3)).sum();
             assert!(refusal_count > 200);
@@ -300,17 +310,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_queued_ticket_is_refused_after_the_maximum_delay() {
         let mut model = Model::new();
-        model.submit_queries(MAX_RUNNING_QUERIES + 1);
+        model.submit_queries(MIN_WINDOW + 1);
         model.advance_time(MAX_DELAY).await;
         assert!(model.is_running(0));
-        let error = model.queue.enqueue_ticket(model.tickets[MAX_RUNNING_QUERIES]).unwrap_err();
+        let error = model.queue.enqueue_ticket(model.tickets[MIN_WINDOW]).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_tickets_of_a_stopped_coordinator_expire() {
         let mut model = Model::new();
-        model.submit_queries(MAX_RUNNING_QUERIES);
+        model.submit_queries(MIN_WINDOW);
         let duplicate = Ticket { coordinator: NodeId(2), ..model.tickets[0] };
         assert_eq!(model.queue.find_duplicate(duplicate), Some(NodeId(1)));
         advance(TICKET_LIFETIME).await;

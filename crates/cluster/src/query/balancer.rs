@@ -18,7 +18,7 @@ use super::plan::{Rank, Share, assign_whole_partitions, divide_ranges};
 use super::speeds::{SpeedSample, SpeedTable};
 
 /// The shortest time after which changed speeds lead to new shares.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(300);
 /// A predicted share is widened by this fraction at each end.
 const PREDICTION_MARGIN_DIVISOR: u128 = 2;
 

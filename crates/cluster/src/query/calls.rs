@@ -110,10 +110,11 @@ impl Tree {
         }
         let round = Round { priority: Priority::Hedge, ..round.clone() };
         let reason = Error::new(ErrorCode::Timeout, "the node is slow");
-        let aggregate = self.reroute_call(&round, call, exclusions, reason).await.ok()?;
+        let mut aggregate = self.reroute_call(&round, call, exclusions, reason).await.ok()?;
         // A delegate is as slow as the slowest node below it, and a heavy user needs all of its replicas.
         if !call.is_delegation && !call.has_heavy_user() {
             self.health.record_slow_call(&call.peer);
+            aggregate.cost.hedged_nodes.push(call.peer.id);
         }
         Some(aggregate)
     }

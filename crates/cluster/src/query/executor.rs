@@ -180,7 +180,7 @@ impl Executor {
                 slices => gather_slices(&self.tree, &round, &shares, slices).await?,
             };
             if round.priority == Priority::FirstRound {
-                self.admission.report_scans(&cost.scans);
+                self.admission.report_scans(&cost);
                 // These nodes have kept the outputs of exactly these ranges.
                 shares = cost.scans.iter().map(|scan| scan.share.clone()).collect();
             }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Partial, Reservation, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
-use userseq_runtime::{Request, frame};
+use userseq_runtime::{NodeId, Request, frame};
 
 use super::plan::{Share, coalesce_ranges};
 use super::scan_slots::Priority;
@@ -109,6 +109,8 @@ pub(super) struct ScanRecord {
     pub share: Share,
     /// The wall time without the waits for the snapshot, other scans and the disk, or 0 if it says nothing of the node's speed.
     pub busy_seconds: f64,
+    /// The wall time with those waits.
+    pub elapsed_seconds: f64,
 }
 
 /// What it took to compute an aggregate.
@@ -116,6 +118,8 @@ pub(super) struct ScanRecord {
 pub(super) struct Cost {
     pub cpu_seconds: f64,
     pub scans: Vec<ScanRecord>,
+    /// The nodes whose scans lost to a hedge, and so have no record.
+    pub hedged_nodes: Vec<NodeId>,
     pub takeover_count: u64,
     pub bytes_sent: u64,
     pub largest_reply_bytes: u64,
@@ -128,6 +132,7 @@ impl Cost {
         self.critical_path = other.critical_path;
         self.cpu_seconds += other.cpu_seconds;
         self.scans.extend(other.scans);
+        self.hedged_nodes.extend(other.hedged_nodes);
         self.takeover_count += other.takeover_count;
         self.bytes_sent += other.bytes_sent;
         self.largest_reply_bytes = self.largest_reply_bytes.max(other.largest_reply_bytes);

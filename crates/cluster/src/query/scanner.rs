@@ -127,8 +127,12 @@ impl Scanner {
             _ => 0.0,
         };
         let share = Share { node_id: self.node_id, ranges: Vec::clone(&ranges), successor: None, ..share };
-        let cost =
-            Cost { cpu_seconds, scans: vec![ScanRecord { share, busy_seconds }], critical_path, ..Cost::default() };
+        let cost = Cost {
+            cpu_seconds,
+            scans: vec![ScanRecord { share, busy_seconds, elapsed_seconds: start.elapsed().as_secs_f64() }],
+            critical_path,
+            ..Cost::default()
+        };
         Ok(Aggregate { partial, ranges, cost })
     }
 
