@@ -21,6 +21,9 @@ The writer finds the value of a live batch. For a bulk load each replica finds i
 trusted and needs no clock. A restore caps it at the backup's value; otherwise an event that was in the future at its first
 commit would count.
 
+The first version judged the future by that node's clock alone. The simulation found that a node which is a day fast then
+makes open periods complete, so the clock is now held within a minute after the newest watermark.
+
 Commits of earlier formats have no such value. A one-time scan that proposes it would need a quorum, an owner and retries.
 Instead the leader records the time of the upgrade, and queries of older datasets take the second option with that time as
 the bound. That reads section summaries, and rows only where a section straddles the bound or has hidden rows. It stops

@@ -5,10 +5,13 @@
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::Timestamp;
+use userseq_model::{MICROS_PER_SECOND, Timestamp};
 
 use super::{CatalogState, Dataset, DatasetId, Proposal, PublishedSnapshot, Sequence, remove_through};
 use crate::Rejection;
+
+/// How far a node's clock may be ahead of the newest watermark. It outlasts an election and a lagging copy of the state.
+const MAX_CLOCK_LEAD: i64 = 60 * MICROS_PER_SECOND;
 
 /// The latest timestamps of all datasets.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +57,14 @@ impl CatalogState {
         let unrecorded = Upgrade { last_sequence: self.last_sequence, wall_time: Timestamp::MAX };
         let upgrade = self.latest_timestamps.upgrade.unwrap_or(unrecorded);
         (dataset.created_sequence < upgrade.last_sequence).then_some(upgrade.wall_time)
+    }
+
+    /// Returns the time after which an event is in the future: a node's `wall_time`, unless the voters' clocks refute it.
+    pub fn correct_wall_time(&self, wall_time: Timestamp) -> Timestamp {
+        match self.get_newest_watermark() {
+            0 => wall_time,
+            watermark => wall_time.clamp(watermark, watermark + MAX_CLOCK_LEAD),
+        }
     }
 
     /// Returns whether [`RecordUpgrade`] has yet to be applied to a state that has commits.

@@ -52,6 +52,11 @@ impl CatalogState {
         self.epochs.range((Bound::Excluded(after), Bound::Unbounded)).map(|(_, epoch)| epoch)
     }
 
+    /// Returns the last time that a majority of the voters' clocks had reached, or 0 before the first epoch is closed.
+    pub(super) fn get_newest_watermark(&self) -> Timestamp {
+        self.published.watermark.max(self.epochs.get(&self.closed_sequence).map_or(0, |epoch| epoch.watermark))
+    }
+
     /// Returns the oldest readable snapshot. Replicas may release the older ones.
     pub fn get_snapshot_floor(&self) -> Sequence {
         self.retired_snapshots.get_min().map_or(self.published.sequence, |(sequence, _)| *sequence)
@@ -100,8 +105,7 @@ impl Proposal for CloseEpoch {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.clock += self.elapsed;
-        let newest_epoch = state.epochs.get(&state.closed_sequence).map(|epoch| epoch.watermark);
-        let watermark = self.watermark.max(state.published.watermark).max(newest_epoch.unwrap_or(0));
+        let watermark = self.watermark.max(state.get_newest_watermark());
         if state.last_sequence > state.closed_sequence {
             let (sequence, hash) = (state.last_sequence, state.hash_open_commits());
             let (previous_sequence, previous_hash) = (state.closed_sequence, state.closed_hash);

@@ -384,3 +384,11 @@ fn a_snapshot_cannot_stay_pinned_long_after_an_erasure() {
         assert_eq!([1, 2].map(|snapshot| fixture.state.is_pin_allowed(dataset_id, snapshot)), expected);
     }
 }
+
+#[test]
+fn a_wrong_clock_is_corrected_to_within_a_minute_of_the_watermark() {
+    let mut fixture = Fixture::new();
+    fixture.close_epoch(1_000_000_000);
+    let times = [5, 1_000_500_000, 90_000_000_000].map(|time| fixture.state.correct_wall_time(time));
+    assert_eq!(times, [1_000_000_000, 1_000_500_000, 1_060_000_000]);
+}

@@ -124,7 +124,7 @@ impl Replicas {
     ) -> Result<Preparation, StorageError> {
         let application = wait_for(&self.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
         let _ = tokio::time::timeout(self.context.settings().rpc_timeout, application).await;
-        let wall_time = self.context.environment().get_wall_time();
+        let wall_time = self.context.catalog.get_state().correct_wall_time(self.context.environment().get_wall_time());
         let summarize = move |store: &OpenStore| {
             let written_bytes = store.statistics().written_bytes;
             let summary = PreparationSummary {

@@ -364,6 +364,7 @@ fn the_lag_metric_covers_partitions_that_nobody_reads() {
     for (partition, lag) in [(0, 0), (1, 0), (2, 10)] {
         let labels = format!(r#"dataset="ads",topic="events",partition="{partition}""#);
         assert_contains(&metrics, &[&format!("userseq_consumer_lag_messages{{{labels}}} {lag}\n")]);
+        assert_contains(&metrics, &[&format!("userseq_consumer_committed_offset{{{labels}}} {}\n", 10 - lag)]);
     }
 }
 

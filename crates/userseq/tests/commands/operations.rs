@@ -59,7 +59,8 @@ fn metrics_show_compaction_debt_and_cover_the_example_alerts() {
     let metrics = read_metrics();
     assert_contains(&metrics, &["userseq_delta_events 2.0\n", "userseq_max_store_layers 2.0\n"]);
     let words = EXAMPLE_ALERTS.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    assert_contains(&metrics, &words.filter(|word| word.starts_with("userseq_")).collect::<Vec<_>>());
+    let is_node_metric = |word: &&str| word.starts_with("userseq_") && !word.starts_with("userseq_consumer_");
+    assert_contains(&metrics, &words.filter(is_node_metric).collect::<Vec<_>>());
     shell.run("dataset compact ads");
     assert_contains(&read_metrics(), &["userseq_delta_events 0.0\n"]);
 }
