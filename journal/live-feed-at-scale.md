@@ -42,6 +42,10 @@ second and idled 8% of the time: a round is two calls to each of four voters, an
 the writers commit about 80 times a second in all, those commits share a round every 80 ms, and a node reports when its
 slowest range advances. The price is an acknowledgement about 0.3 s later at the full rate.
 
+On 300 machines, 1.5 million events/s for 60 s with 2 queries/s were then acknowledged at a p99 of 1.3 s and visible at 2.4 s.
+The median node sent 36 messages a second and the leader 279. At 47,000 events/s one node wrote them all, because a
+batch stays in the zone that it enters; a zone now gets writers in proportion to its share of the feed.
+
 An entry node used to write a batch itself when its writer took more than 2 s. An election takes that long, so all nodes
 became writers at the worst moment. It now waits for as long as the writer answers a probe.
 

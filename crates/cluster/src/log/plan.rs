@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use userseq_catalog::{CatalogState, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Epoch, REPLICA_COUNT};
 use userseq_runtime::NodeId;
 
-use super::{count_live_events, iter_segments};
+use super::{count_events, iter_segments};
 use crate::context::Context;
 use crate::multicast::get_affinity_rank;
 
@@ -17,6 +17,8 @@ use crate::multicast::get_affinity_rank;
 const MEASURED_EPOCH_COUNT: usize = 4;
 /// The writers are limited to twice the square root of the node count, but this many are always allowed.
 const MIN_WRITER_LIMIT: usize = 12;
+/// A zone adds writers only while each gets at least `writer_event_count` divided by this.
+const MAX_ZONE_WRITER_FACTOR: u64 = 4;
 /// Limits the cluster to about 80 segments a second.
 const INTERVAL_PER_WRITER: Duration = Duration::from_millis(12);
 /// Every query waits for the busiest node, so the few writers of a large cluster must sync rarely even at a low rate.
@@ -38,12 +40,19 @@ pub(super) struct WritePlan {
 impl WritePlan {
     pub fn new(context: &Context, state: &CatalogState) -> Self {
         let (settings, own_id) = (context.settings(), context.node_id());
-        let epochs = state.epochs.values().rev().take(MEASURED_EPOCH_COUNT);
-        let event_counts = epochs.map(|epoch| count_live_events(state, epoch.previous_sequence, epoch.sequence));
-        let writer_count = event_counts.max().unwrap_or(0).div_ceil(settings.writer_event_count.max(1)) as usize;
-        let writer_limit = (4 * state.members.len()).isqrt().max(MIN_WRITER_LIMIT);
-        let mut writer_ids = list_writers(state, writer_count.clamp(REPLICA_COUNT, writer_limit));
         let is_remote = |node_id: &NodeId| !context.is_in_own_zone(state, *node_id);
+        let (event_count, zone_event_count) = measure_busiest_epoch(state, |node_id| !is_remote(node_id));
+        let writer_event_count = settings.writer_event_count.max(1);
+        let writer_limit = (4 * state.members.len()).isqrt().max(MIN_WRITER_LIMIT) as u64;
+        let writer_count = event_count.div_ceil(writer_event_count).clamp(REPLICA_COUNT as u64, writer_limit);
+        // Batches stay in their zone, so one that receives more than its share of the feed needs more of the writers.
+        let zone_writer_count = (writer_count * zone_event_count).div_ceil(event_count.max(1));
+        let zone_writer_count = zone_writer_count.min(zone_event_count * MAX_ZONE_WRITER_FACTOR / writer_event_count);
+        let candidates = list_candidates(state);
+        let zone_ids = candidates.iter().filter(|node_id| !is_remote(node_id)).take(zone_writer_count as usize);
+        let writer_ids: BTreeSet<NodeId> =
+            candidates.iter().take(writer_count as usize).chain(zone_ids).copied().collect();
+        let mut writer_ids = Vec::from_iter(writer_ids);
         writer_ids.sort_by_cached_key(|node_id| (is_remote(node_id), get_affinity_rank(own_id, *node_id)));
         Self {
             local_writer_count: writer_ids.partition_point(|node_id| !is_remote(node_id)),
@@ -53,9 +62,22 @@ impl WritePlan {
     }
 }
 
-/// Takes one node of each replica group in turn, from alternating zones, because a writer's group holds its segments.
-/// The groups with a voter come last.
-fn list_writers(state: &CatalogState, writer_count: usize) -> Vec<NodeId> {
+/// Returns the events of the busiest recent epoch, and those of them whose writer satisfies `is_counted`.
+fn measure_busiest_epoch(state: &CatalogState, is_counted: impl Fn(&NodeId) -> bool) -> (u64, u64) {
+    let measure_epoch = |epoch: &Epoch| {
+        iter_segments(state, epoch.previous_sequence, epoch.sequence).fold((0, 0), |(total, counted), segment| {
+            let lease = state.leases.get(&segment.id.lease_id);
+            let (event_count, is_counted) =
+                (count_events(segment), lease.is_some_and(|lease| is_counted(&lease.owner)));
+            (total + event_count, if is_counted { counted + event_count } else { counted })
+        })
+    };
+    state.epochs.values().rev().take(MEASURED_EPOCH_COUNT).map(measure_epoch).max().unwrap_or_default()
+}
+
+/// Returns the nodes that are up, in the order in which they become writers. It takes one of each replica group in turn,
+/// from alternating zones, because a writer's group holds its segments. The groups with a voter come last.
+fn list_candidates(state: &CatalogState) -> Vec<NodeId> {
     let has_voter = |group: &&Vec<NodeId>| group.iter().any(|node_id| state.voters.contains(*node_id));
     let (voter_groups, other_groups): (Vec<_>, Vec<_>) =
         state.placement.list_base_groups().into_iter().rev().partition(has_voter);
@@ -65,7 +87,7 @@ fn list_writers(state: &CatalogState, writer_count: usize) -> Vec<NodeId> {
         })
     });
     let mut seen_ids = BTreeSet::new();
-    candidates.filter(|node_id| state.is_up(*node_id) && seen_ids.insert(*node_id)).take(writer_count).collect()
+    candidates.filter(|node_id| state.is_up(*node_id) && seen_ids.insert(*node_id)).collect()
 }
 
 /// Counts the leases that committed in the last epoch, since a node that reaches no writer writes for itself.

@@ -224,3 +224,18 @@ async fn segments_that_were_cut_by_partition_reach_their_replicas() {
     }
     cluster.check_events().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_enters_one_zone_gets_all_its_writers_there() {
+    let mut config = create_config();
+    config.settings.writer_event_count = 100;
+    let mut cluster = Cluster::start(18, config).await;
+    for number in 0..100 {
+        cluster.ingest(3 * (number % 6), 0..40).await;
+        sleep(Duration::from_millis(50)).await;
+    }
+    let state = cluster.get_state();
+    let zones = Vec::from_iter(state.leases.values().map(|lease| state.members[&lease.owner].zone.as_str()));
+    assert!(zones.len() >= 4 && zones.iter().all(|zone| *zone == "zone0"), "{zones:?}");
+    cluster.check_events().await;
+}
