@@ -1,30 +1,78 @@
-//! How long a read of the log waits for one node before it also asks another.
+//! Tells a node that is silent from one that is only busy.
+//!
+//! Asking another node whenever one is slow would multiply the work of an overloaded cluster. A caller therefore probes
+//! the node that it waits for, and turns to another when a probe fails, or only much later.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use userseq_model::{Error, Result};
+use userseq_runtime::{NodeId, Request};
+
+use crate::context::Context;
 
 /// The weight of the newest response in the mean latency is the inverse of this.
-const SMOOTHING_FACTOR: u32 = 16;
-const MEAN_LATENCY_FACTOR: u32 = 3;
+const SMOOTHING_FACTOR: u32 = 8;
+/// A node that answers its probes is awaited for this many probe intervals before another is asked as well.
+const MAX_PROBE_INTERVAL_COUNT: u32 = 8;
+/// Its request then goes on for at most this many RPC timeouts.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 
-/// A delay that grows with the latency of all responses, so that an overloaded cluster does not multiply its requests.
-pub(super) struct HedgeDelay {
-    min_delay: Duration,
+#[derive(Serialize, Deserialize)]
+struct Probe;
+
+impl Request for Probe {
+    const SERVICE: &'static str = "log.probe";
+    type Response = Result<()>;
+}
+
+pub(super) fn register_probe(context: &Arc<Context>) {
+    context.register(context, |context, Probe| async move { context.check_in_service() });
+}
+
+/// Probes `node_id` after every `interval`, and returns the error of the first probe that fails or takes as long.
+pub(super) async fn wait_until_silent(context: &Context, node_id: NodeId, interval: Duration) -> Error {
+    loop {
+        sleep(interval).await;
+        if let Err(error) = context.call(node_id, &Probe, interval).await {
+            return error;
+        }
+    }
+}
+
+/// The timing of one kind of read. Its probe interval is at least the mean latency of the responses.
+pub(super) struct Hedging {
+    min_probe_interval: Duration,
     mean_latency: Mutex<Duration>,
 }
 
-impl HedgeDelay {
-    pub fn new(min_delay: Duration) -> Self {
-        Self { min_delay, mean_latency: Mutex::default() }
+impl Hedging {
+    pub fn new(min_probe_interval: Duration) -> Self {
+        Self { min_probe_interval, mean_latency: Mutex::default() }
     }
 
-    pub fn get_delay(&self) -> Duration {
-        self.min_delay.max(*self.mean_latency.lock() * MEAN_LATENCY_FACTOR)
-    }
-
-    pub fn record_latency(&self, latency: Duration) {
+    /// Calls `node_id`. The request outlasts the RPC timeout while the node answers probes, so a large read can finish.
+    pub async fn call<T, R>(&self, context: &Context, node_id: NodeId, request: &R) -> Result<T>
+    where
+        R: Request<Response = Result<T>>,
+    {
+        let (start_time, rpc_timeout) = (Instant::now(), context.settings().rpc_timeout);
+        let response = tokio::select! {
+            biased;
+            response = context.call(node_id, request, rpc_timeout * MAX_TIMEOUT_FACTOR) => response?,
+            error = wait_until_silent(context, node_id, rpc_timeout / 2) => return Err(error),
+        };
         let mut mean_latency = self.mean_latency.lock();
-        *mean_latency = (*mean_latency * (SMOOTHING_FACTOR - 1) + latency) / SMOOTHING_FACTOR;
+        *mean_latency = (*mean_latency * (SMOOTHING_FACTOR - 1) + start_time.elapsed()) / SMOOTHING_FACTOR;
+        Ok(response)
+    }
+
+    /// Completes when a request that was just sent to `node_id` should also be sent to another node.
+    pub async fn wait_until_overdue(&self, context: &Context, node_id: NodeId) {
+        let interval = self.min_probe_interval.max(*self.mean_latency.lock());
+        let _ = timeout(interval * MAX_PROBE_INTERVAL_COUNT, wait_until_silent(context, node_id, interval)).await;
     }
 }

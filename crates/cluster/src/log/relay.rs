@@ -13,12 +13,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use userseq_catalog::{CatalogState, Partition};
 use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 
-use super::hedging::HedgeDelay;
+use super::hedging::Hedging;
 use super::parts::{MergedPart, Part, RangeSet, SegmentReference, group_by_holders, is_complete, merge_parts};
 use super::sources::{ReadClass, SegmentSources};
 use crate::context::Context;
@@ -84,15 +84,14 @@ pub(super) struct Relay {
     group: Mutex<Arc<RelayGroup>>,
     /// Oldest first.
     shares: Mutex<VecDeque<Arc<Share>>>,
-    hedge_delay: HedgeDelay,
+    hedging: Hedging,
 }
 
 impl Relay {
     pub fn start(context: &Arc<Context>, sources: Arc<SegmentSources>) -> Arc<Self> {
-        // It outlasts the relay's own wait for a silent holder.
-        let hedge_delay = HedgeDelay::new(context.settings().stand_in_delay);
+        let hedging = Hedging::new(context.settings().stand_in_delay / 2);
         let (group, shares) = (Mutex::default(), Mutex::default());
-        let relay = Arc::new(Self { context: context.clone(), sources, group, shares, hedge_delay });
+        let relay = Arc::new(Self { context: context.clone(), sources, group, shares, hedging });
         context.register(&relay, |relay, request: RelaySegments| async move {
             // Until then this node may not know the holders.
             relay.context.catalog.check_ready()?;
@@ -131,7 +130,7 @@ impl Relay {
         group.clone()
     }
 
-    /// Asks `relay_id`. If it fails or is slow, this node reads from the holders itself.
+    /// Asks `relay_id`. If it fails or is overdue, this node reads from the holders itself.
     async fn read_share(self: &Arc<Self>, relay_id: NodeId, request: RelaySegments) -> Vec<Part> {
         if relay_id == self.context.node_id() {
             return self.read_for_group(&request).await.to_vec();
@@ -143,25 +142,23 @@ impl Relay {
         // The request outlives this call, so that a node that was only slow clears its suspicion.
         let call = self.context.environment().spawn(self.clone().call_relay(relay_id, request.clone()));
         let mut call = call.map(|result| result.ok().flatten());
-        match timeout(self.hedge_delay.get_delay(), &mut call).await {
-            Ok(Some(parts)) => parts,
-            Ok(None) => read_directly().await,
-            Err(_) => {
-                self.context.record_answer(relay_id, false);
-                tokio::select! {
-                    biased;
-                    Some(parts) = call => parts,
-                    parts = read_directly() => parts,
-                }
-            }
+        tokio::select! {
+            biased;
+            parts = &mut call => match parts {
+                Some(parts) => parts,
+                None => read_directly().await,
+            },
+            () = self.hedging.wait_until_overdue(&self.context, relay_id) => tokio::select! {
+                biased;
+                Some(parts) = call => parts,
+                parts = read_directly() => parts,
+            },
         }
     }
 
     /// Returns the parts if the relay had every segment.
     async fn call_relay(self: Arc<Self>, relay_id: NodeId, request: RelaySegments) -> Option<Vec<Part>> {
-        let start_time = Instant::now();
-        let response = self.context.call(relay_id, &request, self.context.settings().rpc_timeout).await.ok()?;
-        self.hedge_delay.record_latency(start_time.elapsed());
+        let response = self.hedging.call(&self.context, relay_id, &request).await.ok()?;
         let parts = Vec::from_iter(response.into_iter().map(Part::from));
         is_complete(&parts, request.segments.len()).then_some(parts)
     }

@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use userseq_catalog::{DatasetId, IdempotencyKey, Sequence};
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Result};
 use userseq_runtime::{NodeId, Request};
 
 use super::admission::{Admission, IngestTicket};
+use super::hedging::{register_probe, wait_until_silent};
 use super::plan::WritePlan;
 use super::writer::Writer;
 use crate::context::Context;
@@ -44,14 +45,6 @@ impl AppendBatch {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct ProbeWriter;
-
-impl Request for ProbeWriter {
-    const SERVICE: &'static str = "log.probe_writer";
-    type Response = Result<()>;
-}
-
 /// The entry point of the log on one node.
 pub(crate) struct Log {
     context: Arc<Context>,
@@ -71,7 +64,7 @@ impl Log {
             let permit = log.admission.admit(batch.count_events())?;
             log.writer.append(batch, permit).await
         });
-        context.register(context, |context, ProbeWriter| async move { context.check_in_service() });
+        register_probe(context);
         context.environment().spawn(log.clone().update_plan());
         log
     }
@@ -113,17 +106,10 @@ impl Log {
     /// Waits for `node_id` for as long as it answers probes. If a slow commit counted as a failure, an election or an
     /// overload would make every node a writer.
     async fn forward(&self, node_id: NodeId, batch: &AppendBatch) -> Result<Sequence> {
-        let probe_interval = self.context.settings().stand_in_delay;
-        let probe_until_failure = async {
-            loop {
-                sleep(probe_interval).await;
-                self.context.call(node_id, &ProbeWriter, probe_interval).await?;
-            }
-        };
         tokio::select! {
             biased;
             result = self.context.call(node_id, batch, self.context.config.catalog.proposal_timeout) => result,
-            result = probe_until_failure => result,
+            error = wait_until_silent(&self.context, node_id, self.context.settings().stand_in_delay) => Err(error),
         }
     }
 

@@ -8,13 +8,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use userseq_catalog::SegmentId;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::{MergeInput, Origins};
 
-use super::hedging::HedgeDelay;
+use super::hedging::Hedging;
 use super::parts::{MergedPart, Part, RangeSet, SegmentReference, group_by_holders, merge_parts};
 use crate::context::Context;
 use crate::multicast::get_affinity_rank;
@@ -42,7 +42,7 @@ impl Request for ReadSegments {
 
 struct ClassState {
     job_slots: Arc<Semaphore>,
-    hedge_delay: HedgeDelay,
+    hedging: Hedging,
 }
 
 /// Both sides of [`ReadSegments`].
@@ -56,9 +56,10 @@ pub(super) struct SegmentSources {
 impl SegmentSources {
     pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>) -> Arc<Self> {
         let (job_limit, stand_in_delay) = (context.config.get_job_limit(), context.settings().stand_in_delay);
-        let classes = [(2 * job_limit, stand_in_delay / 2), (job_limit, stand_in_delay)].map(|(slot_count, delay)| {
-            ClassState { job_slots: Arc::new(Semaphore::new(slot_count)), hedge_delay: HedgeDelay::new(delay) }
-        });
+        let classes =
+            [(2 * job_limit, stand_in_delay / 4), (job_limit, stand_in_delay / 2)].map(|(slot_count, interval)| {
+                ClassState { job_slots: Arc::new(Semaphore::new(slot_count)), hedging: Hedging::new(interval) }
+            });
         let sources = Arc::new(Self { context: context.clone(), files, classes });
         context.register(&sources, |sources, ReadSegments { segments, ranges, class }| async move {
             let files = sources.files.clone();
@@ -111,7 +112,7 @@ impl SegmentSources {
         parts
     }
 
-    /// Asks the common holders of `segments` in turn for those that are still missing. A slow one races with the next.
+    /// Asks the common holders of `segments` in turn for those that are still missing. An overdue one races with the next.
     async fn read_remote(
         self: &Arc<Self>,
         mut segments: Vec<SegmentReference>,
@@ -129,17 +130,21 @@ impl SegmentSources {
                 // A request outlives this call, so that a node that was only slow clears its suspicion.
                 requests.push(self.context.environment().spawn(self.clone().call_holder(holder, request)));
             }
-            match timeout(self.classes[class as usize].hedge_delay.get_delay(), requests.next()).await {
-                Ok(Some(response)) => {
-                    for part in response.into_iter().flatten().map(Part::from) {
-                        if part.segment_ids.iter().all(|id| missing_ids.contains(id)) {
-                            part.segment_ids.iter().for_each(|id| _ = missing_ids.remove(id));
-                            parts.push(part);
-                        }
-                    }
+            let wait_until_overdue = async {
+                self.classes[class as usize].hedging.wait_until_overdue(&self.context, holder?).await;
+                Some(())
+            };
+            let response = tokio::select! {
+                biased;
+                response = requests.next() => response,
+                Some(()) = wait_until_overdue => continue,
+            };
+            let Some(response) = response else { break };
+            for part in response.into_iter().flatten().map(Part::from) {
+                if part.segment_ids.iter().all(|id| missing_ids.contains(id)) {
+                    part.segment_ids.iter().for_each(|id| _ = missing_ids.remove(id));
+                    parts.push(part);
                 }
-                Ok(None) => break,
-                Err(_) => holder.into_iter().for_each(|holder| self.context.record_answer(holder, false)),
             }
         }
         parts
@@ -157,10 +162,7 @@ impl SegmentSources {
     }
 
     async fn call_holder(self: Arc<Self>, holder: NodeId, request: ReadSegments) -> Vec<MergedPart> {
-        let start_time = Instant::now();
-        let response = self.context.call(holder, &request, self.context.settings().rpc_timeout).await;
-        let hedge_delay = &self.classes[request.class as usize].hedge_delay;
-        response.inspect(|_| hedge_delay.record_latency(start_time.elapsed())).unwrap_or_default()
+        self.classes[request.class as usize].hedging.call(&self.context, holder, &request).await.unwrap_or_default()
     }
 }
 
