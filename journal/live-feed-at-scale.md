@@ -85,6 +85,11 @@ started dozens of threads.
 A node whose own timers fire late extends its RPC timeouts by 20 times that lateness, to at most four times. It costs
 nothing until a call is about to time out, and keeps a starved leader from failing its probes.
 
+A read used to go to the next holder as well after 0.5 s, or three times the mean latency. In a simulation with a CPU cost
+per byte, nine overloaded nodes then made most reads three times: 24.6 MB moved, and the backlog lasted until second 65.
+A reader now probes the node that it waits for, and asks another when a probe fails or after eight probe intervals: 10.7 MB,
+and until second 33.
+
 With the scans of three one-thread nodes saturated and a compaction running, 20,000 events/s became visible at a p99 of 1.2 s.
 
 ## Idle datasets

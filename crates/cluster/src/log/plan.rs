@@ -78,9 +78,14 @@ fn measure_busiest_epoch(state: &CatalogState, is_counted: impl Fn(&NodeId) -> b
 /// Returns the nodes that are up, in the order in which they become writers. It takes one of each replica group in turn,
 /// from alternating zones, because a writer's group holds its segments. The groups with a voter come last.
 fn list_candidates(state: &CatalogState) -> Vec<NodeId> {
-    let has_voter = |group: &&Vec<NodeId>| group.iter().any(|node_id| state.voters.contains(*node_id));
+    let sort_by_zone = |group: &Vec<NodeId>| {
+        let mut group = group.clone();
+        group.sort_by_key(|node_id| state.members.get(node_id).map(|member| &member.zone));
+        group
+    };
+    let groups = state.placement.list_base_groups().into_iter().rev().map(sort_by_zone);
     let (voter_groups, other_groups): (Vec<_>, Vec<_>) =
-        state.placement.list_base_groups().into_iter().rev().partition(has_voter);
+        groups.partition(|group| group.iter().any(|node_id| state.voters.contains(*node_id)));
     let candidates = [&other_groups, &voter_groups].into_iter().flat_map(|groups| {
         (0..REPLICA_COUNT).flat_map(move |round| {
             groups.iter().zip(round..).filter_map(|(group, index)| group.get(index % REPLICA_COUNT).copied())
