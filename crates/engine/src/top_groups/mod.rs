@@ -8,6 +8,7 @@
 
 mod bounds;
 mod filter;
+mod key_index;
 mod output;
 mod partial;
 mod ranking;

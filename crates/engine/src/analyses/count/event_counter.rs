@@ -80,9 +80,12 @@ impl EventCounter {
         &self.grouper
     }
 
-    /// Counts the events in `times` that the users of `batch` have in the selection `selection_index`. It is faster if
-    /// the batch was narrowed to them.
-    pub fn add_batch(&mut self, batch: &Batch, selection_index: usize, times: &Range<Timestamp>) {
+    /// Counts the events in `times` that the users of `batch` have in the selection `selection_index`. It may
+    /// [narrow](Batch::narrow_to) the batch to them.
+    pub fn add_batch(&mut self, batch: &mut Batch, selection_index: usize, times: &Range<Timestamp>) {
+        if !batch.selections[selection_index].is_within(times) {
+            batch.narrow_to(selection_index, times);
+        }
         let Self { grouper, selector, counts, sums, users, .. } = self;
         grouper.renumber_dense_groups(|left, right| swap_groups(counts, sums, left, right));
         let needs_values = !grouper.is_trivial() || sums.is_some();

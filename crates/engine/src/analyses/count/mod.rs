@@ -41,8 +41,7 @@ impl BatchScanner for CountScanner {
     type Output = GroupSums;
 
     fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
-        batch.narrow_to(0, &self.plan.range);
-        self.counter.add_batch(&batch, 0, &self.plan.range);
+        self.counter.add_batch(&mut batch, 0, &self.plan.range);
         if self.single_pass_limit.take_if(|limit| self.counter.grouper().count_hashed_groups() > *limit).is_some() {
             let counter = std::mem::replace(&mut self.counter, EventCounter::without_periods(&self.plan));
             self.abandoned_counter = Some(counter.into());

@@ -72,10 +72,7 @@ impl StartCounter {
                 let user_counts = grow_to(user_counts, grouper.group_count());
                 groups.iter().for_each(|group| user_counts[*group as usize] += 1);
             }
-            Self::Each(counter) => {
-                batch.narrow_to(0, &steps.start_times);
-                counter.add_batch(batch, 0, &steps.start_times);
-            }
+            Self::Each(counter) => counter.add_batch(batch, 0, &steps.start_times),
         }
     }
 }

@@ -223,12 +223,10 @@ pub(crate) fn compress_values(values: &[u32], len: usize, mask: &[u64], output: 
 #[inline]
 pub(crate) fn select_where_zero(values: &[u32], len: usize, tests: &[u16], output: &mut [u32]) -> usize {
     dispatch!(Level::new(), simd => {
-        let mut count = 0;
+        let (zeros, mut count) = (u16x32::splat(simd, 0), 0);
         for (start, tests) in (0..len).step_by(u64::BITS as usize).zip(tests.as_chunks::<64>().0) {
-            let [low, high] = [0, 32].map(
-                #[inline(always)]
-                |offset| u16x32::from_slice(simd, &tests[offset..][..32]).simd_eq(u16x32::splat(simd, 0)).to_bitmask(),
-            );
+            let low = u16x32::from_slice(simd, &tests[..32]).simd_eq(zeros).to_bitmask();
+            let high = u16x32::from_slice(simd, &tests[32..]).simd_eq(zeros).to_bitmask();
             let (word_len, mut vectors) = ((len - start).min(64), values[start..].as_chunks().0.iter());
             let mask = [(low | high << 32) & u64::MAX >> (64 - word_len)];
             count += store_narrow(simd, word_len, Some(&mask), &mut output[count..], #[inline(always)] || {

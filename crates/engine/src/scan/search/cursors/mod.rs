@@ -77,6 +77,11 @@ impl<'a> Cursors<'a> {
         self.time_span.map_or(-NEVER, |(_, last_time)| last_time)
     }
 
+    /// Returns whether every row is known to lie in `times`.
+    pub fn is_within(&self, times: &std::ops::Range<Timestamp>) -> bool {
+        self.time_span.is_none_or(|(first_time, last_time)| times.contains(&first_time) && times.contains(&last_time))
+    }
+
     pub fn count_rows(&self) -> usize {
         self.cursors.iter().map(|cursor| (cursor.end - cursor.start) as usize).sum()
     }

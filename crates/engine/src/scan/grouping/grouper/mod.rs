@@ -1,30 +1,27 @@
 //! Gives each combination of field values and period a small integer, so that analyses count in arrays.
 
+mod renumbering;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::Timestamp;
 
+use self::renumbering::FIRST_DENSITY_CHECK;
 use super::code_histogram::{CodeHistogram, MAX_CODE_BOUND};
 use super::code_order::CodeOrder;
 use super::hashed_groups::HashedGroups;
 use super::local_key::LocalKey;
 use crate::calendar::Calendar;
 use crate::scan::events::source::{FieldColumn, Source};
-use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, Series, simd};
+use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, simd};
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 4 << 20;
 /// Counters for more groups than this are not allocated in advance unless the data has as many rows.
 const MIN_DIRECT_GROUPS: usize = 4096;
-/// Groups are renumbered to ids once one id in this many has occurred, if their counters then take at most so many bytes.
-const MAX_IDS_PER_GROUP: usize = 32;
-const MAX_ID_NUMBERING_BYTES: usize = 128 << 20;
-const FIRST_DENSITY_CHECK: usize = 64;
 /// Fewer rows repeat their codes too rarely to be counted by code.
 const MIN_HISTOGRAM_ROWS: usize = 64;
-/// Translating this many codes costs about as much as moving the state of one group.
-const ROWS_PER_SWAP: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Grouper {
@@ -231,55 +228,6 @@ impl Grouper {
         self.groups.get_slice(chunk)
     }
 
-    /// May renumber the groups, so that reading those of most events of `series` and of the following users needs no
-    /// translation. It passes each pair of groups that exchange their numbers to `swap_groups`.
-    #[inline]
-    pub fn align_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
-        self.renumber_dense_groups(&mut swap_groups);
-        let Numbering::Direct { radixes, group_count, order } = &mut self.numbering else { return };
-        let Some(piece) = series.pieces.iter().max_by_key(|piece| piece.rows().len()) else { return };
-        let Some(FieldColumn::Text { ids, .. }) = piece.source.fields[self.fields.clone()].first() else { return };
-        let ids = ids.get_ids().expect("direct numbering needs every id");
-        order.unaligned_row_count =
-            if order.is_aligned(ids) { 0 } else { order.unaligned_row_count + piece.rows().len() };
-        if order.unaligned_row_count > ROWS_PER_SWAP * *group_count {
-            let stride = *group_count / radixes[0] as usize;
-            order.align(ids, radixes[0] as usize, |left, right| {
-                (0..stride).for_each(|offset| swap_groups(left * stride + offset, right * stride + offset));
-            });
-        }
-    }
-
-    /// May renumber the groups, between two users, so that reading one takes one table lookup instead of two. It
-    /// passes each pair of groups that exchange their numbers to `swap_groups`.
-    #[inline]
-    pub fn renumber_dense_groups(&mut self, swap_groups: impl FnMut(usize, usize)) {
-        if self.count_hashed_groups() >= self.next_density_check {
-            self.try_numbering_by_id(swap_groups);
-        }
-    }
-
-    #[cold]
-    fn try_numbering_by_id(&mut self, mut swap_groups: impl FnMut(usize, usize)) {
-        let group_count = self.group_count();
-        self.next_density_check = 2 * group_count;
-        let dictionary = self.plan.iter_fields().nth(self.fields.start).and_then(|field| field.dictionary());
-        let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
-        let id_count = dictionary.map(|strings| strings.read().entries().len() + 1);
-        let Some(id_count) = id_count.filter(|id_count| *id_count <= max_id_count) else { return };
-        // This gives the states their final size at once.
-        swap_groups(id_count - 1, id_count - 1);
-        // The id whose state is at each of the old numbers, if any.
-        let mut ids = Vec::from_iter((0..group_count).map(|group| Some(self.get_key(group).values[0] as usize)));
-        self.numbering = Numbering::Ids { group_count: id_count };
-        for group in 0..group_count {
-            while let Some(id) = ids[group].filter(|id| *id != group) {
-                swap_groups(group, id);
-                ids[group] = ids.get_mut(id).and_then(|displaced_id| displaced_id.replace(id));
-            }
-        }
-    }
-
     fn combine_fields(&mut self, chunk: &Chunk) {
         let calendar = self.plan.calendar.as_ref().filter(|_| self.has_period && self.fixed_period.is_none());
         let timestamps = if calendar.is_some() { chunk.read_timestamps(&mut self.timestamps) } else { &[] };
@@ -348,14 +296,6 @@ impl Grouper {
                 LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
             }
         }
-    }
-
-    /// Returns the number that `group` had before any [`Self::align_codes`].
-    #[inline]
-    fn restore_id_order(&self, group: usize) -> usize {
-        let Numbering::Direct { radixes, order, .. } = &self.numbering else { return group };
-        let (group, stride) = (group as u32, radixes.iter().skip(1).product::<u32>());
-        (order.get_id(group / stride) * stride + group % stride) as usize
     }
 
     pub fn memory_bytes(&self) -> usize {
