@@ -21,7 +21,7 @@ pub(crate) type RowUsers = [u32; CHUNK_ROWS + simd::OUTPUT_SLACK];
 impl<'a> Batch<'a> {
     /// Passes to `visit` the events of the users whose rows in the selection `selection_index` are few, consecutive and
     /// all in `times`, with the user of each row from the chunk's first on. No user is divided among chunks.
-    /// Returns the other users who have rows, in the order of their first cursors.
+    /// Returns the other users who have rows.
     pub fn visit_small_users(
         &self,
         selection_index: usize,
@@ -29,6 +29,10 @@ impl<'a> Batch<'a> {
         mut visit: impl FnMut(&Chunk<'a, '_>, &RowUsers),
     ) -> Vec<u32> {
         let (cursors, mut other_users) = (&self.selections[selection_index], Vec::new());
+        // Where large users have most rows, a separate pass for the few small ones would only add cache misses.
+        if cursors.count_rows() > MAX_USER_ROWS * cursors.as_slice().len() {
+            return self.users.iter().copied().filter(|user| cursors.has_user(*user)).collect();
+        }
         let mut is_member = vec![self.users.len() == self.user_count; self.user_count];
         if self.users.len() < self.user_count {
             self.users.iter().for_each(|user| is_member[*user as usize] = true);
