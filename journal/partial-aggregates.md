@@ -46,7 +46,7 @@ and return only their top groups. Nodes keep their output between rounds. Three 
 | page, device and day | 33.9 MB | 230 KB | 14.2 s | 10.7 s | 4.8 s | 4.4 s |
 | campaign, channel, device and day | 15.3 MB | 227 KB | 15.0 s | 15.4 s | 3.2 s | 5.1 s |
 
-It bounds memory and traffic, and gains no wall time on three nodes. A node still converts its table on one thread.
+It bounds memory and traffic, and gains no wall time on three nodes. Slices are now the last resort: see [top groups](top-groups.md).
 
 ## The memory budget within one user
 The budget was checked every 1,024 users, and one bot can create millions of groups. Returning a `Result` from every growth
@@ -55,3 +55,14 @@ and a refused charge unwinds. The sums and the encoded table are now charged too
 
 A scan that outgrew its share used to start again with a larger one, which doubled the cost of a bot. It now takes the larger
 share at once if that is free.
+
+## A budget for everything else
+**Problem.** Only scans had a budget. A retention row with 4,000 periods is a few counters in an aggregate and 32 KB in the
+result, so one query could take 12 GB on its coordinator, and the client then failed over to the next.
+
+**Choice.** A node has one pool. A partial aggregate, a result and its JSON each own a reservation, which is released when
+they are dropped, also by a cancellation or after the last byte is sent. Rows are charged after ranking and before they are
+built. One reservation may take half of the pool, and gets 413 beyond that. A full pool gives 429, since the same query can
+succeed later. Waiting for room was rejected: every waiter already holds its aggregate, so they could deadlock.
+
+Under a limit of 4 GiB, with 60 million wide events, eight such queries at once all got 413, and the node peaked at 2.2 GB.
