@@ -94,7 +94,13 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
                 counter.add_users(&self.steps, users.clone())?;
                 users.retain_users_with(second_selection)?;
             } else {
-                counter.add_users(&self.steps, users.split_off_users_without(second_selection)?)?;
+                let mut chain_users = users.clone();
+                let other_users = chain_users.split_off_users_without(second_selection)?;
+                // A minority is not worth a pass and a table of groups of its own.
+                if other_users.len() > chain_users.len() {
+                    counter.add_users(&self.steps, other_users)?;
+                    users = chain_users;
+                }
             }
         }
         if users.is_empty() { Ok(()) } else { self.find_chains(users.read_batch()?, check_memory) }

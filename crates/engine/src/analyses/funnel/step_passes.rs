@@ -55,7 +55,7 @@ impl<const N: usize> StepPasses<N> {
         only_start: Option<EventRef>,
         counts: &mut FunnelCounts,
     ) -> bool {
-        if !fits_lists(steps, user) {
+        if !fits_lists(steps, user) || (only_start.is_none() && is_sweep_cheaper(steps, user, counts)) {
             return false;
         }
         let Some(max_depth) = self.read_lists(steps, user, only_start, counts) else { return false };
@@ -227,6 +227,17 @@ impl<const N: usize> StepPasses<N> {
             + get_heap_bytes(&self.ranks)
             + get_heap_bytes(&self.depths)
     }
+}
+
+/// The sweep gives a depth to whole ranges of starts. With many groups that is faster than one depth per start, if
+/// the other events are few.
+fn is_sweep_cheaper(steps: &Steps, user: User, counts: &FunnelCounts) -> bool {
+    const MIN_STARTS_PER_SWEPT_EVENT: usize = 16;
+    let has_bulk_starts = steps.held.is_empty() && steps.breakdown_step == 0 && !steps.overlaps_other[0];
+    let swept_count = user.get_union(1..steps.roles.len()).count_rows();
+    has_bulk_starts
+        && counts.grouper.group_count() > u32::BITS as usize
+        && swept_count * MIN_STARTS_PER_SWEPT_EVENT < user.get_series(0).count_rows()
 }
 
 /// Returns whether only their ids tell if events of one time at `step` and the step before it are the same event.
