@@ -118,7 +118,57 @@ Wrong guesses:
 The sizes of slabs, parts and batches are far above those of the random scenarios. With all of them set to 1 to 3 and the
 search budget cut, 2,500 tiny, 2,500 short, 40 long and 40 tied scenarios also equal the reference.
 
+## Flat passes before the sweep
+
+A mix that draws steps and options at random showed the sweep's price: 25 to 40 ns for each event that it cannot keep
+out of its slabs, which is every start of a held funnel that is grouped by another property. Most of that is building
+and merging 32-byte items. So each step is now decoded into its own columns, and joined to the next step in one backward
+two-pointer pass. The passes give up, having recorded nothing, on a user with more than 16 MB of rows or with distinct
+tied events that compete for steps. The sweep takes those users, and is the general strategy that the others are tested
+against.
+
+CPU ms on 100 million generated events. 0.2.0 and the new build ran at the same time, at a load average above 100 on 32
+cores, which about doubles both; best of five.
+
+| impression, click, purchase | 0.2.0 | flat passes |
+|---|--:|--:|
+| by the campaign of step 2 | 418 | 129 |
+| steps 1 and 2 hold the campaign, by device | 621 | 366 |
+| by campaign | 284 | 386 |
+
+The last row is why a user with few later events and many groups still goes to the sweep, which gives one depth to a
+whole range of starts. Over 280 random queries of all types, one run each, the mean fell from 2.38 to 1.53 ns per event:
+funnels from 4.6 to 2.6, and held funnels from 7.7 to 4.2. The worst fell from 27 to 21. It holds the channel over two
+impressions and a click, and has 30,000 groups and durations.
+
+Changes that were timed alone, in separate runs on that machine, so only factors above 1.3 count:
+
+| change | query | before | after |
+|---|---|--:|--:|
+| Depths of the starts between two clicks in vectors, instead of one by one | by campaign | 726 | 522 |
+| One vector comparison for the steps in the window | held, by device | 510 | 366 |
+
+What failed:
+
+- **The first flat pass was twice as slow as the sweep by campaign.** Its loop had about 60 instructions per start, most
+  of them bounds checks and reloads through closures. The compiler also left the count of steps in the window scalar, in
+  two spellings, until it was written with vector types.
+- **Searching back from each click for its impression** was meant to replace the forward join. With 5,000 campaigns and
+  a click for every 36 impressions it takes 639 ms against 298, since a search costs as much as reading 40 starts. It is
+  used only where the held property has too many values to be numbered in advance. There a click follows 480
+  impressions, and the funnel costs a count by campaign plus two thirds.
+- **Counting the users without a second step apart** made narrow funnels by campaign or device 20 to 30% slower while it
+  was unconditional. It is now done only if they are the majority.
+- **A scalar loop over merged adjacent events** gained nothing on the slabs: 1,749 ms against 1,970. It is now one vector
+  pass per step.
+
+No older fast path became needless. The batch search and the forward join are two or more times faster than the passes
+on their shapes, and the sweep's bulk starts and neighbor searches still serve bots.
+
 ## Known slow cases
 
+- Steps in any order whose matchers overlap without being equal cost about 40 ns per event with groups.
+- Two dense held steps cost 10 to 20 ns per event on the loaded machine. The passes never stop early at a final user.
+- If the first two steps have the same matcher, every tiny user is scanned alone.
 - 32 dense steps cost about 110 ns per event by campaign, and 300 ns with all steps held or grouped by step 16.
 - A slab never divides a timestamp. It needs about 100 bytes for each event of one user at one time.

@@ -1,0 +1,67 @@
+# Pruning users before a scan
+
+## Problem
+
+On 60 million events of wide logs, with 3 million users of whom 87% have at most five events, the scan cost about 60 ns
+per user whatever the query. A query about one advertiser visited all of them. Conditions first interned every string of
+their property, on one thread and outside the memory budget: 35 CPU seconds for the first `eq` on a unique property.
+
+## Roofline
+
+A user whom a query does not need should cost one decoded entry, about a nanosecond, so 3 ms in all. With an index the
+cost should follow the selected users alone, at a few cache misses each. A `contains` must decompress its dictionary:
+here about 470 MB of URLs, or 150 to 200 ms.
+
+## Design
+
+- **Conditions per run.** Comparisons are binary searches that yield ranges of codes, which a vector compare tests.
+  `contains` and `regex` fill one bit per code, in tasks of 16,384 entries that all waiting threads share and that check
+  for cancellation. If a section or its indexed entries have far fewer rows than the dictionary has entries, only their
+  codes are evaluated.
+- **Entry masks.** Indexes and values that are constant per user both become one bit per entry, so the rest of the scan
+  does not know which it was.
+- **A set of users before the batch.** An analysis marks the selections that a user must have. Flat passes over entries
+  apply those and the user filters, and only the remaining users get cursors. The rows of many small users are tested
+  as one mask, and a rank on it counts each user's matches without a branch.
+- **Units stay whole blocks.** They were divided into 4,096 users when the scan was planned. They are now divided after
+  the conditions are bound, by the number of users that can remain.
+
+## Results
+
+CPU ms, four threads, best of five, at a load average above 100 on 32 cores. The figures of 0.2.0 are from eight cores of
+another machine, so the ratios are rough.
+
+| query | 0.2.0 | now |
+|---|--:|--:|
+| funnel | 186 | 31 |
+| filtered funnel | 255 | 70 |
+| retention | 34 | 14 |
+| paths after a click | 101 | 46 |
+| last touch | 84 | 26 |
+| first touch | 61 | 12 |
+| one advertiser's funnel | 400 | 15 |
+| one advertiser's last touch | 74 | 5 |
+| `contains` on URLs | 223 | 232 |
+| regex on URLs | 633 | 464 |
+| `eq` on a unique property | 1,181 | 4 |
+
+The changes were not timed one by one, except these:
+
+| change | query | before | after |
+|---|---|--:|--:|
+| A clone of the regex per task; the threads contended for its pool of scratch space | regex on URLs | 1,436 | 662 |
+| Count in arrays as long as the remaining users, not the block's | one advertiser's funnel | 28 | 20 |
+
+Wrong guesses:
+
+- The flat passes cost about 10 ns per user for a funnel, not one. It makes three passes, each with a compaction, and
+  each batch searches again for its range of hashes and entries.
+- Loading the indexed entries ahead and gathering sparse rows did not measurably speed up one advertiser's count by
+  creative: 27 ms before, and 28 after.
+
+## Calendars
+
+A calendar had every period from the first event to the last, so one event in the year 9000 made 2.5 million days. Lazy
+pages of periods were considered and not built: the number of periods would still decide between direct and hashed groups.
+The calendar now has only the periods of the query's range that hold events, and each gap counts as one period. Time
+ranges of runs and sections find them; entries and rows are read only where those span more than 400 days.
