@@ -1,5 +1,7 @@
 # A memory limit that includes the page cache
 
+The design below was replaced by the [column cache](column-cache.md), which reads only the columns that a query names.
+
 **Problem.** A node must work with data four times its `--memory-limit`, page cache included, and scans should then be bound by
 the disk. The limit only sized buffers, and no scan from disk had been measured.
 

@@ -1,0 +1,45 @@
+# A cache of verified columns in place of memory maps
+
+**Problem.** Scans trusted mapped bytes for five minutes after a checksum, so one flipped bit on a running node gave wrong sums
+with status 200. Maps also brought `SIGBUS`, the limit of 65,530, and a memory limit that had to be enforced with `mincore`.
+
+**Options.** The ten queries of `benchmarks/queries.json` on 30 million narrow events, one node with two threads, files on tmpfs.
+CPU milliseconds, the median of seven alternating rounds, on a Zen machine that was heavily loaded by other work.
+
+| design | CPU | |
+|---|---|---|
+| Maps, trusted (0.2.0) | 252, 277 | Wrong after damage. The engine also differs, so only parity can be claimed. |
+| **Cache, verified on each fill** | 252, 299 | `read_column` and its pins take under 1% of a profile. 87% of the heap was in huge pages. |
+| Copy and verify on every use (capacity 0) | 862 | The copy takes 28% of the profile, finding the pages 12%, the checksum 8%. |
+| Maps, verified on every use | about +25% | Estimated from that 8%; not built. A page can still be evicted and reread between check and use. |
+
+The first round after a restart took 421 and 799 ms, against 347 and 369 with maps: each column is copied once.
+
+**Pins.** A reader keeps every column that it has read, and borrowed views live as long as the reader. The scan opens one per
+unit, so `Block`, `Section` and `PackedColumn` stayed as they were. A slot refers weakly to its value, so eviction needs no
+knowledge of readers. Rejected on paper: a thread-local scope of pins, which is unsound if a view escapes; and an anonymous
+mapping per run, whose sparse columns would waste huge pages.
+
+**Eviction** is random with a second chance. A loop over 1.1 times the capacity misses under 40% of the time, and LRU always.
+Merges, scrubs and exports insert nothing. They keep the previous chunk's reader alive instead, so a dictionary is read once.
+
+**The page cache** is left to the kernel unless the limit is explicit. Its copy is clean and used once, so it is reclaimed first,
+and it makes restarts warm. Direct I/O would lose that, and needs aligned columns.
+
+**Descriptors.** Readers keep at most a quarter of the process's limit open. The others reopen their file for each read, and get a
+descriptor just before it is unlinked.
+
+**Wrong guess.** The test that damages a running node first timed out waiting for the repair: the answers were right, but with every
+column cached nothing read the disk, and the scrub was twelve hours away. Scrubs now run at about 2 MB/s per node, and damage
+found anywhere scrubs the whole dataset on that node.
+
+## Late events
+
+A late event verified a whole timestamp column. Format 3 has a checksum per 16 KB page, so one search reads about ten pages. At 750
+late events a second that is still too much for a small machine, so a section builds a Bloom filter of (user, timestamp) once
+its searches have cost as much as reading it. The filter covers only the times that late events have: two days of thirty take
+0.13 bytes per stored event. A stored filter was rejected, because the writer cannot know how late events will be.
+
+Two failures. Cached pages of single searches evicted the filters, so those pages are not cached. Then, with 160 million events
+under a 400 MB limit, ingesting 5 million read 20 GB in 113 CPU seconds: large epochs chose whole columns by their total rows,
+though 95% were not late, and scans evicted the filters. Filters now apply before that choice, and are evicted last.
