@@ -66,9 +66,14 @@ impl Session {
 
     /// Records an export of the newest snapshot.
     pub async fn record_export(&self, dataset_index: usize) -> Result<()> {
+        self.record_export_through(dataset_index, None).await
+    }
+
+    /// Like [`Self::record_export`], but only through `node` if it is given. A node exports its own replicas.
+    pub async fn record_export_through(&self, dataset_index: usize, node: Option<&Node>) -> Result<()> {
         let dataset = &self.datasets[dataset_index];
-        let (snapshot, bytes) =
-            self.retry_request(Operation::Export, |client| download_export(client, &dataset.name)).await?;
+        let download = |client| download_export(node.map_or(client, |node| node.client.clone()), &dataset.name);
+        let (snapshot, bytes) = self.retry_request(Operation::Export, download).await?;
         let source = format!("an export at {}", format_timestamp(get_wall_time()));
         let export = Export { source, snapshot, batches: decode_export(bytes, dataset)?, answers: Vec::new() };
         self.record.lock().histories[dataset_index].exports.push(export);

@@ -11,6 +11,8 @@ const MAX_ADDED_NODE_COUNT: i32 = 6;
 /// What happens to the victims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
+    /// Nothing; the procedure injects the fault itself, and no node may fail a query.
+    None,
     /// SIGKILL, and later a restart.
     Kill,
     /// SIGKILL and a restart at once, before any failure detector notices.

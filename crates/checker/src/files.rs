@@ -1,11 +1,16 @@
 //! Reads and damages the files of nodes.
 
 use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use rand::Rng;
 use userseq_testkit::random::Random;
+
+/// The distance between the bytes that [`damage_file_in_place`] inverts.
+const DAMAGE_STRIDE: usize = 61;
 
 /// Returns the files at or below `path`. A running node may delete them at any time.
 pub fn list_files(path: &Path) -> Vec<PathBuf> {
@@ -26,4 +31,14 @@ pub fn damage_files(directory: &Path, random: &mut Random) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Inverts bytes all over the file at `path`, where open descriptors and mappings see it. Returns the new content.
+pub fn damage_file_in_place(path: &Path) -> io::Result<Vec<u8>> {
+    let file = fs::File::options().read(true).write(true).open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    bytes.iter_mut().skip(DAMAGE_STRIDE).step_by(DAMAGE_STRIDE).for_each(|byte| *byte = !*byte);
+    file.write_all_at(&bytes, 0)?;
+    Ok(bytes)
 }

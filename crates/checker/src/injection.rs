@@ -22,7 +22,7 @@ use crate::status::{list_members, list_partitions, wait_for_stable_placement, wa
 use crate::victims::Victims;
 
 /// The lag by which a stalled watermark is told from a normal one.
-const STALLED_LAG_SECONDS: f64 = 4.0;
+pub const STALLED_LAG_SECONDS: f64 = 4.0;
 /// How often progress is required during a long fault.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// The zones of `userseq cluster start`.
@@ -115,7 +115,7 @@ impl<'a> Injection<'a> {
         for index in self.victim_indexes.clone() {
             let data_directory = self.cluster.nodes[index].data_dir.clone();
             match action {
-                Action::Kill | Action::Pause | Action::AddNodes(_) => continue,
+                Action::None | Action::Kill | Action::Pause | Action::AddNodes(_) => continue,
                 Action::Remove => return self.remove_node(index),
                 Action::Replace | Action::Destroy => {
                     return self

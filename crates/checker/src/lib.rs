@@ -8,6 +8,7 @@ mod audit;
 mod faults;
 mod files;
 mod injection;
+mod load_counts;
 mod local;
 mod measurements;
 mod procedures;

@@ -54,7 +54,9 @@ pub fn check_local_cluster(options: &LocalOptions, workload_options: WorkloadOpt
         cluster.restart_with_secret()?;
         token = Some(cluster.create_token("checker", &["--role", "admin"])?);
     }
-    let workload = Workload::start(&cluster.list_urls(), WorkloadOptions { token, ..workload_options })?;
+    let is_earlier_release = options.earlier_binary.is_some();
+    let workload =
+        Workload::start(&cluster.list_urls(), WorkloadOptions { token, is_earlier_release, ..workload_options })?;
     if let Err(error) = run_steps(options, &mut cluster, &workload) {
         workload.session.report_violation(format!("{error:#}"));
     }

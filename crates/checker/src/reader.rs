@@ -50,7 +50,8 @@ impl Session {
     pub async fn run_random_query(&self, node: &Node) -> Result<()> {
         let (dataset_index, random) = (self.pick_dataset(), &mut self.fork_random());
         let domain = &self.datasets[dataset_index].domain;
-        let mut query = if random.random_bool(0.3) { create_audit_query() } else { domain.generate_query(random) };
+        let is_audit = self.is_earlier_release() || random.random_bool(0.3);
+        let mut query = if is_audit { create_audit_query() } else { domain.generate_query(random) };
         query["limit"] = query["limit"].as_u64().unwrap_or(MAX_GROUP_COUNT).into();
         query["cache"] = random.random_bool(0.5).into();
         let mut retained_until = Timestamp::MIN;

@@ -1,5 +1,6 @@
 //! The state that the clients of one run share, and the recording of their failed requests.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -43,6 +44,7 @@ pub struct Session {
     pub datasets: Vec<Dataset>,
     pub nodes: Mutex<Vec<Node>>,
     pub record: Mutex<Record>,
+    is_earlier_release: AtomicBool,
     random: Mutex<Random>,
 }
 
@@ -80,7 +82,26 @@ impl Session {
             sent_rows: Mutex::default(),
         };
         let datasets = (0..options.dataset_count).map(create_dataset).collect();
-        Self { options, datasets, nodes: Mutex::default(), record: Mutex::default(), random: Mutex::new(random) }
+        let is_earlier_release = options.is_earlier_release.into();
+        Self {
+            options,
+            datasets,
+            is_earlier_release,
+            nodes: Mutex::default(),
+            record: Mutex::default(),
+            random: Mutex::new(random),
+        }
+    }
+
+    /// Returns whether the nodes may run an earlier release, which gets only requests whose meaning has not changed.
+    pub fn is_earlier_release(&self) -> bool {
+        self.is_earlier_release.load(Ordering::Relaxed)
+    }
+
+    /// Records that every node runs the current release from now on.
+    pub fn record_upgrade(&self) {
+        self.record.lock().histories.iter_mut().for_each(|history| history.upgraded_at = get_wall_time());
+        self.is_earlier_release.store(false, Ordering::Relaxed);
     }
 
     /// Returns a new generator for one task.

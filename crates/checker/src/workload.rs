@@ -50,6 +50,9 @@ pub struct WorkloadOptions {
     /// The bearer token of a cluster that has a secret.
     #[arg(long, env = "USERSEQ_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// Whether the cluster starts with an earlier release.
+    #[arg(skip)]
+    pub is_earlier_release: bool,
 }
 
 /// Clients that keep a cluster busy and record what it tells them.

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::Rng;
-use userseq_client::wire::{Commit, FinishedPart, SliceAddress};
+use userseq_client::wire::{Commit, FinishedPart, LoadCommit, SliceAddress};
 use userseq_client::{Client, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
-use userseq_model::{ConflictPolicy, DeletionFilter, Event, EventBatch, Timestamp};
+use userseq_model::{Amount, ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, Timestamp, Value};
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, Write};
-use userseq_testkit::random::{Random, pick};
+use userseq_testkit::random::{Random, move_row_to_present, pick};
 
+use crate::load_counts::check_load_counts;
 use crate::record::{Operation, get_wall_time};
 use crate::session::{Dataset, Session};
 
@@ -23,19 +24,6 @@ struct Body {
     batch: EventBatch,
     content_type: &'static str,
     bytes: Bytes,
-}
-
-fn generate_rows(dataset: &Dataset, random: &mut Random, max_row_count: usize) -> Vec<Event> {
-    let row_count = random.random_range(1..=max_row_count);
-    let mut sent_rows = dataset.sent_rows.lock();
-    let rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
-    for row in rows.iter().take(20) {
-        sent_rows.push(row.clone());
-        if sent_rows.len() > SAMPLED_ROW_COUNT {
-            sent_rows.swap_remove(random.random_range(0..SAMPLED_ROW_COUNT));
-        }
-    }
-    rows
 }
 
 /// Encodes `rows` in a random format.
@@ -54,6 +42,29 @@ struct WriteIndex {
 }
 
 impl Session {
+    fn generate_rows(&self, dataset: &Dataset, random: &mut Random, max_row_count: usize) -> Vec<Event> {
+        let row_count = random.random_range(1..=max_row_count);
+        let mut sent_rows = dataset.sent_rows.lock();
+        let mut rows = dataset.domain.generate_rows(random, row_count, &sent_rows);
+        if self.is_earlier_release() {
+            // Release 0.2.0 rounds decimals to six places.
+            for value in rows.iter_mut().flat_map(|row| row.properties.values_mut()) {
+                if let Value::Decimal(amount) = value {
+                    amount.0 -= amount.0 % Amount::from_millionths(1).0;
+                }
+            }
+        } else if dataset.name == self.datasets[0].name && random.random_bool(0.05) {
+            move_row_to_present(random, &mut rows, get_wall_time());
+        }
+        for row in rows.iter().take(20) {
+            sent_rows.push(row.clone());
+            if sent_rows.len() > SAMPLED_ROW_COUNT {
+                sent_rows.swap_remove(random.random_range(0..SAMPLED_ROW_COUNT));
+            }
+        }
+        rows
+    }
+
     fn record_write(
         &self,
         dataset: usize,
@@ -73,14 +84,15 @@ impl Session {
 
     /// Commits one random live batch to the dataset `dataset_index` and returns its sequence.
     pub async fn write_live_batch(&self, dataset_index: usize) -> Result<u64> {
-        let rows = generate_rows(&self.datasets[dataset_index], &mut self.fork_random(), self.options.max_batch_rows);
+        let rows =
+            self.generate_rows(&self.datasets[dataset_index], &mut self.fork_random(), self.options.max_batch_rows);
         self.write_live_rows(dataset_index, &rows).await
     }
 
     /// Commits `rows` as one live batch and returns its sequence.
     pub async fn write_live_rows(&self, dataset_index: usize, rows: &[Event]) -> Result<u64> {
         let (dataset, random) = (&self.datasets[dataset_index], &mut self.fork_random());
-        let body = &encode_body(dataset, rows, random)?;
+        let (body, can_reuse_key) = (&encode_body(dataset, rows, random)?, !self.is_earlier_release());
         let key = &generate_idempotency_key();
         let send = |client: Client| async move {
             client.send_events(&dataset.name, body.content_type, body.bytes.clone(), Some(key)).await
@@ -99,25 +111,54 @@ impl Session {
             tokio::time::sleep(Duration::from_millis(random.random_range(0..3_000))).await;
             self.record_acknowledgement(index, self.retry_request(Operation::LiveBatch, send).await?);
         }
+        if can_reuse_key && random.random_bool(0.05) {
+            tokio::time::sleep(Duration::from_millis(random.random_range(0..3_000))).await;
+            self.check_key_reuse(dataset, key, rows, commit.sequence).await?;
+        }
         Ok(commit.sequence)
+    }
+
+    /// Reuses the `key` with which `rows` were committed at `sequence`. Other events must get 409, and the same events
+    /// in another order and format that sequence. If either were stored, later answers would differ from the reference.
+    async fn check_key_reuse(&self, dataset: &Dataset, key: &str, rows: &[Event], sequence: u64) -> Result<()> {
+        let random = &mut self.fork_random();
+        let other_rows = dataset.domain.generate_conflicting_rows(random, rows);
+        let reversed_rows = Vec::from_iter(rows.iter().rev().cloned());
+        for (new_rows, expected) in [(other_rows, None), (reversed_rows, Some(sequence))] {
+            let body = &encode_body(dataset, &new_rows, random)?;
+            let send = |client: Client| async move {
+                match client.send_events(&dataset.name, body.content_type, body.bytes.clone(), Some(key)).await {
+                    Err(error) if error.code() == Some(ErrorCode::Conflict) => Ok(None),
+                    outcome => outcome.map(|commit| Some(commit.sequence)),
+                }
+            };
+            let actual = self.retry_request(Operation::LiveBatch, send).await?;
+            ensure!(
+                actual == expected,
+                "a reused key got sequence {actual:?}, expected {expected:?}; it had {rows:?}, now {new_rows:?}"
+            );
+        }
+        Ok(())
     }
 
     /// Commits one bulk load to the dataset `dataset_index` and returns its sequence.
     pub async fn commit_bulk_load(&self, dataset_index: usize) -> Result<u64> {
         let name = &self.datasets[dataset_index].name;
         let (load_id, batches) = self.stage_load(dataset_index).await?;
-        let index = self.record_write(dataset_index, CommitKind::Bulk, batches, get_wall_time());
-        let send = |client: Client| async move {
-            client.commit_load(name, load_id, ConflictPolicy::KeepFirst.into()).await.map(|commit| Commit {
-                sequence: commit.sequence,
-                event_count: commit.event_count,
-                conflict_count: 0,
-            })
+        let index = self.record_write(dataset_index, CommitKind::Bulk, batches.clone(), get_wall_time());
+        let send =
+            |client: Client| async move { client.commit_load(name, load_id, ConflictPolicy::KeepFirst.into()).await };
+        let has_counts = !self.is_earlier_release();
+        let commit_load = || async {
+            let LoadCommit { sequence, event_count, counts } = self.retry_request(Operation::BulkLoad, send).await?;
+            self.record_acknowledgement(index, Commit { sequence, event_count, conflict_count: 0 });
+            if has_counts {
+                check_load_counts(&batches, &counts.context("a load reported no counts")?)?;
+            }
+            anyhow::Ok(sequence)
         };
-        let commit = self.retry_request(Operation::BulkLoad, send).await?;
-        self.record_acknowledgement(index, commit);
-        self.record_acknowledgement(index, self.retry_request(Operation::BulkLoad, send).await?);
-        Ok(commit.sequence)
+        commit_load().await?;
+        commit_load().await
     }
 
     /// Stages a bulk load and aborts it. None of its rows may ever be visible.
@@ -171,7 +212,7 @@ impl Session {
         let mut batches = Vec::new();
         for slice_index in 0..slice_count {
             let body =
-                &encode_body(dataset, &generate_rows(dataset, random, self.options.max_batch_rows * 10), random)?;
+                &encode_body(dataset, &self.generate_rows(dataset, random, self.options.max_batch_rows * 10), random)?;
             let address = SliceAddress { part, attempt, slice_index };
             let send = |client: Client| async move {
                 client.add_load_slice(&dataset.name, load_id, address, body.content_type, body.bytes.clone()).await

@@ -1,12 +1,13 @@
 //! The machines of a simulation and what can happen to each. A machine is named by its index.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use userseq_catalog::CatalogState;
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::{Error, ErrorCode, Result};
+use userseq_model::{Error, ErrorCode, Result, Timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::MemoryDisk;
 
@@ -135,7 +136,13 @@ impl Cluster {
 
     /// Sets the error of the machine's wall clock, in microseconds.
     pub fn set_clock_offset(&self, index: usize, offset: i64) {
-        self.machines.lock()[index].faults.lock().clock_offset = offset;
+        let (faults, now) = (self.machines.lock()[index].faults.clone(), self.clock.get_time());
+        let faults = &mut *faults.lock();
+        faults.clock_offset = offset;
+        if let Some(period) = faults.wrong_clock_periods.last_mut() {
+            period.end = period.end.min(now);
+        }
+        faults.wrong_clock_periods.extend((offset != 0).then_some(now..Timestamp::MAX));
     }
 
     /// Delays each of the machine's blocking jobs by up to `max_delay`.
@@ -181,6 +188,10 @@ impl Cluster {
 
     pub(crate) fn count_boots(&self) -> usize {
         self.machines.lock().iter().map(|machine| machine.boot_count).sum()
+    }
+
+    pub(crate) fn list_wrong_clock_periods(&self) -> Vec<Range<Timestamp>> {
+        self.machines.lock().iter().flat_map(|machine| machine.faults.lock().wrong_clock_periods.clone()).collect()
     }
 
     pub(crate) fn get_clock_offset(&self, index: usize) -> i64 {

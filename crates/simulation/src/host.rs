@@ -1,6 +1,6 @@
 //! One boot of one machine: its wall clock, its tasks and its blocking pool.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub enum Crash {
 pub(crate) struct HostFaults {
     /// The error of the wall clock in microseconds.
     pub clock_offset: i64,
+    /// The periods in which `clock_offset` was not 0.
+    pub wrong_clock_periods: Vec<Range<Timestamp>>,
     /// The most time that a blocking job waits, beyond its normal few milliseconds.
     pub max_job_delay: Duration,
 }

@@ -18,6 +18,7 @@ use userseq_runtime::{Rpc, Transport, TransportError};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::host::{Clock, SimulatedHost};
+use crate::processor::{MessageCost, Processor};
 use crate::scheduler::Scheduler;
 use crate::{Cluster, Crash, Random};
 
@@ -44,6 +45,7 @@ pub enum Interference {
 struct Endpoint {
     rpc: Rpc,
     host: Arc<SimulatedHost>,
+    processor: Processor,
 }
 
 #[derive(Default)]
@@ -51,6 +53,7 @@ struct State {
     endpoints: BTreeMap<String, Arc<Endpoint>>,
     blocked_links: BTreeSet<(String, String)>,
     conditions: Conditions,
+    message_cost: MessageCost,
     /// By the prefix of the service name and, if it applies to one only, the caller.
     interferences: BTreeMap<(&'static str, Option<String>), Interference>,
     call_counts: BTreeMap<&'static str, u64>,
@@ -82,7 +85,10 @@ impl Network {
     pub(crate) fn connect(&self, address: &str, host: Arc<SimulatedHost>) -> Rpc {
         let transport = Interface { network: self.clone(), address: address.to_owned() };
         let rpc = Rpc::new(host.environment.clone(), Arc::new(transport), address);
-        self.state.lock().endpoints.insert(address.to_owned(), Arc::new(Endpoint { rpc: rpc.clone(), host }));
+        self.state
+            .lock()
+            .endpoints
+            .insert(address.to_owned(), Arc::new(Endpoint { rpc: rpc.clone(), host, processor: Processor::default() }));
         rpc
     }
 
@@ -101,6 +107,11 @@ impl Network {
     /// Replaces the random faults.
     pub fn set_conditions(&self, conditions: Conditions) {
         self.update(|state| state.conditions = conditions);
+    }
+
+    /// Sets the CPU time that each later message costs its sender and its receiver.
+    pub fn set_message_cost(&self, cost: MessageCost) {
+        self.update(|state| state.message_cost = cost);
     }
 
     /// Interferes with every service whose name starts with `service_prefix`, until [`Self::heal`].
@@ -160,8 +171,18 @@ impl Network {
         }
     }
 
-    /// Returns whether a message arrives, at the time that it does.
-    async fn transmit(&self, source: &str, destination: &str) -> bool {
+    async fn consume_cpu_time(&self, address: &str, duration: Duration) {
+        let endpoint = self.state.lock().endpoints.get(address).cloned();
+        if let Some(endpoint) = endpoint {
+            endpoint.processor.consume_time(duration).await;
+        }
+    }
+
+    /// Returns whether a message of `byte_count` bytes arrives, at the time that it does.
+    async fn transmit(&self, source: &str, destination: &str, service: &str, byte_count: usize) -> bool {
+        tracing::trace!("{service} carries {byte_count} bytes from {source} to {destination}");
+        let cpu_time = self.state.lock().message_cost.compute_duration(service, byte_count);
+        self.consume_cpu_time(source, cpu_time).await;
         let conditions = self.state.lock().conditions;
         let is_delayed = self.random.draw_bool(conditions.delay_probability);
         let max_delay = if is_delayed { conditions.max_delay.as_millis() as u64 } else { 0 };
@@ -173,6 +194,7 @@ impl Network {
             return false;
         }
         self.wait_while(is_blocked).await;
+        self.consume_cpu_time(destination, cpu_time).await;
         true
     }
 
@@ -186,13 +208,13 @@ impl Network {
             })
         };
         self.wait_while(|state| has_interference(state, Interference::HoldRequests)).await;
-        if !self.transmit(&call.source, &call.destination).await {
+        if !self.transmit(&call.source, &call.destination, call.service, request.len()).await {
             return self.lose_call(reply).await;
         }
         let Some(endpoint) = self.state.lock().endpoints.get(&call.destination).cloned() else { return };
         let cancellation = async {
             reply.closed().await;
-            if !self.transmit(&call.source, &call.destination).await {
+            if !self.transmit(&call.source, &call.destination, call.service, 0).await {
                 pending::<()>().await;
             }
         };
@@ -202,7 +224,9 @@ impl Network {
             () = cancellation => return,
         };
         let crash = endpoint.host.get_crash();
-        if crash == Some(Crash::PowerLoss) || !self.transmit(&call.destination, &call.source).await {
+        if crash == Some(Crash::PowerLoss)
+            || !self.transmit(&call.destination, &call.source, call.service, response.len()).await
+        {
             return self.lose_call(reply).await;
         }
         if crash.is_none() && !has_interference(&self.state.lock(), Interference::ResetResponses) {

@@ -41,13 +41,21 @@ pub fn reserve_ports(port_count: u16, reservations: &mut Vec<UdpSocket>) -> u16 
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
         TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| socket)
     };
+    let ports = get_port_range();
     loop {
-        let first_port = rand::random_range(PORTS);
+        let first_port = rand::random_range(ports.start..=ports.end - port_count);
         if let Ok(sockets) = (first_port..first_port + port_count).map(reserve_port).collect::<Result<Vec<_>, _>>() {
             reservations.extend(sockets);
             return first_port;
         }
     }
+}
+
+/// Returns [`PORTS`], unless `USERSEQ_PORTS` names another range, such as `11000..12000`.
+fn get_port_range() -> std::ops::Range<u16> {
+    let Ok(text) = std::env::var("USERSEQ_PORTS") else { return PORTS };
+    let ports = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    ports.unwrap_or_else(|| panic!("USERSEQ_PORTS must be START..END, found {text:?}"))
 }
 
 /// One entry of `cluster.json`.

@@ -4,13 +4,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use userseq_model::ErrorCode;
 use userseq_testkit::cluster::LocalCluster;
 
 use crate::Workload;
 use crate::faults::{Action, define_fault};
 use crate::injection::{Injection, ZONES, inject_fault};
-use crate::record::{Operation, get_wall_time};
 use crate::status::wait_for_stable_placement;
 use crate::victims::Victims;
 
@@ -21,12 +19,8 @@ const GROWTH_STEPS: [(usize, &str); 2] = [(3, "grow-to-3"), (30, "grow-to-30")];
 pub fn upgrade_cluster(binary: &Path, cluster: &mut LocalCluster, workload: &Workload) -> Result<()> {
     cluster.set_binary(binary);
     let injection = Injection::new(define_fault("upgrade", Action::Restart, Victims::AllNodes), cluster, workload)?;
-    let restarted_at = injection.run(|_| Ok(get_wall_time()))?;
-    // The earlier release refuses the query options that were added since.
-    workload.session.record.lock().failures.retain(|failure| {
-        let is_refused_query = failure.operation == Operation::Query && failure.code == Some(ErrorCode::InvalidRequest);
-        !is_refused_query || failure.sent_at >= restarted_at
-    });
+    injection.run(|_| Ok(()))?;
+    workload.session.record_upgrade();
     Ok(())
 }
 

@@ -2,7 +2,9 @@
 
 mod access;
 mod backup;
+mod damage;
 mod membership;
+mod overload;
 mod purge;
 mod soak;
 
@@ -27,6 +29,10 @@ pub enum Procedure {
     RestartZones,
     /// Adds nodes up to 3 and then up to 30, and removes them again.
     GrowAndShrink,
+    /// Damages the replicas of a running zone after queries have read them.
+    DamageOpenFiles,
+    /// Sends more live events than the cluster can take.
+    OverloadFeed,
     /// Holds the number of events steady for `--soak-seconds`, and requires the same of disk and memory.
     Soak,
 }
@@ -44,6 +50,8 @@ pub fn run_procedure(
         Procedure::BackUp => backup::check_backup(cluster, workload),
         Procedure::RestartZones => membership::restart_zones(cluster, workload),
         Procedure::GrowAndShrink => membership::grow_and_shrink(cluster, workload),
+        Procedure::DamageOpenFiles => damage::check_damage(cluster, workload),
+        Procedure::OverloadFeed => overload::check_overload(cluster, workload),
         Procedure::Soak => soak::check_soak(Duration::from_secs(options.soak_seconds), cluster, workload),
     };
     outcome.map_err(|error| error.context(format!("procedure {procedure:?}")))

@@ -25,7 +25,8 @@ impl Client {
 
     /// Checks every acknowledgement, answer and export. No write may be pending, since its sequence is not known.
     pub(crate) fn check_history(&self) -> Result<()> {
-        let record = self.record.lock();
+        let mut record = self.record.lock();
+        record.history.wrong_clock_periods = self.cluster.list_wrong_clock_periods();
         let violations = record.history.find_violations();
         if let Some(violation) = violations.first() {
             bail!("{:?} is violated ({} violations): {}", violation.guarantee, violations.len(), violation.message);

@@ -2,6 +2,7 @@
 
 mod audit;
 mod load;
+mod retention;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use userseq_cluster::{CommitReceipt, Node};
 use userseq_model::{Error, ErrorCode, Event, EventBatch, MICROS_PER_SECOND, OccurrenceCounter, QueryResponse, Result};
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, History, Read, Write};
-use userseq_testkit::random::{Domain, DomainSize};
+use userseq_testkit::random::{Domain, DomainSize, move_row_to_present};
 
 pub use self::load::LoadPlan;
 use crate::Cluster;
@@ -20,6 +21,8 @@ use crate::Cluster;
 const DOMAIN_SIZE: DomainSize = DomainSize { user_count: 60, max_tick_count: 64, max_step_count: 3 };
 /// The share of successful writes whose reply the client treats as lost, so that it sends them again.
 const REPEAT_PROBABILITY: f64 = 0.1;
+/// The share of acknowledged batches whose idempotency key is then sent with other events.
+const KEY_REUSE_PROBABILITY: f64 = 0.05;
 
 struct Record {
     history: History,
@@ -38,6 +41,8 @@ pub struct Client {
     cluster: Cluster,
     dataset: &'static str,
     domain: Arc<Domain>,
+    /// The share of writes that have an event near the present.
+    present_share: f64,
     record: Arc<Mutex<Record>>,
 }
 
@@ -53,7 +58,8 @@ impl Client {
             pending_write_count: 0,
             failing_machines: BTreeSet::new(),
         };
-        let client = Self { cluster, dataset, domain, record: Arc::new(Mutex::new(record)) };
+        let present_share = cluster.random.pick([0.0, 0.0, 0.2]);
+        let client = Self { cluster, dataset, domain, present_share, record: Arc::new(Mutex::new(record)) };
         let put_dataset = |node: Node| {
             let schema = client.domain.schema.clone();
             async move { node.put_dataset(dataset, schema.properties, Some(schema.event_order)).await }
@@ -71,16 +77,58 @@ impl Client {
     pub async fn ingest_via(&self, mut index: usize, row_count: usize) -> u64 {
         let batches = self.generate_batches(self.cluster.random.pick([1, 1, 1, 2]), row_count);
         let write_index = self.begin_write(CommitKind::Live, batches);
-        let mut acknowledged_sequence = None;
-        loop {
-            match (self.send_live_batch(index, write_index).await, acknowledged_sequence) {
-                (Ok(sequence), _) if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) => return sequence,
-                (Ok(sequence), _) => acknowledged_sequence = Some(sequence),
-                // Back-pressure also refuses a repetition, for as long as a scenario holds the replicas back.
-                (Err(error), Some(sequence)) if error.code == ErrorCode::Overloaded => return sequence,
-                (Err(_), _) => {}
+        let sequence = loop {
+            match self.send_live_batch(index, write_index).await {
+                Ok(sequence) => break sequence,
+                Err(_) => index = self.choose_retry_machine().await,
             }
-            index = self.choose_retry_machine().await;
+        };
+        // These run in the background, since back-pressure refuses them for as long as a scenario stalls the replicas.
+        let client = self.clone();
+        self.cluster.scheduler.spawn(async move {
+            while client.cluster.random.draw_bool(REPEAT_PROBABILITY) {
+                client.resend(sequence).await;
+            }
+            if client.cluster.random.draw_bool(KEY_REUSE_PROBABILITY) {
+                client.check_key_reuse(write_index).await;
+            }
+        });
+        sequence
+    }
+
+    /// Like [`Self::ingest`], but gives up if the first attempt gets 429. The batch must then never appear.
+    pub async fn try_ingest(&self, row_count: usize) -> Option<u64> {
+        let write_index = self.begin_write(CommitKind::Live, self.generate_batches(1, row_count));
+        let mut outcome = self.send_live_batch(self.choose_machine(), write_index).await;
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded) {
+            self.record.lock().pending_write_count -= 1;
+            return None;
+        }
+        while outcome.is_err() {
+            outcome = self.send_live_batch(self.choose_retry_machine().await, write_index).await;
+        }
+        outcome.ok()
+    }
+
+    /// Sends other events with the key of the acknowledged write `write_index`, which must be a conflict.
+    async fn check_key_reuse(&self, write_index: usize) {
+        let batches = self.record.lock().history.writes[write_index].batches.clone();
+        let rows = Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events));
+        let rows = self.cluster.random.with_generator(|random| self.domain.generate_conflicting_rows(random, &rows));
+        let mut batch = EventBatch::from_events(&self.domain.schema, &rows);
+        OccurrenceCounter::default().assign(&mut batch);
+        let send = |node: Node| {
+            let (dataset, batches) = (self.dataset, vec![batch.clone()]);
+            async move {
+                match node.ingest(dataset, batches, Some(&write_index.to_string())).await {
+                    Err(error) if error.code == ErrorCode::Conflict => Ok(None),
+                    outcome => outcome.map(Some),
+                }
+            }
+        };
+        if let Some(CommitReceipt { sequence, .. }) = self.retry_until_success(send).await {
+            let message = format!("other events with the key of write {write_index} got sequence {sequence}");
+            self.record.lock().unexpected_errors.push(message);
         }
     }
 
@@ -139,7 +187,8 @@ impl Client {
             }
             Ok(response)
         };
-        let response = self.call(index, query).await?;
+        let response =
+            self.call(index, query).await.inspect_err(|error| self.check_expiry(index, &query_json, error))?;
         let (node, received_at) = (Cluster::format_address(index), self.cluster.clock.get_time());
         let read = Read { node, query_json, sent_at, received_at, response: response.clone() };
         self.record.lock().history.reads.push(read);
@@ -160,6 +209,7 @@ impl Client {
             self.record.lock().history.reads.iter().rev().nth(random.draw(0..10)).map(|read| read.response.snapshot);
         match (random.draw(0..6), last_snapshot) {
             (0, Some(snapshot)) => query["snapshot"] = snapshot.into(),
+            (2, Some(snapshot)) => query["snapshot"] = self.choose_retained_snapshot().unwrap_or(snapshot).into(),
             (1, _) => query["min_snapshot"] = self.get_last_sequence().into(),
             _ => {}
         }
@@ -193,8 +243,11 @@ impl Client {
 
     fn generate_batches(&self, batch_count: usize, row_count: usize) -> Vec<EventBatch> {
         let earlier_rows = &mut self.record.lock().generated_rows;
-        let rows =
-            self.cluster.random.with_generator(|random| self.domain.generate_rows(random, row_count, earlier_rows));
+        let random = &self.cluster.random;
+        let mut rows = random.with_generator(|random| self.domain.generate_rows(random, row_count, earlier_rows));
+        if random.draw_bool(self.present_share) {
+            random.with_generator(|random| move_row_to_present(random, &mut rows, self.cluster.clock.get_time()));
+        }
         earlier_rows.extend_from_slice(&rows);
         rows.chunks(row_count.div_ceil(batch_count))
             .map(|rows| EventBatch::from_events(&self.domain.schema, rows))

@@ -2,6 +2,7 @@
 
 mod catalog_races;
 mod membership;
+mod overload;
 mod query_races;
 mod seeds;
 mod support;

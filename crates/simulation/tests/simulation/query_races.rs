@@ -4,10 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join;
+use userseq_catalog::CatalogConfig;
 use userseq_model::ErrorCode;
 use userseq_simulation::{Conditions, Crash, Fault, Interference, inject_fault, wait_until};
+use userseq_storage::Disk;
 
 use crate::support::*;
+
+const SUM_QUERY: &str = r#"{"type": "count", "breakdown": ["campaign", "page"], "sum": "revenue", "cache": false}"#;
 
 #[test]
 fn a_partition_without_a_live_replica_fails_the_query() {
@@ -136,4 +140,68 @@ fn a_coordinator_with_a_stale_placement_is_right_or_fails() {
         wait_until("an answer", async || Ok(client.count_events(stale, client.get_last_sequence()).await?)).await?;
         Ok(())
     });
+}
+
+#[test]
+fn files_damaged_after_a_query_read_them_fail_no_query_and_are_replaced() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let sequence = client.load(200).await;
+        simulation.wait_until_converged().await?;
+        let query_every_machine = async || {
+            for index in 0..3 {
+                client.query(index, SUM_QUERY.to_owned()).await?;
+                client.count_events(index, sequence).await?;
+            }
+            anyhow::Ok(())
+        };
+        query_every_machine().await?;
+        let (disk, mut damaged_files) = (cluster.get_disk(0), Vec::new());
+        for path in list_files(cluster, 0, "replicas/") {
+            for offset in (0..disk.read(&path)?.len()).skip(cluster.random.draw(0..16)).step_by(16) {
+                disk.corrupt_byte(&path, offset)?;
+            }
+            damaged_files.push((disk.read(&path)?, path));
+        }
+        ensure!(!damaged_files.is_empty(), "machine 0 has no replica files");
+        for _ in 0..30 {
+            query_every_machine().await?;
+            sleep_seconds(1).await;
+        }
+        wait_until("the repair", async || {
+            damaged_files.retain(|(damaged_bytes, path)| disk.read(path).is_ok_and(|bytes| bytes == *damaged_bytes));
+            ensure!(damaged_files.is_empty(), "{} is still damaged", damaged_files[0].1);
+            Ok(())
+        })
+        .await
+    });
+}
+
+/// Machine 0 is cut off from some machines and returns a stale snapshot, while the others load and compact.
+#[test]
+fn a_returned_snapshot_is_readable_for_a_minute_through_a_partition_and_a_power_loss() {
+    for (peers, blocks_outgoing) in [(vec![1], true), (vec![1, 2], true), (vec![1, 2], false)] {
+        check_script(async |simulation| {
+            let cluster = &simulation.cluster;
+            cluster.configure(|config| config.catalog.snapshot_retention = CatalogConfig::default().snapshot_retention);
+            let client = simulation.start(3).await?;
+            client.load(50).await;
+            simulation.wait_until_converged().await?;
+            simulation.start_workload(Duration::from_millis(400));
+            let partition = Fault::Partition { peers: peers.clone(), blocks_outgoing, blocks_incoming: true };
+            let snapshot = inject_fault(cluster, &[0], &partition, async {
+                sleep_seconds(cluster.random.pick([5, 100, 250])).await;
+                wait_until("an answer", async || Ok(client.count_events(0, 0).await?.snapshot)).await
+            })
+            .await?;
+            let returned_at = tokio::time::Instant::now();
+            sleep_seconds(cluster.random.draw(0..10)).await;
+            inject_fault(cluster, &[0, 1, 2], &Fault::Crash(Crash::PowerLoss), sleep_seconds(2)).await;
+            tokio::time::sleep_until(returned_at + Duration::from_secs(55)).await;
+            for index in 0..3 {
+                client.query(index, format!(r#"{{"type": "count", "cache": false, "snapshot": {snapshot}}}"#)).await?;
+            }
+            Ok(())
+        });
+    }
 }

@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use userseq_model::{Query, QueryResponse, Timestamp, format_timestamp};
+use userseq_model::{MICROS_PER_SECOND, Query, QueryResponse, Timestamp, format_timestamp};
 use userseq_reference::is_response_open;
 
 use super::History;
+
+/// How far a wrong clock may move the time of a commit.
+const WRONG_CLOCK_TOLERANCE: i64 = 60 * MICROS_PER_SECOND;
 
 /// For each sequence, the lowest and the highest value that `complete_until` can have before the watermark limits it.
 pub(super) struct LatestTimestamps(BTreeMap<u64, [Option<Timestamp>; 2]>);
@@ -19,7 +22,12 @@ impl LatestTimestamps {
         let bounds = history.iter_acknowledged().map(|(write, acknowledgement)| {
             let timestamps = write.batches.iter().flat_map(|batch| batch.timestamps.iter().copied());
             let committed_by = acknowledgement.received_at.max(history.upgraded_at);
-            let commit_times = [write.sent_at - history.clock_tolerance, committed_by + history.clock_tolerance];
+            let has_wrong_clock = history
+                .wrong_clock_periods
+                .iter()
+                .any(|period| period.start <= committed_by && write.sent_at <= period.end);
+            let tolerance = history.clock_tolerance + if has_wrong_clock { WRONG_CLOCK_TOLERANCE } else { 0 };
+            let commit_times = [write.sent_at - tolerance, committed_by + tolerance];
             let find_latest = |commit_time| timestamps.clone().filter(|timestamp| *timestamp <= commit_time).max();
             (acknowledgement.sequence, commit_times.map(find_latest))
         });

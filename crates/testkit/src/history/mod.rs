@@ -9,6 +9,8 @@ mod exports;
 mod reads;
 mod writes;
 
+use std::ops::Range;
+
 use rayon::prelude::*;
 use userseq_model::{EventBatch, MIN_TIMESTAMP, QueryResponse, Schema, Timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
@@ -112,6 +114,8 @@ pub struct History {
     pub clock_tolerance: i64,
     /// When the nodes had been upgraded from an earlier release. `complete_until` is checked from then on.
     pub upgraded_at: Timestamp,
+    /// The periods in which one node had a wrong clock.
+    pub wrong_clock_periods: Vec<Range<Timestamp>>,
 }
 
 impl History {
@@ -124,6 +128,7 @@ impl History {
             exports: Vec::new(),
             clock_tolerance: 0,
             upgraded_at: MIN_TIMESTAMP,
+            wrong_clock_periods: Vec::new(),
         }
     }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use userseq_model::{DeletionFilter, Event, OwnedId, Value};
+use rand::seq::IndexedMutRandom;
+use userseq_model::{DeletionFilter, Event, MICROS_PER_SECOND, OwnedId, Timestamp, Value};
 
 use super::{Domain, EDGE_CASE_IDS, Random, pick, pick_skewed};
 
@@ -34,6 +35,19 @@ impl Domain {
                 self.generate_event(random)
             };
             rows.push(row);
+        }
+        rows
+    }
+
+    /// Returns other events than `rows`, which must not be empty: one row is added, or one differs in one part.
+    pub fn generate_conflicting_rows(&self, random: &mut Random, rows: &[Event]) -> Vec<Event> {
+        let (mut rows, index) = (rows.to_vec(), random.random_range(0..rows.len()));
+        match random.random_range(0..5) {
+            0 => rows.push(self.generate_event(random)),
+            1 => rows[index].timestamp += 1,
+            2 => rows[index].user_id = OwnedId::parse("conflict"),
+            3 => rows[index].event_id = OwnedId::parse("conflict"),
+            _ => drop(rows[index].properties.insert("campaign".to_owned(), "conflict".into())),
         }
         rows
     }
@@ -79,5 +93,12 @@ impl Domain {
         let properties = self.schema.properties.iter().zip(&self.property_values);
         let pairs = properties.map(|(property, values)| (property.name.clone(), pick(random, values)));
         pairs.filter(|(_, value)| *value != Value::Null).collect()
+    }
+}
+
+/// Moves one of `rows` to within two seconds of `now`, so that it decides `complete_until` unless it is in the future.
+pub fn move_row_to_present(random: &mut Random, rows: &mut [Event], now: Timestamp) {
+    if let Some(row) = rows.choose_mut(random) {
+        row.timestamp = now + random.random_range(-2 * MICROS_PER_SECOND..2 * MICROS_PER_SECOND);
     }
 }

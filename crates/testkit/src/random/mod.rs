@@ -18,6 +18,7 @@ use userseq_model::{
 
 pub use self::ad_events::AdTraffic;
 pub use self::ad_queries::ANALYST_SHAPE_COUNT;
+pub use self::events::move_row_to_present;
 
 /// A generator whose output depends only on its seed.
 pub type Random = ChaCha8Rng;

@@ -43,6 +43,7 @@ fn the_guarantees_hold_under_faults() -> Result<()> {
         query_rate: 8.0,
         clock_tolerance_ms: 0,
         token: None,
+        is_earlier_release: false,
     };
     let local_options = LocalOptions {
         binary: BINARY.into(),

@@ -1,0 +1,76 @@
+//! A feed that exceeds the CPU capacity of the cluster.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join, join_all};
+use tokio::time::sleep;
+use userseq_catalog::CatalogConfig;
+use userseq_cluster::Settings;
+use userseq_simulation::{Client, Cluster, MessageCost};
+
+use crate::support::*;
+
+/// Each event stands for this many, in the cost of its bytes and in the settings that count events.
+const EVENT_SCALE: u32 = 1_000;
+/// A machine moves 100 MB per second.
+const MESSAGE_COST: MessageCost = MessageCost {
+    per_message: Duration::from_micros(50),
+    per_byte: Duration::from_nanos(10),
+    event_scale: EVENT_SCALE,
+};
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const BATCH_ROW_COUNT: usize = 60;
+const OVERLOAD_SECONDS: u64 = 30;
+/// How long after the last batch's outcome the lag must be normal.
+const RECOVERY_SECONDS: u64 = 30;
+const MAX_NORMAL_LAG_SECONDS: f64 = 4.0;
+
+#[test]
+fn an_overload_is_refused_and_disturbs_neither_members_nor_queries() {
+    check_script(async |simulation| {
+        let cluster = &simulation.cluster;
+        cluster.configure(|config| {
+            config.catalog = CatalogConfig::default();
+            let defaults = Settings::default();
+            config.settings = Settings {
+                segment_event_count: defaults.segment_event_count / EVENT_SCALE as usize,
+                writer_event_count: defaults.writer_event_count / u64::from(EVENT_SCALE),
+                max_pending_event_count: defaults.max_pending_event_count / EVENT_SCALE as usize,
+                max_unpublished_event_count: defaults.max_unpublished_event_count / u64::from(EVENT_SCALE),
+                ..defaults
+            };
+        });
+        let machine_count = cluster.random.pick([3, 6, 9]);
+        let client = simulation.start(machine_count).await?;
+        cluster.network.set_message_cost(MESSAGE_COST);
+        let batch_count = Duration::from_secs(OVERLOAD_SECONDS).div_duration_f64(BATCH_INTERVAL) as u32;
+        let send_batch = async |index| {
+            sleep(BATCH_INTERVAL * index).await;
+            client.try_ingest(BATCH_ROW_COUNT).await
+        };
+        let (sequences, observation) =
+            join(join_all((0..batch_count).map(send_batch)), check_availability(cluster, &client)).await;
+        observation?;
+        ensure!(sequences.contains(&None), "all {batch_count} batches were accepted");
+        sleep_seconds(RECOVERY_SECONDS).await;
+        for index in 0..machine_count {
+            let lag_seconds = client.count_events(index, 0).await?.lag_seconds;
+            ensure!(lag_seconds < MAX_NORMAL_LAG_SECONDS, "machine {index} still lags by {lag_seconds} s");
+        }
+        Ok(())
+    });
+}
+
+/// Requires during the overload and after it that queries succeed and that no member is declared down.
+async fn check_availability(cluster: &Cluster, client: &Client) -> Result<()> {
+    let version = cluster.get_state().member_version;
+    for second in 0..OVERLOAD_SECONDS + 10 {
+        let index = cluster.random.choose(&cluster.list_machines()).context("the cluster has no machine")?;
+        let query = client.query(index, r#"{"type": "count", "cache": false}"#.to_owned());
+        join(query, sleep_seconds(1)).await.0.with_context(|| format!("query {second} on machine {index}"))?;
+        let state = cluster.get_state();
+        ensure!(state.member_version == version, "the members changed by query {second}: {:?}", state.members);
+    }
+    Ok(())
+}
