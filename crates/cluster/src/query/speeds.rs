@@ -31,6 +31,8 @@ const LATE_SECONDS: f64 = 0.3;
 const LATE_FACTOR: f64 = 1.5;
 /// Each late scan divides its node's speed by this factor, up to the second in all.
 const PENALTY_FACTORS: (f64, f64) = (1.25, 6.0);
+/// A small cluster cannot spare a node, so the limit is also 1 plus 1 for every this many nodes.
+const NODES_PER_PENALTY_FACTOR: f64 = 4.0;
 /// The part of a penalty's logarithm that remains after a scan that was not late.
 const PENALTY_DECAY: f64 = 0.95;
 const SPEED_LIMITS: (f64, f64) = (0.1, 10.0);
@@ -103,9 +105,10 @@ impl SpeedTable {
                 estimate.log_penalty *= PENALTY_DECAY;
             }
         }
+        let max_penalty = PENALTY_FACTORS.1.min(1.0 + sample.log_speeds.len() as f64 / NODES_PER_PENALTY_FACTOR);
         for &node_id in &sample.late_nodes {
             let Estimate { log_penalty, .. } = self.estimates.entry(node_id).or_default();
-            *log_penalty = (*log_penalty + PENALTY_FACTORS.0.ln()).min(PENALTY_FACTORS.1.ln());
+            *log_penalty = (*log_penalty + PENALTY_FACTORS.0.ln()).min(max_penalty.ln());
         }
         for estimate in self.estimates.values_mut() {
             let log_speed = (estimate.log_speed - estimate.log_penalty).max(SPEED_LIMITS.0.ln());
@@ -169,7 +172,7 @@ mod tests {
     fn a_node_with_a_backlog_gets_less_until_it_has_caught_up() {
         let mut table = SpeedTable::default();
         (0..5).for_each(|_| table.add_sample(&create_queued_sample([0.1; 3], 1.0).unwrap()));
-        assert!(table.get_speed(NodeId(2)) < 0.35 && table.get_speed(NodeId(1)) == 1.0);
+        assert!((0.55..0.62).contains(&table.get_speed(NodeId(2))) && table.get_speed(NodeId(1)) == 1.0);
         (0..80).for_each(|_| table.add_sample(&create_sample([0.1; 3]).unwrap()));
         assert!(table.get_speed(NodeId(2)) > 0.9);
     }
