@@ -137,7 +137,9 @@ cores, which about doubles both; best of five.
 | by campaign | 284 | 386 |
 
 The last row is why a user with few later events and many groups still goes to the sweep, which gives one depth to a
-whole range of starts. Over 280 random queries of all types, one run each, the mean fell from 2.38 to 1.53 ns per event:
+whole range of starts. That left 451 ms against 350, in a run in which unchanged queries were also about 15% slower.
+
+Over 280 random queries of all types, one run each, the mean fell from 2.38 to 1.53 ns per event:
 funnels from 4.6 to 2.6, and held funnels from 7.7 to 4.2. The worst fell from 27 to 21. It holds the channel over two
 impressions and a click, and has 30,000 groups and durations.
 

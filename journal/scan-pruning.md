@@ -65,3 +65,6 @@ A calendar had every period from the first event to the last, so one event in th
 pages of periods were considered and not built: the number of periods would still decide between direct and hashed groups.
 The calendar now has only the periods of the query's range that hold events, and each gap counts as one period. Time
 ranges of runs and sections find them; entries and rows are read only where those span more than 400 days.
+
+With one event in the year 1 and one in 9000 among 100 million, a daily retention takes 21 ms against 18 without them,
+and a count by day 17 against 16.
