@@ -85,7 +85,7 @@ impl Replicas {
     /// Fails only if the store or the disk is unusable. A load that cannot be prepared must not stop the follower.
     async fn prepare_load(&self, store: &Arc<OpenStore>, load: &Load) -> Result<Preparation, StorageError> {
         let earlier_sequence = find_last_unapplied_sequence(&self.context.catalog.get_state(), store, load);
-        let _permit = self.limits.preparations.acquire().await;
+        let permit = self.limits.preparations.acquire().await;
         loop {
             let (selection, _reservation) = match self.select_rows(store, load).await {
                 Ok((selection, reservation)) => (Arc::new(selection), reservation),
@@ -106,7 +106,10 @@ impl Replicas {
                 store.warm_up_load(&load, &scanned_ranges).map(|()| load)
             });
             return match preparation.await {
-                Ok(prepared_load) => self.summarize_load(store, prepared_load, earlier_sequence).await,
+                Ok(prepared_load) => {
+                    drop(permit);
+                    self.summarize_load(store, prepared_load, earlier_sequence).await
+                }
                 // The store is intact, and the next selection copies the damaged rows from a peer.
                 Err(StorageError::Corrupt { .. }) if selection.is_damaged() => continue,
                 Err(error @ (StorageError::Io { .. } | StorageError::Corrupt { .. })) => Err(error),
@@ -220,6 +223,7 @@ fn list_pending_loads(state: &CatalogState, replica: &Replica, store: &OpenStore
 }
 
 /// Returns the last commit that `store` has yet to apply and that may add events for the sealed `load` to replace, or 0.
+/// It is also 0 for a store that lags behind the published snapshot: waiting would delay it further, and others count.
 fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &Load) -> Sequence {
     let is_related = |commit: &Commit| match commit {
         Commit::Segment(segment) => get_dataset_id(segment) == load.dataset_id,
@@ -228,6 +232,7 @@ fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &
         Commit::Gap(_) => false,
     };
     let commits = state.iter_commits(store.applied_sequence(), state.last_sequence);
-    let commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit));
-    commits.last().map_or(0, |(sequence, _)| sequence)
+    let mut commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit));
+    let first_commit = commits.next().filter(|(sequence, _)| *sequence > state.published.sequence);
+    first_commit.map_or(0, |first_commit| commits.last().unwrap_or(first_commit).0)
 }
