@@ -43,3 +43,19 @@ its searches have cost as much as reading it. The filter covers only the times t
 Two failures. Cached pages of single searches evicted the filters, so those pages are not cached. Then, with 160 million events
 under a 400 MB limit, ingesting 5 million read 20 GB in 113 CPU seconds: large epochs chose whole columns by their total rows,
 though 95% were not late, and scans evicted the filters. Filters now apply before that choice, and are evicted last.
+The same ingest then read 3.3 GB in 28 CPU seconds.
+
+## Under a tight limit
+
+`measure_memory.py` with 160 million events (1.58 GB), four threads and a limit of 400 MB. One run on a heavily loaded machine; memory
+is the heap and the page cache together.
+
+| phase | median | peak | |
+|---|---|---|---|
+| Load | 341 MB | 445 MB | |
+| Each query twice | 436 MB | 456 MB | 390 MB/s, where `dd` reads 1,350. After a restart the heap stayed at 316 MB. |
+| Live ingest at 1.1 million events/s; nightly load | 628; 649 MB | 706 MB | |
+
+**The limit is missed at this size**, with the cache at its floor, so the excess is the rest of the heap. Turning off huge pages saved
+only 20 MB. Scans from disk are far from the disk's rate: each column is one synchronous read, and nothing reads ahead. Neither was
+measured at the 1 GB of the earlier design.

@@ -36,3 +36,6 @@ The builder already compares neighbours of one identity, so counting costs nothi
 counts when the load is prepared, and the commit sums one store per hash range. The report is stored in the catalog, so a repeated
 commit returns the same; its quoted rows go with the next deletion in the dataset. A dry run has no sort, and keeps 16 bytes per row
 for a sample of the identities of each event type, so that a rare type is never sampled away.
+
+To count replaced events, a store first waits for the commits that preceded the seal. It did so while holding the node's preparation
+permit, and in two seeds of the simulation a new node never caught up. It now releases the permit, and a lagging store does not wait.
