@@ -14,6 +14,8 @@ use crate::{CatalogState, Placement, REPLICA_COUNT};
 /// A partition goes to the first or the second bridge if it starts beyond this percentage of its base group's hashes.
 /// Three, four or six equal partitions start far from these values, so rounding decides nothing.
 const BRIDGE_START_PERCENTAGES: [u128; 2] = [30, 63];
+/// A partition stays in its group while it is this close to it, so that splits and the moves of others copy nothing.
+const TOLERANCE_PERCENTAGE: u128 = 25;
 
 /// Leaves only the base groups in `placement`, each with the partitions of its bridges.
 pub(super) fn remove_bridges(placement: &mut Placement) {
@@ -30,19 +32,29 @@ pub(super) fn insert_bridges(state: &CatalogState, placement: &mut Placement) {
         return;
     }
     let mut total_widths = vec![0; groups.len()];
-    partitions.iter().for_each(|partition| total_widths[partition.group_index] += partition.range.width());
-    let mut dealt_widths = vec![0; groups.len()];
-    for partition in partitions {
-        let index = partition.group_index;
-        let percentage = 100 * dealt_widths[index] / total_widths[index];
-        dealt_widths[index] += partition.range.width();
-        partition.group_index =
-            REPLICA_COUNT * index + BRIDGE_START_PERCENTAGES.partition_point(|&start| start < percentage);
-    }
     let add_bridges = |(group, next_group): (&Vec<NodeId>, &Vec<NodeId>)| {
         std::iter::once(group.clone()).chain(create_bridges(state, group, next_group))
     };
     *groups = groups.iter().zip(groups.iter().cycle().skip(1)).flat_map(add_bridges).collect();
+
+    let was_chained = state.placement.list_base_groups().len() < state.placement.groups.len();
+    partitions.iter().for_each(|partition| total_widths[partition.group_index] += partition.range.width());
+    let mut dealt_widths = vec![0; total_widths.len()];
+    for partition in partitions {
+        let index = partition.group_index;
+        let percentage = 100 * dealt_widths[index] / total_widths[index];
+        dealt_widths[index] += partition.range.width();
+        let find_group =
+            |percentage| REPLICA_COUNT * index + BRIDGE_START_PERCENTAGES.partition_point(|&start| start < percentage);
+        let previous = state.placement.find_partitions(partition.range).first().filter(|_| was_chained);
+        let previous_group = previous.map(|previous| &state.placement.groups[previous.group_index]);
+        let mut tolerated =
+            find_group(percentage.saturating_sub(TOLERANCE_PERCENTAGE))..=find_group(percentage + TOLERANCE_PERCENTAGE);
+        let ideal_index = find_group(percentage);
+        let is_previous = |index: &usize| Some(&groups[*index]) == previous_group;
+        partition.group_index =
+            Some(ideal_index).filter(is_previous).or_else(|| tolerated.find(is_previous)).unwrap_or(ideal_index);
+    }
 }
 
 /// Replaces first one, then two members of `group` by those of `next_group`, if possible in the order of their zones.

@@ -320,3 +320,11 @@ fn disjoint_groups_become_a_chain_by_copying_a_quarter_of_the_replicas() {
         assert_eq!(BTreeSet::from_iter(&actual.replicas), BTreeSet::from_iter(&expected.replicas));
     }
 }
+
+#[test]
+fn splitting_the_partitions_of_a_chain_copies_nothing() {
+    let mut fixture = Fixture::with_zones(12);
+    fixture.config.max_partition_event_count = 300_000;
+    fixture.settle(false);
+    assert_eq!((fixture.state.placement.partitions.len(), fixture.list_moves().len()), (64, 0));
+}
