@@ -60,6 +60,9 @@ were found by reading, and changed together:
 | A mean of clamped logarithms hides rare long stalls. | Lateness lowers a node's speed directly. |
 | Sixteen running queries of 2.4 s each allow only 6.7/s. | Up to 32 run in a large cluster. |
 
+Before these changes, cutting off a zone for 55 s under the full live feed failed 91 of 330 queries, with latencies up to 56 s.
+Two nodes were last for nine tenths of the slowest queries, and one node read 68 MB/s from disk.
+
 ## Placement
 | option | outcome |
 |---|---|
@@ -67,6 +70,9 @@ were found by reading, and changed together:
 | Random copysets with a scatter width of 4 | Not built. A node's data and share would be several ranges, each with its own dictionaries and deltas. |
 | A ring with one group per node, balanced directly | Not built. It triples the stores at four partitions a group, and voters, writers and repair all rely on disjoint groups. |
 | **Disjoint groups as before, and two derived bridges between neighbours** | Chosen. Grouping and balancing are unchanged, no stored field is new, and the conversion is the ordinary planner. |
+
+Partitions were first dealt to the bridges by position alone. A split then moved data, which a simulation seed showed as
+moves that did not end in time. A partition now stays on its bridge while it is near it.
 
 The cost is three times the replica sets, and so three times the chance that random failures share a partition.
 
