@@ -68,6 +68,11 @@ impl Client {
         client
     }
 
+    /// Returns a client of the same dataset whose every write has an event near the present.
+    pub fn with_present_events(self) -> Self {
+        Self { present_share: 1.0, ..self }
+    }
+
     /// Sends a live batch of `row_count` random rows until it is acknowledged, and returns its sequence.
     pub async fn ingest(&self, row_count: usize) -> u64 {
         self.ingest_via(self.choose_machine(), row_count).await

@@ -143,6 +143,33 @@ fn a_coordinator_with_a_stale_placement_is_right_or_fails() {
 }
 
 #[test]
+fn complete_until_counts_the_events_of_the_first_writes_after_a_long_outage() {
+    for fault in [Fault::Pause, Fault::Crash(Crash::PowerLoss)] {
+        check_script(async |simulation| {
+            let (client, cluster) = (simulation.start(3).await?.with_present_events(), &simulation.cluster);
+            inject_fault(cluster, &[0, 1, 2], &fault, sleep_seconds(200)).await;
+            let (live_sequence, load_sequence) = join(client.ingest(5), client.load(5)).await;
+            let sequence = live_sequence.max(load_sequence);
+            wait_until("an answer", async || Ok(client.count_events(0, sequence).await?)).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn complete_until_counts_the_events_that_commit_while_the_watermark_stalls() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(6).await?.with_present_events(), &simulation.cluster);
+        cluster.network.interfere("slices.read", Interference::HoldRequests);
+        client.ingest(10).await;
+        sleep_seconds(100).await;
+        for _ in 0..3 {
+            client.ingest(1).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn files_damaged_after_a_query_read_them_fail_no_query_and_are_replaced() {
     check_script(async |simulation| {
         let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
