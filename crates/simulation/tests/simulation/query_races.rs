@@ -74,21 +74,25 @@ fn a_range_that_two_replicas_answer_is_merged_once() {
         let sequence = client.ingest(200).await;
         simulation.wait_until_converged().await?;
         let count_calls = || cluster.network.get_call_counts().get("query.gather").copied().unwrap_or(0);
-        let count_max_calls_per_query = async || -> Result<u64> {
-            let mut max_count = 0;
-            for _ in 0..30 {
-                let start_count = count_calls();
-                client.count_events(0, sequence).await?;
-                max_count = max_count.max(count_calls() - start_count);
+        // A takeover alone may answer a delayed range, but a paused replica must be hedged. It then resumes and answers.
+        let count_calls_of_queries = async |max_pause_milliseconds| -> Result<u64> {
+            let start_count = count_calls();
+            for index in (1..6).cycle().take(30) {
+                let (indexes, duration) = ([index], cluster.random.draw_duration(0..=max_pause_milliseconds));
+                let pause = inject_fault(cluster, &indexes, &Fault::Pause, tokio::time::sleep(duration));
+                join(client.count_events(0, sequence), pause).await.0?;
             }
-            Ok(max_count)
+            Ok(count_calls() - start_count)
         };
-        let normal_count = count_max_calls_per_query().await?;
+        let normal_count = count_calls_of_queries(0).await?;
         let conditions =
             Conditions { delay_probability: 0.1, max_delay: Duration::from_millis(400), ..Conditions::default() };
-        let hedged_count =
-            inject_fault(cluster, &[0], &Fault::UnreliableNetwork(conditions), count_max_calls_per_query()).await?;
-        ensure!(hedged_count > normal_count, "no query was hedged");
+        let delayed_queries = async { count_calls_of_queries(0).await.and(count_calls_of_queries(1_000).await) };
+        let hedged_count = inject_fault(cluster, &[0], &Fault::UnreliableNetwork(conditions), delayed_queries).await?;
+        ensure!(
+            hedged_count >= normal_count + 5,
+            "{hedged_count} calls with pauses and {normal_count} without: too few hedges"
+        );
         Ok(())
     });
 }
