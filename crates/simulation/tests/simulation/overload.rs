@@ -13,10 +13,10 @@ use crate::support::*;
 
 /// Each event stands for this many, in the cost of its bytes and in the settings that count events.
 const EVENT_SCALE: u32 = 1_000;
-/// A machine moves 100 MB per second.
+/// A machine moves 40 MB per second, which the feed exceeds even if its events compress well.
 const MESSAGE_COST: MessageCost = MessageCost {
     per_message: Duration::from_micros(50),
-    per_byte: Duration::from_nanos(10),
+    per_byte: Duration::from_nanos(25),
     event_scale: EVENT_SCALE,
 };
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
