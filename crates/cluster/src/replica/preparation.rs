@@ -231,7 +231,13 @@ fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &
         Commit::Deletion(deletion) => deletion.dataset_id == load.dataset_id,
         Commit::Gap(_) => false,
     };
+    // The task that waits is the one that prepares loads, so `store` cannot pass a load that is unprepared now.
+    let is_unprepared_load = |commit: &Commit| {
+        matches!(commit, Commit::Load(other) if other.dataset_id == load.dataset_id
+            && matches!(store.preparations.lock().get(&other.id), None | Some(Preparation::Failed(_))))
+    };
     let commits = state.iter_commits(store.applied_sequence(), state.last_sequence);
+    let commits = commits.take_while(|(_, commit)| !is_unprepared_load(commit));
     let mut commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit));
     let first_commit = commits.next().filter(|(sequence, _)| *sequence > state.published.sequence);
     first_commit.map_or(0, |first_commit| commits.last().unwrap_or(first_commit).0)

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
-use futures::future::join;
+use anyhow::{Context, ensure};
+use futures::future::{join, join_all};
 use tokio::time::timeout;
 use userseq_catalog::{LoadId, LoadStatus};
 use userseq_model::ErrorCode;
@@ -168,5 +168,24 @@ fn a_failed_fsync_takes_only_its_node_out_of_service() {
         ensure!(cluster.get_disk(1).operation_count() == operation_count, "the node writes to its failed disk");
         cluster.crash(1, Crash::PowerLoss);
         Ok(())
+    });
+}
+
+#[test]
+fn a_lagging_replica_catches_up_with_concurrent_loads() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let [_, lagging_index, _] = order_by_leadership(cluster)?;
+        let commit_loads = async || {
+            for _ in 0..3 {
+                join_all((0..6).map(|_| join(client.load(10), client.ingest(5)))).await;
+            }
+        };
+        inject_fault(cluster, &[lagging_index], &Fault::SlowDisk(Duration::from_millis(300)), commit_loads()).await;
+        let catch_up = async {
+            commit_loads().await;
+            simulation.wait_until_converged().await
+        };
+        timeout(Duration::from_secs(60), catch_up).await.context("the replica did not catch up within 60 s")?
     });
 }
