@@ -67,7 +67,8 @@ impl GroupOutput {
     fn answer_first_round(&self, tasks: Tasks) -> Result<GroupPartial, ScanError> {
         let (search, small_row_count) = (&self.search, self.search.get_small_row_count());
         let select_all = || Ok(self.select_hashes(tasks, ALL_HASHES)?.into());
-        if search.rankings.is_empty() || (self.has_all_users && self.rows.row_count() <= search.needed_count) {
+        let max_group_count = self.rows.get_max_group_count();
+        if search.rankings.is_empty() || (self.has_all_users && max_group_count <= search.needed_count) {
             return select_all();
         }
         if self.has_all_users {
@@ -77,7 +78,7 @@ impl GroupOutput {
             return Ok(self.select_candidates(tasks, filter.into())?.into());
         }
         let Some(list_len) = search.get_first_list_len() else { return self.draw_sample(tasks) };
-        if self.rows.row_count() <= small_row_count && self.second_pass.is_none() {
+        if max_group_count <= list_len || (self.rows.row_count() <= small_row_count && self.second_pass.is_none()) {
             return select_all();
         }
         let tops = self.find_listed_groups(tasks, list_len)?;

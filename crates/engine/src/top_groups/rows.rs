@@ -80,6 +80,12 @@ impl GroupRows {
         self.threads.iter().map(|sums| sums.row_count).sum()
     }
 
+    /// Returns an upper bound on the number of distinct groups, whatever their periods.
+    pub(super) fn get_max_group_count(&self) -> usize {
+        let id_counts = self.plan.breakdown.iter().map(|field| field.id_count().unwrap_or(usize::MAX));
+        id_counts.fold(1, usize::saturating_mul).min(self.row_count())
+    }
+
     /// Assumes that the threads have the same groups, so it may be several times too low.
     pub(super) fn estimate_table_bytes(&self) -> usize {
         self.threads.iter().map(|sums| sums.memory_bytes().max(sums.row_count * ROW_BYTES)).max().unwrap_or(0)

@@ -237,7 +237,16 @@ fn to_float(sum: i128) -> f64 {
 
 #[inline]
 fn get_rate(conversion: &Conversion, share: f64) -> Rate {
-    [share, share * conversion.value as f64]
+    let value =
+        i64::try_from(conversion.value).map_or_else(|_| convert_wide_value(conversion.value), |value| value as f64);
+    [share, share * value]
+}
+
+/// The conversion from 128 bits is a library call. If it were inlined, the compiler could make it for every `value`.
+#[cold]
+#[inline(never)]
+fn convert_wide_value(value: i128) -> f64 {
+    value as f64
 }
 
 /// Returns `rate` plus the fixed-point parts, if there are any, of the rates of `conversions`.
