@@ -94,6 +94,29 @@ node 16 times their text. Rounded credit has a tolerance, and values may be nega
 | top 100 pairs of campaign and site | 2 | 5 |
 | 10,000 campaigns by day, 300,000 rows | 2 | 638 |
 
+## The cost on narrow data
+
+On 100 million narrow events with 5,000 campaigns, the grouped queries were first measured at 7 to 16% more CPU than in
+0.2.0. Both executables ran on one core of the loaded machine, under `perf record`, again without hardware counters.
+The histogram, unpacking and credit loops take the same time in both, so lazy translation, format 3 and the column cache
+are not the cause. Neither is the memory budget, which is charged outside those loops. The differences, in CPU ms:
+
+| difference | cost | outcome |
+|---|---|---|
+| The pass for small users, in batches of large ones | about 17 of reach's 140 | Removed, as above. |
+| Ranking 5,000 groups under a limit of 10,000, because four threads make 20,000 rows | about 1 per query | Removed: the dictionaries bound the number of groups. |
+| Partitioning and summing the rows, and other work per query | 2 to 3 per query | Remains. |
+| A library call to convert each 128-bit value to a float | 2 of time decay's 240 | Removed for values that fit 64 bits. |
+| Other work per conversion, whose value grew from 64 to 128 bits | about 5 of those 240 | Remains. |
+| The 8-byte cell's overflow check, for users too small for the histogram | 6 of a filtered reach's 100 | Remains. Alone, the loop takes 0 to 28% longer than with two arrays. |
+
+With the executables alternating, the median of 21 or 41 ratios to 0.2.0 went from 1.075 to 1.065 for reach, and from 1.07
+to 1.08 for time decay. The quartiles are 2 to 6 points away, so the last two removals show only in the profile. A reach
+filtered by device is at 1.10. Run concurrently, the held funnel by campaign takes 1 to 2% more than in 0.2.0.
+
+Three changes gained nothing measurable and were dropped: emptying the histogram only when its largest counter is half
+full, adding to a cell before checking for overflow, and removing the histogram's bounds check (0.34 ns per event either way).
+
 ## What is left
 
 A breakdown by a unique property interns every string: 54 CPU s for 55 million auction ids, or 413 under a small memory
