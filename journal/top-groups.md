@@ -116,6 +116,7 @@ filtered by device is at 1.10. Run concurrently, the held funnel by campaign tak
 
 Three changes gained nothing measurable and were dropped: emptying the histogram only when its largest counter is half
 full, adding to a cell before checking for overflow, and removing the histogram's bounds check (0.34 ns per event either way).
+Nor did compiling the engine as one code generation unit: 1.07 for reach, 1.085 for time decay and 1.01 for the held funnel.
 
 ## What is left
 
