@@ -33,3 +33,16 @@ The engine and the cluster passed the three restored checks unchanged.
 | The test of a two-level query tree sets `min_divided_event_count` to 0 (ba69057). | Yes. | It keeps the former plan and assertions, and a new test covers the default. |
 | The promise check's stable placement also needs at most three replicas per partition. | Stricter. | A move now releases its source in a second step. A surplus replica that stays fails by timeout. |
 | The promise check ignores queries that an earlier release refuses before the upgrade (0b26020). | Yes. | Reviewed by another model than its author. Every answer and write, and every query to the new release, is still checked. |
+
+## Changes for 0.3.0
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The comparison cleared `open` and `partial`. | No; restored. | The reference and the exhaustive search now compute them, `flows` and `rank_by`. The engine agreed at once. |
+| A bulk load also replaces copies without an id, and such copies are equal if their decimals agree to six places. | Yes. | It is documented, and the stored values are still compared to all 12 places. The check of exports had borrowed the engine's rounding and now uses the reference's; the exhaustive search has its own. |
+| `count_added_events` is signed. | Stricter. | A deletion used to subtract nothing. |
+| The simulated client gave up a repetition that got 429. | No; restored. | A repetition during back-pressure was never answered. It now continues in the background. |
+| Two retention cases got a later event. | Yes. | `complete_periods` follows the data now; the expected rows are unchanged. |
+| Cluster tests expect 409 for a reused key or part number. | Stricter. | They still require the first sequence for equal events, and the stored events. |
+| The case of a range answered twice compared the most calls of one query with and without delays. | Replaced; not yet reviewed by another. | Takeovers now answer a delayed range, so delays of 400 ms caused no hedge. It keeps the delays, adds pauses, and requires five more calls in 30 queries. |
+| An earlier release gets only audit queries and decimals of six places. | No; accepted. | Its marks, `complete_periods` and rounding differ by design. After the upgrade every query type reads what it stored, and no failure is filtered out any more. |

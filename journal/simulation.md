@@ -120,3 +120,25 @@ catches up with writes. With only these two changes, the three seeds pass at the
 
 The 20,000 took 7.1 CPU hours for 497 simulated hours, 2.2 million acknowledged writes, 1.9 million checked answers, 5,148
 outages during a change of members and 1,312 quorum overrides. The workload paused for the repair rate in 4 of them (0.02%).
+
+## A CPU cost, and the code of 0.3.0
+
+Messages were free, so no seed could overload anything. One case now gives each machine a core that its messages share
+round-robin in slices of 1 ms. A first-in-first-out queue was rejected on paper: it would hold heartbeats behind bulk data,
+which neither the runtime nor HTTP/2 does.
+
+The first model charged 10 µs for every byte and left the settings alone. Queries then timed out long after the overload,
+but the model was wrong: a 1 KB control message cost 10 ms, and limits of millions of events never applied. Now one event
+stands for 1,000, in the bytes of the calls that carry events and in the settings that count them.
+
+That found a real collapse on nine nodes: slow log reads were hedged to all holders, so a log of 0.95 MB caused 24.6 MB of
+reads and no batch was accepted for 40 s. With hedges only after a failed probe it was 10.7 MB. The case at first also
+required an accepted batch in the second half of the overload. That was dropped, because back-pressure is documented to
+refuse all batches; so the case does not guard the goodput. After the fix, one seed's events compressed so well that 100 MB/s
+per machine was no overload, and the rate is now 40 MB/s.
+
+| found | by | outcome |
+|---|---|---|
+| One node's fast clock made a future event count, and `complete_until` then followed the watermark. | The new check of `complete_until`; 1 of 300 seeds and a scripted case | The voters' clocks bound the time of a commit. Writes during a wrong clock get the documented minute of tolerance. |
+| A lagging replica fell further behind with every load, so moves and the log floor stalled. | 1 of 300 seeds, and the case of snapshot retention | Fixed in 1020fc0. |
+| After a cluster shrank from two nodes to one, the restarted voter waited for the removed node. | Seed 435 at 7c07e94 | See `docs/checking.md`. |

@@ -38,8 +38,8 @@ plant_bug "skipped fsync of segments and staged slices" cluster/src/slices/store
 plant_bug "delta retired early" storage/src/store/merge.rs \
   'Some(if keeps_history { 0 } else { output.sequences[0] })' 'Some(0)'
 plant_bug "range answered twice" cluster/src/query/scanner.rs \
-  'engine.scan(&request, &sources, &control)' \
-  'engine.scan(&request, &[&sources[..], &sources[2.min(sources.len())..]].concat(), &control)'
+  '.scan(&request, &inputs, &control)' \
+  '.scan(&request, &[&inputs[..], &inputs[2.min(inputs.len())..]].concat(), &control)'
 plant_bug "log truncated before the flush" cluster/src/replica/report.rs \
   'durable_sequence.max(store.durable_sequence())' 'durable_sequence.max(store.applied_sequence())'
 plant_bug "idempotency key ignored" catalog/src/state/log.rs \
