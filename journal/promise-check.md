@@ -129,3 +129,16 @@ The busiest of three nodes, as the mean of each quarter of the run; 20 batches a
 The first row passed with 29% growth and looked like a leak. The third shows that two thirds of the memory is retained by the allocator.
 Files and descriptors were flat. In the long run disk use rose by 0.5 MB per quarter; the catalog's log and its hour of idempotency
 keys are the probable cause, which was not confirmed. A limit of 30% cannot tell so slow a leak from none.
+
+## The code of 0.3.0
+
+The refusals after a paused zone, which were open in 0.2.0, did not recur in the `pause-zone` of three runs. Those pauses were
+short, and the one of 33 s was not repeated.
+
+**Damage under a running node.** One inverted byte per file is rarely read, so the procedure inverts every 61st. A compaction
+follows, because a column in the cache hides its file's damage from queries. Two runs: 371 files were gone after 77 s by 41
+rebuilds, and 1,873 after 48 s by 64.
+
+**Overload.** The senders use two threads of the checker, which limits the offered rate. At a load average above 100 the cluster
+took 100 million events in 45 s and refused 582 batches, and its lag was normal 5 s later. On a quieter machine it took 3.4
+million a second and refused six. On a faster machine the procedure may fail to cause any 429, and then says so.
