@@ -94,7 +94,11 @@ impl IdentityFile {
 
 fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogError> {
     match disk.read(PATH) {
-        Ok(bytes) => frame::decode(&bytes).map_err(|error| CatalogError::Storage(format!("{PATH}: {error}"))),
+        Ok(bytes) => {
+            // The previous process may have been killed between the rename of the file and the sync of its directory.
+            disk.sync_directory(DIRECTORY)?;
+            frame::decode(&bytes).map_err(|error| CatalogError::Storage(format!("{PATH}: {error}")))
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             let identity =
                 Identity { node_id, cluster_id: None, initial_node_count: None, voters: Arc::default(), voter: None };
@@ -103,5 +107,24 @@ fn read_or_create(disk: &dyn Disk, node_id: NodeId) -> Result<Identity, CatalogE
             Ok(identity)
         }
         Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn an_identity_that_was_read_survives_a_power_loss() {
+        let disk = MemoryDisk::new();
+        let expected = Identity { initial_node_count: Some(3), ..read_or_create(&disk, NodeId(1)).unwrap() };
+        let mut file = disk.create_file("catalog/identity.tmp").unwrap();
+        file.append(&frame::encode(&expected)).unwrap();
+        file.sync().unwrap();
+        disk.rename("catalog/identity.tmp", PATH).unwrap();
+        assert_eq!(read_or_create(&disk.restart(), NodeId(2)).unwrap(), expected);
+        assert_eq!(read_or_create(&disk.lose_power(), NodeId(2)).unwrap(), expected);
     }
 }

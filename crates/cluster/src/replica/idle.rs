@@ -119,6 +119,8 @@ fn write_intervals(context: &Context, stores: Vec<Arc<OpenStore>>) -> Result<(),
 
 /// Extends the `stores` of the previous boot by their recorded intervals. Blocks.
 pub(super) fn restore_idle_intervals(context: &Context, stores: &[Arc<OpenStore>]) -> Result<(), StorageError> {
+    // The previous process may have been killed between the rename of a file and the sync of the root directory.
+    context.disk.sync_directory("").with_path(PATHS[0])?;
     for path in PATHS {
         let bytes = match context.disk.read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
