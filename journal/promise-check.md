@@ -132,7 +132,7 @@ keys are the probable cause, which was not confirmed. A limit of 30% cannot tell
 
 ## The code of 0.3.0
 
-The refusals after a paused zone, which were open in 0.2.0, did not recur in the `pause-zone` of three runs. Those pauses were
+The refusals after a paused zone, which were open in 0.2.0, did not recur in the `pause-zone` of four runs. Those pauses were
 short, and the one of 33 s was not repeated.
 
 **Damage under a running node.** One inverted byte per file is rarely read, so the procedure inverts every 61st. A compaction

@@ -141,4 +141,4 @@ per machine was no overload, and the rate is now 40 MB/s.
 |---|---|---|
 | One node's fast clock made a future event count, and `complete_until` then followed the watermark. | The new check of `complete_until`; 1 of 300 seeds and a scripted case | The voters' clocks bound the time of a commit. Writes during a wrong clock get the documented minute of tolerance. |
 | A lagging replica fell further behind with every load, so moves and the log floor stalled. | 1 of 300 seeds, and the case of snapshot retention | Fixed in 1020fc0. |
-| After a cluster shrank from two nodes to one, the restarted voter waited for the removed node. | Seed 435 at 7c07e94 | Reported in `docs/guarantees.md`. |
+| After a cluster shrank from two nodes to one, the restarted voter waited for the removed node. | Seed 435 at 7c07e94 | Fixed in 5185eaf: a power loss had reverted the renamed identity file. |
