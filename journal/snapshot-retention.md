@@ -41,3 +41,13 @@ The model test runs random commits, loads, merges, flushes, crashes, splits, joi
 retained snapshot after each of 40 steps. It found no wrong snapshot in 1,500 seeds. The suite caught each of five planted
 bugs: a run not synced, a directory not synced, inputs retired early, a load missed by a running merge, and backing files
 kept after a load replaced their rows.
+
+## A minute from the answer, not from the publication
+The retention counted from the moment that a snapshot was superseded, so a slow query, or a node cut off from the leader, could
+return one with little of it left.
+
+| Option | Outcome |
+|---|---|
+| Nodes report their oldest returned snapshot | Rejected on paper: a cut-off node cannot report. |
+| A stale node refuses queries | Rejected: queries must continue without a quorum. |
+| **An answer with an old watermark renews the retention, and the leader keeps snapshots five times longer while a node is down** | Chosen. It needs no stored field. A node that is cut off for longer still returns snapshots that the others have dropped. |
