@@ -138,7 +138,8 @@ fn a_load_of_objects_is_atomic_and_ordered_by_key() {
     let rename_column = |csv: String| csv.replace("revenue", "amount");
     server.put_object("ads/a.csv", rename_column(format_purchases(&[(1, "1.5")]))).unwrap();
     server.put_object("ads/b.csv", rename_column(format_purchases(&[(1, "100"), (2, "2")]))).unwrap();
-    let command = "load ads s3://logs/ads --rename amount=revenue";
+    assert_contains(&shell.run_failing("load ads s3://logs/ads --rename amount=revenue"), &["nothing was committed"]);
+    let command = "load ads s3://logs/ads --rename amount=revenue --on-conflict keep-first";
     shell.run(command);
     let query = json!({"type": "count", "sum": "revenue"});
     let expected_rows = shell.query_rows("ads", query.clone());
