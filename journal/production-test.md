@@ -49,5 +49,6 @@ recency, which a cyclic scan defeats.
 **A zone cut off** under the full feed cost writes 1.6 s, but failed 91 of 330 queries in the first build. Two nodes, one of them a
 log writer, were last for 90% of the slowest. It was not repeated.
 
-Three machines of the two clusters vanished during the runs. Whether their host or a lack of memory ended them is unknown; the
-nodes that were sampled had at least 640 MB available.
+Five machines of the two clusters vanished, two of them after their nodes had been stopped. Whether their host or a lack of memory
+ended them is unknown; the nodes that were sampled had at least 640 MB available. A nightly load of 1.25 billion events from the one
+driver was still staging after five minutes, and was abandoned.
