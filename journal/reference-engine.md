@@ -9,7 +9,7 @@ answers with bots included. The literal definitions are exponential (funnel) or 
 
 | option | outcome |
 |---|---|
-| The literal definitions | Kept as a second layer, `crates/reference/tests/brute_force`, on at most 30 events. |
+| The literal definitions | Kept as a second layer, `checks/reference/tests/brute_force`, on at most 30 events. |
 | Funnel: a forward pass with the latest start per (step, group, held value) | Rejected on paper: each event updates every group, which is quadratic with a breakdown by URL. |
 | Funnel: greedy search from each attempt | Rejected on paper: the earliest next event is not the best one once an exclusion can follow it. |
 | Funnel: a backward pass with the earliest arrival at each later step | Chosen. It does not depend on the attempt or its group. Ties are a bipartite matching. |

@@ -73,7 +73,7 @@ No seed returned a wrong answer. The rows on `override-quorum` could lose acknow
 
 ## Can the checks fail?
 
-`crates/simulation/plant_bugs.sh` edits a copy of the sources, so no build of the product contains a hook.
+`checks/simulation/plant_bugs.sh` edits a copy of the sources, so no build of the product contains a hook.
 
 | planted bug | failing seeds of 200 | first symptom |
 |---|---|---|

@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
-use userseq_client::sources::OffsetsBySource;
-use userseq_client::wire::{CommitOptions, DatasetDefinition, LoadCommit};
+use userseq_client::wire::{CommitOptions, DatasetDefinition, LoadCommit, OffsetsBySource};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
 use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};

@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
-use userseq_client::sources::OffsetsBySource;
-use userseq_client::wire::Dataset;
-use userseq_model::{QueryResponse, Timestamp, query::QueryType};
+use userseq_client::wire::{Dataset, OffsetsBySource};
+use userseq_model::query::QueryType;
+use userseq_model::{QueryResponse, Timestamp};
 
 use crate::{BackupError, ReportProgress, Result};
 

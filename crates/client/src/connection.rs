@@ -13,8 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use userseq_model::ErrorCode;
 
-use crate::token::Token;
-use crate::wire::ErrorBody;
+use crate::wire::{ErrorBody, Token};
 use crate::{ClientError, ClientOptions};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -81,7 +80,8 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(urls: &[impl AsRef<str>], options: &ClientOptions) -> Result<Self, ClientError> {
-        let token = options.token.as_deref().map(Token::parse).transpose()?;
+        let token = options.token.as_deref().map(Token::parse).transpose();
+        let token = token.map_err(|error| ClientError::Configuration(error.to_string()))?;
         let urls = urls.iter().map(|url| parse_url(url.as_ref(), token.is_some())).collect::<Result<Vec<_>, _>>()?;
         if urls.is_empty() {
             return Err(ClientError::Configuration("at least one URL is required".to_owned()));

@@ -1,41 +1,14 @@
-//! The endpoints that pin a snapshot and download it, and their JSON bodies.
+//! The endpoints that pin a snapshot and download it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response};
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
 use crate::connection::{Connection, parse_header};
-use crate::wire::{Dataset, SNAPSHOT_HEADER};
+use crate::wire::{Dataset, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER};
 use crate::{Client, ClientError};
-
-/// Keeps a snapshot readable by exports of its parts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct PinRequest {
-    /// The default is the newest.
-    pub snapshot: Option<u64>,
-    /// The time until the pin expires, at most 3600.
-    pub seconds: u64,
-}
-
-/// Changes when a pin expires.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct PinRenewal {
-    /// The time until the pin expires, at most 3600. Zero releases it.
-    pub seconds: u64,
-}
-
-/// A pin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Pin {
-    /// The snapshot that it keeps.
-    pub snapshot: u64,
-}
 
 /// An export in progress.
 pub struct Export {

@@ -1,27 +1,11 @@
-//! The endpoints that revoke bearer tokens, and their JSON bodies.
+//! The endpoints that revoke bearer tokens.
 
 use std::convert::identity;
 
 use reqwest::Method;
-use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 
+use crate::wire::{Revocation, RevocationList};
 use crate::{Client, ClientError};
-
-/// Revokes every token that has a name, permanently.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Revocation {
-    /// The `--name` with which the token was created.
-    pub name: String,
-}
-
-/// The revoked tokens.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct RevocationList {
-    /// Their names, in bytewise order.
-    pub names: Vec<String>,
-}
 
 impl Client {
     /// Makes every node refuse the tokens that have `name`.

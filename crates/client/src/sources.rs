@@ -6,32 +6,13 @@ use std::convert::identity;
 use bytes::Bytes;
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
-use serde::{Deserialize, Serialize};
 use userseq_model::OffsetUpdate;
-use utoipa::ToSchema;
 
-use crate::wire::{Commit, DatasetDefinition, FinishedPart, IDEMPOTENCY_KEY_HEADER, ReadReport};
+use crate::wire::{
+    Commit, DatasetDefinition, FinishedPart, IDEMPOTENCY_KEY_HEADER, OFFSETS_HEADER, ObjectInput, ObjectList,
+    ObjectLocation, Offsets, OffsetsBySource, ReadReport, SourceList, StoredObject,
+};
 use crate::{Client, ClientError, generate_idempotency_key};
-
-/// The request header of a live batch that holds an [`OffsetUpdate`] as JSON.
-pub const OFFSETS_HEADER: &str = "userseq-offsets";
-
-/// How far a dataset has consumed one source.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Offsets {
-    /// The next offset to read, by partition.
-    pub offsets: BTreeMap<u32, u64>,
-}
-
-/// How far a dataset has consumed each of its sources.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SourceList {
-    /// The next offset to read, by source and partition.
-    pub sources: BTreeMap<String, BTreeMap<u32, u64>>,
-}
-
-/// The next offset to read, by source and partition.
-pub type OffsetsBySource = BTreeMap<String, BTreeMap<u32, u64>>;
 
 impl Client {
     /// Returns the offsets of every source of `dataset` in `snapshot`, or else after every acknowledged batch.
@@ -62,68 +43,7 @@ impl Client {
         })
         .await
     }
-}
 
-/// An object, or a prefix of objects.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ObjectLocation {
-    /// `s3://BUCKET/KEY`.
-    pub url: String,
-}
-
-/// The objects at a location.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ObjectList {
-    /// The objects, in the order of their keys.
-    pub objects: Vec<StoredObject>,
-}
-
-/// One version of an object.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct StoredObject {
-    /// `s3://BUCKET/KEY`.
-    pub url: String,
-    /// Its size.
-    pub byte_count: u64,
-    /// Its entity tag. A read fails if the object no longer has it.
-    pub etag: Option<String>,
-}
-
-/// An object and how to read it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ObjectInput {
-    /// An entry of an [`ObjectList`].
-    pub object: StoredObject,
-    /// The input options.
-    #[serde(default)]
-    pub settings: ReadSettings,
-}
-
-/// The input options of `userseq load`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct ReadSettings {
-    /// `(from, to)` column names. An empty `to` drops the column.
-    pub renames: Vec<(String, String)>,
-    /// The column names of a CSV file that has no header.
-    pub header: Option<Vec<String>>,
-    /// The type of every event.
-    pub event_type: Option<String>,
-    /// `dmy` or `mdy`.
-    pub date_order: Option<String>,
-    /// `point` or `comma`.
-    pub decimal_separator: Option<String>,
-    /// `standard`, `backslash`, `escaped` or `none`.
-    pub quoting: Option<String>,
-    /// `integer` or `text`.
-    pub float_labels: Option<String>,
-    /// The IANA time zone of timestamps that have no offset.
-    pub timezone: Option<String>,
-}
-
-impl Client {
     /// Lists the objects at `url`, which the node must be allowed to read.
     pub async fn list_objects(&self, dataset: &str, url: &str) -> Result<Vec<StoredObject>, ClientError> {
         let (path, location) = (["datasets", dataset, "objects", "list"], ObjectLocation { url: url.to_owned() });

@@ -123,8 +123,8 @@ pub struct Settings {
     pub max_visibility_lag: Duration,
     /// A backlog of at most this many events causes no refusals, however old it is.
     pub max_unpublished_event_count: u64,
-    /// A holder that has not synced a segment within this time is replaced by a stand-in, or left out if none exists.
-    pub stand_in_delay: Duration,
+    /// A holder that has not synced a segment within this time is replaced by a fallback holder, or left out if none exists.
+    pub fallback_delay: Duration,
     /// The timeout of a request that moves at most a few megabytes.
     pub rpc_timeout: Duration,
     /// The timeout of a request that stages a slice, flushes a store or reads an export page.
@@ -174,7 +174,7 @@ impl Default for Settings {
             max_commit_delay: Duration::from_millis(1500),
             max_visibility_lag: Duration::from_secs(15),
             max_unpublished_event_count: 1_000_000,
-            stand_in_delay: Duration::from_secs(1),
+            fallback_delay: Duration::from_secs(1),
             rpc_timeout: Duration::from_secs(5),
             bulk_rpc_timeout: Duration::from_secs(120),
             retry_interval: Duration::from_millis(500),

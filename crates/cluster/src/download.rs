@@ -20,14 +20,14 @@ const PIPELINE_DEPTH: usize = 4;
 
 /// Describes pinned files. They stay pinned until they are released or unread for a bulk RPC timeout.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Offer {
+pub(crate) struct PinnedFileSet {
     id: u64,
     byte_counts: Vec<usize>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct ReadChunk {
-    offer_id: u64,
+    file_set_id: u64,
     file_index: usize,
     offset: usize,
     max_byte_count: usize,
@@ -39,12 +39,12 @@ impl Request for ReadChunk {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ReleaseOffer {
-    offer_id: u64,
+struct ReleaseFileSet {
+    file_set_id: u64,
 }
 
-impl Request for ReleaseOffer {
-    const SERVICE: &'static str = "download.release_offer";
+impl Request for ReleaseFileSet {
+    const SERVICE: &'static str = "download.release_file_set";
     type Response = Result<()>;
 }
 
@@ -54,43 +54,43 @@ struct PinnedFiles {
 }
 
 /// The source side: the files that this node has pinned for others.
-pub(crate) struct Offers {
+pub(crate) struct FileServer {
     context: Arc<Context>,
     pinned: Mutex<BTreeMap<u64, PinnedFiles>>,
 }
 
-impl Offers {
+impl FileServer {
     pub fn start(context: &Arc<Context>) -> Arc<Self> {
-        let offers = Arc::new(Self { context: context.clone(), pinned: Mutex::default() });
-        context.register(&offers, Self::read_chunk);
-        context.register(&offers, |offers, ReleaseOffer { offer_id }| async move {
-            offers.pinned.lock().remove(&offer_id);
+        let file_server = Arc::new(Self { context: context.clone(), pinned: Mutex::default() });
+        context.register(&file_server, Self::read_chunk);
+        context.register(&file_server, |file_server, ReleaseFileSet { file_set_id }| async move {
+            file_server.pinned.lock().remove(&file_set_id);
             Ok(())
         });
-        context.environment().spawn(offers.clone().expire_offers());
-        offers
+        context.environment().spawn(file_server.clone().expire_file_sets());
+        file_server
     }
 
-    pub fn pin_files(&self, files: Vec<Arc<dyn DiskReader>>) -> Offer {
+    pub fn pin_files(&self, files: Vec<Arc<dyn DiskReader>>) -> PinnedFileSet {
         let id = self.context.environment().generate_random();
         let byte_counts = files.iter().map(|file| file.byte_count()).collect();
         self.pinned.lock().insert(id, PinnedFiles { files, last_read_time: Instant::now() });
-        Offer { id, byte_counts }
+        PinnedFileSet { id, byte_counts }
     }
 
     async fn read_chunk(self: Arc<Self>, request: ReadChunk) -> Result<Bytes> {
-        let ReadChunk { offer_id, file_index, offset, max_byte_count } = request;
-        let file = self.pinned.lock().get_mut(&offer_id).and_then(|pinned| {
+        let ReadChunk { file_set_id, file_index, offset, max_byte_count } = request;
+        let file = self.pinned.lock().get_mut(&file_set_id).and_then(|pinned| {
             pinned.last_read_time = Instant::now();
             pinned.files.get(file_index).cloned()
         });
-        let file = file.ok_or_else(|| create_unavailable_error(format!("download {offer_id} has expired")))?;
+        let file = file.ok_or_else(|| create_unavailable_error(format!("download {file_set_id} has expired")))?;
         let range = offset..file.byte_count().min(offset.saturating_add(max_byte_count));
         let chunk = self.context.environment().run_blocking(move || file.read_range(range)).await;
-        chunk.map_err(|error| create_unavailable_error(format!("download {offer_id} cannot be read: {error}")))
+        chunk.map_err(|error| create_unavailable_error(format!("download {file_set_id} cannot be read: {error}")))
     }
 
-    async fn expire_offers(self: Arc<Self>) {
+    async fn expire_file_sets(self: Arc<Self>) {
         let timeout = self.context.settings().bulk_rpc_timeout;
         loop {
             tokio::time::sleep(timeout / 4).await;
@@ -103,30 +103,30 @@ impl Offers {
 pub(crate) struct Download {
     context: Arc<Context>,
     source: NodeId,
-    offer: Offer,
+    file_set: PinnedFileSet,
 }
 
 impl Download {
-    pub fn new(context: &Arc<Context>, source: NodeId, offer: Offer) -> Self {
-        Self { context: context.clone(), source, offer }
+    pub fn new(context: &Arc<Context>, source: NodeId, file_set: PinnedFileSet) -> Self {
+        Self { context: context.clone(), source, file_set }
     }
 
     pub fn file_count(&self) -> usize {
-        self.offer.byte_counts.len()
+        self.file_set.byte_counts.len()
     }
 
     pub fn count_bytes(&self) -> u64 {
-        self.offer.byte_counts.iter().map(|byte_count| *byte_count as u64).sum()
+        self.file_set.byte_counts.iter().map(|byte_count| *byte_count as u64).sum()
     }
 
     /// Returns the chunks of a file in order; one empty chunk if the file is empty.
     pub fn read_chunks(&self, file_index: usize) -> impl Stream<Item = Result<Bytes>> + Unpin {
         let settings = self.context.settings();
         let max_byte_count = settings.download_chunk_bytes;
-        let offsets = (0..self.offer.byte_counts[file_index].max(1)).step_by(max_byte_count);
+        let offsets = (0..self.file_set.byte_counts[file_index].max(1)).step_by(max_byte_count);
         let read_chunk = move |offset| {
             let (context, source, timeout) = (self.context.clone(), self.source, settings.bulk_rpc_timeout);
-            let request = ReadChunk { offer_id: self.offer.id, file_index, offset, max_byte_count };
+            let request = ReadChunk { file_set_id: self.file_set.id, file_index, offset, max_byte_count };
             // A task of its own keeps the request moving while the consumer writes an earlier chunk.
             let task = self.context.environment().spawn(async move { context.call(source, &request, timeout).await });
             async move { task.abort_on_drop().await.map_err(|_| create_shutdown_error())? }
@@ -140,7 +140,8 @@ impl Drop for Download {
         if self.context.environment().is_shut_down() {
             return;
         }
-        let (context, source, request) = (self.context.clone(), self.source, ReleaseOffer { offer_id: self.offer.id });
+        let (context, source, request) =
+            (self.context.clone(), self.source, ReleaseFileSet { file_set_id: self.file_set.id });
         let timeout = context.settings().rpc_timeout;
         self.context.environment().spawn(async move { context.call(source, &request, timeout).await });
     }

@@ -17,7 +17,7 @@ use userseq_storage::{Snapshot, StorageError};
 
 use crate::Node;
 use crate::context::{Context, create_shutdown_error, create_unavailable_error};
-use crate::download::{Download, Offer, Offers};
+use crate::download::{Download, FileServer, PinnedFileSet};
 use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
 
@@ -32,14 +32,14 @@ struct ReadPage {
 impl Request for ReadPage {
     const SERVICE: &'static str = "export.read_page";
     /// The last hash of the page, and its batches.
-    type Response = Result<(u64, Offer)>;
+    type Response = Result<(u64, PinnedFileSet)>;
 }
 
 /// The side of an export that runs on the replicas.
 pub(crate) struct ExportService {
     pub context: Arc<Context>,
     pub replicas: Arc<Replicas>,
-    pub offers: Arc<Offers>,
+    pub file_server: Arc<FileServer>,
 }
 
 impl ExportService {
@@ -48,7 +48,7 @@ impl ExportService {
         service.context.register(&service, Self::read_page);
     }
 
-    async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(u64, Offer)> {
+    async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(u64, PinnedFileSet)> {
         let (ReadPage { dataset_id, sequence, range }, settings) = (request, self.context.settings());
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, settings.rpc_timeout).await;
         let snapshots = snapshots.map_err(|refusal| {
@@ -61,7 +61,7 @@ impl ExportService {
         let page =
             self.context.environment().run_blocking(move || encode_page(&snapshot, range, page_event_count)).await;
         let (last_hash, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
-        Ok((last_hash, self.offers.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
+        Ok((last_hash, self.file_server.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
     }
 }
 
@@ -180,8 +180,9 @@ impl PageReader {
 
     async fn read_page_from(&self, node_id: NodeId, range: HashRange) -> Result<Page> {
         let request = ReadPage { dataset_id: self.dataset.id, sequence: self.sequence, range };
-        let (last_hash, offer) = self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
-        let download = Download::new(&self.context, node_id, offer);
+        let (last_hash, file_set) =
+            self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
+        let download = Download::new(&self.context, node_id, file_set);
         let mut encoded_batches = VecDeque::new();
         for file_index in 0..download.file_count() {
             encoded_batches.push_back(download.read_chunks(file_index).try_collect::<Vec<Bytes>>().await?.concat());

@@ -13,7 +13,7 @@ use userseq_runtime::{Rpc, Traffic};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 
 use crate::context::{Context, create_unavailable_error};
-use crate::download::{Offers, Throttle};
+use crate::download::{FileServer, Throttle};
 use crate::export::ExportService;
 use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
@@ -53,10 +53,10 @@ impl Node {
         context.read_available_bytes().await?;
         let files = SliceFiles::start(context.clone()).await?;
         let staged = StagedLoads::start(&context).await?;
-        let offers = Offers::start(&context);
+        let file_server = FileServer::start(&context);
         let throttle = Arc::new(Throttle::new(context.settings().repair_bytes_per_second));
-        let replicas = Replicas::start(&context, files.clone(), staged.clone(), offers.clone(), throttle.clone());
-        ExportService { context: context.clone(), replicas: replicas.clone(), offers }.register();
+        let replicas = Replicas::start(&context, files.clone(), staged.clone(), file_server.clone(), throttle.clone());
+        ExportService { context: context.clone(), replicas: replicas.clone(), file_server }.register();
         context.environment().spawn(log::repair_segments(context.clone(), files.clone(), throttle));
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());

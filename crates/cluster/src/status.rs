@@ -69,7 +69,7 @@ impl Multicast for ReadProgress {
     type Output = Progress;
 
     fn get_timeout(context: &Context, _: NodeId) -> Duration {
-        context.settings().stand_in_delay
+        context.settings().fallback_delay
     }
 }
 

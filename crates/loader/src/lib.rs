@@ -3,19 +3,15 @@
 //! Slices are numbered in input order, which decides the copy that wins among duplicates. Nothing is visible before
 //! the commit, and the memory in use depends on the concurrency, not on the size of the input.
 
-mod grouping;
-
 use std::pin::pin;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::task::JoinError;
 use userseq_client::wire::{FinishedPart, LoadCommit, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_client::{Client, ClientError};
-use userseq_formats::list_reload_checks;
+use userseq_formats::{list_reload_checks, take_slice_batches};
 use userseq_model::{ConflictPolicy, EventBatch};
 use userseq_storage::{Slice, StorageError};
-
-pub use grouping::{BatchGroup, group_into_slices, take_slice_batches};
 
 /// The reason that a part was not staged. The load stays open, and the part can be sent again.
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +46,19 @@ pub async fn check_reload(client: &Client, dataset: &str, batches: &[EventBatch]
         check.verify(&client.query(dataset, &check.format_query()).await?)?;
     }
     Ok(())
+}
+
+/// Groups `batches`, which may block, into the contents of slices.
+pub fn group_into_slices<E: From<LoadError> + Send + 'static>(
+    batches: impl Iterator<Item = Result<EventBatch, E>> + Send + 'static,
+) -> impl Stream<Item = Result<Vec<EventBatch>, E>> {
+    stream::try_unfold(batches.fuse().peekable(), |mut batches| async {
+        let task = tokio::task::spawn_blocking(move || {
+            let group = take_slice_batches(&mut batches)?;
+            Ok((!group.is_empty()).then_some((group, batches)))
+        });
+        task.await.map_err(LoadError::from)?
+    })
 }
 
 /// A bulk load that has been begun.

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryError};
 use tokio::io::{AsyncSeekExt, AsyncWriteExt};
-use userseq_client::sources::StoredObject;
+use userseq_api::StoredObject;
 use userseq_formats::{TABLE_LOGS, describe_table_format, is_hidden_name};
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_s3::{S3Error, S3Url};

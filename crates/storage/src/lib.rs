@@ -5,6 +5,7 @@
 
 mod build;
 mod cache;
+mod duplicates;
 mod error;
 mod format;
 mod identity;
@@ -12,7 +13,6 @@ mod latest_timestamp;
 mod mask;
 mod options;
 mod packed;
-mod probe;
 mod run;
 mod slice;
 mod snapshot;

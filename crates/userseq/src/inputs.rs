@@ -11,7 +11,7 @@ use clap::Args;
 use indicatif::ProgressBar;
 use jiff::tz::TimeZone;
 use rayon::iter::Either;
-use userseq_client::sources::ReadSettings;
+use userseq_client::wire::ReadSettings;
 use userseq_formats::{
     DateOrder, DecimalSeparator, FloatLabels, Input, Quoting, ReadOptions, RejectedRows, Unit,
     describe_similar_event_types,

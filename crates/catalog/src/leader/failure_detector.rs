@@ -25,9 +25,9 @@ const MAX_OWN_SUSPECT_COUNT: usize = 16;
 const INVITATIONS_PER_ROUND: usize = 16;
 
 #[derive(Serialize, Deserialize)]
-struct Probe;
+struct CheckLiveness;
 
-impl Request for Probe {
+impl Request for CheckLiveness {
     const SERVICE: &'static str = "catalog.probe";
     /// Whether the node is in service.
     type Response = bool;
@@ -44,7 +44,7 @@ impl Request for ProbeSuspects {
 
 pub(crate) fn register_services(context: &Arc<Context>) {
     context.serve(|context, ProbeSuspects(suspects)| async move { find_failed_nodes(&context, suspects).await });
-    context.serve(|context, _: Probe| async move { context.out_of_service_reason.get().is_none() });
+    context.serve(|context, _: CheckLiveness| async move { context.out_of_service_reason.get().is_none() });
 }
 
 impl Leader<'_> {
@@ -111,7 +111,7 @@ async fn find_failed_nodes(context: &Context, suspects: Vec<Peer>) -> Vec<NodeId
 async fn probe_node(context: &Context, peer: &Peer) -> bool {
     let config = &context.config;
     for _ in 0..PROBE_COUNT {
-        if context.rpc.call(peer, &Probe, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
+        if context.rpc.call(peer, &CheckLiveness, config.failure_timeout / PROBE_COUNT).await == Ok(true) {
             return true;
         }
         sleep(config.heartbeat_interval).await;

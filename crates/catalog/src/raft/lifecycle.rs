@@ -19,7 +19,7 @@ use userseq_runtime::{ClusterId, Environment};
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
-use super::recovery::{self, Survey};
+use super::recovery::{self, VoterStatuses};
 use super::{DIRECTORY, Entry, LogId, Membership, RaftNode, RunningVoter, Vote, network, quorum_override};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -230,9 +230,9 @@ async fn run_voter(
 ) -> io::Result<Infallible> {
     let mut min_log_id = None;
     if origin == Origin::EarlierBoot {
-        let survey = complete_survey(context, id).await;
-        log.write(survey.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
-        min_log_id = survey.get_highest_log_id();
+        let statuses = collect_all_statuses(context, id).await;
+        log.write(statuses.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
+        min_log_id = statuses.get_highest_log_id();
     }
     let voter = Arc::new(RunningVoter::start(context, environment, id, (log.clone(), machine), min_log_id).await?);
     context.voter.update(|local| local.running = Some(voter.clone()));
@@ -243,15 +243,15 @@ async fn run_voter(
 
 /// Does not return while the newest membership omits voter `id`. After an override its log has the former membership,
 /// in which it could form a second quorum with the other former voters.
-async fn complete_survey(context: &Context, id: VoterId) -> Survey {
+async fn collect_all_statuses(context: &Context, id: VoterId) -> VoterStatuses {
     loop {
-        let survey = Survey::run(context).await;
-        let awaited_addresses = survey.list_awaited_addresses(context);
+        let statuses = VoterStatuses::collect(context).await;
+        let awaited_addresses = statuses.list_awaited_addresses(context);
         let is_complete =
-            awaited_addresses.is_empty() && !survey.has_fenced_voter() && survey.voters.nodes.contains_key(&id);
+            awaited_addresses.is_empty() && !statuses.has_fenced_voter() && statuses.voters.nodes.contains_key(&id);
         context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
         if is_complete {
-            return survey;
+            return statuses;
         }
         sleep(context.config.heartbeat_interval).await;
     }
@@ -264,11 +264,11 @@ async fn enable_elections(context: Arc<Context>, voter: Arc<RunningVoter>, log: 
             sleep(context.config.heartbeat_interval).await;
         }
     };
-    // The most advanced log may itself lose an uncommitted tail. Every complete survey gives a valid bound.
+    // The most advanced log may itself lose an uncommitted tail. Every complete set of statuses gives a valid bound.
     let refresh_bound = async {
         loop {
             sleep(context.config.failure_timeout).await;
-            voter.lower_min_candidate_log_id(complete_survey(&context, voter.id).await.get_highest_log_id());
+            voter.lower_min_candidate_log_id(collect_all_statuses(&context, voter.id).await.get_highest_log_id());
         }
     };
     tokio::select! {

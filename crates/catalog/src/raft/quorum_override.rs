@@ -18,7 +18,7 @@ use userseq_runtime::Request;
 use super::lifecycle::{Origin, create_sole_membership, launch};
 use super::log_file::Operation;
 use super::log_store::LogStore;
-use super::recovery::Survey;
+use super::recovery::VoterStatuses;
 use super::{Entry, LogId};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -66,29 +66,29 @@ pub(crate) async fn override_quorum(context: Arc<Context>) -> Result<(), Catalog
         return Ok(());
     }
     let override_id = context.environment().generate_random();
-    let survey = fence_reachable_voters(&context, override_id).await?;
+    let statuses = fence_reachable_voters(&context, override_id).await?;
     let survivor =
-        survey.iter_logs().filter(|(_, log)| log.last_log_id.is_some()).max_by_key(|(_, log)| log.last_log_id);
+        statuses.iter_logs().filter(|(_, log)| log.last_log_id.is_some()).max_by_key(|(_, log)| log.last_log_id);
     let (address, _) =
         survivor.ok_or_else(|| CatalogError::NoQuorum("no reachable node holds a Raft log".to_owned()))?;
-    let term = survey.get_highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_INCREMENT;
+    let term = statuses.get_highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_INCREMENT;
     call_voter(&context, address, &BecomeSoleVoter { override_id, term }).await?;
     client::read_linearizable(&context).await.map(drop)
 }
 
-/// Returns a survey whose logs are all fenced.
-async fn fence_reachable_voters(context: &Context, override_id: u64) -> Result<Survey, CatalogError> {
-    let first_survey = Survey::run(context).await;
-    let request = FenceVoter { override_id, voters_position: first_survey.voters.position };
-    try_join_all(first_survey.iter_log_holders().map(|address| call_voter(context, address, &request))).await?;
-    let survey = Survey::run(context).await;
-    // A former voter that the newest membership omits is not surveyed again.
+/// Returns statuses whose logs are all fenced.
+async fn fence_reachable_voters(context: &Context, override_id: u64) -> Result<VoterStatuses, CatalogError> {
+    let first_statuses = VoterStatuses::collect(context).await;
+    let request = FenceVoter { override_id, voters_position: first_statuses.voters.position };
+    try_join_all(first_statuses.iter_log_holders().map(|address| call_voter(context, address, &request))).await?;
+    let statuses = VoterStatuses::collect(context).await;
+    // A former voter that the newest membership omits is not asked again.
     let is_fenced = |address: &String| {
-        let response = survey.responses.get(address);
+        let response = statuses.responses.get(address);
         response.is_none_or(|response| response.as_ref().is_ok_and(|status| status.override_id == Some(override_id)))
     };
-    let are_all_fenced = first_survey.iter_log_holders().chain(survey.iter_log_holders()).all(is_fenced);
-    are_all_fenced.then_some(survey).ok_or_else(describe_interruption)
+    let are_all_fenced = first_statuses.iter_log_holders().chain(statuses.iter_log_holders()).all(is_fenced);
+    are_all_fenced.then_some(statuses).ok_or_else(describe_interruption)
 }
 
 async fn call_voter<R>(context: &Context, address: &str, request: &R) -> Result<(), CatalogError>

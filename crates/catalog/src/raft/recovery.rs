@@ -15,7 +15,7 @@ use super::{LogId, Vote};
 use crate::context::Context;
 use crate::{VoterId, Voters};
 
-/// The most seeds that one survey asks.
+/// The most seeds that are asked for their status at once.
 const MAX_SEED_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub(super) struct LogStatus {
 }
 
 /// The answers of one round, by address, including this node's.
-pub(super) struct Survey {
+pub(super) struct VoterStatuses {
     /// The newest membership that anyone knows.
     pub voters: Arc<Voters>,
     pub responses: BTreeMap<String, Result<VoterStatus, RpcError>>,
@@ -74,29 +74,29 @@ fn get_local_status(context: &Context) -> VoterStatus {
     status
 }
 
-impl Survey {
+impl VoterStatuses {
     /// Asks the voters that this node knows, then those of any newer membership that they name. Asks the seeds if a
     /// voter is silent, since it may have a new address, or if there is no other voter, since the cluster may have grown.
-    pub async fn run(context: &Context) -> Self {
+    pub async fn collect(context: &Context) -> Self {
         let status = get_local_status(context);
-        let mut survey = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
-        survey.responses.insert(context.rpc.address().to_owned(), Ok(status));
+        let mut statuses = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
+        statuses.responses.insert(context.rpc.address().to_owned(), Ok(status));
         loop {
-            let mut addresses = survey.list_voter_addresses(context);
-            if survey.is_sole_voter(context) || survey.responses.values().any(Result::is_err) {
+            let mut addresses = statuses.list_voter_addresses(context);
+            if statuses.is_sole_voter(context) || statuses.responses.values().any(Result::is_err) {
                 addresses.extend(context.iter_seeds().take(MAX_SEED_COUNT).cloned());
             }
-            addresses.retain(|address| !survey.responses.contains_key(address));
+            addresses.retain(|address| !statuses.responses.contains_key(address));
             if addresses.is_empty() {
-                return survey;
+                return statuses;
             }
             let (request, timeout) = (GetVoterStatus { sender: context.get_peer() }, context.config.failure_timeout);
             let responses =
                 join_all(addresses.iter().map(|address| context.rpc.call_address(address, &request, timeout))).await;
             responses.iter().flatten().for_each(|status| context.addresses.insert(status.responder.clone()));
-            survey.responses.extend(addresses.into_iter().zip(responses));
-            let known_voters = survey.responses.values().flatten().map(|status| &status.voters);
-            survey.voters = known_voters.max_by_key(|voters| voters.position).unwrap_or(&survey.voters).clone();
+            statuses.responses.extend(addresses.into_iter().zip(responses));
+            let known_voters = statuses.responses.values().flatten().map(|status| &status.voters);
+            statuses.voters = known_voters.max_by_key(|voters| voters.position).unwrap_or(&statuses.voters).clone();
         }
     }
 

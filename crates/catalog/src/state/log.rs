@@ -55,12 +55,12 @@ pub struct Segment {
     /// Its size.
     pub byte_count: u64,
     /// Its batches, in the order in which the writer listed them.
-    pub batches: Vec<Batch>,
+    pub batches: Vec<BatchRecord>,
 }
 
 /// One client batch in a segment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
+pub struct BatchRecord {
     /// The dataset of its events.
     pub dataset_id: DatasetId,
     /// The number of its events.
@@ -285,7 +285,7 @@ impl NewSegment {
             state.record_latest_timestamp(dataset_id, latest_timestamp.filter(|_| is_new));
             let sequence = if is_new { state.allocate_sequence() } else { first_sequence.unwrap_or(OFFSET_CONFLICT) };
             new_keys.extend(key.filter(|_| first_sequence.is_none()).map(|key| (key, sequence)));
-            batches.push(Batch { dataset_id, event_count, sequence: is_new.then_some(sequence) });
+            batches.push(BatchRecord { dataset_id, event_count, sequence: is_new.then_some(sequence) });
             sequences.push(sequence);
         }
         if batches.iter().any(|batch| batch.sequence.is_some()) {

@@ -81,14 +81,14 @@ async fn watermark_stops_while_a_partition_cannot_apply() {
     .await;
     let state = cluster.get_state();
     let group = state.placement.groups.iter().find(|group| !state.voters.contains(group[0])).unwrap();
-    let victims = [cluster.find_index(group[0]), cluster.find_index(group[1])];
-    victims.iter().for_each(|index| cluster.nodes[*index].host.pause());
+    let fault_targets = [cluster.find_index(group[0]), cluster.find_index(group[1])];
+    fault_targets.iter().for_each(|index| cluster.nodes[*index].host.pause());
     let sequence = cluster.commit(cluster.find_leader(), "a").await.unwrap();
     let commit_time = cluster.nodes[0].environment.get_wall_time();
     sleep(from_seconds(20)).await;
     let published = cluster.get_state().published;
     assert!(published.sequence < sequence && published.watermark <= commit_time);
-    cluster.nodes[victims[0]].host.resume();
+    cluster.nodes[fault_targets[0]].host.resume();
     cluster.wait_until("the commit is published", |state| state.published.sequence == sequence).await;
 }
 

@@ -75,12 +75,12 @@ impl Run {
 
     /// Each round has at most one lost or reverted disk, at a random moment among the other faults.
     async fn run_round(&mut self) {
-        let (victim, disk_fault_step) = (self.draw_node(), self.draw(FAULT_COUNT));
+        let (fault_target, disk_fault_step) = (self.draw_node(), self.draw(FAULT_COUNT));
         let mut replacement =
-            if self.draw(3) == 0 { MemoryDisk::new() } else { self.cluster.nodes[victim].disk.fork() };
+            if self.draw(3) == 0 { MemoryDisk::new() } else { self.cluster.nodes[fault_target].disk.fork() };
         for step in 0..FAULT_COUNT {
             if step == disk_fault_step {
-                self.cluster.restart_with_disk(victim, std::mem::take(&mut replacement)).await;
+                self.cluster.restart_with_disk(fault_target, std::mem::take(&mut replacement)).await;
             } else {
                 self.inject_fault().await;
             }
@@ -93,7 +93,7 @@ impl Run {
         self.end_faults().await;
         self.cluster.wait_until_settled().await;
         for (key, sequence) in &self.acknowledged {
-            assert_eq!(self.cluster.commit(victim, key).await, Ok(*sequence), "{key}");
+            assert_eq!(self.cluster.commit(fault_target, key).await, Ok(*sequence), "{key}");
         }
         let is_healthy = |state: &CatalogState| {
             state.log_floor == state.last_sequence && state.count_under_replicated_partitions() == 0

@@ -115,14 +115,14 @@ async fn partition_without_a_live_replica_keeps_its_replicas_and_the_log() {
     let mut cluster = Cluster::start(6, 24).await;
     let state = cluster.get_state();
     let group = state.placement.groups.iter().find(|group| !state.voters.contains(group[0])).unwrap();
-    let victims: Vec<usize> = group.iter().map(|node_id| cluster.find_index(*node_id)).collect();
-    victims.iter().for_each(|index| cluster.kill(*index));
+    let fault_targets: Vec<usize> = group.iter().map(|node_id| cluster.find_index(*node_id)).collect();
+    fault_targets.iter().for_each(|index| cluster.kill(*index));
     assert_eq!(cluster.commit(cluster.find_leader(), "a").await, Ok(1));
     sleep(from_seconds(120)).await;
     let state = cluster.get_state();
     assert!(state.count_unavailable_partitions() > 0);
     assert_eq!((state.published.sequence, state.log_floor), (0, 0));
-    cluster.restart(victims[0]).await;
+    cluster.restart(fault_targets[0]).await;
     cluster
         .wait_until("the commit is durable", |state| {
             state.log_floor == 1 && state.count_under_replicated_partitions() == 0

@@ -70,16 +70,16 @@ async fn disk_from_before_a_wipe_rejoins() {
 async fn power_loss_that_empties_or_reverts_one_disk_recovers_unaided() {
     for seed in 0..6 {
         let mut cluster = Cluster::start(3, seed).await;
-        let victim = seed as usize % 3;
-        let disk = if seed < 3 { MemoryDisk::new() } else { cluster.nodes[victim].disk.fork() };
+        let fault_target = seed as usize % 3;
+        let disk = if seed < 3 { MemoryDisk::new() } else { cluster.nodes[fault_target].disk.fork() };
         assert_eq!(cluster.commit(0, "a").await, Ok(1));
         (0..3).for_each(|index| cluster.kill(index));
-        cluster.nodes[victim].disk = disk;
+        cluster.nodes[fault_target].disk = disk;
         for index in 0..3 {
             cluster.restart(index).await;
         }
         cluster.wait_until_settled().await;
-        assert_eq!((cluster.commit(victim, "b").await, cluster.list_voters().len()), (Ok(2), 3));
+        assert_eq!((cluster.commit(fault_target, "b").await, cluster.list_voters().len()), (Ok(2), 3));
     }
 }
 
@@ -148,11 +148,14 @@ async fn dead_voters_are_replaced_within_seconds() {
         let cluster = Cluster::start(node_count, 15).await;
         assert_eq!(cluster.list_voters().len(), voter_count);
         for round in 1..=3 {
-            let victim = cluster.find_leader();
-            cluster.kill(victim);
+            let fault_target = cluster.find_leader();
+            cluster.kill(fault_target);
             sleep(from_seconds(6)).await;
             let voters = cluster.list_voters();
-            assert!(voters.len() == voter_count && !voters.contains(&victim), "voters {voters:?}, victim {victim}");
+            assert!(
+                voters.len() == voter_count && !voters.contains(&fault_target),
+                "voters {voters:?}, fault_target {fault_target}"
+            );
             assert_eq!(cluster.commit(voters[0], &format!("key{round}")).await, Ok(round));
         }
     }

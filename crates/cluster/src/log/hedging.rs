@@ -22,22 +22,22 @@ const MAX_PROBE_INTERVAL_COUNT: u32 = 8;
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
-struct Probe;
+struct CheckInService;
 
-impl Request for Probe {
+impl Request for CheckInService {
     const SERVICE: &'static str = "log.probe";
     type Response = Result<()>;
 }
 
 pub(super) fn register_probe(context: &Arc<Context>) {
-    context.register(context, |context, Probe| async move { context.check_in_service() });
+    context.register(context, |context, CheckInService| async move { context.check_in_service() });
 }
 
 /// Probes `node_id` after every `interval`, and returns the error of the first probe that fails or takes as long.
 pub(super) async fn wait_until_silent(context: &Context, node_id: NodeId, interval: Duration) -> Error {
     loop {
         sleep(interval).await;
-        if let Err(error) = context.call(node_id, &Probe, interval).await {
+        if let Err(error) = context.call(node_id, &CheckInService, interval).await {
             return error;
         }
     }

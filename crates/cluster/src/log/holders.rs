@@ -19,7 +19,7 @@ use crate::slices::{SliceFiles, WriteFile};
 
 /// The number of nodes beyond [`REPLICA_COUNT`] that a segment is offered to.
 const MAX_STAND_IN_COUNT: usize = 3;
-/// A zone with this many unresponsive nodes is probably cut off, so each further stand-in there would time out too.
+/// A zone with this many unresponsive nodes is probably cut off, so each further fallback holder there would time out too.
 const SILENT_ZONE_NODE_COUNT: usize = 2;
 /// The timeouts of a write grow by its duration at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 10e6;
@@ -83,7 +83,7 @@ pub(super) async fn replicate_segment(
         if replication.awaited_nodes.is_empty() && replication.has_enough_copies() {
             break;
         }
-        match tokio::time::timeout(settings.stand_in_delay + transfer_time, writes.next()).await {
+        match tokio::time::timeout(settings.fallback_delay + transfer_time, writes.next()).await {
             Ok(Some(Ok((node_id, result)))) => replication.record_result(node_id, result),
             Ok(Some(Err(_)) | None) => break,
             // If nobody has answered, this node is the likelier cause.

@@ -89,7 +89,7 @@ pub(super) struct Relay {
 
 impl Relay {
     pub fn start(context: &Arc<Context>, sources: Arc<SegmentSources>) -> Arc<Self> {
-        let hedging = Hedging::new(context.settings().stand_in_delay / 2);
+        let hedging = Hedging::new(context.settings().fallback_delay / 2);
         let (group, shares) = (Mutex::default(), Mutex::default());
         let relay = Arc::new(Self { context: context.clone(), sources, group, shares, hedging });
         context.register(&relay, |relay, request: RelaySegments| async move {

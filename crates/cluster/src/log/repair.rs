@@ -1,7 +1,7 @@
 //! Restores the copies of committed segments.
 //!
 //! A holder that lacks a segment, because its disk is old or damaged, copies it from another holder. A segment with
-//! too few live holders is copied to stand-ins by the first of them.
+//! too few live holders is copied to fallback holders by the first of them.
 //!
 //! Invariants:
 //! - A node enters a segment's holders only after it has synced the segment.
@@ -112,9 +112,9 @@ impl Repairer {
         due_segments.into_iter().take(MAX_SEGMENTS_PER_ROUND).map(|(_, segment)| segment).collect()
     }
 
-    /// Copies `segments` to stand-ins and records their new holders. Returns whether any segment was repaired.
+    /// Copies `segments` to fallback holders and records their new holders. Returns whether any segment was repaired.
     async fn add_holders(&self, state: &CatalogState, segments: Vec<Arc<Segment>>) -> bool {
-        let copies: Vec<_> = segments.iter().map(|segment| self.copy_to_stand_ins(state, segment)).collect();
+        let copies: Vec<_> = segments.iter().map(|segment| self.copy_to_fallback_holders(state, segment)).collect();
         let results: Vec<_> = stream::iter(copies).buffered(CONCURRENT_COPY_COUNT).collect().await;
         let holders: Vec<_> = results.into_iter().flatten().collect();
         let command = SetSegmentHolders { member_version: state.member_version, holders };
@@ -122,7 +122,11 @@ impl Repairer {
     }
 
     /// Returns the new holders of `segment`, unless it could not be given a copy on every node that should have one.
-    async fn copy_to_stand_ins(&self, state: &CatalogState, segment: &Segment) -> Option<(SegmentId, Vec<NodeId>)> {
+    async fn copy_to_fallback_holders(
+        &self,
+        state: &CatalogState,
+        segment: &Segment,
+    ) -> Option<(SegmentId, Vec<NodeId>)> {
         let key = FileKey(segment.id);
         let mut holders = list_live_holders(state, segment);
         let mut candidates = list_candidates(&self.context, state);

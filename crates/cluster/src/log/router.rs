@@ -109,7 +109,7 @@ impl Log {
         tokio::select! {
             biased;
             result = self.context.call(node_id, batch, self.context.config.catalog.proposal_timeout) => result,
-            error = wait_until_silent(&self.context, node_id, self.context.settings().stand_in_delay) => Err(error),
+            error = wait_until_silent(&self.context, node_id, self.context.settings().fallback_delay) => Err(error),
         }
     }
 

@@ -55,9 +55,9 @@ pub(super) struct SegmentSources {
 
 impl SegmentSources {
     pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>) -> Arc<Self> {
-        let (job_limit, stand_in_delay) = (context.config.get_job_limit(), context.settings().stand_in_delay);
+        let (job_limit, fallback_delay) = (context.config.get_job_limit(), context.settings().fallback_delay);
         let classes =
-            [(2 * job_limit, stand_in_delay / 4), (job_limit, stand_in_delay / 2)].map(|(slot_count, interval)| {
+            [(2 * job_limit, fallback_delay / 4), (job_limit, fallback_delay / 2)].map(|(slot_count, interval)| {
                 ClassState { job_slots: Arc::new(Semaphore::new(slot_count)), hedging: Hedging::new(interval) }
             });
         let sources = Arc::new(Self { context: context.clone(), files, classes });
@@ -170,10 +170,11 @@ impl SegmentSources {
 fn read_local_parts(files: &SliceFiles, segments: &[SegmentReference], ranges: &RangeSet) -> Vec<Part> {
     let read_part = |segment: &SegmentReference| {
         // Formats 1 and 2 cut a segment by partition.
-        let pieces = files.read_all_pieces(FileKey(segment.id))?;
-        let pieces =
-            pieces.iter().filter(|piece| ranges.as_slice().iter().any(|range| range.intersect(piece.range).is_some()));
-        let inputs = pieces.filter_map(|piece| piece.slice.clone()).map(|slice| MergeInput {
+        let range_slices = files.read_all_range_slices(FileKey(segment.id))?;
+        let range_slices = range_slices
+            .iter()
+            .filter(|range_slice| ranges.as_slice().iter().any(|range| range.intersect(range_slice.range).is_some()));
+        let inputs = range_slices.filter_map(|range_slice| range_slice.slice.clone()).map(|slice| MergeInput {
             slice,
             origins: Origins::Fixed(segment.origin),
             excluded_origins: segment.void_batches.clone(),

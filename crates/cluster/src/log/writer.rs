@@ -22,7 +22,7 @@ use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
 use super::plan::WritePlan;
 use crate::context::{Context, create_shutdown_error};
-use crate::slices::{FileKey, Piece, SliceFiles, WriteFile, encode_file};
+use crate::slices::{FileKey, RangeSlice, SliceFiles, WriteFile, encode_file};
 
 /// The fewest segments that one writer sorts and replicates at a time.
 const MIN_CONCURRENT_SEGMENT_COUNT: usize = 4;
@@ -208,7 +208,7 @@ async fn write_segment(
     inputs: Vec<Vec<EventBatch>>,
     batches: Vec<NewBatch>,
 ) -> Result<NewSegment> {
-    let encode_segment = move || encode_slice(inputs).map(|slice| encode_file([&Piece::from(slice)]));
+    let encode_segment = move || encode_slice(inputs).map(|slice| encode_file([&RangeSlice::from(slice)]));
     let content = context.environment().run_blocking(encode_segment).await?;
     let byte_count = content.len() as u64;
     let holders = replicate_segment(context, files, WriteFile { key: FileKey(id), content }).await?;

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use userseq_runtime::{NodeId, Peer, Rpc};
 
 use super::plan::Rank;
-use super::protocol::Probe;
+use super::protocol::CountRunningScans;
 
 /// How often a peer that answers no other call is probed, while a call to it is outstanding or it is believed to be down.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
@@ -124,8 +124,9 @@ impl HealthMonitor {
 
     /// Returns the first of `peers` to report that it runs no scan, or else the one that runs the fewest.
     pub async fn find_least_busy<'a>(&self, peers: &[&'a Peer]) -> Option<&'a Peer> {
-        let probe_peer =
-            |index: usize| async move { (self.rpc.call(peers[index], &Probe, LOAD_PROBE_TIMEOUT).await, index) };
+        let probe_peer = |index: usize| async move {
+            (self.rpc.call(peers[index], &CountRunningScans, LOAD_PROBE_TIMEOUT).await, index)
+        };
         let mut replies: FuturesUnordered<_> = (0..peers.len()).map(probe_peer).collect();
         let mut scan_counts = Vec::new();
         while let Some((reply, index)) = replies.next().await {
@@ -179,7 +180,7 @@ impl HealthMonitor {
         }
         let (rpc, peers, peer) = (self.rpc.clone(), Arc::clone(&self.peers), peer.clone());
         self.rpc.environment().spawn(async move {
-            let is_answered = rpc.call(&peer, &Probe, PROBE_TIMEOUT).await.is_ok();
+            let is_answered = rpc.call(&peer, &CountRunningScans, PROBE_TIMEOUT).await.is_ok();
             peers.lock().entry(peer.id).or_default().end_probe(is_answered);
         });
     }

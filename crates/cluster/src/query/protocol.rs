@@ -80,9 +80,9 @@ impl Request for ShortenScan {
 
 /// Tests whether a node responds.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Probe;
+pub(super) struct CountRunningScans;
 
-impl Request for Probe {
+impl Request for CountRunningScans {
     const SERVICE: &'static str = "query.probe";
     /// The number of scans that run on the node.
     type Response = usize;

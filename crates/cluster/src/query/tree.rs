@@ -16,7 +16,9 @@ use userseq_runtime::{Peer, Request};
 use super::health::{FAILOVER_SILENCE, HealthMonitor};
 use super::plan::Share;
 use super::planner::{Call, Exclusions, Planner, list_ranges};
-use super::protocol::{Aggregate, CALL_TIMEOUT, Cost, DatasetSize, Failure, Gather, Probe, Round, ShortenScan, Task};
+use super::protocol::{
+    Aggregate, CALL_TIMEOUT, Cost, CountRunningScans, DatasetSize, Failure, Gather, Round, ShortenScan, Task,
+};
 use super::scanner::Scanner;
 use super::takeover::Siblings;
 use crate::context::Context;
@@ -40,7 +42,7 @@ impl Tree {
         let planner = Planner::new(Arc::clone(&context), Arc::clone(&health));
         let tree = Arc::new(Self { context, scanner, planner, health });
         tree.context.register(&tree, Self::serve_request);
-        tree.context.register(&tree, |tree, Probe| async move { tree.scanner.count_running_scans() });
+        tree.context.register(&tree, |tree, CountRunningScans| async move { tree.scanner.count_running_scans() });
         tree.context.register(&tree, |tree, request: ShortenScan| async move { tree.scanner.shorten_scan(&request) });
         tree
     }

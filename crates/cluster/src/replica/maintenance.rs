@@ -185,7 +185,7 @@ impl Replicas {
     }
 
     async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
-        let _turn = self.wait_for_rewrite_turn(store).await;
+        let _permit = self.acquire_rewrite_permits(store).await;
         let _reservation = self.context.reserve_rewrite_space(store.statistics()).await?;
         let compact_and_purge = async {
             store.run_job_at(&self.context, JobPriority::Background, |store| store.compact()).await?;

@@ -46,7 +46,7 @@ use self::report::StoreTotals;
 use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::abandonment::ListDeficits;
 use crate::context::{Context, wait_for};
-use crate::download::{Offers, Throttle};
+use crate::download::{FileServer, Throttle};
 use crate::load::StagedLoads;
 use crate::log::LogReader;
 use crate::multicast::register_relay;
@@ -100,7 +100,7 @@ pub(crate) struct Replicas {
     context: Arc<Context>,
     staged: Arc<StagedLoads>,
     log_reader: Arc<LogReader>,
-    offers: Arc<Offers>,
+    file_server: Arc<FileServer>,
     directories: Directories,
     limits: Limits,
     table: Mutex<Arc<Table>>,
@@ -120,7 +120,7 @@ impl Replicas {
         context: &Arc<Context>,
         files: Arc<SliceFiles>,
         staged: Arc<StagedLoads>,
-        offers: Arc<Offers>,
+        file_server: Arc<FileServer>,
         throttle: Arc<Throttle>,
     ) -> Arc<Self> {
         let job_limit = context.config.get_job_limit();
@@ -139,7 +139,7 @@ impl Replicas {
             context: context.clone(),
             log_reader: LogReader::start(context, files),
             staged,
-            offers,
+            file_server,
             directories: Directories::default(),
             limits,
             table: Mutex::default(),

@@ -21,7 +21,7 @@ use super::Replicas;
 use super::directories::open_store;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::context::{Context, create_unavailable_error, wait_for};
-use crate::download::{Download, Offer};
+use crate::download::{Download, PinnedFileSet};
 
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -38,7 +38,7 @@ pub(super) struct PinnedStore {
     sequence: Sequence,
     manifest: Bytes,
     file_names: Vec<String>,
-    offer: Offer,
+    file_set: PinnedFileSet,
 }
 
 impl Request for BeginCopy {
@@ -74,7 +74,7 @@ impl Replicas {
         let partition = &state.placement.find_partitions(key.range)[0];
         let sources = self.context.order_peers(&state, partition.iter_nodes().filter(|node_id| state.is_up(*node_id)));
         drop(state);
-        let _turn = self.limits.copies.wait_for_turn(sources.len(), key).await;
+        let _permit = self.limits.copies.acquire_permit(sources.len(), key).await;
         let mut failure = create_unavailable_error("no other replica is up");
         for source in sources {
             match self.copy_store(key, source).await {
@@ -89,8 +89,8 @@ impl Replicas {
         let context = &self.context;
         let request = BeginCopy { dataset_id: key.dataset_id, range: key.range };
         let pinned_store = context.call(source, &request, context.settings().bulk_rpc_timeout).await?;
-        let PinnedStore { sequence, manifest, file_names, offer } = pinned_store;
-        let download = Download::new(context, source, offer);
+        let PinnedStore { sequence, manifest, file_names, file_set } = pinned_store;
+        let download = Download::new(context, source, file_set);
         if sequence < context.catalog.get_state().find_replay_floor(key.dataset_id, key.range) {
             return Err(create_unavailable_error(format!("the replica on node {source} is below the log floor")));
         }
@@ -140,8 +140,8 @@ impl Replicas {
         // If the files are damaged, the recipient rejects them and this node must find out too.
         store.scrub_request.notify_one();
         let (file_names, files) = export.files.into_iter().unzip();
-        let offer = self.offers.pin_files(files);
-        Ok(PinnedStore { sequence: export.sequence, manifest: export.manifest, file_names, offer })
+        let file_set = self.file_server.pin_files(files);
+        Ok(PinnedStore { sequence: export.sequence, manifest: export.manifest, file_names, file_set })
     }
 }
 
@@ -161,27 +161,27 @@ struct QueueState {
 }
 
 /// An entry of the queue. Dropping it leaves the queue.
-struct Turn<'a> {
+struct CopyPermit<'a> {
     queue: &'a CopyQueue,
     entry: QueueEntry,
 }
 
 impl CopyQueue {
-    async fn wait_for_turn(&self, source_count: usize, key: ReplicaKey) -> Turn<'_> {
-        let turn = Turn { queue: self, entry: (source_count, key) };
+    async fn acquire_permit(&self, source_count: usize, key: ReplicaKey) -> CopyPermit<'_> {
+        let permit = CopyPermit { queue: self, entry: (source_count, key) };
         let try_start = || {
             let mut state = self.state.lock();
-            state.waiting.insert(turn.entry);
-            let is_next = state.running.len() < CONCURRENT_COPY_COUNT && state.waiting.first() == Some(&turn.entry);
-            is_next.then(|| state.waiting.remove(&turn.entry) && state.running.insert(turn.entry))
+            state.waiting.insert(permit.entry);
+            let is_next = state.running.len() < CONCURRENT_COPY_COUNT && state.waiting.first() == Some(&permit.entry);
+            is_next.then(|| state.waiting.remove(&permit.entry) && state.running.insert(permit.entry))
         };
         wait_for(&self.changes, try_start).await;
         self.changes.notify_waiters();
-        turn
+        permit
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for CopyPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.state.lock();
         state.waiting.remove(&self.entry);

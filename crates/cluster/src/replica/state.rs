@@ -121,7 +121,7 @@ pub(super) struct OpenStore {
     pub disk_merge_request: Notify,
     pub swap_request: Notify,
     /// Its one permit is taken while the base is being rewritten.
-    pub rewrite_turn: Semaphore,
+    pub rewrite_permit: Semaphore,
     /// Held while commits are applied. `true` once no more may be.
     is_frozen: sync::Mutex<bool>,
     /// No commit above this has concerned the store. It is `Sequence::MAX` while one is being applied.
@@ -144,7 +144,7 @@ impl OpenStore {
             memory_merge_request: Notify::new(),
             disk_merge_request: Notify::new(),
             swap_request: Notify::new(),
-            rewrite_turn: Semaphore::new(1),
+            rewrite_permit: Semaphore::new(1),
             is_frozen: sync::Mutex::new(false),
             // A store at sequence 0 may have no manifest yet.
             changed_sequence: store.applied_sequence().max(1).into(),

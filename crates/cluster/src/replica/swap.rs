@@ -40,12 +40,12 @@ impl Replicas {
     pub(super) async fn rewrite_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
             self.wait_until_rewrite_is_due(store).await;
-            let turn = self.wait_for_rewrite_turn(store).await;
+            let permit = self.acquire_rewrite_permits(store).await;
             if let Ok(_reservation) = self.context.reserve_rewrite_space(store.statistics()).await {
                 self.swap_base(store).await?;
                 self.purge_store(store).await?;
             }
-            drop(turn);
+            drop(permit);
             self.context.sleep_before_retry().await;
         }
     }
@@ -96,10 +96,13 @@ impl Replicas {
     }
 
     /// Waits until this node may merge on disk, and no other replica that answers is rewriting the range of `store`.
-    pub(super) async fn wait_for_rewrite_turn<'a>(&'a self, store: &'a OpenStore) -> [Option<SemaphorePermit<'a>>; 2] {
+    pub(super) async fn acquire_rewrite_permits<'a>(
+        &'a self,
+        store: &'a OpenStore,
+    ) -> [Option<SemaphorePermit<'a>>; 2] {
         let (ReplicaKey { dataset_id, range }, deadline) = (store.key(), Instant::now() + TURN_TIMEOUT);
         loop {
-            let permits = [self.limits.disk_merges.acquire().await.ok(), store.rewrite_turn.acquire().await.ok()];
+            let permits = [self.limits.disk_merges.acquire().await.ok(), store.rewrite_permit.acquire().await.ok()];
             let (state, request) = (self.context.catalog.get_state(), CheckRewrite { dataset_id, range });
             let replicas =
                 state.placement.find_partitions(range).iter().flat_map(|partition| partition.replicas.clone());
@@ -118,6 +121,6 @@ impl Replicas {
         let table = self.get_table();
         let mut stores =
             table.iter_replicas(request.dataset_id, request.range).filter_map(|replica| replica.get_store());
-        Ok(stores.any(|store| store.rewrite_turn.available_permits() == 0))
+        Ok(stores.any(|store| store.rewrite_permit.available_permits() == 0))
     }
 }

@@ -41,35 +41,35 @@ impl fmt::Display for FileKey {
 }
 
 /// All rows of one [`FileKey`] whose user hash is in `range`.
-pub(crate) struct Piece {
+pub(crate) struct RangeSlice {
     pub range: HashRange,
     /// `None` if there are no such rows.
     pub slice: Option<Slice>,
 }
 
-impl Piece {
+impl RangeSlice {
     fn as_bytes(&self) -> &[u8] {
         self.slice.as_ref().map_or(&[], |slice| slice.as_bytes())
     }
 }
 
-impl From<Slice> for Piece {
+impl From<Slice> for RangeSlice {
     fn from(slice: Slice) -> Self {
         Self { range: HashRange::FULL, slice: Some(slice) }
     }
 }
 
-/// Returns the content of a file that holds `pieces`.
-pub(crate) fn encode_file<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Bytes {
-    encode_sections(pieces.into_iter().map(|piece| (piece.range, piece.as_bytes())))
+/// Returns the content of a file that holds `range slices`.
+pub(crate) fn encode_file<'a>(range_slices: impl IntoIterator<Item = &'a RangeSlice>) -> Bytes {
+    encode_sections(range_slices.into_iter().map(|range_slice| (range_slice.range, range_slice.as_bytes())))
 }
 
-/// Verifies and returns the pieces of `file`. `name` is for error messages.
-pub(super) fn decode_file(name: &str, file: &Bytes) -> Result<Vec<Piece>, StorageError> {
-    let decode_piece = |(range, bytes): (HashRange, Bytes)| {
-        Ok(Piece { range, slice: (!bytes.is_empty()).then(|| Slice::decode(bytes)).transpose()? })
+/// Verifies and returns the range slices of `file`. `name` is for error messages.
+pub(super) fn decode_file(name: &str, file: &Bytes) -> Result<Vec<RangeSlice>, StorageError> {
+    let decode_range_slice = |(range, bytes): (HashRange, Bytes)| {
+        Ok(RangeSlice { range, slice: (!bytes.is_empty()).then(|| Slice::decode(bytes)).transpose()? })
     };
-    decode_sections(name, file)?.into_iter().map(decode_piece).collect()
+    decode_sections(name, file)?.into_iter().map(decode_range_slice).collect()
 }
 
 /// Returns the index of `sections`, followed by their bytes.

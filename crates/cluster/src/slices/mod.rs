@@ -24,7 +24,7 @@ use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::WithPath;
 
-pub(crate) use self::file::{FileKey, Piece, decode_sections, encode_file};
+pub(crate) use self::file::{FileKey, RangeSlice, decode_sections, encode_file};
 use self::stored::{DIRECTORY, StoredFile, open_files, parse_file_name};
 use crate::context::{Context, create_unavailable_error};
 
@@ -56,7 +56,7 @@ impl Request for ReadFile {
 #[derive(Default)]
 struct Index {
     files: BTreeMap<FileKey, Vec<Arc<StoredFile>>>,
-    /// When each key whose pieces may be in memory was last used.
+    /// When each key whose range slices may be in memory was last used.
     use_times: BTreeMap<FileKey, Instant>,
 }
 
@@ -126,14 +126,14 @@ impl SliceFiles {
     /// Returns the verified content of a local file of `key`.
     pub async fn read_file(self: &Arc<Self>, key: FileKey) -> Result<Bytes> {
         let files = self.clone();
-        let read_file = move || files.read_all_pieces(key).map(|pieces| encode_file(&*pieces));
+        let read_file = move || files.read_all_range_slices(key).map(|range_slices| encode_file(&*range_slices));
         let content = self.context.environment().run_blocking(read_file).await;
         content.ok_or_else(|| create_unavailable_error(format!("{} has no intact {key}", self.context.rpc.address())))
     }
 
-    /// Returns the verified pieces of a local file of `key`. Blocks.
-    pub fn read_all_pieces(&self, key: FileKey) -> Option<Arc<[Piece]>> {
-        self.get_files(key).iter().find_map(|file| file.read_pieces(&*self.context.disk))
+    /// Returns the verified range slices of a local file of `key`. Blocks.
+    pub fn read_all_range_slices(&self, key: FileKey) -> Option<Arc<[RangeSlice]>> {
+        self.get_files(key).iter().find_map(|file| file.read_range_slices(&*self.context.disk))
     }
 
     fn get_files(&self, key: FileKey) -> Vec<Arc<StoredFile>> {
@@ -151,7 +151,7 @@ impl SliceFiles {
             self.context.sleep_before_retry().await;
             let (unused_files, garbage) = self.remove_garbage_from_index();
             let release_files = move |context: &Context| {
-                unused_files.iter().for_each(|file| file.release_pieces());
+                unused_files.iter().for_each(|file| file.release_range_slices());
                 garbage.iter().try_for_each(|file| file.remove(&*context.disk))
             };
             if self.context.run_storage_job(release_files).await.is_err() {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use userseq_storage::{Disk, StorageError, WithPath};
 
-use super::file::{FileKey, Piece, decode_file};
+use super::file::{FileKey, RangeSlice, decode_file};
 
 pub(super) const DIRECTORY: &str = "slices";
 
@@ -14,13 +14,13 @@ pub(super) const DIRECTORY: &str = "slices";
 pub(super) struct StoredFile {
     path: String,
     is_damaged: AtomicBool,
-    /// A verified copy of the pieces, while the node's partitions are reading them. Locked during the verification.
-    pieces: Mutex<Option<Arc<[Piece]>>>,
+    /// A verified copy of the range slices, while the node's partitions are reading them. Locked during the verification.
+    range_slices: Mutex<Option<Arc<[RangeSlice]>>>,
 }
 
 impl StoredFile {
     fn new(path: String) -> Arc<Self> {
-        Arc::new(Self { path, is_damaged: AtomicBool::new(false), pieces: Mutex::default() })
+        Arc::new(Self { path, is_damaged: AtomicBool::new(false), range_slices: Mutex::default() })
     }
 
     /// Durably stores `content`. `nonce` makes the name unique.
@@ -34,29 +34,29 @@ impl StoredFile {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    /// Returns the verified pieces, or `None` if the file is damaged or cannot be read at present. Blocks.
-    pub fn read_pieces(&self, disk: &dyn Disk) -> Option<Arc<[Piece]>> {
-        let mut pieces = self.pieces.lock();
-        if pieces.is_none() && !self.is_damaged() {
+    /// Returns the verified range slices, or `None` if the file is damaged or cannot be read at present. Blocks.
+    pub fn read_range_slices(&self, disk: &dyn Disk) -> Option<Arc<[RangeSlice]>> {
+        let mut range_slices = self.range_slices.lock();
+        if range_slices.is_none() && !self.is_damaged() {
             match disk.read(&self.path).with_read_path(&self.path).and_then(|bytes| decode_file(&self.path, &bytes)) {
-                Ok(decoded) => *pieces = Some(decoded.into()),
+                Ok(decoded) => *range_slices = Some(decoded.into()),
                 Err(error) => {
                     tracing::warn!("{} will be read from another node: {error}", self.path);
                     self.is_damaged.store(!matches!(error, StorageError::Io { .. }), Ordering::Relaxed);
                 }
             }
         }
-        pieces.clone()
+        range_slices.clone()
     }
 
-    /// Drops the pieces from memory. Blocks.
-    pub fn release_pieces(&self) {
-        *self.pieces.lock() = None;
+    /// Drops the range slices from memory. Blocks.
+    pub fn release_range_slices(&self) {
+        *self.range_slices.lock() = None;
     }
 
     /// Deletes the file.
     pub fn remove(&self, disk: &dyn Disk) -> Result<(), StorageError> {
-        let _pieces = self.pieces.lock();
+        let _range_slices = self.range_slices.lock();
         // A reader that already has the handle must not mistake the deletion for damage.
         self.is_damaged.store(true, Ordering::Relaxed);
         disk.remove_file(&self.path).with_path(&self.path)

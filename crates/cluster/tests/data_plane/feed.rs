@@ -200,9 +200,10 @@ async fn a_growing_share_of_the_batches_is_refused_while_the_replicas_are_behind
 fn cut_segment_file(file: &bytes::Bytes) -> Vec<u8> {
     let index_length = u32::from_le_bytes(*file.first_chunk().unwrap()) as usize;
     let slice = Slice::decode(file.slice(4 + index_length..)).unwrap();
-    let pieces = Vec::from_iter(HashRange::FULL.split(3).map(|range| slice.cut(range).unwrap()));
-    let index = frame::encode(&Vec::from_iter(pieces.iter().map(|piece| (piece.hash_range(), piece.as_bytes().len()))));
-    let slices = pieces.iter().flat_map(|piece| piece.as_bytes().to_vec());
+    let range_slices = Vec::from_iter(HashRange::FULL.split(3).map(|range| slice.cut(range).unwrap()));
+    let index =
+        frame::encode(&Vec::from_iter(range_slices.iter().map(|slice| (slice.hash_range(), slice.as_bytes().len()))));
+    let slices = range_slices.iter().flat_map(|slice| slice.as_bytes().to_vec());
     (index.len() as u32).to_le_bytes().into_iter().chain(index).chain(slices).collect()
 }
 

@@ -94,7 +94,7 @@ async fn an_unknown_dataset_or_property_is_rejected_by_name() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_segment_gets_a_stand_in_when_a_holder_is_unreachable() {
+async fn a_segment_gets_a_fallback_holder_when_a_holder_is_unreachable() {
     let mut cluster = Cluster::start(6, create_config()).await;
     let get_holders = async |cluster: &mut Cluster, event_ids| {
         let sequence = cluster.ingest(0, event_ids).await;
@@ -237,7 +237,7 @@ async fn a_silent_holder_delays_one_batch_and_receives_its_copies_later() {
         cluster.ingest(followers[0], round * 10..round * 10 + 10).await;
     }
     // The clock is simulated.
-    assert!(start_time.elapsed() < 2 * create_config().settings.stand_in_delay);
+    assert!(start_time.elapsed() < 2 * create_config().settings.fallback_delay);
     let list_copy_counts =
         || Vec::from_iter(cluster.get_state().segments.values().map(|segment| segment.holders.len()));
     wait_until("the segments have two copies", async || list_copy_counts() == [2; 10]).await;

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use hyper::body::{Frame, SizeHint};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
-use userseq_client::wire::MAX_EVENT_BODY_BYTES;
+use userseq_api::MAX_EVENT_BODY_BYTES;
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::Environment;
 

@@ -2,11 +2,11 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use userseq_catalog::{CatalogState, LostCommits};
-use userseq_client::wire::{
+use userseq_api::{
     ClusterStatus, DataAbandonment, Empty, InitRequest, InitResponse, Loss, NodeRemoval, NodeStatus, Partition,
     PartitionList, SnapshotStatus,
 };
+use userseq_catalog::{CatalogState, LostCommits};
 use userseq_model::{Error, ErrorCode, HashRange, format_timestamp, get_lag_seconds};
 
 use super::access::Caller;

@@ -2,8 +2,8 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_catalog::PutDataset;
-use userseq_client::wire::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_model::{ErrorCode, Property};
 
 use super::access::{Caller, DatasetAccess};

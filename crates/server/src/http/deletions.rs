@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use userseq_catalog::DeletionKind;
-use userseq_client::deletions::{
-    DeletionCommit, DeletionList, DeletionRequest, DeletionSummary, PendingNode, PurgeStatus, TimeToLive,
+use userseq_api::{
+    Dataset, DeletionCommit, DeletionList, DeletionRequest, DeletionSummary, PendingNode, PurgeStatus, TimeToLive,
 };
-use userseq_client::wire::Dataset;
+use userseq_catalog::DeletionKind;
 use userseq_cluster::UnpurgedNode;
 use userseq_model::{DeletionFilter, MICROS_PER_SECOND, format_timestamp, parse_duration};
 

@@ -5,8 +5,8 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
+use userseq_api::ErrorBody;
 use userseq_catalog::CatalogError;
-use userseq_client::wire::ErrorBody;
 use userseq_model::{Error, ErrorCode};
 
 pub(super) type ApiResult<T> = Result<T, ApiError>;

@@ -3,7 +3,7 @@
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
-use userseq_client::wire::IDEMPOTENCY_KEY_HEADER;
+use userseq_api::IDEMPOTENCY_KEY_HEADER;
 use userseq_model::Error;
 
 use super::body::read_text;

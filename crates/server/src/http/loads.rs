@@ -7,11 +7,11 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
-use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
-use userseq_client::wire::{
+use userseq_api::{
     Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
     SLICE_CONTENT_TYPE, StagedSlice,
 };
+use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
 use userseq_model::{ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, parse_timestamp};
 use userseq_storage::Slice;

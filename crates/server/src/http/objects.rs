@@ -3,12 +3,10 @@
 use axum::Json;
 use axum::extract::State;
 use jiff::tz::TimeZone;
+use userseq_api::{DatasetDefinition, FinishedPart, ObjectInput, ObjectList, ObjectLocation, ReadReport, ReadSettings};
 use userseq_catalog::LoadPart;
-use userseq_client::sources::{ObjectInput, ObjectList, ObjectLocation, ReadSettings};
-use userseq_client::wire::{DatasetDefinition, FinishedPart, ReadReport};
 use userseq_cluster::SliceAddress;
-use userseq_formats::{Input, ReadOptions, infer_schema};
-use userseq_loader::take_slice_batches;
+use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_model::{Error, EventBatch, Result};
 use userseq_storage::Slice;
 

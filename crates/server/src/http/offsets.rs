@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
-use userseq_client::sources::{OFFSETS_HEADER, Offsets, SourceList};
+use userseq_api::{OFFSETS_HEADER, Offsets, SourceList};
 use userseq_model::{Error, OffsetUpdate, Result};
 use utoipa::IntoParams;
 

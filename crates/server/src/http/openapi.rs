@@ -1,6 +1,6 @@
 //! Adds to the handlers' OpenAPI descriptions what all of them share: path parameters, errors and authentication.
 
-use userseq_client::wire::ErrorBody;
+use userseq_api::ErrorBody;
 use userseq_model::QueryResult;
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::openapi::schema::AnyOf;

@@ -13,7 +13,7 @@ use axum::{Extension, Json};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
-use userseq_client::wire::{Empty, QueryList, RunningQuery};
+use userseq_api::{Empty, QueryList, RunningQuery};
 use userseq_model::{Error, ErrorCode, QueryResponse};
 
 use super::ApiState;

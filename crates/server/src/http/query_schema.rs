@@ -5,7 +5,7 @@
 #![expect(dead_code, reason = "only the schemas are used")]
 
 use serde::Deserialize;
-use userseq_client::deletions::UserId;
+use userseq_api::UserId;
 use userseq_model::Value;
 use userseq_model::query::{
     Attempts, AttributionModel, CreditMeasure, Direction, Interval, Operator, RetentionMode, StepOrder,

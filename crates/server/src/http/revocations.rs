@@ -2,9 +2,8 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use userseq_api::{Empty, Revocation, RevocationList};
 use userseq_catalog::RevokeToken;
-use userseq_client::revocations::{Revocation, RevocationList};
-use userseq_client::wire::Empty;
 
 use super::ApiState;
 use super::access::Caller;

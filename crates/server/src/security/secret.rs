@@ -12,7 +12,7 @@ use aws_lc_rs::{agreement, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
-use userseq_client::token::Token;
+use userseq_api::Token;
 use userseq_model::{Error, ErrorCode, Timestamp, format_timestamp};
 
 use super::{Claims, SecurityError};

@@ -4,8 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use reqwest::Method;
-use userseq_client::token::Token;
-use userseq_client::wire::DatasetDefinition;
+use userseq_client::wire::{DatasetDefinition, Token};
 use userseq_client::{Client, ClientOptions};
 use userseq_model::ErrorCode;
 use userseq_server::security::{Claims, ClusterSecret, Role};

@@ -11,20 +11,19 @@ mod values;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
-
 pub use block::{Block, Section};
+use bytes::Bytes;
 pub use dictionary::Dictionary;
 use dictionary::LegacyOrder;
 pub use index::Candidates;
 pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
+use serde::{Deserialize, Serialize};
+use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
 pub use values::StoredValue;
 
+use crate::duplicates::RecentFilters;
 use crate::format::{ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, RowColumns, StoredContainer};
-use crate::probe::RecentFilters;
 use crate::{CacheSlot, ColumnCache, DiskReader, Result};
 
 pub(crate) const RUN_MAGIC: Magic = *b"USQR";

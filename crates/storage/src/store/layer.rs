@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use userseq_model::HashRange;
 
 use super::RunFile;
+use crate::duplicates::find_copies;
 use crate::mask::Mask;
-use crate::probe::find_copies;
 use crate::{Result, Run, RunView};
 
 /// The hidden rows of a run from a sequence on.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use serde_json::json;
 use userseq_client::Client;
-use userseq_client::deletions::DeletionCommit;
+use userseq_client::wire::DeletionCommit;
 use userseq_model::{DeletionFilter, MAX_ERASED_USER_COUNT, MAX_ERASED_USER_ID_BYTES, Timestamp, parse_timestamp};
 
 use crate::connection::{ClientArguments, wait_until_visible};

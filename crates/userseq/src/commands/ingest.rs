@@ -14,8 +14,8 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
 use userseq_client::wire::ReadReport;
-use userseq_formats::{Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
-use userseq_loader::{BatchGroup, check_reload};
+use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
+use userseq_loader::check_reload;
 use userseq_model::{EventBatch, OccurrenceCounter, Schema};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};

@@ -7,11 +7,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
-use userseq_client::sources::{ObjectInput, ReadSettings};
-use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
+use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
 use userseq_loader::Loader;
-use userseq_model::ConflictPolicy;
-use userseq_model::PropertyType;
+use userseq_model::{ConflictPolicy, PropertyType};
 use userseq_s3::S3Url;
 
 use crate::connection::{ClientArguments, find_schema};

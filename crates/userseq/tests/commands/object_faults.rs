@@ -1,4 +1,4 @@
-//! Loads and backups against a loopback stand-in for S3 that refuses, throttles and stalls.
+//! Loads and backups against a loopback mock for S3 that refuses, throttles and stalls.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -137,7 +137,7 @@ fn keys_with_empty_segments_are_loaded() {
     assert_eq!(shell.count_events("ads"), 3);
 }
 
-/// The stand-in never deletes.
+/// The mock never deletes.
 #[test]
 fn a_backup_outlasts_throttling_and_a_slow_link_and_needs_no_deletion() {
     let server = FaultyServer::start(&[]);

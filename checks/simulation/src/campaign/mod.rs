@@ -1,0 +1,140 @@
+//! The random scenario: rounds of faults and membership changes under a workload, each followed by a full recovery.
+//!
+//! Faults that only cost time hit any number of machines at once. Faults that destroy data, and wrong clocks, hit one
+//! machine per round and only in a cluster of three or more: that is the fault model of `docs/guarantees.md`.
+
+mod faults;
+mod outages;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{join, join_all, join3, try_join_all};
+use tokio::time::sleep;
+use userseq_catalog::REPLICA_COUNT;
+use userseq_cluster::Node;
+use userseq_storage::MemoryDisk;
+
+use crate::{Cluster, Random, Simulation, wait_until};
+
+const MAX_MACHINE_COUNT: usize = 9;
+/// How long the operator watches a cluster before overriding its quorum.
+const OPERATOR_DELAY: Duration = Duration::from_secs(20);
+
+struct Campaign {
+    simulation: Simulation,
+    cluster: Cluster,
+    random: Random,
+    /// Earlier copies of each machine's disk, from times when it was not a sole voter.
+    backups: BTreeMap<usize, Vec<MemoryDisk>>,
+}
+
+/// Runs one to three random rounds on a cluster of random size.
+pub async fn run_random_faults(simulation: Simulation) -> Result<()> {
+    let (cluster, random) = (simulation.cluster.clone(), simulation.cluster.random.clone());
+    let mut campaign =
+        Campaign { simulation: simulation.clone(), cluster, random: random.clone(), backups: BTreeMap::new() };
+    campaign.found_cluster().await.context("founding")?;
+    simulation.start_workload(random.pick([150, 400].map(Duration::from_millis)));
+    if random.draw_bool(0.3) {
+        let (background, delay) = (simulation.clone(), random.draw_duration(0..=10_000));
+        simulation.spawn(async move {
+            sleep(delay).await;
+            background.create_dataset("second").await
+        });
+    }
+    for round in 0..campaign.random.draw(1..=3) {
+        campaign.run_round().await.with_context(|| format!("round {round}"))?;
+    }
+    Ok(())
+}
+
+impl Campaign {
+    async fn found_cluster(&self) -> Result<()> {
+        let start = self.simulation.start(self.random.pick([1, 2, 3, 3, 3, 3, 4, 4, 5, 6, 7]));
+        if self.random.draw_bool(0.85) {
+            return start.await.map(drop);
+        }
+        join(start, self.inject_random_faults(None, 500)).await.0?;
+        self.simulation.wait_until_converged().await
+    }
+
+    async fn run_round(&mut self) -> Result<()> {
+        let machines = self.cluster.list_machines();
+        if machines.len() >= REPLICA_COUNT {
+            for &index in &machines {
+                self.backups.entry(index).or_default().push(self.cluster.get_disk(index).fork());
+            }
+        }
+        sleep(self.random.draw_duration(0..=3_000)).await;
+        let period = self.random.pick([2_000, 8_000, 20_000]);
+        match (self.random.draw(0..12), machines.len() >= REPLICA_COUNT) {
+            (0..2, true) => self.run_outage().await?,
+            (10..12, true) => self.run_outage_during_change().await?,
+            (2, true) => self.run_machine_loss(period).await?,
+            _ => self.run_mixed_faults(period).await?,
+        }
+        self.simulation.wait_until_converged().await
+    }
+
+    /// Injects faults while machines are added and removed.
+    async fn run_mixed_faults(&self, period: u64) -> Result<()> {
+        let mut machines = self.cluster.list_machines();
+        let max_added_count = (MAX_MACHINE_COUNT - machines.len()).min(3);
+        let added_count = if self.random.draw_bool(0.3) { self.random.draw(0..=max_added_count) } else { 0 };
+        let removed_count = self.random.pick([0, 0, 0, 0, 0, 1, 1, 3]).min(machines.len() - 1);
+        let removed: Vec<usize> =
+            (0..removed_count).map(|_| machines.remove(self.random.draw(0..machines.len()))).collect();
+        let fault_target = self.random.choose(&machines).filter(|_| machines.len() >= REPLICA_COUNT);
+
+        let additions = (0..added_count).map(|_| async {
+            sleep(self.random.draw_duration(0..=period)).await;
+            self.simulation.increment_counter("added machines");
+            self.cluster.add_machine();
+        });
+        let removals = removed.into_iter().map(|index| async move {
+            sleep(self.random.draw_duration(0..=period)).await;
+            self.simulation.increment_counter("removed machines");
+            self.simulation.remove_machine(index).await
+        });
+        let (removals, ..) =
+            join3(try_join_all(removals), join_all(additions), self.inject_random_faults(fault_target, period)).await;
+        removals.map(drop)
+    }
+
+    /// Destroys a machine for good, injects faults into the others, and then has the operator remove it.
+    async fn run_machine_loss(&self, period: u64) -> Result<()> {
+        let index = self.random.choose(&self.cluster.list_machines()).context("the cluster has no machine")?;
+        self.simulation.increment_counter("destroyed machines");
+        let boot_count = self.cluster.count_boots();
+        let destruction = async {
+            sleep(self.random.draw_duration(0..=period)).await;
+            self.cluster.decommission(index);
+        };
+        join(destruction, self.inject_random_faults(None, period)).await;
+        if self.cluster.count_boots() > boot_count {
+            self.override_quorum_if_awaited().await?;
+        }
+        self.simulation.remove_machine(index).await
+    }
+
+    /// A voter that restarts before a dead one is replaced waits for it, or for the operator.
+    async fn override_quorum_if_awaited(&self) -> Result<()> {
+        sleep(OPERATOR_DELAY).await;
+        for index in self.cluster.list_machines() {
+            let read_catalog = |node: Node| async move { Ok(node.catalog().read_linearizable().await?) };
+            if self
+                .cluster
+                .call(index, read_catalog)
+                .await
+                .is_err_and(|error| error.message.contains("override-quorum"))
+            {
+                self.simulation.increment_counter("quorum overrides");
+                let override_quorum = |node: Node| async move { Ok(node.catalog().override_quorum().await?) };
+                return wait_until("the override", async || Ok(self.cluster.call(index, override_quorum).await?)).await;
+            }
+        }
+        Ok(())
+    }
+}
