@@ -17,7 +17,7 @@ use userseq_runtime::{Peer, Request};
 use crate::Node;
 use crate::context::create_unavailable_error;
 use crate::multicast::{Multicast, call_nodes, call_storing_nodes, register_relay};
-use crate::replica::PrepareExpiry;
+use crate::replica::{PrepareExpiry, find_unpurged_files};
 
 /// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
 #[derive(Serialize, Deserialize)]
@@ -121,7 +121,7 @@ impl Node {
         if self.catalog().has_redacted_entries() {
             return Ok(Some("the catalog's log is being truncated".to_owned()));
         }
-        Ok(self.replicas.find_unpurged_files(sequence).await?)
+        Ok(find_unpurged_files(&self.replicas, sequence).await?)
     }
 
     /// Covers `request` too, so that a key that is reused for another request does not skip its deletion.

@@ -18,7 +18,7 @@ use crate::export::ExportService;
 use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
 use crate::query::{Answer, Coordinator};
-use crate::replica::Replicas;
+use crate::replica::{Replicas, serve_progress};
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
 use crate::widening::{reconcile_types, widen_dataset};
@@ -96,7 +96,7 @@ impl Node {
 
     /// Returns the state of this node's replicas and disk.
     pub async fn read_progress(&self) -> Result<Progress> {
-        self.replicas.clone().serve_progress(ReadProgress).await
+        serve_progress(self.replicas.clone(), ReadProgress).await
     }
 
     /// Returns the messages that this node has exchanged with others, by service.

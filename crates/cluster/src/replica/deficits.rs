@@ -10,13 +10,29 @@ use userseq_model::Result;
 use super::Replicas;
 use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::abandonment::{Deficit, ListDeficits};
-use crate::context::wait_for;
-use crate::load::FetchError;
+use crate::context::{Context, wait_for};
+use crate::load::{FetchError, StagedLoads};
+use crate::multicast::register_relay;
 
-impl Replicas {
-    pub(super) async fn serve_deficits(self: Arc<Self>, request: ListDeficits) -> Result<Vec<Deficit>> {
-        let find_table = || Some(self.get_table()).filter(|table| table.placement.version >= request.placement_version);
-        let (table, state) = (wait_for(&self.changes, find_table).await, self.context.catalog.get_state());
+/// Answers [`ListDeficits`].
+pub(super) struct DeficitReporter {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    staged: Arc<StagedLoads>,
+}
+
+impl DeficitReporter {
+    pub fn register(replicas: &Arc<Replicas>, staged: Arc<StagedLoads>) {
+        let context = &replicas.context;
+        let reporter = Arc::new(Self { context: context.clone(), replicas: replicas.clone(), staged });
+        context.register(&reporter, Self::serve_deficits);
+        register_relay::<ListDeficits>(context);
+    }
+
+    async fn serve_deficits(self: Arc<Self>, request: ListDeficits) -> Result<Vec<Deficit>> {
+        let find_table =
+            || Some(self.replicas.get_table()).filter(|table| table.placement.version >= request.placement_version);
+        let (table, state) = (wait_for(&self.replicas.changes, find_table).await, self.context.catalog.get_state());
         let mut deficits = Vec::new();
         for (key, replica) in &table.replicas {
             deficits.push((key.dataset_id, key.range, self.find_unobtainable_commits(&state, replica).await?));

@@ -50,41 +50,40 @@ impl Directories {
         in_use.retain(|_, directory| directory.strong_count() > 0);
         directories.retain(|(path, _)| !in_use.contains_key(path));
     }
-}
 
-impl Replicas {
     /// Opens every intact store on disk.
-    pub(super) async fn open_stores(&self) -> Result<Vec<Arc<OpenStore>>, StorageError> {
+    pub async fn open_stores(&self, context: &Arc<Context>) -> Result<Vec<Arc<OpenStore>>, StorageError> {
         let mut stores = Vec::new();
-        for (path, key) in self.context.run_storage_job(list_directories).await? {
-            let directory = self.directories.acquire(path, key);
+        for (path, key) in context.run_storage_job(list_directories).await? {
+            let directory = self.acquire(path, key);
             let open_existing_store = move |context: &Context| {
                 Store::exists(&*context.disk, &directory.path)?.then(|| open_store(context, directory)).transpose()
             };
-            match self.context.run_storage_job(open_existing_store).await {
+            match context.run_storage_job(open_existing_store).await {
                 Ok(store) => stores.extend(store),
                 Err(error) if error.is_corruption() => tracing::warn!("the store of {key} cannot be opened: {error}"),
                 Err(error) => return Err(error),
             }
         }
-        self.context.run_storage_job(move |context| restore_idle_intervals(context, &stores).map(|()| stores)).await
+        context.run_storage_job(move |context| restore_idle_intervals(context, &stores).map(|()| stores)).await
     }
 
     /// Removes the directories of stores that were moved away, split, replaced or never completed.
-    pub(super) async fn collect_directories(&self) -> Result<(), StorageError> {
-        let mut directories = self.context.run_storage_job(list_directories).await?;
-        self.directories.retain_unused(&mut directories);
-        let log_floor = self.context.catalog.get_state().log_floor;
+    pub async fn remove_unused(&self, replicas: &Replicas) -> Result<(), StorageError> {
+        let context = &replicas.context;
+        let mut directories = context.run_storage_job(list_directories).await?;
+        self.retain_unused(&mut directories);
+        let log_floor = context.catalog.get_state().log_floor;
         let is_healthy = |replica: &Arc<Replica>| {
             replica.get_store().is_some_and(|store| store.durable_sequence().max(replica.created_sequence) >= log_floor)
         };
         for (path, key) in directories {
-            let is_superseded = self.get_table().iter_replicas(key.dataset_id, key.range).all(is_healthy);
+            let is_superseded = replicas.get_table().iter_replicas(key.dataset_id, key.range).all(is_healthy);
             let remove_directory = move |context: &Context| {
                 let disk = &*context.disk;
                 if is_superseded || !Store::exists(disk, &path)? { Store::destroy(disk, &path) } else { Ok(()) }
             };
-            self.context.run_storage_job(remove_directory).await?;
+            context.run_storage_job(remove_directory).await?;
         }
         Ok(())
     }

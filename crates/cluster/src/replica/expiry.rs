@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use userseq_catalog::DatasetId;
 use userseq_model::{HashRange, Result, Timestamp};
 use userseq_runtime::{JobPriority, NodeId, Request};
@@ -16,7 +17,7 @@ use userseq_storage::StorageError;
 use super::Replicas;
 use super::state::OpenStore;
 use crate::context::{Context, wait_for};
-use crate::multicast::Multicast;
+use crate::multicast::{Multicast, register_relay};
 
 /// Returns once the recipient's stores have prepared the deletion of the events before `cutoff`.
 #[derive(Serialize, Deserialize)]
@@ -39,9 +40,28 @@ impl Multicast for PrepareExpiry {
     }
 }
 
-impl Replicas {
-    pub(super) async fn serve_expiry_preparation(self: Arc<Self>, request: PrepareExpiry) -> Result<()> {
-        let table = self.get_table();
+/// Prepares the expiries of all stores, a few at a time.
+pub(super) struct ExpiryPreparer {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    permits: Semaphore,
+}
+
+impl ExpiryPreparer {
+    pub fn start(replicas: &Arc<Replicas>) -> Arc<Self> {
+        let context = &replicas.context;
+        let preparer = Arc::new(Self {
+            context: context.clone(),
+            replicas: replicas.clone(),
+            permits: Semaphore::new(context.config.get_job_limit()),
+        });
+        context.register(&preparer, Self::serve_expiry_preparation);
+        register_relay::<PrepareExpiry>(context);
+        preparer
+    }
+
+    async fn serve_expiry_preparation(self: Arc<Self>, request: PrepareExpiry) -> Result<()> {
+        let table = self.replicas.get_table();
         let stores = table.iter_replicas(request.dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store());
         let stores = Vec::from_iter(stores);
         try_join_all(stores.iter().map(|store| self.prepare_expiry(store, request.cutoff))).await?;
@@ -49,7 +69,7 @@ impl Replicas {
     }
 
     /// Prepares each expiry of the dataset's time to live shortly before it is due.
-    pub(super) async fn prepare_expiries(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+    pub async fn prepare_expiries(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         let mut prepared_cutoff = None;
         loop {
             let find_new_cutoff = || {
@@ -64,7 +84,7 @@ impl Replicas {
     }
 
     async fn prepare_expiry(&self, store: &Arc<OpenStore>, cutoff: Timestamp) -> Result<(), StorageError> {
-        let _permit = self.limits.expiries.acquire().await;
+        let _permit = self.permits.acquire().await;
         store.run_job_at(&self.context, JobPriority::Low, move |store| store.prepare_expiry(cutoff)).await
     }
 }

@@ -6,14 +6,17 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Sequence};
-use userseq_model::{DeletionFilter, Error, HashRange, Result};
-use userseq_storage::{MergeInput, StorageError};
+use userseq_model::{DeletionFilter, HashRange, Result};
+use userseq_storage::{MergeInput, PreparedLoad, StorageError};
 
 use super::Replicas;
+use super::maintenance::Maintenance;
 use super::state::{Interruption, OpenStore, Replica, ReplicaKey};
 use crate::NodeConfig;
-use crate::log::{LiveStep, LogCursor, Step, get_dataset_id, plan_step};
+use crate::context::{Context, wait_for};
+use crate::log::{LiveStep, LogCursor, LogReader, Step, get_dataset_id, plan_step};
 
 /// What a store applies next.
 enum Action {
@@ -32,12 +35,28 @@ enum Action {
     },
 }
 
-impl Replicas {
-    pub(super) async fn follow_log(
-        &self,
-        replica: &Replica,
-        store: &Arc<OpenStore>,
-    ) -> Result<Infallible, Interruption> {
+/// Applies commits to all stores, a few at a time.
+pub(super) struct Follower {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    log_reader: Arc<LogReader>,
+    maintenance: Arc<Maintenance>,
+    permits: Semaphore,
+}
+
+impl Follower {
+    pub fn new(replicas: &Arc<Replicas>, log_reader: Arc<LogReader>, maintenance: Arc<Maintenance>) -> Self {
+        let context = &replicas.context;
+        Self {
+            context: context.clone(),
+            replicas: replicas.clone(),
+            log_reader,
+            maintenance,
+            permits: Semaphore::new(2 * context.config.get_job_limit()),
+        }
+    }
+
+    pub async fn follow_log(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
         let mut cursor = LogCursor::new(replica.key.dataset_id, replica.key.range);
         loop {
             let change = store.catalog_change.notified();
@@ -55,7 +74,7 @@ impl Replicas {
                         Ok(())
                     };
                     store.run_job(&self.context, skip).await?;
-                    self.notify_change();
+                    self.replicas.notify_change();
                 }
                 Some(Action::Live(step)) => self.apply_segments(state, dataset, store, step, &mut cursor).await?,
                 Some(Action::Load { sequence, load_id }) => self.apply_load(state, store, sequence, load_id).await?,
@@ -100,12 +119,12 @@ impl Replicas {
                 Ok(())
             })
         };
-        let permit = self.limits.applications.acquire().await;
+        let permit = self.permits.acquire().await;
         store.run_job(&self.context, apply).await?;
         drop(permit);
-        self.notify_change();
+        self.replicas.notify_change();
         store.memory_merge_request.notify_one();
-        self.limit_memory(store).await
+        self.maintenance.limit_memory(store).await
     }
 
     async fn read_step(
@@ -115,23 +134,15 @@ impl Replicas {
         step: &LiveStep,
         cursor: &mut LogCursor,
     ) -> Result<Vec<MergeInput>> {
-        self.context.check_flush_space().inspect_err(|error| self.handle_full_disk(store, error))?;
+        self.context.check_flush_space().inspect_err(|error| store.handle_full_disk(&self.context, error))?;
         let list_ranges = |applied_sequences: Range<Sequence>| {
-            let table = self.get_table();
+            let table = self.replicas.get_table();
             let replicas = table.iter_replicas(store.key().dataset_id, HashRange::FULL);
             let stores = replicas.filter_map(|replica| replica.get_store());
             let stores = stores.filter(|store| applied_sequences.contains(&store.applied_sequence()));
             stores.map(|store| store.hash_range()).collect()
         };
         self.log_reader.read_step(state, step, cursor, list_ranges).await
-    }
-
-    /// Takes the node out of service if `store` has no room for its next commit and the other replicas have gone on,
-    /// because it would hold the log floor until their disks are full too. While they wait as well, it still answers.
-    pub(super) fn handle_full_disk(&self, store: &OpenStore, error: &Error) {
-        if store.applied_sequence() < self.context.catalog.get_state().published.sequence {
-            self.context.catalog.take_out_of_service(&error.message);
-        }
     }
 
     /// Applies a committed load, or waits briefly and applies nothing if it is not prepared yet.
@@ -146,10 +157,18 @@ impl Replicas {
         let Some(load) = self.wait_for_prepared_load(store, load_id).await else { return Ok(()) };
         let apply = move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_load(sequence, load));
         store.run_job(&self.context, apply).await?;
-        self.notify_change();
+        self.replicas.notify_change();
         // The staged slices can be deleted, and the base swapped, as soon as the load is in the manifest.
         store.flush_request.notify_one();
         Ok(())
+    }
+
+    /// Takes a prepared load. Returns `None` after a short wait, so that the log floor is read again.
+    async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
+        let take_load = || store.take_prepared_load(load_id, |_| true).map(|(load, _)| load);
+        tokio::time::timeout(self.context.settings().retry_interval, wait_for(&self.replicas.changes, take_load))
+            .await
+            .ok()
     }
 
     async fn apply_deletion(
@@ -162,9 +181,9 @@ impl Replicas {
         let epoch = state.epochs.get(&sequence).copied();
         let apply =
             move |store: &OpenStore| store.apply_unless_frozen(epoch, || store.apply_deletion(sequence, &filter));
-        let _permit = self.limits.applications.acquire().await;
+        let _permit = self.permits.acquire().await;
         store.run_job(&self.context, apply).await?;
-        self.notify_change();
+        self.replicas.notify_change();
         Ok(())
     }
 }

@@ -34,53 +34,51 @@ pub(super) struct IdleInterval {
 /// By the directory of the store.
 type IdleIntervals = BTreeMap<String, IdleInterval>;
 
-impl Replicas {
-    /// After each change of the catalog, wakes the stores that have work and moves the others to the newest epoch.
-    pub(super) async fn dispatch_changes(self: Arc<Self>) {
-        let mut dispatched_sequence = 0;
-        loop {
-            let (change, state) = (self.context.watch_next_change(), self.context.catalog.get_state());
-            let idle_stores = self.wake_busy_stores(&state, dispatched_sequence);
-            let (sequence, hash) = (state.closed_sequence, state.closed_hash);
-            drop(state);
-            if sequence > dispatched_sequence && !idle_stores.is_empty() {
-                let skip = move || idle_stores.iter().for_each(|store| store.skip_unless_frozen(sequence, Some(hash)));
-                self.context.environment().run_blocking(skip).await;
-                self.notify_change();
-            }
-            dispatched_sequence = sequence;
-            change.await;
+/// After each change of the catalog, wakes the stores that have work and moves the others to the newest epoch.
+pub(super) async fn dispatch_changes(replicas: Arc<Replicas>) {
+    let mut dispatched_sequence = 0;
+    loop {
+        let (change, state) = (replicas.context.watch_next_change(), replicas.context.catalog.get_state());
+        let idle_stores = wake_busy_stores(&replicas, &state, dispatched_sequence);
+        let (sequence, hash) = (state.closed_sequence, state.closed_hash);
+        drop(state);
+        if sequence > dispatched_sequence && !idle_stores.is_empty() {
+            let skip = move || idle_stores.iter().for_each(|store| store.skip_unless_frozen(sequence, Some(hash)));
+            replicas.context.environment().run_blocking(skip).await;
+            replicas.notify_change();
+        }
+        dispatched_sequence = sequence;
+        change.await;
+    }
+}
+
+/// Returns the other stores: those that have applied `after`, and that nothing concerns up to the newest epoch.
+fn wake_busy_stores(replicas: &Replicas, state: &CatalogState, after: Sequence) -> Vec<Arc<OpenStore>> {
+    let (table, busy_ids) = (replicas.get_table(), list_busy_datasets(state, after));
+    let mut idle_stores = Vec::new();
+    for dataset in state.datasets.values() {
+        let is_dataset_idle = busy_ids.as_ref().is_some_and(|busy_ids| !busy_ids.contains(&dataset.id));
+        for replica in table.iter_replicas(dataset.id, HashRange::FULL) {
+            let Some(store) = replica.get_store() else { continue };
+            let is_idle = is_dataset_idle
+                && store.applied_sequence() >= after.max(replica.get_start_sequence(state))
+                && store.purged_sequence() >= dataset.deleted_sequence
+                && store.preparations.lock().is_empty()
+                && store.check_history(state).is_ok();
+            if is_idle { idle_stores.push(store) } else { store.catalog_change.notify_waiters() }
         }
     }
+    idle_stores
+}
 
-    /// Returns the other stores: those that have applied `after`, and that nothing concerns up to the newest epoch.
-    fn wake_busy_stores(&self, state: &CatalogState, after: Sequence) -> Vec<Arc<OpenStore>> {
-        let (table, busy_ids) = (self.get_table(), list_busy_datasets(state, after));
-        let mut idle_stores = Vec::new();
-        for dataset in state.datasets.values() {
-            let is_dataset_idle = busy_ids.as_ref().is_some_and(|busy_ids| !busy_ids.contains(&dataset.id));
-            for replica in table.iter_replicas(dataset.id, HashRange::FULL) {
-                let Some(store) = replica.get_store() else { continue };
-                let is_idle = is_dataset_idle
-                    && store.applied_sequence() >= after.max(replica.get_start_sequence(state))
-                    && store.purged_sequence() >= dataset.deleted_sequence
-                    && store.preparations.lock().is_empty()
-                    && store.check_history(state).is_ok();
-                if is_idle { idle_stores.push(store) } else { store.catalog_change.notify_waiters() }
-            }
+pub(super) async fn record_idle_intervals(replicas: Arc<Replicas>) {
+    loop {
+        tokio::time::sleep(replicas.context.environment().add_jitter(replicas.context.settings().flush_interval)).await;
+        let stores = replicas.get_table().replicas.values().filter_map(|replica| replica.get_store()).collect();
+        if replicas.context.run_storage_job(move |context| write_intervals(context, stores)).await.is_err() {
+            return;
         }
-        idle_stores
-    }
-
-    pub(super) async fn record_idle_intervals(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(self.context.environment().add_jitter(self.context.settings().flush_interval)).await;
-            let stores = self.get_table().replicas.values().filter_map(|replica| replica.get_store()).collect();
-            if self.context.run_storage_job(move |context| write_intervals(context, stores)).await.is_err() {
-                return;
-            }
-            self.notify_change();
-        }
+        replicas.notify_change();
     }
 }
 

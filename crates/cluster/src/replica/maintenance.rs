@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_model::{HashRange, Result};
@@ -15,9 +16,12 @@ use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{StorageError, StoreStatistics};
 
 use super::Replicas;
+use super::expiry::ExpiryPreparer;
+use super::purge::purge_store;
 use super::state::{Interruption, OpenStore, Replica};
+use super::swap::Rewriter;
 use crate::context::{Context, create_unavailable_error, wait_for};
-use crate::multicast::Multicast;
+use crate::multicast::{Multicast, register_relay};
 
 /// The timeout of one node's part of a compaction, whose duration grows with its data.
 const COMPACTION_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -48,15 +52,46 @@ impl Multicast for CompactDataset {
     }
 }
 
-impl Replicas {
-    pub(super) async fn maintain_store(&self, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
+/// Runs the background work of all stores, within bounds that they share.
+pub(super) struct Maintenance {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    rewriter: Arc<Rewriter>,
+    expiry_preparer: Arc<ExpiryPreparer>,
+    flushes: Semaphore,
+    memory_merges: Semaphore,
+    disk_merges: Arc<Semaphore>,
+    scrubs: Semaphore,
+}
+
+impl Maintenance {
+    pub fn start(replicas: &Arc<Replicas>) -> Arc<Self> {
+        let context = &replicas.context;
+        let job_limit = context.config.get_job_limit();
+        let disk_merges = Arc::new(Semaphore::new(job_limit.div_ceil(2)));
+        let maintenance = Arc::new(Self {
+            context: context.clone(),
+            replicas: replicas.clone(),
+            rewriter: Rewriter::start(replicas, disk_merges.clone()),
+            expiry_preparer: ExpiryPreparer::start(replicas),
+            flushes: Semaphore::new(job_limit),
+            memory_merges: Semaphore::new(job_limit),
+            disk_merges,
+            scrubs: Semaphore::new(1),
+        });
+        context.register(&maintenance, Self::serve_compaction);
+        register_relay::<CompactDataset>(context);
+        maintenance
+    }
+
+    pub async fn maintain_store(&self, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
         let Err(error) = tokio::select! {
             biased;
             result = self.flush_periodically(store) => result,
             result = self.merge_in_memory(store) => result,
             result = self.merge_on_disk(store) => result,
-            result = self.rewrite_when_due(store) => result,
-            result = self.prepare_expiries(store) => result,
+            result = self.rewriter.rewrite_when_due(store) => result,
+            result = self.expiry_preparer.prepare_expiries(store) => result,
             result = self.scrub_periodically(store) => result,
         };
         Err(error.into())
@@ -79,17 +114,17 @@ impl Replicas {
     }
 
     async fn flush_store(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        let _permit = self.limits.flushes.acquire().await;
+        let _permit = self.flushes.acquire().await;
         store.run_job(&self.context, |store| store.flush()).await?;
-        self.notify_change();
+        self.replicas.notify_change();
         store.disk_merge_request.notify_one();
         store.swap_request.notify_one();
         Ok(())
     }
 
     /// Requests a flush if `store` exceeds its share of the node's memory, and waits for one if it exceeds it twice.
-    pub(super) async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
-        let store_count = self.totals.lock().unflushed_store_count.max(1) as u64;
+    pub async fn limit_memory(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
+        let store_count = self.replicas.totals.lock().unflushed_store_count.max(1) as u64;
         let byte_limit = self.context.config.get_unflushed_byte_limit() / store_count;
         let memory_bytes = store.statistics().memory_bytes;
         if memory_bytes > 2 * byte_limit {
@@ -102,7 +137,7 @@ impl Replicas {
 
     /// Gives `store` a share of the node's memory for cached layers, in proportion to its events.
     fn update_cache_limit(&self, store: &OpenStore) {
-        let node_event_count = self.totals.lock().event_count;
+        let node_event_count = self.replicas.totals.lock().event_count;
         let share = store.statistics().event_count as f64 / node_event_count.max(1) as f64;
         store.set_cache_byte_limit((self.context.config.get_cached_byte_limit() as f64 * share.min(1.0)) as usize);
     }
@@ -110,7 +145,7 @@ impl Replicas {
     /// Runs the short merges, which must not queue behind the long ones.
     async fn merge_in_memory(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            let permit = self.limits.memory_merges.acquire().await;
+            let permit = self.memory_merges.acquire().await;
             let has_merged = store.run_job(&self.context, |store| store.merge_memory_layers()).await?;
             drop(permit);
             if !has_merged {
@@ -122,7 +157,7 @@ impl Replicas {
     /// Merges flushed layers. Without room to rewrite the store, it waits for the next flush.
     async fn merge_on_disk(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            let permit = self.limits.disk_merges.acquire().await;
+            let permit = self.disk_merges.acquire().await;
             self.update_cache_limit(store);
             let has_merged = match self.context.reserve_disk_space(store.statistics().disk_bytes).await {
                 Ok(_reservation) => {
@@ -137,67 +172,65 @@ impl Replicas {
         }
     }
 
-    /// Releases, in all stores, the snapshots that no query may read any more, and requests the work that is due.
-    pub(super) async fn release_snapshots(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(self.context.config.catalog.epoch_interval).await;
-            let (table, state) = (self.get_table(), self.context.catalog.get_state());
-            let stores = table.replicas.values().filter_map(|replica| replica.get_store());
-            let floors = stores.map(|store| (self.get_snapshot_floor(&state, store.key().dataset_id), store));
-            let floors: Vec<_> =
-                floors.filter(|(floor, store)| store.applied_sequence().min(*floor) > store.floor()).collect();
-            if !floors.is_empty() {
-                let set_floors = || floors.into_iter().for_each(|(floor, store)| store.set_floor(floor));
-                self.context.environment().run_blocking(set_floors).await;
-            }
-            table
-                .replicas
-                .values()
-                .filter_map(|replica| replica.get_store())
-                .for_each(|store| request_due_work(&store));
-        }
-    }
-
     async fn scrub_periodically(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
-            let node_cost = self.totals.lock().event_count + self.get_table().replicas.len() as u64 * SCRUB_STORE_COST;
+            let node_cost = self.replicas.totals.lock().event_count
+                + self.replicas.get_table().replicas.len() as u64 * SCRUB_STORE_COST;
             let interval = Duration::from_secs(node_cost / SCRUBBED_EVENTS_PER_SECOND).max(MIN_SCRUB_INTERVAL);
             let delay = self.context.environment().add_jitter(interval.min(self.context.settings().scrub_interval));
             let _ = timeout(delay, store.scrub_request.notified()).await;
-            let _permit = self.limits.scrubs.acquire().await;
+            let _permit = self.scrubs.acquire().await;
             store.run_job_at(&self.context, JobPriority::Background, |store| store.scrub()).await?;
         }
     }
 
-    pub(super) async fn serve_compaction(self: Arc<Self>, request: CompactDataset) -> Result<Vec<HashRange>> {
+    async fn serve_compaction(self: Arc<Self>, request: CompactDataset) -> Result<Vec<HashRange>> {
         let CompactDataset { dataset_id, sequence } = request;
         let list_current_stores = || {
-            let table = self.get_table();
+            let table = self.replicas.get_table();
             let replicas = table.iter_replicas(dataset_id, HashRange::FULL);
             let stores: Vec<_> = replicas.filter_map(|replica| Some((replica.clone(), replica.get_store()?))).collect();
             stores.iter().all(|(_, store)| store.applied_sequence() >= sequence).then_some(stores)
         };
         let stores =
-            timeout(self.context.settings().bulk_rpc_timeout, wait_for(&self.changes, list_current_stores)).await;
+            timeout(self.context.settings().bulk_rpc_timeout, wait_for(&self.replicas.changes, list_current_stores))
+                .await;
         let stores =
             stores.map_err(|_| create_unavailable_error(format!("a replica has not applied sequence {sequence}")))?;
         try_join_all(stores.iter().map(|(replica, store)| self.compact_store(replica, store))).await
     }
 
     async fn compact_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<HashRange> {
-        let _permit = self.acquire_rewrite_permits(store).await;
+        let _permit = self.rewriter.acquire_rewrite_permits(store).await;
         let _reservation = self.context.reserve_rewrite_space(store.statistics()).await?;
         let compact_and_purge = async {
             store.run_job_at(&self.context, JobPriority::Background, |store| store.compact()).await?;
-            self.purge_store(store).await
+            purge_store(&self.replicas, store).await
         };
         let result = compact_and_purge.await;
         if let Some(error) = result.as_ref().err().filter(|error| error.is_corruption()) {
             replica.report_damage(store, error.to_string());
         }
         result?;
-        self.notify_change();
+        self.replicas.notify_change();
         Ok(store.hash_range())
+    }
+}
+
+/// Releases, in all stores, the snapshots that no query may read any more, and requests the work that is due.
+pub(super) async fn release_snapshots(replicas: Arc<Replicas>) {
+    loop {
+        tokio::time::sleep(replicas.context.config.catalog.epoch_interval).await;
+        let (table, state) = (replicas.get_table(), replicas.context.catalog.get_state());
+        let stores = table.replicas.values().filter_map(|replica| replica.get_store());
+        let floors = stores.map(|store| (replicas.get_snapshot_floor(&state, store.key().dataset_id), store));
+        let floors: Vec<_> =
+            floors.filter(|(floor, store)| store.applied_sequence().min(*floor) > store.floor()).collect();
+        if !floors.is_empty() {
+            let set_floors = || floors.into_iter().for_each(|(floor, store)| store.set_floor(floor));
+            replicas.context.environment().run_blocking(set_floors).await;
+        }
+        table.replicas.values().filter_map(|replica| replica.get_store()).for_each(|store| request_due_work(&store));
     }
 }
 

@@ -6,9 +6,9 @@
 //! - Nothing is served, reported or deleted before the catalog's read after the boot.
 //! - A report never overstates: the catalog publishes snapshots and truncates the log on its word.
 //!
-//! [`placement`] creates and removes replicas. Each then runs as one task, which alternates between [`recovery`] and
-//! following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it. [`idle`] lets those tasks sleep
-//! while their dataset has no commits.
+//! [`placement`] creates and removes replicas. Each then runs as one task of the [`supervisor`], which alternates
+//! between [`recovery`] and following the log ([`follower`], [`preparation`]) with [`maintenance`] beside it.
+//! [`idle`] lets those tasks sleep while their dataset has no commits.
 
 mod deficits;
 mod directories;
@@ -22,6 +22,7 @@ mod purge;
 mod recovery;
 mod report;
 mod state;
+mod supervisor;
 mod swap;
 mod warm_up;
 
@@ -31,20 +32,27 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use userseq_catalog::{CatalogState, DatasetId, Placement, Sequence};
 use userseq_model::HashRange;
-use userseq_storage::{Snapshot, StorageError};
+use userseq_storage::{Snapshot, StorageError, StoreStatistics};
 
+use self::deficits::DeficitReporter;
 use self::directories::Directories;
 pub(crate) use self::expiry::PrepareExpiry;
+use self::follower::Follower;
 pub(crate) use self::maintenance::CompactDataset;
+use self::maintenance::Maintenance;
+use self::placement::Reconciler;
+use self::preparation::LoadPreparer;
 pub(crate) use self::preparation::PollLoad;
-use self::recovery::CopyQueue;
+pub(crate) use self::purge::find_unpurged_files;
+use self::recovery::Recovery;
 use self::report::StoreTotals;
-use self::state::{Interruption, OpenStore, Replica, ReplicaKey};
-use crate::abandonment::ListDeficits;
+pub(crate) use self::report::serve_progress;
+use self::state::{Replica, ReplicaKey};
+use self::supervisor::Supervisor;
 use crate::context::{Context, wait_for};
 use crate::download::{FileServer, Throttle};
 use crate::load::StagedLoads;
@@ -83,26 +91,9 @@ impl Table {
     }
 }
 
-/// Bounds on the background work of all replicas together.
-struct Limits {
-    applications: Semaphore,
-    memory_merges: Semaphore,
-    disk_merges: Semaphore,
-    flushes: Semaphore,
-    preparations: Semaphore,
-    expiries: Semaphore,
-    scrubs: Semaphore,
-    copies: CopyQueue,
-    throttle: Arc<Throttle>,
-}
-
+/// The table of replicas, which queries read and the other components of this module keep current.
 pub(crate) struct Replicas {
     context: Arc<Context>,
-    staged: Arc<StagedLoads>,
-    log_reader: Arc<LogReader>,
-    file_server: Arc<FileServer>,
-    directories: Directories,
-    limits: Limits,
     table: Mutex<Arc<Table>>,
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
@@ -123,25 +114,8 @@ impl Replicas {
         file_server: Arc<FileServer>,
         throttle: Arc<Throttle>,
     ) -> Arc<Self> {
-        let job_limit = context.config.get_job_limit();
-        let limits = Limits {
-            applications: Semaphore::new(2 * job_limit),
-            memory_merges: Semaphore::new(job_limit),
-            disk_merges: Semaphore::new(job_limit.div_ceil(2)),
-            flushes: Semaphore::new(job_limit),
-            preparations: Semaphore::new(job_limit),
-            expiries: Semaphore::new(job_limit),
-            scrubs: Semaphore::new(1),
-            copies: CopyQueue::default(),
-            throttle,
-        };
         let replicas = Arc::new(Self {
             context: context.clone(),
-            log_reader: LogReader::start(context, files),
-            staged,
-            file_server,
-            directories: Directories::default(),
-            limits,
             table: Mutex::default(),
             changes: Notify::new(),
             pending_warm_up: Mutex::default(),
@@ -149,23 +123,23 @@ impl Replicas {
             totals: Mutex::default(),
             pins: Mutex::default(),
         });
-        context.register(&replicas, Self::serve_copy);
-        context.register(&replicas, Self::serve_load_poll);
-        context.register(&replicas, Self::serve_compaction);
-        context.register(&replicas, Self::serve_progress);
-        context.register(&replicas, Self::serve_deficits);
-        context.register(&replicas, Self::serve_rewrite_check);
-        context.register(&replicas, Self::serve_expiry_preparation);
-        register_relay::<PrepareExpiry>(context);
-        register_relay::<ListDeficits>(context);
-        register_relay::<PollLoad>(context);
-        register_relay::<CompactDataset>(context);
+        context.register(&replicas, report::serve_progress);
         register_relay::<ReadProgress>(context);
-        context.environment().spawn(replicas.clone().follow_placement());
-        context.environment().spawn(replicas.clone().dispatch_changes());
-        context.environment().spawn(replicas.clone().record_idle_intervals());
-        context.environment().spawn(replicas.clone().report_progress());
-        context.environment().spawn(replicas.clone().release_snapshots());
+        let directories = Arc::new(Directories::default());
+        let (preparer, maintenance) = (LoadPreparer::start(&replicas, staged.clone()), Maintenance::start(&replicas));
+        let supervisor = Supervisor {
+            replicas: replicas.clone(),
+            recovery: Recovery::start(&replicas, directories.clone(), file_server, throttle),
+            follower: Follower::new(&replicas, LogReader::start(context, files), maintenance.clone()),
+            preparer,
+            maintenance,
+        };
+        DeficitReporter::register(&replicas, staged);
+        context.environment().spawn(Reconciler::new(&replicas, directories, supervisor).follow_placement());
+        context.environment().spawn(idle::dispatch_changes(replicas.clone()));
+        context.environment().spawn(idle::record_idle_intervals(replicas.clone()));
+        context.environment().spawn(report::report_progress(replicas.clone()));
+        context.environment().spawn(maintenance::release_snapshots(replicas.clone()));
         context.environment().spawn(replicas.clone().warm_up_margins());
         replicas
     }
@@ -257,6 +231,10 @@ impl Replicas {
         Some(sequence)
     }
 
+    pub fn list_store_statistics(&self) -> Vec<StoreStatistics> {
+        self.get_table().replicas.values().filter_map(|replica| Some(replica.get_store()?.statistics())).collect()
+    }
+
     /// Returns the oldest snapshot that the stores of a dataset must retain.
     fn get_snapshot_floor(&self, state: &CatalogState, dataset_id: DatasetId) -> Sequence {
         let mut pins = self.pins.lock();
@@ -271,39 +249,5 @@ impl Replicas {
 
     fn notify_change(&self) {
         self.changes.notify_waiters();
-    }
-
-    /// Keeps `replica` current until its task is aborted or the node goes out of service.
-    async fn run_replica(self: Arc<Self>, replica: Arc<Replica>) {
-        loop {
-            let store = match replica.get_store() {
-                Some(store) => store,
-                None => match self.recover(&replica).await {
-                    Some(store) => store,
-                    None => return,
-                },
-            };
-            match self.run_store(&replica, &store).await {
-                Interruption::Storage(StorageError::Io { .. }) => return,
-                // Every replica would fail alike, so discarding the store could leave no copy to answer from.
-                Interruption::Storage(error) if !error.is_corruption() => {
-                    tracing::error!("the replica of {} is stalled: {error}", replica.key);
-                    tokio::time::sleep(self.context.settings().rpc_timeout).await;
-                }
-                interruption => replica.report_damage(&store, interruption.to_string()),
-            }
-            self.notify_change();
-        }
-    }
-
-    async fn run_store(&self, replica: &Replica, store: &Arc<OpenStore>) -> Interruption {
-        let Err(interruption) = tokio::select! {
-            biased;
-            () = store.damage_report.notified() => Err(Interruption::Damaged),
-            result = self.follow_log(replica, store) => result,
-            result = self.prepare_loads(replica, store) => result,
-            result = self.maintain_store(store) => result,
-        };
-        interruption
     }
 }

@@ -12,8 +12,9 @@ use userseq_catalog::{CatalogState, Sequence};
 use userseq_runtime::Task;
 use userseq_storage::{StorageError, Store};
 
-use super::directories::open_store;
+use super::directories::{Directories, open_store};
 use super::state::{OpenStore, Replica, ReplicaKey};
+use super::supervisor::Supervisor;
 use super::{Replicas, Table};
 use crate::context::Context;
 
@@ -22,18 +23,31 @@ const LISTED_DIRECTORIES_PER_INTERVAL: usize = 256;
 
 type Tasks = BTreeMap<ReplicaKey, Task<()>>;
 
-impl Replicas {
-    pub(super) async fn follow_placement(self: Arc<Self>) {
+/// Creates and releases replicas.
+pub(super) struct Reconciler {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    directories: Arc<Directories>,
+    supervisor: Arc<Supervisor>,
+}
+
+impl Reconciler {
+    pub fn new(replicas: &Arc<Replicas>, directories: Arc<Directories>, supervisor: Supervisor) -> Self {
+        let context = &replicas.context;
+        Self { context: context.clone(), replicas: replicas.clone(), directories, supervisor: Arc::new(supervisor) }
+    }
+
+    pub async fn follow_placement(self) {
         self.context.catalog.wait_until_ready().await;
         let Err(error) = self.reconcile_forever().await;
         self.context.catalog.take_out_of_service(&error.to_string());
     }
 
-    async fn reconcile_forever(self: &Arc<Self>) -> Result<Infallible, StorageError> {
+    async fn reconcile_forever(&self) -> Result<Infallible, StorageError> {
         let get_key = |state: &CatalogState| {
             (state.placement.version, state.datasets.len(), state.datasets.values().map(|dataset| dataset.id).max())
         };
-        let (mut tasks, mut boot_stores) = (Tasks::new(), self.open_stores().await?);
+        let (mut tasks, mut boot_stores) = (Tasks::new(), self.directories.open_stores(&self.context).await?);
         loop {
             let state = self.context.catalog.get_state();
             boot_stores.retain(|store| store.check_history(&state).is_ok());
@@ -45,7 +59,7 @@ impl Replicas {
                 let interval_count = 2 + (tasks.len() / LISTED_DIRECTORIES_PER_INTERVAL) as u32;
                 match tokio::time::timeout(interval_count * self.context.settings().retry_interval, change).await {
                     Ok(()) => break,
-                    Err(_) => self.collect_directories().await?,
+                    Err(_) => self.directories.remove_unused(&self.replicas).await?,
                 }
             }
         }
@@ -53,13 +67,13 @@ impl Replicas {
 
     /// Replaces the table. New replicas start from `sources` or from the replicas that they succeed, if possible.
     async fn reconcile(
-        self: &Arc<Self>,
+        &self,
         state: &CatalogState,
         tasks: &mut Tasks,
         mut sources: Vec<Arc<OpenStore>>,
     ) -> Result<(), StorageError> {
         let assigned_keys = self.list_assigned_keys(state);
-        let mut replicas = self.get_table().replicas.clone();
+        let mut replicas = self.replicas.get_table().replicas.clone();
         let released: Vec<_> = replicas.extract_if(.., |key, _| !assigned_keys.contains_key(key)).collect();
         for (key, replica) in released {
             tasks.remove(&key);
@@ -71,14 +85,14 @@ impl Replicas {
         });
         let new_replicas = try_join_all(creations.collect::<Vec<_>>()).await?;
         replicas.extend(new_replicas.iter().map(|replica| (replica.key, replica.clone())));
-        *self.table.lock() = Arc::new(Table { placement: state.placement.clone(), replicas });
+        *self.replicas.table.lock() = Arc::new(Table { placement: state.placement.clone(), replicas });
         for replica in new_replicas {
             tasks.insert(
                 replica.key,
-                self.context.environment().spawn(self.clone().run_replica(replica)).abort_on_drop(),
+                self.context.environment().spawn(self.supervisor.clone().run_replica(replica)).abort_on_drop(),
             );
         }
-        self.notify_change();
+        self.replicas.notify_change();
         Ok(())
     }
 

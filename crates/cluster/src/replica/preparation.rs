@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
@@ -16,9 +17,9 @@ use userseq_storage::{PreparedLoad, StorageError};
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
 use crate::context::{Context, wait_for};
-use crate::load::{FetchError, Selection};
+use crate::load::{FetchError, Selection, StagedLoads};
 use crate::log::get_dataset_id;
-use crate::multicast::Multicast;
+use crate::multicast::{Multicast, register_relay};
 use crate::query::predict_scanned_ranges;
 use crate::space::Reservation;
 
@@ -45,12 +46,29 @@ impl Multicast for PollLoad {
     }
 }
 
-impl Replicas {
-    pub(super) async fn prepare_loads(
-        &self,
-        replica: &Replica,
-        store: &Arc<OpenStore>,
-    ) -> Result<Infallible, Interruption> {
+/// Prepares the loads of all stores, a few at a time.
+pub(super) struct LoadPreparer {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    staged: Arc<StagedLoads>,
+    permits: Semaphore,
+}
+
+impl LoadPreparer {
+    pub fn start(replicas: &Arc<Replicas>, staged: Arc<StagedLoads>) -> Arc<Self> {
+        let context = &replicas.context;
+        let preparer = Arc::new(Self {
+            context: context.clone(),
+            replicas: replicas.clone(),
+            staged,
+            permits: Semaphore::new(context.config.get_job_limit()),
+        });
+        context.register(&preparer, Self::serve_load_poll);
+        register_relay::<PollLoad>(context);
+        preparer
+    }
+
+    pub async fn prepare_loads(&self, replica: &Replica, store: &Arc<OpenStore>) -> Result<Infallible, Interruption> {
         // After an interruption, a load that was taken is gone.
         store.preparations.lock().retain(|_, preparation| !matches!(preparation, Preparation::Taken(_)));
         loop {
@@ -69,7 +87,7 @@ impl Replicas {
                     let preparation = self.prepare_load(store, &load).await?;
                     has_failed |= matches!(preparation, Preparation::Failed(_));
                     store.preparations.lock().insert(load.id, preparation);
-                    self.notify_change();
+                    self.replicas.notify_change();
                 } else if load.status == LoadStatus::Sealed {
                     self.update_load(store, load.id).await?;
                 }
@@ -85,7 +103,7 @@ impl Replicas {
     /// Fails only if the store or the disk is unusable. A load that cannot be prepared must not stop the follower.
     async fn prepare_load(&self, store: &Arc<OpenStore>, load: &Load) -> Result<Preparation, StorageError> {
         let earlier_sequence = find_last_unapplied_sequence(&self.context.catalog.get_state(), store, load);
-        let permit = self.limits.preparations.acquire().await;
+        let permit = self.permits.acquire().await;
         loop {
             let (selection, _reservation) = match self.select_rows(store, load).await {
                 Ok((selection, reservation)) => (Arc::new(selection), reservation),
@@ -125,7 +143,8 @@ impl Replicas {
         mut load: PreparedLoad,
         earlier_sequence: Sequence,
     ) -> Result<Preparation, StorageError> {
-        let application = wait_for(&self.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
+        let application =
+            wait_for(&self.replicas.changes, || (store.applied_sequence() >= earlier_sequence).then_some(()));
         let _ = tokio::time::timeout(self.context.settings().rpc_timeout, application).await;
         let wall_time = self.context.catalog.get_state().correct_wall_time(self.context.environment().get_wall_time());
         let summarize = move |store: &OpenStore| {
@@ -153,7 +172,7 @@ impl Replicas {
             (FetchError::Failed(error), LoadStatus::Committed(sequence))
                 if error.code == ErrorCode::Overloaded && sequence == store.applied_sequence() + 1 =>
             {
-                self.handle_full_disk(store, error);
+                store.handle_full_disk(&self.context, error);
             }
             _ => {}
         })?;
@@ -171,22 +190,16 @@ impl Replicas {
                 .run_job_at(&self.context, JobPriority::Low, move |store| store.update_load(&mut load).map(|()| load))
                 .await?;
             store.preparations.lock().insert(load_id, Preparation::Prepared { load, written_bytes, summary });
-            self.notify_change();
+            self.replicas.notify_change();
         }
         Ok(())
     }
 
-    /// Hands a prepared load to the follower. Returns `None` after a short wait, so that it can re-read the log floor.
-    pub(super) async fn wait_for_prepared_load(&self, store: &OpenStore, load_id: LoadId) -> Option<PreparedLoad> {
-        let take_load = || store.take_prepared_load(load_id, |_| true).map(|(load, _)| load);
-        tokio::time::timeout(self.context.settings().retry_interval, wait_for(&self.changes, take_load)).await.ok()
-    }
-
-    pub(super) async fn serve_load_poll(self: Arc<Self>, request: PollLoad) -> <PollLoad as Request>::Response {
+    async fn serve_load_poll(self: Arc<Self>, request: PollLoad) -> <PollLoad as Request>::Response {
         self.context.check_in_service()?;
         let is_finished =
             || self.list_outcomes(request.load_id).iter().all(|(_, outcome)| matches!(outcome, Some(Ok(_))));
-        let completion = wait_for(&self.changes, || is_finished().then_some(()));
+        let completion = wait_for(&self.replicas.changes, || is_finished().then_some(()));
         let _ = tokio::time::timeout(self.context.settings().retry_interval, completion).await;
         let outcomes = self.list_outcomes(request.load_id).into_iter();
         let trim_summary = |summary: PreparationSummary| PreparationSummary {
@@ -202,7 +215,7 @@ impl Replicas {
             Preparation::Failed(error) => Some(Err(error.clone())),
             Preparation::Prepared { summary, .. } | Preparation::Taken(summary) => Some(Ok(summary.clone())),
         };
-        let table = self.get_table();
+        let table = self.replicas.get_table();
         let replicas = table.iter_replicas(load.dataset_id, HashRange::FULL);
         replicas.map(|replica| (replica.key.range, get_outcome(replica))).collect()
     }

@@ -18,10 +18,10 @@ use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::Installer;
 
 use super::Replicas;
-use super::directories::open_store;
+use super::directories::{Directories, open_store};
 use super::state::{OpenStore, Replica, ReplicaKey};
 use crate::context::{Context, create_unavailable_error, wait_for};
-use crate::download::{Download, PinnedFileSet};
+use crate::download::{Download, FileServer, PinnedFileSet, Throttle};
 
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -46,15 +46,44 @@ impl Request for BeginCopy {
     type Response = Result<PinnedStore>;
 }
 
-impl Replicas {
+/// Copies stores from peers, and serves their copies.
+pub(super) struct Recovery {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    directories: Arc<Directories>,
+    file_server: Arc<FileServer>,
+    throttle: Arc<Throttle>,
+    copies: CopyQueue,
+}
+
+impl Recovery {
+    pub fn start(
+        replicas: &Arc<Replicas>,
+        directories: Arc<Directories>,
+        file_server: Arc<FileServer>,
+        throttle: Arc<Throttle>,
+    ) -> Arc<Self> {
+        let context = &replicas.context;
+        let recovery = Arc::new(Self {
+            context: context.clone(),
+            replicas: replicas.clone(),
+            directories,
+            file_server,
+            throttle,
+            copies: CopyQueue::default(),
+        });
+        context.register(&recovery, Self::serve_copy);
+        recovery
+    }
+
     /// Retries until `replica` has a store. Returns `None` if the node is out of service.
-    pub(super) async fn recover(&self, replica: &Replica) -> Option<Arc<OpenStore>> {
+    pub async fn recover(&self, replica: &Replica) -> Option<Arc<OpenStore>> {
         for attempt in 1_u32.. {
             self.context.check_in_service().ok()?;
             match self.obtain_store(replica).await {
                 Ok(store) => {
                     replica.set_store(store.clone());
-                    self.notify_change();
+                    self.replicas.notify_change();
                     return Some(store);
                 }
                 Err(error) if attempt.is_power_of_two() => tracing::warn!("{} is not recovered: {error}", replica.key),
@@ -74,7 +103,7 @@ impl Replicas {
         let partition = &state.placement.find_partitions(key.range)[0];
         let sources = self.context.order_peers(&state, partition.iter_nodes().filter(|node_id| state.is_up(*node_id)));
         drop(state);
-        let _permit = self.limits.copies.acquire_permit(sources.len(), key).await;
+        let _permit = self.copies.acquire_permit(sources.len(), key).await;
         let mut failure = create_unavailable_error("no other replica is up");
         for source in sources {
             match self.copy_store(key, source).await {
@@ -106,7 +135,7 @@ impl Replicas {
         for (file_index, file_name) in file_names.into_iter().enumerate().take(download.file_count()) {
             let mut chunks = download.read_chunks(file_index);
             while let Some(chunk) = chunks.try_next().await? {
-                self.limits.throttle.wait_for_budget(chunk.len()).await;
+                self.throttle.wait_for_budget(chunk.len()).await;
                 let file_name = file_name.clone();
                 let append = move |_: &Context| installation.0.append(&file_name, &chunk).map(|()| installation);
                 installation = context.run_storage_job_at(JobPriority::Low, append).await?;
@@ -128,15 +157,15 @@ impl Replicas {
         Ok(store)
     }
 
-    pub(super) async fn serve_copy(self: Arc<Self>, request: BeginCopy) -> Result<PinnedStore> {
+    async fn serve_copy(self: Arc<Self>, request: BeginCopy) -> Result<PinnedStore> {
         let key = ReplicaKey { dataset_id: request.dataset_id, range: request.range };
-        let table = self.get_table();
+        let table = self.replicas.get_table();
         let replica = table.iter_replicas(key.dataset_id, key.range).find(|replica| replica.key.covers(key));
         let store = replica.and_then(|replica| replica.get_store());
         let address = self.context.rpc.address();
         let store = store.ok_or_else(|| create_unavailable_error(format!("{address} has no store for {key}")))?;
         let export = store.run_job(&self.context, |store| store.export()).await?;
-        self.notify_change();
+        self.replicas.notify_change();
         // If the files are damaged, the recipient rejects them and this node must find out too.
         store.scrub_request.notify_one();
         let (file_names, files) = export.files.into_iter().unzip();
@@ -147,7 +176,7 @@ impl Replicas {
 
 /// Admits a few copies at a time, those of the ranges with the fewest live sources first.
 #[derive(Default)]
-pub(super) struct CopyQueue {
+struct CopyQueue {
     state: Mutex<QueueState>,
     changes: Notify,
 }

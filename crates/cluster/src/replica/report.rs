@@ -28,65 +28,60 @@ pub(super) struct StoreTotals {
     pub unflushed_store_count: usize,
 }
 
-impl Replicas {
-    pub(super) async fn report_progress(self: Arc<Self>) {
-        let mut disk_reading: Option<(Instant, u64)> = None;
-        loop {
-            let (replica_change, catalog_change) = (self.changes.notified(), self.context.watch_next_change());
-            let max_age = self.context.config.catalog.epoch_interval;
-            let (_, available_bytes) = match disk_reading.filter(|(read_time, _)| read_time.elapsed() < max_age) {
-                Some(reading) => reading,
-                None => match self.context.read_available_bytes().await {
-                    Ok(available_bytes) => *disk_reading.insert((Instant::now(), available_bytes)),
-                    Err(_) => return,
-                },
-            };
-            let (is_started, (progress, totals)) = (self.is_started(), self.describe_progress(available_bytes));
-            if is_started {
-                self.context.catalog.report_progress(progress);
-            }
-            self.context.set_unflushed_bytes(totals.unflushed_bytes);
-            *self.totals.lock() = totals;
-            let store_count = self.get_table().replicas.len() as u32;
-            tokio::time::sleep(MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * store_count)).await;
-            tokio::select! {
-                biased;
-                () = replica_change => {}
-                () = catalog_change => {}
-            }
+pub(super) async fn report_progress(replicas: Arc<Replicas>) {
+    let mut disk_reading: Option<(Instant, u64)> = None;
+    loop {
+        let (replica_change, catalog_change) = (replicas.changes.notified(), replicas.context.watch_next_change());
+        let max_age = replicas.context.config.catalog.epoch_interval;
+        let (_, available_bytes) = match disk_reading.filter(|(read_time, _)| read_time.elapsed() < max_age) {
+            Some(reading) => reading,
+            None => match replicas.context.read_available_bytes().await {
+                Ok(available_bytes) => *disk_reading.insert((Instant::now(), available_bytes)),
+                Err(_) => return,
+            },
+        };
+        let (is_started, (progress, totals)) = (replicas.is_started(), describe_progress(&replicas, available_bytes));
+        if is_started {
+            replicas.context.catalog.report_progress(progress);
+        }
+        replicas.context.set_unflushed_bytes(totals.unflushed_bytes);
+        *replicas.totals.lock() = totals;
+        let store_count = replicas.get_table().replicas.len() as u32;
+        tokio::time::sleep(MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_STORE * store_count)).await;
+        tokio::select! {
+            biased;
+            () = replica_change => {}
+            () = catalog_change => {}
         }
     }
+}
 
-    pub fn list_store_statistics(&self) -> Vec<StoreStatistics> {
-        self.get_table().replicas.values().filter_map(|replica| Some(replica.get_store()?.statistics())).collect()
-    }
+pub(crate) async fn serve_progress(replicas: Arc<Replicas>, _: ReadProgress) -> Result<Progress> {
+    Ok(describe_progress(&replicas, replicas.context.read_available_bytes().await?).0)
+}
 
-    pub async fn serve_progress(self: Arc<Self>, _: ReadProgress) -> Result<Progress> {
-        Ok(self.describe_progress(self.context.read_available_bytes().await?).0)
-    }
-
-    fn describe_progress(&self, available_bytes: u64) -> (Progress, StoreTotals) {
-        let (table, state, mut totals) = (self.get_table(), self.context.catalog.get_state(), StoreTotals::default());
-        let partitions = table.placement.partitions.iter();
-        let partitions = partitions.filter(|partition| partition.is_stored_on(self.context.node_id()));
-        let mut ranges = Vec::from_iter(partitions.map(|partition| RangeProgress {
-            range: partition.range,
-            applied_sequence: state.closed_sequence,
-            durable_sequence: state.closed_sequence,
-            event_count: 0,
-            byte_count: 0,
-            is_recovering: false,
-        }));
-        for dataset in state.datasets.values() {
-            // The table has a replica of a dataset for every one of its ranges, or for none.
-            let mut replicas = table.iter_replicas(dataset.id, HashRange::FULL);
-            for progress in &mut ranges {
-                let replica = replicas.next().filter(|replica| replica.key.range == progress.range);
-                add_replica(&state, dataset, replica.map(Arc::as_ref), progress, &mut totals);
-            }
+fn describe_progress(replicas: &Replicas, available_bytes: u64) -> (Progress, StoreTotals) {
+    let (table, state, mut totals) =
+        (replicas.get_table(), replicas.context.catalog.get_state(), StoreTotals::default());
+    let partitions = table.placement.partitions.iter();
+    let partitions = partitions.filter(|partition| partition.is_stored_on(replicas.context.node_id()));
+    let mut ranges = Vec::from_iter(partitions.map(|partition| RangeProgress {
+        range: partition.range,
+        applied_sequence: state.closed_sequence,
+        durable_sequence: state.closed_sequence,
+        event_count: 0,
+        byte_count: 0,
+        is_recovering: false,
+    }));
+    for dataset in state.datasets.values() {
+        // The table has a replica of a dataset for every one of its ranges, or for none.
+        let mut replicas = table.iter_replicas(dataset.id, HashRange::FULL);
+        for progress in &mut ranges {
+            let replica = replicas.next().filter(|replica| replica.key.range == progress.range);
+            add_replica(&state, dataset, replica.map(Arc::as_ref), progress, &mut totals);
         }
-        (Progress { placement_version: table.placement.version, ranges, available_bytes }, totals)
     }
+    (Progress { placement_version: table.placement.version, ranges, available_bytes }, totals)
 }
 
 fn add_replica(

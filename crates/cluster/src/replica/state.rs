@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
-use userseq_model::{DuplicateCounts, HashRange, Timestamp};
+use userseq_model::{DuplicateCounts, Error, HashRange, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
@@ -225,6 +225,14 @@ impl OpenStore {
         if !*is_frozen && self.applied_sequence() < sequence {
             self.skip_commits(sequence);
             epoch_hash.inspect(|hash| self.set_history_tag(sequence, *hash));
+        }
+    }
+
+    /// Takes the node out of service if the store has no room for its next commit and the other replicas have gone on,
+    /// because it would hold the log floor until their disks are full too. While they wait as well, it still answers.
+    pub fn handle_full_disk(&self, context: &Context, error: &Error) {
+        if self.applied_sequence() < context.catalog.get_state().published.sequence {
+            context.catalog.take_out_of_service(&error.message);
         }
     }
 

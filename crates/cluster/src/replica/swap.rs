@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use userseq_catalog::{DatasetId, LoadStatus};
 use userseq_model::{HashRange, Result};
@@ -17,12 +17,14 @@ use userseq_runtime::{JobPriority, Request};
 use userseq_storage::StorageError;
 
 use super::Replicas;
+use super::purge::{get_purge_delay, is_purge_due, purge_store};
 use super::state::{OpenStore, ReplicaKey};
+use crate::context::Context;
 
 /// A swap waits for this fraction of the purge delay without a load: three minutes on a node with 360 million events.
 const QUIET_TIME_DIVISOR: u32 = 20;
-/// A replica stops waiting for its turn after this long, so that a peer with a hung disk cannot keep deleted events on it.
-const TURN_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A replica stops waiting for its peers after this long, so that one with a hung disk cannot keep deleted events on it.
+const PEER_REWRITE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Asks whether the recipient is rewriting the base of a store that intersects `range`.
 #[derive(Serialize, Deserialize)]
@@ -36,14 +38,29 @@ impl Request for CheckRewrite {
     type Response = Result<bool>;
 }
 
-impl Replicas {
-    pub(super) async fn rewrite_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
+/// Rewrites the bases of all stores.
+pub(super) struct Rewriter {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    /// Shared with the merges on disk.
+    disk_merges: Arc<Semaphore>,
+}
+
+impl Rewriter {
+    pub fn start(replicas: &Arc<Replicas>, disk_merges: Arc<Semaphore>) -> Arc<Self> {
+        let context = &replicas.context;
+        let rewriter = Arc::new(Self { context: context.clone(), replicas: replicas.clone(), disk_merges });
+        context.register(&rewriter, Self::serve_rewrite_check);
+        rewriter
+    }
+
+    pub async fn rewrite_when_due(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
             self.wait_until_rewrite_is_due(store).await;
             let permit = self.acquire_rewrite_permits(store).await;
             if let Ok(_reservation) = self.context.reserve_rewrite_space(store.statistics()).await {
                 self.swap_base(store).await?;
-                self.purge_store(store).await?;
+                purge_store(&self.replicas, store).await?;
             }
             drop(permit);
             self.context.sleep_before_retry().await;
@@ -62,10 +79,10 @@ impl Replicas {
                 if loads.any(|load| !matches!(load.status, LoadStatus::Committed(_))) {
                     *quiet_time = now;
                 }
-                let max_delay = self.get_purge_delay(store);
+                let max_delay = get_purge_delay(&self.replicas, store);
                 now >= (*due_time + max_delay).min(*quiet_time + max_delay / QUIET_TIME_DIVISOR)
             });
-            if is_swap_ready || self.is_purge_due(&state, store) {
+            if is_swap_ready || is_purge_due(&self.replicas, &state, store) {
                 return;
             }
             drop(state);
@@ -91,18 +108,15 @@ impl Replicas {
             if store.swap_base()? { store.flush().map(drop) } else { Ok(()) }
         };
         store.run_job_at(&self.context, JobPriority::Background, swap).await?;
-        self.notify_change();
+        self.replicas.notify_change();
         Ok(())
     }
 
     /// Waits until this node may merge on disk, and no other replica that answers is rewriting the range of `store`.
-    pub(super) async fn acquire_rewrite_permits<'a>(
-        &'a self,
-        store: &'a OpenStore,
-    ) -> [Option<SemaphorePermit<'a>>; 2] {
-        let (ReplicaKey { dataset_id, range }, deadline) = (store.key(), Instant::now() + TURN_TIMEOUT);
+    pub async fn acquire_rewrite_permits<'a>(&'a self, store: &'a OpenStore) -> [Option<SemaphorePermit<'a>>; 2] {
+        let (ReplicaKey { dataset_id, range }, deadline) = (store.key(), Instant::now() + PEER_REWRITE_TIMEOUT);
         loop {
-            let permits = [self.limits.disk_merges.acquire().await.ok(), store.rewrite_permit.acquire().await.ok()];
+            let permits = [self.disk_merges.acquire().await.ok(), store.rewrite_permit.acquire().await.ok()];
             let (state, request) = (self.context.catalog.get_state(), CheckRewrite { dataset_id, range });
             let replicas =
                 state.placement.find_partitions(range).iter().flat_map(|partition| partition.replicas.clone());
@@ -117,8 +131,8 @@ impl Replicas {
         }
     }
 
-    pub(super) async fn serve_rewrite_check(self: Arc<Self>, request: CheckRewrite) -> Result<bool> {
-        let table = self.get_table();
+    async fn serve_rewrite_check(self: Arc<Self>, request: CheckRewrite) -> Result<bool> {
+        let table = self.replicas.get_table();
         let mut stores =
             table.iter_replicas(request.dataset_id, request.range).filter_map(|replica| replica.get_store());
         Ok(stores.any(|store| store.rewrite_permit.available_permits() == 0))
