@@ -2,12 +2,14 @@
 
 use std::convert::identity;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{DECIMAL_SCALE, StoredDecimal};
 
 use super::{Cell, Cells, CodeMap, CodeSet, ColumnDescriptor, Container, Layout, LayoutDescriptor};
 use crate::packed::{OwnedColumn, Packing, Rows};
+use crate::run::OwnedEntryDictionaries;
 use crate::{CacheSlot, CacheValue, PackedColumn, Result};
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -20,16 +22,22 @@ pub(crate) struct PropertyDescriptor {
     pub validity: ColumnDescriptor,
     #[serde(skip)]
     pub expanded: CacheSlot<ExpandedProperty>,
+    /// Whether the values repeat enough within entries for `entry_dictionaries`, once a reader has asked.
+    #[serde(skip)]
+    pub has_repeats: OnceLock<bool>,
+    #[serde(skip)]
+    pub entry_dictionaries: CacheSlot<OwnedEntryDictionaries>,
 }
 
 impl PropertyDescriptor {
     pub fn new(index: usize, layout: LayoutDescriptor, values: ColumnDescriptor, validity: ColumnDescriptor) -> Self {
-        Self { index, layout, values, validity, expanded: CacheSlot::default() }
+        let (expanded, has_repeats, entry_dictionaries) = Default::default();
+        Self { index, layout, values, validity, expanded, has_repeats, entry_dictionaries }
     }
 
     /// Returns whether a reader has used the property recently.
     pub fn is_cached(&self) -> bool {
-        self.values.is_cached() || self.expanded.is_loaded()
+        self.values.is_cached() || self.expanded.is_loaded() || self.entry_dictionaries.is_loaded()
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 mod block;
 mod dictionary;
+mod entry_dictionaries;
 mod index;
 mod reader;
 #[cfg(test)]
@@ -15,6 +16,8 @@ pub use block::{Block, Section};
 use bytes::Bytes;
 pub use dictionary::Dictionary;
 use dictionary::LegacyOrder;
+pub use entry_dictionaries::EntryDictionaries;
+pub(crate) use entry_dictionaries::OwnedEntryDictionaries;
 pub use index::Candidates;
 pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;

@@ -13,7 +13,10 @@ use userseq_testkit::scenario::{ScenarioSize, list_seeds};
 
 use super::{RUN_MAGIC, Run, RunFooter, RunReader};
 use crate::format::ContainerWriter;
-use crate::{MemoryDisk, PackedColumn, Result, Slice, Store, StoreOptions, StoredIds, StoredValue, TextBuffer};
+use crate::{
+    EntryDictionaries, MemoryDisk, PackedColumn, PropertyView, Result, Slice, Store, StoreOptions, StoredIds,
+    StoredValue, TextBuffer,
+};
 
 const MUTATIONS_PER_SEED: usize = 1_000;
 
@@ -51,6 +54,46 @@ fn the_wide_run_uses_every_encoding() -> Result<()> {
         assert!(footer.contains(encoding), "{encoding}");
     }
     Ok(())
+}
+
+#[test]
+fn entry_dictionaries_list_the_distinct_values_of_each_entry() -> Result<()> {
+    let mut outcome_counts = [0; 2];
+    for seed in list_seeds(40) {
+        let (run, schema) = if seed % 20 == 0 { create_wide_run() } else { create_run(&mut create_random(seed)) }?;
+        let run = run.open_reader();
+        for section in run.find_blocks(HashRange::FULL).flat_map(|block| block.sections()) {
+            for (index, property) in schema.properties.iter().enumerate() {
+                let dictionaries = section.read_entry_dictionaries(index, property.property_type)?;
+                outcome_counts[usize::from(dictionaries.is_some())] += 1;
+                if let Some(dictionaries) = dictionaries {
+                    let view = section.property_as(index, property.property_type)?;
+                    check_entry_dictionaries(dictionaries, view, section.user_offsets()?);
+                }
+            }
+        }
+    }
+    assert!(outcome_counts.iter().all(|count| *count > 0), "absent and present dictionaries: {outcome_counts:?}");
+    Ok(())
+}
+
+fn check_entry_dictionaries(dictionaries: EntryDictionaries, view: PropertyView, entry_offsets: PackedColumn) {
+    for entry in 0..entry_offsets.len() - 1 {
+        let mut expected_slots = Vec::new();
+        for row in entry_offsets.get_offset_range(entry..entry + 1) {
+            let value = view.get_decimal(row);
+            let slot = expected_slots.iter().position(|&(other, _, _)| other == value).unwrap_or_else(|| {
+                expected_slots.push((value, row as i64, 0));
+                expected_slots.len() - 1
+            });
+            expected_slots[slot].2 += 1;
+            assert_eq!(dictionaries.row_slots.get(row), slot as i64);
+        }
+        let EntryDictionaries { slot_offsets, values, row_counts, first_rows, .. } = dictionaries;
+        let slots = slot_offsets.get_offset_range(entry..entry + 1);
+        let actual_slots = slots.map(|slot| (values.get_decimal(slot), first_rows.get(slot), row_counts.get(slot)));
+        assert_eq!(Vec::from_iter(actual_slots), expected_slots);
+    }
 }
 
 /// Returns the first indexes and the last. A column of width 0 can claim any length.
@@ -95,6 +138,7 @@ fn read_every_column(run: &RunReader, property_count: usize) -> Result<()> {
             for index in 0..property_count {
                 let property = section.property(index)?;
                 [property.values, property.validity].into_iter().for_each(read_values);
+                black_box(section.read_entry_dictionaries(index, PropertyType::Decimal)?);
             }
         }
     }

@@ -63,7 +63,12 @@ impl<'a> Section<'a> {
     }
 
     #[inline]
-    fn widen(&self, view: PropertyView<'a>, property_index: usize, property_type: PropertyType) -> PropertyView<'a> {
+    pub(super) fn widen(
+        &self,
+        view: PropertyView<'a>,
+        property_index: usize,
+        property_type: PropertyType,
+    ) -> PropertyView<'a> {
         match (self.run.footer.dictionaries.get_stored_type(property_index), property_type) {
             (PropertyType::Integer, PropertyType::Decimal) => view.widen_integers(),
             _ => view,
@@ -105,7 +110,7 @@ impl<'a> Section<'a> {
     }
 
     #[inline]
-    fn find_descriptor(&self, property_index: usize) -> Option<&'a PropertyDescriptor> {
+    pub(super) fn find_descriptor(&self, property_index: usize) -> Option<&'a PropertyDescriptor> {
         self.descriptor.rows.properties.iter().find(|property| property.index == property_index)
     }
 
