@@ -40,7 +40,7 @@ pub fn open_inputs(paths: &[PathBuf], options: &ReadOptions) -> Result<Vec<Input
 
 /// Returns `path`, or the files below that directory in name order. Names that start with `.` or `_` are left out,
 /// since Spark and Hadoop use those for markers, checksums and unfinished output.
-pub fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
+fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }

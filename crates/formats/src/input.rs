@@ -78,6 +78,16 @@ impl Input {
         self.byte_count
     }
 
+    /// The properties that the `name=value` directories of the input's path supply.
+    pub fn partition_values(&self) -> &[(String, Option<String>)] {
+        &self.descriptor.options.partition_values
+    }
+
+    /// Returns a reader of the input's bytes before decompression.
+    pub fn open_bytes(&self) -> io::Result<impl Read> {
+        self.source.open()
+    }
+
     /// Checks the input's columns against `schema`, and returns its units for reading in parallel.
     pub fn read_units(&self, schema: &Schema) -> Result<Units> {
         Units::new(&self.descriptor, self.open_reader()?, Some(self), schema)

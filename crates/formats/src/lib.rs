@@ -36,7 +36,7 @@ mod write;
 
 pub use body::{Body, read_body};
 pub use check::{CheckReport, check_inputs, describe_similar_event_types};
-pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, list_files, open_inputs};
+pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inputs};
 pub use error::{Error, Result, RowError};
 pub use grouping::{BatchGroup, take_slice_batches};
 pub use infer::{infer_schema, infer_schema_with_notes};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use userseq_model::{EventBatch, Id, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp};
+use userseq_model::{EventBatch, MICROS_PER_DAY, MICROS_PER_SECOND, Timestamp};
 
 use crate::batch::GeneratedEvent;
 use crate::population::User;
@@ -46,11 +46,6 @@ impl Generator {
             Some(bot) => person_shard_count + bot * slice_count..person_shard_count + (bot + 1) * slice_count,
         };
         parts.map(|part_index| self.generate_history_part(part_index))
-    }
-
-    /// Returns the shard of the user of any history, live or nightly event. Other ids get an arbitrary, fixed shard.
-    pub fn find_user_shard(&self, user_id: Id<'_>) -> usize {
-        self.get_shard(self.ids.find_user(user_id).unwrap_or(User(0)))
     }
 
     pub(crate) fn get_shard(&self, user: User) -> usize {

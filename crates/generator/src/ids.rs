@@ -1,4 +1,4 @@
-//! Spells user indexes and event numbers as ids, and recovers the user index from an id.
+//! Spells user indexes and event numbers as ids.
 
 use userseq_model::{Id, IdColumn};
 
@@ -10,8 +10,6 @@ const ID_BIT_COUNT: u32 = 62;
 const ID_MASK: u64 = (1 << ID_BIT_COUNT) - 1;
 /// Odd, so that multiplying by it is a bijection modulo any power of two.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-const INVERSE_MULTIPLIER: u64 = 0xf1de_83e1_9937_733d;
-const _: () = assert!(MULTIPLIER.wrapping_mul(INVERSE_MULTIPLIER) == 1);
 /// The variant bits of a UUID, which precede its last 62 bits.
 const UUID_VARIANT: u64 = 0b10 << ID_BIT_COUNT;
 
@@ -53,17 +51,6 @@ impl Ids {
             *b"e_",
             if self.style == IdStyle::Uuid { self.scramble(!event_number) } else { event_number },
         );
-    }
-
-    /// Inverts [`Self::push_user_id`].
-    pub(crate) fn find_user(&self, id: Id<'_>) -> Option<User> {
-        let number = match (self.style, id) {
-            (IdStyle::Integer, Id::Integer(number)) => number,
-            (IdStyle::Text, Id::Text(text)) => u64::from_str_radix(text.get(2..)?, 16).ok()?,
-            (IdStyle::Uuid, Id::Text(text)) => u64::from_str_radix(&text.get(19..)?.replace('-', ""), 16).ok()?,
-            _ => return None,
-        };
-        Some(User((number.wrapping_mul(INVERSE_MULTIPLIER) ^ self.key) & ID_MASK))
     }
 
     #[inline]

@@ -86,14 +86,13 @@ fn shards_hold_whole_users() {
         let config = Config { id_style, bot_count: 1, bot_event_count: Some(1_000_001), ..Config::default() };
         let generator = build_generator(2_000_002, config);
         assert_eq!((generator.user_shard_count(), generator.history_part_count()), (3, 4));
-        let mut event_count = 0;
+        let (mut event_count, mut shards_by_user) = (0, HashMap::new());
         for shard_index in 0..3 {
             for batch in generator.generate_shard_history(shard_index) {
-                assert!(
-                    (0..batch.len())
-                        .step_by(97)
-                        .all(|row| generator.find_user_shard(batch.user_ids.get(row)) == shard_index)
-                );
+                for row in (0..batch.len()).step_by(97) {
+                    let user_id = batch.user_ids.get(row).to_string();
+                    assert_eq!(*shards_by_user.entry(user_id).or_insert(shard_index), shard_index);
+                }
                 event_count += batch.len();
             }
         }

@@ -9,7 +9,7 @@ use userseq_loader::Loader;
 
 use super::load_objects::{ObjectLoad, find_object_urls};
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::fingerprint::fingerprint_files;
+use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
@@ -69,9 +69,9 @@ impl LoadArguments {
         let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
         let schema = existing_schema.clone().map_or_else(|| infer_schema(&inputs), Ok)?;
+        let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
+        let fingerprint = fingerprint.transpose()?;
         let part = self.source.read_part(inputs, &schema).await?;
-        let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_files(&self.source.files, &self.input));
-        let fingerprint = fingerprint.transpose()?.flatten();
         let dataset = existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema));
         let request = LoadRequest { dataset, fingerprint };
         let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;

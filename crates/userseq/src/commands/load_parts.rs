@@ -13,7 +13,7 @@ use userseq_formats::open_inputs;
 use userseq_loader::{Loader, get_fingerprint};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::fingerprint::fingerprint_files;
+use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{print_json, print_outcome};
 use crate::upload::{ConflictArguments, FileArguments, commit_load};
@@ -95,10 +95,10 @@ impl AddArguments {
         let options = self.input.create_read_options()?;
         let inputs = open_inputs(&self.source.files, &options)?;
         let (loader, load) = self.name.open_load(&client).await?;
-        let fingerprint = fingerprint_files(&self.source.files, &self.input)?;
+        let fingerprint = fingerprint_inputs(&inputs, &self.input)?;
         if let Some(index) = load.finished_parts.iter().position(|part| *part == self.part) {
             ensure!(
-                fingerprint.is_none_or(|fingerprint| fingerprint == get_fingerprint(load.finished_attempts[index])),
+                fingerprint == get_fingerprint(load.finished_attempts[index]),
                 "part {} of load {:?} is finished with other files or options; use another --part",
                 self.part,
                 self.name.key
@@ -109,7 +109,7 @@ impl AddArguments {
         let schema = client.get_dataset(loader.dataset).await?.to_schema();
         let part = self.source.read_part(inputs, &schema).await?;
         let ReadReport { outcome: totals, rounded_value_count } =
-            part.upload(&loader, self.part, fingerprint, || self.input.report_rejected_rows(&options)).await?;
+            part.upload(&loader, self.part, Some(fingerprint), || self.input.report_rejected_rows(&options)).await?;
         let outcome = json!({"part": self.part, "already_finished": false, "event_count": totals.event_count});
         print_json(&ReadReport { outcome, rounded_value_count })
     }

@@ -28,6 +28,30 @@ fn first_copy_wins_within_a_load_and_a_later_load_corrects_it() {
     assert_eq!(sum_revenue(&shell), 102);
 }
 
+#[test]
+fn reused_key_or_part_is_refused_for_other_partition_values_and_other_standard_input() {
+    let shell = Shell::start_cluster(1);
+    for country in ["de", "fr"] {
+        std::fs::create_dir(shell.get_path(&format!("country={country}"))).unwrap();
+        shell.write_file(&format!("country={country}/a.csv"), format_purchases(&[(1, "1.5")]));
+    }
+    shell.run("load ads country=de --idempotency-key monday");
+    assert_contains(&shell.run_failing("load ads country=fr --idempotency-key monday"), &["input differs"]);
+
+    shell.run("load-begin ads --idempotency-key tuesday");
+    shell.run("load-add ads --load tuesday --part 0 country=de");
+    assert_contains(&shell.run_failing("load-add ads --load tuesday --part 0 country=fr"), &["other files"]);
+
+    shell.write_file("b.csv", format_purchases(&[(2, "2")]));
+    let load_from_pipe = |name: &str| {
+        let script = format!("cat {name} | userseq load ads - --idempotency-key wednesday");
+        shell.spawn_script(&script).wait_with_output().unwrap()
+    };
+    assert!(load_from_pipe("b.csv").status.success() && load_from_pipe("b.csv").status.success());
+    assert_contains(&String::from_utf8(load_from_pipe("country=de/a.csv").stderr).unwrap(), &["input differs"]);
+    assert_eq!(sum_revenue(&shell), 3.5);
+}
+
 const ORDER_ROWS: &str = "user_id,timestamp,event_type,event_id,sku,revenue
 a,2026-03-01T10:00:00Z,purchase,o1,A,10
 a,2026-03-01T10:00:00Z,purchase,o1,B,30
