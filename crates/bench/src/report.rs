@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::feed::Feed;
 use crate::queries::Measurement;
-use crate::visibility::SnapshotHistory;
-use crate::{CriticalPathReport, MixKind};
+use crate::{CriticalPathReport, FeedReport, MixKind};
 
 /// Everything that one run measured.
 #[derive(Debug, Serialize)]
@@ -103,43 +101,6 @@ impl QueryReport {
             max_cpu_seconds: costliest.map_or(0.0, |measurement| measurement.stats.cpu_seconds),
             costliest_query: costliest.map(|measurement| measurement.query_json.clone()),
             max_reply_bytes: stats().map(|stats| stats.largest_reply_bytes).max().unwrap_or(0),
-        }
-    }
-}
-
-/// The live batches of one format.
-#[derive(Debug, Serialize)]
-pub struct FeedReport {
-    /// The format of the request bodies.
-    pub format: &'static str,
-    /// The number of batches.
-    pub batch_count: u64,
-    /// The number of rows in them, duplicates included.
-    pub event_count: u64,
-    /// Rows divided by the time for which the feed ran.
-    pub events_per_second: f64,
-    /// From the scheduled send to the acknowledgement, retries included.
-    pub acknowledgement_seconds: Percentiles,
-    /// The longest time between two acknowledgements.
-    pub longest_gap_seconds: f64,
-    /// From the acknowledgement until queries read the batch.
-    pub visibility_seconds: Percentiles,
-}
-
-impl FeedReport {
-    pub(crate) fn summarize(Feed { format, batches, elapsed }: &Feed, history: &SnapshotHistory) -> Self {
-        let event_count = batches.iter().map(|batch| batch.event_count).sum();
-        let latencies = batches.iter().map(|batch| Some(batch.get_latency_seconds()));
-        let mut times = Vec::from_iter(batches.iter().map(|batch| batch.acknowledged_at));
-        times.sort_unstable();
-        Self {
-            format: format.extension(),
-            batch_count: batches.len() as u64,
-            event_count,
-            events_per_second: event_count as f64 / elapsed.as_secs_f64(),
-            acknowledgement_seconds: latencies.collect(),
-            longest_gap_seconds: times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default().as_secs_f64(),
-            visibility_seconds: batches.iter().map(|batch| history.measure_lag(batch)).collect(),
         }
     }
 }

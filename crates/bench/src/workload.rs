@@ -1,5 +1,7 @@
 //! One run: the traffic of a workload, then the check of its answers.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use futures::{FutureExt, Stream, StreamExt, stream, try_join};
 use indicatif::ProgressBar;
 use rustix::time::{ClockId, clock_gettime};
@@ -7,23 +9,25 @@ use serde_json::json;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use userseq_formats::Format;
-use userseq_model::QueryResponse;
 use userseq_model::query::QueryType;
+use userseq_model::{QueryResponse, format_timestamp};
 
 use crate::bulk::load_nightly_file;
 use crate::dataset::{Extent, create_expiry_filter};
-use crate::feed::{Feed, run_feed, schedule_evenly};
+use crate::feed::{BodyEncoding, Feed, FeedSender};
+use crate::feed_record::{BatchRange, FeedShard};
+use crate::feed_report::FeedMeasurement;
 use crate::mix::{Mix, MixKind, MixQuery};
 use crate::queries::{Answer, QueryLog, run_queries, schedule_randomly};
 use crate::timeline::format_timeline;
 use crate::verify::Evidence;
 use crate::visibility::SnapshotHistory;
-use crate::{BenchDataset, CriticalPathReport, FeedReport, LoadReport, QueryReport, Report, Result, start_phase};
+use crate::{
+    BenchDataset, BenchError, CriticalPathReport, FeedReport, LoadReport, QueryReport, Report, Result, start_phase,
+};
 
-/// The batches in flight are bounded to this many seconds of the feed, and so is the driver's memory while the cluster
-/// takes no writes. Delayed batches still count from their due times.
-const MAX_IN_FLIGHT_SECONDS: f64 = 3.0;
-const MIN_FEED_CONCURRENCY: usize = 1_024;
+/// A feed without a schedule reserves this many batches for each one in flight.
+const RESERVED_BATCHES_PER_REQUEST: u64 = 16;
 
 /// The traffic that decides how long a run lasts. The analyst mix and the live feed run beside it.
 #[derive(Clone, Debug)]
@@ -32,6 +36,13 @@ pub enum Workload {
     Mix {
         /// The number of queries.
         query_count: usize,
+    },
+    /// The analyst mix and the live feed, for a fixed time. Several drivers can share the feed.
+    TimedMix {
+        /// The time after which nothing more is sent.
+        duration: Duration,
+        /// This driver's part of the feed. Only the first driver sends queries.
+        shard: FeedShard,
     },
     /// Queries sent all at once, in place of the analyst mix.
     Dashboard {
@@ -67,10 +78,10 @@ pub struct RunOptions {
     pub mix: MixKind,
     /// The queries a second of the analyst mix; zero sends none.
     pub query_rate: f64,
-    /// The events a second of the live feed; zero sends none.
+    /// The events a second of the live feed, from all drivers together; zero sends none.
     pub live_rate: f64,
-    /// The format of the live feed.
-    pub live_format: Format,
+    /// The encoding of the live feed.
+    pub live_encoding: BodyEncoding,
     /// Whether queries may be answered from caches.
     pub is_cache_allowed: bool,
 }
@@ -90,39 +101,48 @@ struct Run<'a> {
     mix: Mix,
     /// What earlier runs added to the dataset.
     earlier_extent: Extent,
-    /// Becomes true when the workload's own traffic has ended.
-    is_finished: watch::Sender<bool>,
+    shard: FeedShard,
+    start_time: Instant,
+    /// Is set when the workload's own traffic has ended.
+    end_time: watch::Sender<Option<Instant>>,
 }
 
 impl BenchDataset {
-    /// Runs `workload` on the dataset, which must have been prepared and must have no other writer. The report has no
-    /// verification yet; pass the evidence to [`crate::verify_evidence`].
+    /// Runs `workload` on the dataset, which must have been prepared and must have no other writer than the
+    /// drivers that share its feed. The report has no verification yet; pass the evidence to [`crate::verify_evidence`].
     pub async fn run(
         &self,
         workload: &Workload,
         options: &RunOptions,
         progress: &ProgressBar,
     ) -> Result<(Report, Evidence)> {
+        let shard = if let Workload::TimedMix { shard, .. } = *workload { shard } else { FeedShard::WHOLE };
         let run = Run {
             dataset: self,
             options,
             mix: Mix::new(options.mix, options.seed, &self.generator, options.is_cache_allowed)?,
             earlier_extent: self.get_committed_extent().await,
-            is_finished: watch::Sender::new(false),
+            shard,
+            start_time: self.get_start_instant()?,
+            end_time: watch::Sender::new(None),
         };
-        let (traffic, snapshots) =
-            SnapshotHistory::record(&self.readers[0], run.send_traffic(workload, progress)).await;
+        tokio::time::sleep_until(run.start_time).await;
+        let reader = &self.readers[shard.index as usize % self.readers.len()];
+        let (traffic, snapshots) = SnapshotHistory::record(reader, run.send_traffic(workload, progress)).await;
         let mut traffic = traffic?;
         let final_count = self.count_events().await?;
         let feeds = traffic.feeds.iter().filter(|feed| !feed.batches.is_empty());
+        let feeds = Vec::from_iter(feeds.map(|feed| FeedMeasurement::new(feed, &snapshots)));
+        let final_response = QueryResponse::from_json(QueryType::Count, &final_count.response_json)?;
+        traffic.queries.event_counts.insert((final_response.snapshot, final_response.stats.event_count));
         let report = Report {
             elapsed_seconds: traffic.elapsed_seconds,
             driver_cpu_seconds: traffic.cpu_seconds,
-            event_count: QueryResponse::from_json(QueryType::Count, &final_count.response_json)?.stats.event_count,
+            event_count: final_response.stats.event_count,
             queries: QueryReport::summarize_shapes(options.mix, &traffic.queries.measurements),
             critical_paths: CriticalPathReport::summarize_answers(&traffic.queries.measurements),
             query_errors: std::mem::take(&mut traffic.queries.error_counts),
-            feeds: feeds.map(|feed| FeedReport::summarize(feed, &snapshots)).collect(),
+            feeds: FeedReport::summarize_feeds(&feeds),
             verification: None,
             timeline: format_timeline(&traffic.queries.measurements, &traffic.feeds, &snapshots),
             nightly_load: traffic.nightly_load.take(),
@@ -131,16 +151,34 @@ impl BenchDataset {
         let evidence = Evidence {
             config: self.get_config().clone(),
             earlier_extent: run.earlier_extent,
+            live_ranges: traffic.feeds.iter().map(|feed| feed.range).collect(),
+            feeds,
             live_commits: live_commits.map(|commit| (commit.sequence, commit.batch_index)).collect(),
             nightly_commits: match (workload, &report.nightly_load) {
                 (&Workload::Nightly { event_count, .. }, Some(load)) => vec![(load.sequence, event_count)],
                 _ => Vec::new(),
             },
             expiry_sequences: report.nightly_load.iter().filter_map(|load| load.expiry_sequence).collect(),
-            answers: traffic.queries.take_samples().into_iter().chain([final_count]).collect(),
+            answers: traffic
+                .queries
+                .take_samples()
+                .into_iter()
+                .chain((shard.index == 0).then_some(final_count))
+                .collect(),
             event_counts: traffic.queries.event_counts,
         };
         Ok((report, evidence))
+    }
+
+    /// Converts the configured start time, or returns the present.
+    fn get_start_instant(&self) -> Result<Instant> {
+        let Some(timestamp) = self.start_time else { return Ok(Instant::now()) };
+        let start_time = UNIX_EPOCH + Duration::from_micros(timestamp.max(0) as u64);
+        let delay = start_time.duration_since(SystemTime::now()).map_err(|error| {
+            let (start_time, excess) = (format_timestamp(timestamp), error.duration());
+            BenchError::Configuration(format!("the driver was ready {excess:.1?} after the start time {start_time}"))
+        })?;
+        Ok(Instant::now() + delay)
     }
 
     /// Counts every event with a query of its own, which the reference checks like the sampled ones.
@@ -158,12 +196,16 @@ fn read_cpu_seconds() -> f64 {
 impl Run<'_> {
     /// Returns once everything that it committed is visible.
     async fn send_traffic(&self, workload: &Workload, progress: &ProgressBar) -> Result<Traffic> {
-        let (start_time, start_cpu_seconds) = (Instant::now(), read_cpu_seconds());
+        let start_cpu_seconds = read_cpu_seconds();
         let (queries, feeds, nightly_load) = match *workload {
             Workload::Mix { query_count } => {
                 start_phase(progress, "Querying", query_count as u64);
                 let queries = run_queries(self.dataset, self.schedule_mix().take(query_count), progress);
                 try_join!(self.finish_after(queries), self.run_background_feed(), async { Ok(None) })?
+            }
+            Workload::TimedMix { duration, .. } => {
+                let timer = self.finish_after(self.wait_for_duration(duration, progress)).map(|()| Ok(None));
+                try_join!(self.run_background_queries(), self.run_background_feed(), timer)?
             }
             Workload::Dashboard { query_count, distinct_count } => {
                 start_phase(progress, "Querying", query_count as u64);
@@ -185,24 +227,35 @@ impl Run<'_> {
             }
         };
         let (elapsed_seconds, cpu_seconds) =
-            (start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu_seconds);
-        let batch_count: u64 = feeds.iter().map(|feed| feed.batches.len() as u64).sum();
-        self.dataset.record_commits(self.earlier_extent.live_batch_count + batch_count).await?;
+            (self.start_time.elapsed().as_secs_f64(), read_cpu_seconds() - start_cpu_seconds);
+        self.dataset.record_commits().await?;
         Ok(Traffic { queries, feeds, nightly_load, elapsed_seconds, cpu_seconds })
     }
 
     async fn finish_after<T>(&self, work: impl Future<Output = T>) -> T {
         let outcome = work.await;
-        self.is_finished.send_replace(true);
+        self.end_time.send_replace(Some(Instant::now()));
         outcome
     }
 
-    async fn wait_until_finished(&self) {
-        self.is_finished.subscribe().wait_for(|is_finished| *is_finished).await.expect("the run holds the sender");
+    async fn wait_for_duration(&self, duration: Duration, progress: &ProgressBar) {
+        start_phase(progress, "Running", duration.as_secs());
+        for second in 1..=duration.as_secs() {
+            tokio::time::sleep_until(self.start_time + Duration::from_secs(second)).await;
+            progress.inc(1);
+        }
+        tokio::time::sleep_until(self.start_time + duration).await;
+    }
+
+    /// Returns the time at which the workload's own traffic ended.
+    async fn wait_until_finished(&self) -> Instant {
+        let mut end_time = self.end_time.subscribe();
+        end_time.wait_for(Option::is_some).await.ok().and_then(|time| *time).expect("the run holds the sender")
     }
 
     fn schedule_mix(&self) -> impl Stream<Item = (MixQuery, Instant)> {
-        schedule_randomly(self.mix.clone(), self.options.query_rate, self.options.seed)
+        let query_rate = if self.shard.index == 0 { self.options.query_rate } else { 0.0 };
+        schedule_randomly(self.mix.clone(), query_rate, self.options.seed)
     }
 
     async fn run_background_queries(&self) -> Result<QueryLog> {
@@ -211,12 +264,17 @@ impl Run<'_> {
     }
 
     async fn run_background_feed(&self) -> Result<Vec<Feed>> {
-        let (format, batch_rate) =
-            (self.options.live_format, self.options.live_rate / self.dataset.get_config().live_batch_size as f64);
-        let schedule = schedule_evenly(batch_rate).take_until(self.wait_until_finished());
-        let first_index = self.earlier_extent.live_batch_count;
-        let concurrency = MIN_FEED_CONCURRENCY.max((batch_rate * MAX_IN_FLIGHT_SECONDS) as usize);
-        Ok(vec![run_feed(self.dataset, first_index, format, schedule, concurrency).await?])
+        let batch_rate = self.options.live_rate / self.dataset.get_config().live_batch_size as f64;
+        if batch_rate == 0.0 {
+            return Ok(Vec::new());
+        }
+        let sender = self.create_sender(self.earlier_extent.get_next_batch_index(), self.options.live_encoding);
+        Ok(vec![sender.send_on_schedule(batch_rate, self.start_time, self.wait_until_finished().shared()).await?])
+    }
+
+    fn create_sender(&self, base_index: u64, encoding: BodyEncoding) -> FeedSender<'_> {
+        let range = BatchRange { base_index, shard: self.shard, batch_count: 0 };
+        FeedSender { dataset: self.dataset, range, encoding }
     }
 
     async fn ingest_formats(
@@ -228,11 +286,14 @@ impl Run<'_> {
     ) -> Result<Vec<Feed>> {
         let batch_count = event_count.div_ceil(self.dataset.get_config().live_batch_size as u64);
         start_phase(progress, "Ingesting", batch_count * formats.len() as u64);
-        let mut feeds = Vec::new();
+        let (mut feeds, mut base_index) = (Vec::new(), self.earlier_extent.get_next_batch_index());
         for &format in formats {
-            let first_index = self.earlier_extent.live_batch_count + batch_count * feeds.len() as u64;
+            let sender = self.create_sender(base_index, BodyEncoding { format, ..self.options.live_encoding });
             let schedule = stream::repeat(None).take(batch_count as usize).inspect(|_| progress.inc(1));
-            feeds.push(run_feed(self.dataset, first_index, format, schedule, concurrency).await?);
+            let feed =
+                sender.send_batches(schedule, concurrency, RESERVED_BATCHES_PER_REQUEST * concurrency as u64).await?;
+            base_index = feed.range.get_end_index();
+            feeds.push(feed);
         }
         Ok(feeds)
     }
@@ -242,7 +303,7 @@ impl Run<'_> {
         self.dataset.reserve(|extent| extent.nightly_event_counts.push(event_count)).await?;
         let mut load = load_nightly_file(&writers[0], name, generator, event_count, progress).await?;
         if has_expiry {
-            let day_count = self.earlier_extent.expired_day_count + 1;
+            let day_count = self.earlier_extent.bulk.expired_day_count + 1;
             let filter = create_expiry_filter(generator, day_count)?;
             self.dataset.reserve(|extent| extent.expired_day_count = day_count).await?;
             load.expiry_sequence = Some(writers[0].delete_events(name, &filter).await?.sequence);

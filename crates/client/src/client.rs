@@ -57,6 +57,11 @@ impl Client {
         Self { connection: Arc::new(self.connection.prefer_url(index)) }
     }
 
+    /// Returns how many requests of this client and its clones got status 429, including those that were retried.
+    pub fn get_refusal_count(&self) -> u64 {
+        self.connection.get_refusal_count()
+    }
+
     /// Succeeds if a node is running, whether or not it has joined a cluster.
     pub async fn check_health(&self) -> Result<()> {
         self.execute((Method::GET, &["health"]), identity).await

@@ -3,7 +3,7 @@
 //! Every request that this crate sends is idempotent, so an attempt whose outcome is unknown can be repeated.
 
 use std::str::FromStr;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -76,6 +76,8 @@ pub(crate) struct Connection {
     preferred_index: AtomicUsize,
     token: Option<Token>,
     retry_timeout: Duration,
+    /// The number of responses with the code `overloaded`.
+    refusal_count: AtomicU64,
 }
 
 impl Connection {
@@ -87,13 +89,19 @@ impl Connection {
             return Err(ClientError::Configuration("at least one URL is required".to_owned()));
         }
         let http = build_http_client(token.as_ref()).map_err(|error| ClientError::Configuration(error.to_string()))?;
-        Ok(Self { http, urls, preferred_index: AtomicUsize::new(0), token, retry_timeout: options.retry_timeout })
+        let (preferred_index, refusal_count) = Default::default();
+        Ok(Self { http, urls, preferred_index, token, retry_timeout: options.retry_timeout, refusal_count })
     }
 
     /// Returns a connection with the same pool that starts at the URL `index`, modulo their number.
     pub fn prefer_url(&self, index: usize) -> Self {
         let (http, urls, token) = (self.http.clone(), self.urls.clone(), self.token.clone());
-        Self { preferred_index: AtomicUsize::new(index % urls.len()), http, urls, token, ..*self }
+        let (preferred_index, refusal_count) = (AtomicUsize::new(index % urls.len()), AtomicU64::new(0));
+        Self { preferred_index, refusal_count, http, urls, token, ..*self }
+    }
+
+    pub fn get_refusal_count(&self) -> u64 {
+        self.refusal_count.load(Ordering::Relaxed)
     }
 
     /// Returns the next bytes of a streamed response. Fails if its node stops answering health probes meanwhile.
@@ -173,7 +181,11 @@ impl Connection {
             };
             match outcome {
                 // Overload is cluster-wide: asking the next node at once would only add to it.
-                Err(error) if error.is_retryable() && error.code() != Some(ErrorCode::Overloaded) => errors.push(error),
+                Err(error) if error.code() == Some(ErrorCode::Overloaded) => {
+                    self.refusal_count.fetch_add(1, Ordering::Relaxed);
+                    return Err(error);
+                }
+                Err(error) if error.is_retryable() => errors.push(error),
                 outcome => return outcome,
             }
             self.leave_url(index);

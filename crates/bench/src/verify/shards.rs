@@ -31,8 +31,8 @@ pub fn list_sources(generator: &Generator, evidence: &Evidence) -> Vec<Source> {
     let Evidence { earlier_extent, live_commits, nightly_commits, .. } = evidence;
     // No query of this run saw a snapshot between the earlier commits, and a bulk copy wins over a live one in either
     // order, so the lowest sequences can stand in for theirs.
-    let earlier_batches = (0..earlier_extent.live_batch_count).map(|index| (HISTORY_SEQUENCE + 1, index));
-    let earlier_loads = (HISTORY_SEQUENCE + 2..).zip(earlier_extent.nightly_event_counts.iter().copied());
+    let earlier_batches = earlier_extent.iter_live_batches().map(|index| (HISTORY_SEQUENCE + 1, index));
+    let earlier_loads = (HISTORY_SEQUENCE + 2..).zip(earlier_extent.bulk.nightly_event_counts.iter().copied());
     let row_count = generator.config().live_batch_size as u64;
     let mut sources: Vec<Source> = earlier_batches
         .chain(live_commits.iter().copied())
@@ -53,8 +53,9 @@ pub fn list_sources(generator: &Generator, evidence: &Evidence) -> Vec<Source> {
 /// Lists the commits that expired days of the history. Those of earlier runs follow the other stand-in sequences.
 pub fn list_expiries(generator: &Generator, evidence: &Evidence) -> Result<Vec<Commit>> {
     let Evidence { earlier_extent, expiry_sequences, .. } = evidence;
-    let earlier_sequence = HISTORY_SEQUENCE + 2 + earlier_extent.nightly_event_counts.len() as u64;
-    let expiries = std::iter::once(&earlier_sequence).chain(expiry_sequences).zip(earlier_extent.expired_day_count..);
+    let earlier_sequence = HISTORY_SEQUENCE + 2 + earlier_extent.bulk.nightly_event_counts.len() as u64;
+    let expiries =
+        std::iter::once(&earlier_sequence).chain(expiry_sequences).zip(earlier_extent.bulk.expired_day_count..);
     let create_commit = |(&sequence, day_count)| {
         let kind = CommitKind::Deletion(create_expiry_filter(generator, day_count)?);
         Ok(Commit { sequence, kind, batches: Vec::new() })
@@ -128,7 +129,9 @@ mod tests {
         let evidence = Evidence {
             config: generator.config().clone(),
             earlier_extent: Default::default(),
+            live_ranges: BTreeSet::new(),
             live_commits: live_commits.into(),
+            feeds: Vec::new(),
             nightly_commits: vec![(nightly_sequence, nightly_event_count)],
             expiry_sequences: Vec::new(),
             answers: Vec::new(),

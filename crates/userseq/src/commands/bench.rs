@@ -1,25 +1,27 @@
-//! `userseq bench` and `userseq bench-verify`.
+//! `userseq bench`, `userseq bench-verify` and `userseq bench-report`.
 
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_bench::{
-    BenchDataset, Evidence, MixKind, PartialCheck, Report, RunOptions, Target, Verification, Verifier, Workload,
-    verify_evidence,
+    BenchDataset, BodyEncoding, Evidence, FeedShard, MixKind, PartialCheck, Report, RunOptions, Target, Verification,
+    Verifier, Workload, verify_evidence,
 };
 use userseq_formats::Format;
 use userseq_generator::Config;
+use userseq_model::{Timestamp, parse_timestamp};
 
 use super::generate::{DataArguments, parse_count, parse_shard};
-use crate::connection::{ClientArguments, read_token};
+use crate::connection::{ClientArguments, parse_duration, read_token};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_bar;
-use crate::render::{render_load, render_report, render_verification};
+use crate::render::{render_feeds, render_load, render_report, render_verification};
 
 const DASHBOARD_QUERY_COUNT: usize = 600;
 const MIX_QUERY_COUNT: usize = 3_000;
@@ -60,6 +62,15 @@ pub struct BenchArguments {
     /// The number of queries [default: 3000 in mix mode, 600 in dashboard mode]
     #[arg(long = "queries", value_name = "COUNT")]
     query_count: Option<usize>,
+    /// In mix mode, send queries and the feed for this long, such as 10m
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "query_count")]
+    duration: Option<Duration>,
+    /// Start the traffic at this time, such as 2026-11-01T12:00:00Z
+    #[arg(long = "start-at", value_name = "TIME", value_parser = parse_timestamp)]
+    start_time: Option<Timestamp>,
+    /// Send the Ith of N shares of the feed (from 0), beside N-1 drivers with the same options. Only driver 0 queries
+    #[arg(long, value_name = "I/N", value_parser = parse_shard, requires_all = ["duration", "start_time", "evidence"])]
+    feed_shard: Option<(usize, usize)>,
     /// The number of distinct queries in dashboard mode
     #[arg(long = "distinct-queries", value_name = "COUNT", default_value = "30")]
     distinct_count: NonZeroUsize,
@@ -72,6 +83,9 @@ pub struct BenchArguments {
     /// The formats of live batches. Ingest mode measures each; the other modes use the first
     #[arg(long, value_name = "FORMAT,...", value_delimiter = ',', default_value = "arrow,ndjson,csv,parquet")]
     feed_formats: Vec<Format>,
+    /// Compress live batches with zstd
+    #[arg(long = "compress-feed")]
+    is_feed_compressed: bool,
     /// The number of events sent in each format in ingest mode
     #[arg(long = "ingest-events", value_name = "COUNT", default_value = "10e6", value_parser = parse_count)]
     ingest_event_count: u64,
@@ -108,8 +122,9 @@ fn parse_rate(text: &str) -> Result<f64> {
 
 impl BenchArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let target =
-            Target { urls: arguments.get_urls()?.to_vec(), token: read_token(), dataset: self.dataset.clone() };
+        ensure!(self.duration.is_none() || matches!(self.mode, Mode::Mix), "--duration applies only to mix mode");
+        let urls = arguments.get_urls()?.to_vec();
+        let target = Target { urls, token: read_token(), dataset: self.dataset.clone(), start_time: self.start_time };
         let dataset = BenchDataset::open(&target, self.data.create_config(), self.already_loaded).await?;
         let progress = start_bar("Preparing", 0);
         let history_load = dataset.prepare(&progress).await?;
@@ -119,7 +134,7 @@ impl BenchArguments {
             mix: self.mix,
             query_rate: self.query_rate,
             live_rate: self.feed_rate.unwrap_or(config.live_rate as f64),
-            live_format: self.feed_formats[0],
+            live_encoding: BodyEncoding { format: self.feed_formats[0], is_compressed: self.is_feed_compressed },
             is_cache_allowed: !self.no_cache,
         };
         let report = match self.create_workload(config) {
@@ -153,9 +168,17 @@ impl BenchArguments {
         verify_in_background(evidence, progress.clone()).await.map(Some)
     }
 
+    fn get_feed_shard(&self) -> FeedShard {
+        self.feed_shard
+            .map_or(FeedShard::WHOLE, |(index, count)| FeedShard { index: index as u64, count: count as u64 })
+    }
+
     fn create_workload(&self, config: &Config) -> Option<Workload> {
         Some(match self.mode {
-            Mode::Mix => Workload::Mix { query_count: self.query_count.unwrap_or(MIX_QUERY_COUNT) },
+            Mode::Mix => match self.duration {
+                Some(duration) => Workload::TimedMix { duration, shard: self.get_feed_shard() },
+                None => Workload::Mix { query_count: self.query_count.unwrap_or(MIX_QUERY_COUNT) },
+            },
             Mode::Dashboard => Workload::Dashboard {
                 query_count: self.query_count.unwrap_or(DASHBOARD_QUERY_COUNT),
                 distinct_count: self.distinct_count.get(),
@@ -176,7 +199,7 @@ impl BenchArguments {
 
 #[derive(Args)]
 pub struct BenchVerifyArguments {
-    /// Files that `bench --evidence` wrote in consecutive runs, in their order
+    /// Files that `bench --evidence` wrote in consecutive runs, in their order, for every driver of each
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// Compare only a sample of this many answers of each run. Every event count is checked in any case
@@ -195,10 +218,7 @@ pub struct BenchVerifyArguments {
 
 impl BenchVerifyArguments {
     pub fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let mut evidence = self.read_evidence(&self.files[0])?;
-        for path in &self.files[1..] {
-            evidence.append(self.read_evidence(path)?).with_context(|| path.display().to_string())?;
-        }
+        let evidence = read_evidence(&self.files, self.answer_count.unwrap_or(usize::MAX))?;
         let verifier = Verifier::new(&evidence)?;
         let check = self.compute_or_merge_checks(&verifier)?;
         if let Some(path) = &self.partial_output {
@@ -222,12 +242,37 @@ impl BenchVerifyArguments {
             check.merge(read_check(path)?).with_context(|| path.display().to_string())
         })
     }
+}
 
-    fn read_evidence(&self, path: &Path) -> Result<Evidence> {
-        let mut evidence: Evidence = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?))?;
-        evidence.sample_answers(self.answer_count.unwrap_or(usize::MAX));
-        Ok(evidence)
+#[derive(Args)]
+pub struct BenchReportArguments {
+    /// Files that `bench --evidence` wrote in consecutive runs, in their order, for every driver of each
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+}
+
+impl BenchReportArguments {
+    pub fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let feeds = read_evidence(&self.files, 0)?.summarize_feeds();
+        match arguments.format {
+            OutputFormat::Json => print_json(&json!({"feeds": feeds})),
+            OutputFormat::Table => print_text(render_feeds(&feeds)),
+        }
     }
+}
+
+/// Merges the evidence in `paths`, of which there is at least one, keeping `answer_count` answers of each.
+fn read_evidence(paths: &[PathBuf], answer_count: usize) -> Result<Evidence> {
+    let read_sample = |path| -> Result<Evidence> {
+        let mut evidence: Evidence = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?))?;
+        evidence.sample_answers(answer_count);
+        Ok(evidence)
+    };
+    let mut evidence = read_sample(&paths[0])?;
+    for path in &paths[1..] {
+        evidence.append(read_sample(path)?).with_context(|| path.display().to_string())?;
+    }
+    Ok(evidence)
 }
 
 fn read_file<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {

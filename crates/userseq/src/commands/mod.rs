@@ -104,6 +104,8 @@ enum Command {
     Bench(bench::BenchArguments),
     /// Check the answers that `bench --evidence` saved. It needs no cluster
     BenchVerify(bench::BenchVerifyArguments),
+    /// Combine the figures of the drivers that shared a live feed, from the files of `bench --evidence`
+    BenchReport(bench::BenchReportArguments),
     /// Create a cluster secret, or print its certificate
     #[command(subcommand)]
     Secret(security::SecretCommand),
@@ -172,6 +174,7 @@ impl CommandLine {
             Command::Generate(arguments) => arguments.run(),
             Command::Bench(arguments) => arguments.run(client).await,
             Command::BenchVerify(arguments) => arguments.run(client),
+            Command::BenchReport(arguments) => arguments.run(client),
             Command::Secret(command) => command.run(),
             Command::Token(command) => command.run(client).await,
             Command::Completions { shell } => print_completions(shell),

@@ -22,7 +22,7 @@ pub fn render_report(report: &Report, query_seed: u64) -> String {
     }
     sections.extend(build_critical_path_table(&report.critical_paths).as_ref().map(Table::to_string));
     if !report.feeds.is_empty() {
-        sections.push(build_feed_table(&report.feeds).to_string());
+        sections.push(render_feeds(&report.feeds));
     }
     sections.extend(report.nightly_load.iter().map(|load| render_load("Nightly file", load)));
     sections.push(report.verification.as_ref().map_or("Answers were not checked.\n".to_owned(), render_verification));
@@ -74,12 +74,17 @@ fn build_critical_path_table(reports: &[CriticalPathReport]) -> Option<Table> {
     Some(table)
 }
 
-fn build_feed_table(reports: &[FeedReport]) -> Table {
+/// Renders a table with a row for each live feed.
+pub fn render_feeds(reports: &[FeedReport]) -> String {
     let mut table = Table::default();
     table.add_text_columns(["live feed"]);
     table.add_number_columns([
+        "drivers",
         "events",
         "events/s",
+        "429s",
+        "unsent batches",
+        "longest gap ms",
         "acknowledged p50 ms",
         "p99",
         "max",
@@ -88,14 +93,16 @@ fn build_feed_table(reports: &[FeedReport]) -> Table {
         "max",
     ]);
     for report in reports {
-        let mut cells = vec![report.format.to_owned()];
-        cells.extend([report.event_count, report.events_per_second as u64].map(format_count));
+        let mut cells = vec![escape_text(&report.format).to_string()];
+        cells.extend([report.driver_count, report.event_count, report.events_per_second as u64].map(format_count));
+        cells.extend([report.refusal_count, report.unsent_batch_count].map(format_count));
+        cells.push(format_milliseconds(report.longest_gap_seconds));
         cells.extend(
             [report.acknowledgement_seconds, report.visibility_seconds].into_iter().flat_map(format_percentiles),
         );
         table.add_row(cells);
     }
-    table
+    table.to_string()
 }
 
 fn format_percentiles(Percentiles { p50, p99, max }: Percentiles) -> [String; 3] {

@@ -16,7 +16,7 @@ use console::style;
 use userseq_model::query::Analysis;
 use userseq_model::{MICROS_PER_SECOND, Query, QueryResponse, QueryResult, Timestamp, format_timestamp};
 
-pub use bench::{render_load, render_report, render_verification};
+pub use bench::{render_feeds, render_load, render_report, render_verification};
 pub use table::Table;
 pub use text::{escape_text, format_count};
 

@@ -1,9 +1,12 @@
 //! The benchmark driver, at a scale that only shows whether it works and whether its checks can fail.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use serde_json::{Value, json};
+use userseq_model::{MICROS_PER_SECOND, format_timestamp};
 use userseq_testkit::cluster::wait_until;
 
-use crate::shell::{Shell, assert_contains};
+use crate::shell::{Shell, assert_contains, wait_for_success};
 
 /// Runs a benchmark whose queries must all be answered correctly, and returns its report.
 fn run_bench(shell: &Shell, arguments: &str) -> Value {
@@ -53,6 +56,33 @@ fn a_run_completes_the_feed_of_one_that_was_killed() {
     process.kill().and_then(|()| process.wait()).unwrap();
     feed_started.unwrap();
     assert!(run_bench(&shell, "mix --queries 1 --feed-rate 0")["event_count"].as_u64() > Some(50_000));
+}
+
+#[test]
+fn drivers_share_a_feed_that_they_cannot_keep_up_with() {
+    const PREPARATION_SECONDS: i64 = 20;
+    let mut shell = Shell::start_cluster(1);
+    shell.run("bench mix --events 50000 --live-batch-size 10 --duration 1s --evidence before.json");
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_micros() as i64;
+    let start_time = format_timestamp(now + PREPARATION_SECONDS * MICROS_PER_SECOND);
+    let options = format!("--duration 2s --feed-rate 150e3 --compress-feed --start-at {start_time}");
+    let spawn_driver = |index| shell.spawn(&format!("bench {options} --feed-shard {index}/3 --evidence {index}.json"));
+    for driver in [0, 1, 2].map(spawn_driver) {
+        wait_for_success(driver);
+    }
+    assert_contains(&shell.run_failing(&format!("bench {options}")), &["after the start time"]);
+    shell.run("bench mix --queries 10 --rate 20 --evidence after.json");
+
+    shell.url = None;
+    let feed = shell.run_json("bench-report 2.json 0.json 1.json")["feeds"][0].take();
+    let [batch_count, unsent_count] = ["batch_count", "unsent_batch_count"].map(|name| feed[name].as_u64().unwrap());
+    assert_eq!((&feed["driver_count"], &feed["event_count"]), (&json!(3), &json!(batch_count * 10)));
+    assert!(batch_count + unsent_count >= 30_000, "{feed}");
+    assert_eq!(shell.run_json("bench-verify before.json 1.json 2.json 0.json after.json")["mismatches"], json!([]));
+    assert_eq!(shell.run_json("bench-verify after.json")["mismatches"], json!([]));
+    assert_contains(&shell.run_failing("bench-verify 0.json 1.json after.json"), &["all its drivers"]);
+    assert_contains(&shell.run_failing("bench-verify 0.json 1.json"), &["results differ"]);
+    assert_contains(&shell.run_failing("bench-verify 0.json 1.json 1.json"), &["twice"]);
 }
 
 #[test]
