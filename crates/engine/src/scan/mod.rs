@@ -8,6 +8,7 @@
 //! An analysis that mostly searches takes a whole [`Batch`] of users instead, and advances their [`Cursors`] together,
 //! so that their cache misses overlap.
 
+mod bitmap;
 mod conditions;
 mod driver;
 mod events;

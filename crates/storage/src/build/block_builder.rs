@@ -80,6 +80,7 @@ impl SectionBuilder {
             time_range: (first_timestamps().fold(i64::MAX, i64::min), last_timestamps().fold(i64::MIN, i64::max)),
             first_entry: 0,
             user_indexes: writer.write_column(self.user_indexes.iter().map(|&index| index.into())),
+            user_bitmap: Default::default(),
             user_offsets: writer.write_column(offsets.iter().map(|&offset| offset.into())),
             first_timestamps: writer.write_column(first_timestamps()),
             last_timestamps: writer.write_column(last_timestamps()),

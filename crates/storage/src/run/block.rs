@@ -115,6 +115,20 @@ impl<'a> Section<'a> {
         self.run.container.read_column(&self.descriptor.user_indexes)
     }
 
+    /// Returns [`Self::user_indexes`] as one bit per user of the block, up to the last who has an entry.
+    #[inline]
+    pub fn user_bitmap(&self) -> Result<&'a [u64]> {
+        let bitmap = self.run.container.get_or_compute(&self.descriptor.user_bitmap, |container| {
+            let indexes = container.read_column(&self.descriptor.user_indexes)?;
+            let mut words = vec![0u64; indexes.get(indexes.len().saturating_sub(1)) as usize / 64 + 1];
+            indexes.visit_chunks(0..indexes.len(), |indexes| {
+                indexes.iter().for_each(|&index| words[index as usize / 64] |= 1 << (index % 64));
+            });
+            Ok(words)
+        });
+        Ok(bitmap?)
+    }
+
     /// Returns the first row of each entry, followed by the row count.
     #[inline]
     pub fn user_offsets(&self) -> Result<PackedColumn<'a>> {

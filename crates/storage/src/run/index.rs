@@ -80,9 +80,12 @@ impl RunReader {
         let Some(index) = self.find_index(property_index).filter(|_| is_applicable) else { return Ok(None) };
 
         let (entry_count, mut lists, mut posting_count) = (self.entry_count.max(1) as u64, Vec::new(), 0);
+        let mut is_exact = index.key_map.shift == 0;
         for range in ranges.iter().filter(|range| !range.is_empty()) {
             let [first_key, last_key] =
                 [range.start(), range.end()].map(|&value| u64::from(index.key_map.get_key(value)));
+            // The first and the last key also stand for all values beyond them.
+            is_exact &= first_key > 0 && last_key < u32::MAX.into();
             let [start, end] =
                 [first_key, last_key + 1].map(|key| index.count_below(&self.container, key * entry_count));
             let list: Range<usize> = start?..end?;
@@ -99,7 +102,7 @@ impl RunReader {
         }
         entry_numbers.sort();
         entry_numbers.dedup();
-        Ok(Some(Candidates { entry_numbers }))
+        Ok(Some(Candidates { entry_numbers, is_exact }))
     }
 }
 
@@ -108,12 +111,18 @@ impl RunReader {
 pub struct Candidates {
     /// Ascending.
     entry_numbers: Vec<u32>,
+    is_exact: bool,
 }
 
 impl Candidates {
     /// Returns the number of entries in all sections.
     pub fn len(&self) -> usize {
         self.entry_numbers.len()
+    }
+
+    /// Returns whether each of the entries has a row, hidden or not, with one of the values sought.
+    pub fn is_exact(&self) -> bool {
+        self.is_exact
     }
 
     /// Returns whether there are no entries.

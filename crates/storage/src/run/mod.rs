@@ -83,6 +83,9 @@ pub(crate) struct SectionDescriptor {
     #[serde(skip)]
     pub first_entry: usize,
     pub user_indexes: ColumnDescriptor,
+    /// The same as one bit per user of the block.
+    #[serde(skip)]
+    pub user_bitmap: CacheSlot<Vec<u64>>,
     pub user_offsets: ColumnDescriptor,
     pub first_timestamps: ColumnDescriptor,
     pub last_timestamps: ColumnDescriptor,

@@ -58,7 +58,11 @@ impl StartCounter {
                 users.retain_by_count(0, &(1..=u64::MAX))?;
                 grow_to(user_counts, 1)[0] += users.len() as u64;
             }
-            _ => self.add_batch(steps, &mut users.read_selections(1)?),
+            _ => {
+                for part in users.split() {
+                    self.add_batch(steps, &mut part.read_selections(0..1)?);
+                }
+            }
         }
         Ok(())
     }
@@ -103,7 +107,8 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
                 }
             }
         }
-        if users.is_empty() { Ok(()) } else { self.find_chains(users.read_batch()?, check_memory) }
+        let counter_bytes = self.counter.as_ref().map_or(0, StartCounter::memory_bytes);
+        self.chains.scan_set(users, &|byte_count| check_memory(counter_bytes + byte_count))
     }
 
     fn scan_batch(&mut self, mut batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {

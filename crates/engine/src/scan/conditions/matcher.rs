@@ -7,9 +7,10 @@ use userseq_model::PropertyType;
 use userseq_model::query::{Condition, Matcher};
 use userseq_storage::{Candidates, PackedColumn, PropertyView, RunReader, Section};
 
-use super::filter::{MASK_ROWS, RowTest};
+use super::filter::RowTest;
 use super::numbers::AcceptedNumbers;
 use super::texts::{AcceptedCodes, is_text_match};
+use crate::scan::bitmap::Bitmap;
 use crate::{ScanControl, ScanError};
 
 /// Reading one dictionary entry by itself costs as much as reading this many in sequence.
@@ -49,7 +50,7 @@ pub(crate) struct SectionInput<'a> {
 }
 
 /// One bit per entry of a section. `None` stands for all of them.
-pub(crate) type EntryMask = Option<Vec<u64>>;
+pub(crate) type EntryMask = Option<Bitmap>;
 
 impl MatcherPlan {
     /// `known_conditions` collects those of all matchers of a query, so that equal ones are evaluated once.
@@ -77,36 +78,36 @@ impl MatcherPlan {
         }
     }
 
-    /// Returns the entries that may have a match, and a test that is exact for the rows of those entries.
-    pub fn bind_entries<'a>(&'a self, input: SectionInput<'a>) -> Result<(EntryMask, RowTest<'a>), ScanError> {
+    /// Returns the entries that may have a match, whether all of those are known to, and a test that is exact for their
+    /// rows.
+    pub fn bind_entries<'a>(&'a self, input: SectionInput<'a>) -> Result<(EntryMask, bool, RowTest<'a>), ScanError> {
         let (mut entries, mut row_conditions) = (None, Vec::new());
         for condition in &self.conditions {
             if condition.rejects_run(input)? {
-                return Ok((None, RowTest::Constant(false)));
+                return Ok((None, false, RowTest::Constant(false)));
             }
             match input.section.read_entry_property(condition.property_index, condition.get_type())? {
                 Some(property) => match condition.bind_property(input, property, &None)? {
-                    test @ RowTest::Constant(false) => return Ok((None, test)),
+                    test @ RowTest::Constant(false) => return Ok((None, false, test)),
                     RowTest::Constant(true) => {}
-                    test => intersect_entries(&mut entries, test.build_mask(0..input.section.entry_count())),
+                    test => intersect_entries(&mut entries, test.build_mask(0..input.section.entry_count()).into()),
                 },
                 None => row_conditions.push(condition),
             }
         }
+        let mut has_exact_index = false;
         for condition in &row_conditions {
             if let Some(candidates) = condition.find_candidates(input)? {
-                let mut mask = vec![0; input.section.entry_count().div_ceil(MASK_ROWS)];
-                let candidates = candidates.iter_entries(&input.section);
-                candidates.for_each(|entry| mask[entry / MASK_ROWS] |= 1 << (entry % MASK_ROWS));
-                intersect_entries(&mut entries, mask);
+                intersect_entries(&mut entries, candidates.iter_entries(&input.section).collect());
+                has_exact_index = candidates.is_exact() && row_conditions.len() == 1;
             }
         }
-        if entries.as_ref().is_some_and(|mask| mask.iter().all(|word| *word == 0)) {
-            return Ok((None, RowTest::Constant(false)));
+        if entries.as_ref().is_some_and(Bitmap::is_empty) {
+            return Ok((None, false, RowTest::Constant(false)));
         }
         let tests = row_conditions.iter().map(|condition| condition.bind_rows(input, &entries));
         let test = RowTest::all(tests.collect::<Result<Vec<_>, _>>()?);
-        Ok((entries, test))
+        Ok((entries, has_exact_index || test.accepts_all(), test))
     }
 
     /// Returns a test that is exact for the rows of `entries`.
@@ -116,8 +117,8 @@ impl MatcherPlan {
     }
 }
 
-fn intersect_entries(entries: &mut EntryMask, mut mask: Vec<u64>) {
-    mask.iter_mut().zip(entries.iter().flatten()).for_each(|(word, other)| *word &= other);
+fn intersect_entries(entries: &mut EntryMask, mut mask: Bitmap) {
+    entries.iter().for_each(|entries| mask.intersect(entries));
     *entries = Some(mask);
 }
 
@@ -204,8 +205,7 @@ fn list_codes(
         return Ok((rows.len() <= max_count.max(1)).then(|| codes.iter_range(rows).collect()));
     };
     let offsets = section.user_offsets()?;
-    let entries = (0..section.entry_count()).filter(|entry| mask[entry / MASK_ROWS] >> (entry % MASK_ROWS) & 1 != 0);
-    let rows = entries.flat_map(|entry| offsets.get(entry) as usize..offsets.get(entry + 1) as usize);
+    let rows = mask.iter().flat_map(|entry| offsets.get(entry) as usize..offsets.get(entry + 1) as usize);
     let listed_codes: Vec<i64> = rows.take(max_count + 1).map(|row| codes.get(row)).collect();
     Ok((listed_codes.len() <= max_count).then_some(listed_codes))
 }

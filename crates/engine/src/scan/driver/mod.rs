@@ -51,7 +51,7 @@ pub(crate) fn run_scanners<S: BatchScanner>(
         scanner.scan_set(unit.users.clone(), &|bytes| unit.scan.accounts[unit.thread_index].set_usage(bytes))?;
         Ok(scanner.memory_bytes())
     };
-    visit_units(pool, plan, control, |_| true, scan_unit)?;
+    run_units(pool, plan, control, UnitDivision::Whole, |_| true, scan_unit)?;
     Ok(scanners.iter().filter_map(|scanner| scanner.lock().take()).collect())
 }
 
@@ -64,7 +64,27 @@ pub(crate) fn visit_units(
     is_needed: impl Fn(HashRange) -> bool + Send + Sync + 'static,
     visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
 ) -> Result<(), ScanError> {
+    run_units(pool, plan, control, UnitDivision::ByHash, is_needed, visit)
+}
+
+/// How many of the users of a unit are opened together.
+#[derive(Clone, Copy)]
+enum UnitDivision {
+    Whole,
+    /// Those of a hash range that makes about one batch.
+    ByHash,
+}
+
+fn run_units(
+    pool: &Pool,
+    plan: &Arc<Plan>,
+    control: &ScanControl,
+    division: UnitDivision,
+    is_needed: impl Fn(HashRange) -> bool + Send + Sync + 'static,
+    visit: impl Fn(&OpenUnit) -> Result<usize, ScanError> + Send + Sync + 'static,
+) -> Result<(), ScanError> {
     let scan = Arc::new(Scan {
+        division,
         plan: plan.clone(),
         units: plan_units(plan, pool.worker_count()),
         control: control.clone(),
@@ -93,6 +113,7 @@ type Visitor<'a> = (&'a dyn Fn(HashRange) -> bool, &'a dyn Fn(&OpenUnit) -> Resu
 struct Scan {
     plan: Arc<Plan>,
     units: Vec<Unit>,
+    division: UnitDivision,
     control: ScanControl,
     /// One per thread.
     accounts: Vec<MemoryAccount>,
@@ -118,8 +139,10 @@ impl Scan {
         let runs = unit.blocks.iter().map(|address| self.plan.runs[address.run_index].view.run());
         let readers: Vec<_> = runs.map(|run| run.open_reader()).collect();
         let sources = UnitSources::new(&self.plan, unit, &readers, &self.control, &error)?;
-        let batch_count =
-            sources.count_batches(unit).min(usize::try_from(unit.hash_range.width()).unwrap_or(usize::MAX));
+        let batch_count = sources.count_batches(unit).min(match self.division {
+            UnitDivision::Whole => 1,
+            UnitDivision::ByHash => usize::try_from(unit.hash_range.width()).unwrap_or(usize::MAX),
+        });
         for hash_range in (batch_count > 0).then(|| unit.hash_range.split(batch_count)).into_iter().flatten() {
             if is_needed(hash_range)
                 && let users = UserSet::new(&sources, hash_range)?
@@ -134,7 +157,7 @@ impl Scan {
     }
 }
 
-/// A batch of the users of one unit.
+/// Users of one unit.
 pub(crate) struct OpenUnit<'a> {
     scan: &'a Scan,
     users: UserSet<'a>,

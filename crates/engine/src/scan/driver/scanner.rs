@@ -19,9 +19,12 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
     /// Adds the users of `batch` to the state. A state that one user can grow by much must call `check_memory`.
     fn scan_batch(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError>;
 
-    /// Like [`Self::scan_batch`], for a scanner that can count some of `users` without their pieces.
+    /// Adds the users of a unit, in batches. A scanner that can count some of them without their pieces replaces it.
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
-        self.scan_batch(users.read_batch()?, check_memory)
+        users.split().try_for_each(|part| {
+            self.scan_batch(part.read_batch()?, check_memory)?;
+            check_memory(self.memory_bytes())
+        })
     }
 
     /// Returns the size of the state and of the buffers that grow with a user's events.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use fearless_simd::{Level, dispatch};
 use userseq_model::Timestamp;
 use userseq_storage::PackedColumn;
 
@@ -91,20 +92,6 @@ impl<'a> Piece<'a> {
     }
 }
 
-/// Moves the low bits of `bits` to the positions of the set bits of `positions`.
-#[inline]
-fn deposit_bits(mut bits: u64, mut positions: u64) -> u64 {
-    if positions == u64::MAX {
-        return bits;
-    }
-    let mut word = 0;
-    while bits != 0 {
-        word |= positions & positions.wrapping_neg() & (bits & 1).wrapping_neg();
-        (bits, positions) = (bits >> 1, positions & (positions - 1));
-    }
-    word
-}
-
 #[inline]
 pub(crate) fn split_rows(rows: Range<usize>, row_count: usize) -> impl Iterator<Item = Range<usize>> {
     rows.clone().step_by(row_count).map(move |start| start..(start + row_count).min(rows.end))
@@ -144,7 +131,7 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
             let word_values;
             (word_values, values) = values.split_at(values.len().min(matches.count_ones() as usize));
             let kept_bits = word_values.iter().rev().fold(0, |bits, value| bits << 1 | u64::from(is_kept(*value)));
-            *word = deposit_bits(kept_bits, matches);
+            *word = dispatch!(Level::new(), simd => simd::deposit_bits(simd, kept_bits, matches));
         }
         Chunk::from_mask(self.source, self.rows.clone(), mask, self.has_one_user)
     }

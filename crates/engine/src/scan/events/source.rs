@@ -104,17 +104,22 @@ pub(crate) struct SectionContext<'a> {
 }
 
 impl<'a> SectionContext<'a> {
-    /// Returns the source of `selection` and the entries that it is valid for, unless no row of the section matches.
-    pub fn bind_source(&self, selection: &'a SelectionPlan) -> Result<Option<(EntryMask, Source<'a>)>, ScanError> {
+    /// Returns the entries that the source of `selection` is valid for, whether each of them is known to have a match,
+    /// and that source, unless no row of the section matches.
+    pub fn bind_source(
+        &self,
+        selection: &'a SelectionPlan,
+    ) -> Result<Option<(EntryMask, bool, Source<'a>)>, ScanError> {
         let (&Self { plan, input, section_id, error }, type_id) = (self, self.get_type_id());
         let (first_time, last_time) = input.section.time_range();
         let overlaps_times = first_time < selection.times.end && last_time >= selection.times.start;
         if !overlaps_times || !selection.matcher.accepts_type[type_id as usize] {
             return Ok(None);
         }
-        let (entries, mut test) = selection.matcher.bind_entries(input)?;
+        let (entries, mut has_matches, mut test) = selection.matcher.bind_entries(input)?;
         for matcher in selection.excluded.iter().filter(|matcher| matcher.accepts_type[type_id as usize]) {
             test = RowTest::all([test, matcher.bind_rows(input, &entries)?.negate()]);
+            has_matches = test.accepts_all();
         }
         if test.rejects_all() {
             return Ok(None);
@@ -130,7 +135,7 @@ impl<'a> SectionContext<'a> {
             section_id,
             error,
         };
-        Ok(Some((entries, source)))
+        Ok(Some((entries, has_matches, source)))
     }
 
     fn get_type_id(&self) -> u32 {

@@ -1,5 +1,6 @@
 //! Vector kernels over packed columns. The instruction set is chosen at run time.
 
+mod bits;
 mod cache;
 mod compare;
 mod periods;
@@ -7,6 +8,7 @@ mod unpack;
 
 use fearless_simd::{Level, dispatch};
 
+pub(crate) use self::bits::{deposit_bits, extract_bits};
 pub(crate) use self::cache::{prefetch_address, prefetch_elements, prefetch_row, prefetch_rows};
 pub(crate) use self::compare::{add_range_matches, interpolate_row, search_rows};
 pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};

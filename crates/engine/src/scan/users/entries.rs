@@ -1,30 +1,40 @@
-//! Decodes the entries of a section, a chunk at a time. An entry is the rows of one user.
+//! Decodes selected entries of a section, a chunk at a time. An entry is the rows of one user.
 
 use std::ops::Range;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x64};
 use userseq_model::Timestamp;
-use userseq_storage::{PackedColumn, StorageError};
+use userseq_storage::{PackedColumn, Section, StorageError};
 
 use super::sources::BoundSource;
-use crate::scan::conditions::filter::MASK_ROWS;
+use crate::scan::bitmap::{Bitmap, WORD_BITS};
 use crate::scan::{Cursors, Piece, WorkList, simd};
 
-/// The number of entries that are decoded at once; they fit the first-level cache, and a byte indexes them.
+/// The most entries that are decoded at once; they fit the first-level cache, and a byte indexes them.
 pub(super) const CHUNK_LEN: usize = 1 << u8::BITS;
 /// Reading one value by itself costs as much as decoding this many in sequence.
-const SINGLE_VALUE_COST: usize = 6;
+const SINGLE_VALUE_COST: usize = 8;
 /// Testing this many rows in sequence costs less than searching the rows of one entry for a match.
 const MAX_TESTED_ROWS_PER_ENTRY: usize = 96;
 
-type Column<T> = [T; CHUNK_LEN + 1 + simd::OUTPUT_SLACK];
+type Column<T> = [T; CHUNK_LEN + simd::OUTPUT_SLACK];
+/// One element per entry of a chunk.
+pub(super) type EntryFlags = [bool; CHUNK_LEN];
 
-/// Up to [`CHUNK_LEN`] consecutive entries. The columns are valid at `indexes`, once they are read.
+/// Up to [`CHUNK_LEN`] selected entries. Each column has one element for each of them, once it is read.
 pub(super) struct EntryChunk {
-    entries: Range<usize>,
-    /// The selected entries, counted from the first of the chunk.
+    pub len: usize,
+    /// The entries from which they were selected, and a bit for each of those.
+    span: Range<usize>,
+    mask: Vec<u64>,
+    /// The indexes in the columns of the entries that have not been dropped.
     pub indexes: Vec<u8>,
+    /// Their indexes in the section.
+    pub entries: Column<u32>,
     pub users: Column<u32>,
-    row_offsets: Column<u32>,
+    pub row_starts: Column<u32>,
+    pub row_ends: Column<u32>,
     pub first_times: Column<Timestamp>,
     pub last_times: Column<Timestamp>,
     /// The number of rows that pass the source's test, if [`Self::count_matches`] returned true.
@@ -37,10 +47,14 @@ pub(super) struct EntryChunk {
 impl Default for EntryChunk {
     fn default() -> Self {
         Self {
-            entries: 0..0,
+            len: 0,
+            span: 0..0,
+            mask: Vec::new(),
             indexes: Vec::with_capacity(CHUNK_LEN),
+            entries: [0; _],
             users: [0; _],
-            row_offsets: [0; _],
+            row_starts: [0; _],
+            row_ends: [0; _],
             first_times: [0; _],
             last_times: [0; _],
             match_counts: [0; _],
@@ -51,48 +65,80 @@ impl Default for EntryChunk {
 }
 
 impl EntryChunk {
-    /// Selects those of `entries` that are in `mask`, and sets `users` to their `user_indexes`.
+    /// Selects the `entries` of a section, a chunk at a time, and calls `visit` for each chunk.
     #[inline]
-    pub fn select_entries(&mut self, entries: Range<usize>, mask: Option<&[u64]>, user_indexes: &PackedColumn) {
+    pub fn visit_chunks(
+        &mut self,
+        entries: &Bitmap,
+        mut visit: impl FnMut(&mut Self) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        self.span = 0..0;
+        while self.select_next(entries.words()) {
+            visit(self)?;
+        }
+        Ok(())
+    }
+
+    /// Selects the next of the entries that have a bit in `words`, unless none is left.
+    fn select_next(&mut self, words: &[u64]) -> bool {
+        let skipped_count = self.span.end.div_ceil(WORD_BITS);
+        let Some(offset) = words[skipped_count..].iter().position(|word| *word != 0) else { return false };
+        let start = skipped_count + offset;
+        let (mut end, mut len) = (start, 0);
+        simd::vectorize(
+            #[inline(always)]
+            || {
+                for (word, index) in words[start..].iter().zip(start..) {
+                    if len + word.count_ones() as usize > CHUNK_LEN {
+                        break;
+                    }
+                    len += word.count_ones() as usize;
+                    end = std::hint::select_unpredictable(*word == 0, end, index + 1);
+                }
+            },
+        );
+        (self.len, self.span) = (len, start * WORD_BITS..end * WORD_BITS - words[end - 1].leading_zeros() as usize);
+        self.mask.clear();
+        self.mask.extend_from_slice(&words[start..end]);
+        let mask = (len < self.span.len()).then_some(&self.mask[..]);
+        simd::number_rows(self.span.start as u32, self.span.len(), mask, &mut self.entries);
         self.indexes.clear();
-        if let Some(mask) = mask {
-            visit_bits(mask, entries.clone(), |entry| self.indexes.push((entry - entries.start) as u8));
-        } else {
-            self.indexes.extend((0..entries.len()).map(|index| index as u8));
-        }
-        self.entries = entries;
-        if self.is_dense() {
-            simd::unpack_codes(user_indexes, self.entries.clone(), None, &mut self.users);
-        } else {
-            for index in self.indexes.iter().map(|index| usize::from(*index)) {
-                self.users[index] = user_indexes.get(self.entries.start + index) as u32;
-            }
-        }
+        self.indexes.extend((0..len).map(|index| index as u8));
+        true
     }
 
     #[inline]
     fn is_dense(&self) -> bool {
-        self.indexes.len() * SINGLE_VALUE_COST >= self.entries.len()
+        self.len * SINGLE_VALUE_COST >= self.span.len()
     }
 
-    /// Reads the rows and the times of the selected entries, and drops those that lie outside `times`.
+    /// Sets `users` to the index in its block of the user of each entry.
+    pub fn read_users(&mut self, section: Section) -> Result<(), StorageError> {
+        let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
+        reader.read_numbers(&section.user_indexes()?, 0, &mut self.users);
+        Ok(())
+    }
+
+    pub fn read_offsets(&mut self, section: Section) -> Result<(), StorageError> {
+        let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
+        let offsets = section.user_offsets()?;
+        reader.read_numbers(&offsets, 0, &mut self.row_starts);
+        reader.read_numbers(&offsets, 1, &mut self.row_ends);
+        Ok(())
+    }
+
+    pub fn read_times(&mut self, section: Section) -> Result<(), StorageError> {
+        let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
+        reader.read_times(&section.first_timestamps()?, &mut self.first_times);
+        reader.read_times(&section.last_timestamps()?, &mut self.last_times);
+        Ok(())
+    }
+
+    /// Reads the rows and the times of the entries, and drops those that lie outside `times`.
     #[inline]
     pub fn read_rows(&mut self, bound: &BoundSource, times: &Range<Timestamp>) -> Result<(), StorageError> {
-        let (section, entries) = (&bound.source.section, self.entries.clone());
-        let (offsets, first_times, last_times) =
-            (section.user_offsets()?, section.first_timestamps()?, section.last_timestamps()?);
-        if self.is_dense() {
-            simd::unpack_codes(&offsets, entries.start..entries.end + 1, None, &mut self.row_offsets);
-            simd::unpack_numbers(&first_times, entries.clone(), None, &mut self.first_times);
-            simd::unpack_numbers(&last_times, entries, None, &mut self.last_times);
-        } else {
-            for index in self.indexes.iter().map(|index| usize::from(*index)) {
-                let entry = entries.start + index;
-                self.row_offsets[index] = offsets.get(entry) as u32;
-                self.row_offsets[index + 1] = offsets.get(entry + 1) as u32;
-                (self.first_times[index], self.last_times[index]) = (first_times.get(entry), last_times.get(entry));
-            }
-        }
+        self.read_offsets(bound.source.section)?;
+        self.read_times(bound.source.section)?;
         if !bound.source.is_within(times) {
             let Self { indexes, first_times, last_times, .. } = self;
             indexes.update_and_retain(|&mut index| {
@@ -104,26 +150,58 @@ impl EntryChunk {
 
     #[inline(always)]
     pub fn get_rows(&self, index: u8) -> Range<usize> {
-        self.row_offsets[usize::from(index)] as usize..self.row_offsets[usize::from(index) + 1] as usize
+        self.row_starts[usize::from(index)] as usize..self.row_ends[usize::from(index)] as usize
     }
 
-    /// If the selected entries are small and close together, tests all their rows in one pass, sets `match_counts`,
-    /// drops the entries that have no match, and returns true.
+    /// If the entries that are not dropped are small and close together, tests all their rows in one pass. It then
+    /// returns the first of these rows, from which `row_mask` starts.
+    #[inline]
+    fn test_rows(&mut self, bound: &BoundSource) -> Option<usize> {
+        let rows = self.get_rows(*self.indexes.first()?).start..self.get_rows(*self.indexes.last()?).end;
+        if !self.is_dense() || rows.len() > MAX_TESTED_ROWS_PER_ENTRY * self.indexes.len() {
+            return None;
+        }
+        bound.source.test.fill_mask(rows.clone(), &mut self.row_mask);
+        self.row_mask.push(0);
+        Some(rows.start)
+    }
+
+    /// If [`Self::test_rows`] is worth it, sets for each entry whether its first row matches, whether some row is known
+    /// to, and whether some row may. The offsets must have been read, and no entry dropped.
+    pub fn probe_matches(&mut self, bound: &BoundSource, [first_matches, has_match, may_match]: [&mut EntryFlags; 3]) {
+        let Some(first_row) = self.test_rows(bound) else { return };
+        let Self { len, row_starts, row_ends, row_mask, match_counts: mismatch_counts, .. } = self;
+        simd::vectorize(
+            #[inline(always)]
+            || {
+                for (mismatch_count, start) in mismatch_counts.iter_mut().zip(&row_starts[..*len]) {
+                    let bit = *start as usize - first_row;
+                    let [low, high] = *row_mask[bit / WORD_BITS..].first_chunk().expect("the mask is padded");
+                    let bits = (u128::from(high) << WORD_BITS | u128::from(low)) >> (bit % WORD_BITS);
+                    *mismatch_count = (bits as u64).trailing_zeros();
+                }
+                for index in 0..CHUNK_LEN {
+                    let (mismatch_count, row_count) =
+                        (mismatch_counts[index], row_ends[index].wrapping_sub(row_starts[index]));
+                    first_matches[index] = mismatch_count == 0;
+                    has_match[index] = mismatch_count < row_count.min(u64::BITS);
+                    may_match[index] = mismatch_count < row_count;
+                }
+            },
+        );
+    }
+
+    /// If [`Self::test_rows`] is worth it, sets `match_counts`, drops the entries that have no match, and returns true.
     #[inline]
     pub fn count_matches(&mut self, bound: &BoundSource) -> bool {
-        let (Some(&first), Some(&last)) = (self.indexes.first(), self.indexes.last()) else { return false };
-        let rows = self.get_rows(first).start..self.get_rows(last).end;
-        if rows.len() > MAX_TESTED_ROWS_PER_ENTRY * self.indexes.len() || !self.is_dense() {
-            // Their searches follow soon.
-            self.indexes
-                .iter()
-                .filter(|_| !self.is_dense())
-                .for_each(|index| bound.source.test.prefetch_row(self.get_rows(*index).start));
+        let Some(first_row) = self.test_rows(bound) else {
+            if !self.is_dense() {
+                // Their searches follow soon.
+                self.indexes.iter().for_each(|index| bound.source.test.prefetch_row(self.get_rows(*index).start));
+            }
             return false;
-        }
-        let Self { indexes, row_offsets, match_counts, row_mask, mask_ranks, .. } = self;
-        bound.source.test.fill_mask(rows.clone(), row_mask);
-        row_mask.push(0);
+        };
+        let Self { indexes, row_starts, row_ends, match_counts, row_mask, mask_ranks, .. } = self;
         simd::vectorize(
             #[inline(always)]
             || {
@@ -134,14 +212,14 @@ impl EntryChunk {
                     rank - word.count_ones()
                 }));
                 let count_before = |row: u32| {
-                    let (word_index, bit) = ((row as usize - rows.start) / 64, (row as usize - rows.start) % 64);
+                    let (word_index, bit) = ((row as usize - first_row) / 64, (row as usize - first_row) % 64);
                     mask_ranks[word_index] + (row_mask[word_index] & ((1 << bit) - 1)).count_ones()
                 };
                 indexes.update_and_retain(
                     #[inline(always)]
                     |&mut index| {
                         let index = usize::from(index);
-                        match_counts[index] = count_before(row_offsets[index + 1]) - count_before(row_offsets[index]);
+                        match_counts[index] = count_before(row_ends[index]) - count_before(row_starts[index]);
                         match_counts[index] > 0
                     },
                 );
@@ -150,19 +228,30 @@ impl EntryChunk {
         true
     }
 
-    /// Adds the rows of the selected entries to `cursors`. `get_user` translates an element of `users`.
+    /// Sets in `entries`, which has a word for every entry of the chunk, the bit of each one whose flag is set.
+    pub fn mark_entries(&self, flags: &EntryFlags, entries: &mut [u64]) {
+        dispatch!(Level::new(), simd => {
+            let mut flag_words = [0u128; CHUNK_LEN / WORD_BITS + 2];
+            for (word, flags) in flag_words.iter_mut().zip(flags.as_chunks::<WORD_BITS>().0) {
+                *word = u8x64::from_fn(simd, |lane| flags[lane].into()).simd_eq(1).to_bitmask().into();
+            }
+            let mut rank = 0;
+            for (word, mask) in entries[self.span.start / WORD_BITS..].iter_mut().zip(&self.mask) {
+                let bits = flag_words[rank / WORD_BITS + 1] << WORD_BITS | flag_words[rank / WORD_BITS];
+                *word = simd::deposit_bits(simd, (bits >> (rank % WORD_BITS)) as u64, *mask);
+                rank += mask.count_ones() as usize;
+            }
+        });
+    }
+
+    /// Adds the rows of the entries to `cursors`.
     #[inline]
-    pub fn add_cursors<'a>(
-        &mut self,
-        bound: &'a BoundSource<'a>,
-        get_user: impl Fn(u32) -> u32,
-        cursors: &mut Cursors<'a>,
-    ) {
+    pub fn add_cursors<'a>(&mut self, bound: &'a BoundSource<'a>, cursors: &mut Cursors<'a>) {
         let mut indexes = std::mem::take(&mut self.indexes);
         let mut add_pieces = |source, indexes: &[u8]| {
             let build_piece = |&index: &u8| {
                 let (rows, index) = (self.get_rows(index), usize::from(index));
-                (get_user(self.users[index]), Piece::new(source, rows, self.first_times[index], self.last_times[index]))
+                (self.users[index], Piece::new(source, rows, self.first_times[index], self.last_times[index]))
             };
             cursors.add_pieces(source, indexes.iter().map(build_piece));
         };
@@ -181,31 +270,42 @@ impl EntryChunk {
     }
 }
 
-/// Visits those of `entries` whose bit in `mask` is set.
-#[inline]
-pub(super) fn visit_bits(mask: &[u64], entries: Range<usize>, mut visit: impl FnMut(usize)) {
-    let word_indexes = entries.start / MASK_ROWS..entries.end.div_ceil(MASK_ROWS);
-    for (word_index, mut word) in word_indexes.clone().zip(mask[word_indexes].iter().copied()) {
-        while word != 0 {
-            let entry = word_index * MASK_ROWS + word.trailing_zeros() as usize;
-            if entries.contains(&entry) {
-                visit(entry);
-            }
-            word &= word - 1;
-        }
-    }
+/// Reads the values of the entries of a chunk from columns that have one per entry of the section.
+enum ColumnReader<'a> {
+    Dense { span: Range<usize>, mask: Option<&'a [u64]> },
+    Sparse { entries: &'a [u32] },
 }
 
-/// Starts loading those `entries` of `bound` that an index has selected, if they are too few to be read in sequence.
-pub(super) fn prefetch_entries(bound: &BoundSource, entries: Range<usize>) -> Result<(), StorageError> {
-    const MIN_ENTRIES_PER_SELECTED: usize = 32;
-    let section = &bound.source.section;
-    if let Some(mask) = &bound.entries
-        && bound.entry_count * MIN_ENTRIES_PER_SELECTED < section.entry_count()
-    {
-        let columns =
-            [section.user_indexes()?, section.user_offsets()?, section.first_timestamps()?, section.last_timestamps()?];
-        visit_bits(mask, entries, |entry| columns.iter().for_each(|column| simd::prefetch_row(column, entry)));
+impl<'a> ColumnReader<'a> {
+    #[inline]
+    fn new(span: &Range<usize>, mask: &'a [u64], entries: &'a [u32]) -> Self {
+        match entries.len() * SINGLE_VALUE_COST >= span.len() {
+            true => Self::Dense { span: span.clone(), mask: (entries.len() < span.len()).then_some(mask) },
+            false => Self::Sparse { entries },
+        }
     }
-    Ok(())
+
+    /// Reads the value that lies `offset` after each entry's.
+    #[inline]
+    fn read_numbers(&self, column: &PackedColumn, offset: usize, output: &mut Column<u32>) {
+        match self {
+            Self::Dense { span, mask } => {
+                _ = simd::unpack_codes(column, span.start + offset..span.end + offset, *mask, output)
+            }
+            Self::Sparse { entries } => output
+                .iter_mut()
+                .zip(*entries)
+                .for_each(|(value, entry)| *value = column.get(*entry as usize + offset) as u32),
+        }
+    }
+
+    #[inline]
+    fn read_times(&self, column: &PackedColumn, output: &mut Column<Timestamp>) {
+        match self {
+            Self::Dense { span, mask } => _ = simd::unpack_numbers(column, span.clone(), *mask, output),
+            Self::Sparse { entries } => {
+                output.iter_mut().zip(*entries).for_each(|(value, entry)| *value = column.get(*entry as usize))
+            }
+        }
+    }
 }

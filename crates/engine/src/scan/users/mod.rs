@@ -1,6 +1,7 @@
 //! Transposes the blocks of a unit into per-user lists of pieces.
 
 pub(super) mod batch;
+mod candidates;
 mod entries;
 mod numbering;
 mod small_users;

@@ -5,15 +5,13 @@ use std::cell::OnceCell;
 use userseq_model::HashRange;
 use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
 
-use super::entries::visit_bits;
+use super::user_set::BATCH_USER_COUNT;
 use crate::scan::Plan;
+use crate::scan::bitmap::Bitmap;
 use crate::scan::conditions::matcher::{EntryMask, SectionInput};
 use crate::scan::driver::unit::Unit;
 use crate::scan::events::source::{SectionContext, Source};
 use crate::{ScanControl, ScanError};
-
-/// A unit with more users to scan is divided, so that the lists of their pieces stay in the second-level cache.
-const BATCH_USER_COUNT: usize = 4096;
 
 pub(crate) struct UnitSources<'a> {
     pub plan: &'a Plan,
@@ -27,8 +25,6 @@ pub(super) struct UnitBlock<'a> {
     pub block: Block<'a>,
     /// The users to read from it.
     pub hash_range: HashRange,
-    /// If few of its users have an entry in some source: whether each one does.
-    pub has_entries: Option<Vec<bool>>,
 }
 
 pub(super) struct BoundSource<'a> {
@@ -37,6 +33,8 @@ pub(super) struct BoundSource<'a> {
     pub entries: EntryMask,
     /// The number of those entries.
     pub entry_count: usize,
+    /// Whether each of them has a visible row that passes the test.
+    pub has_match_in_each_entry: bool,
     /// If the section has hidden rows: their mask, and the faster source for the users who have none.
     pub unmasked: Option<(PackedColumn<'a>, Source<'a>)>,
     /// An index into [`UnitSources::blocks`].
@@ -66,26 +64,52 @@ impl<'a> UnitSources<'a> {
                 let context = SectionContext { plan, input, section_id, error };
                 let hidden_rows = run.view.hidden_rows(address.block_index, section.type_code());
                 for (selection, bound_sources) in plan.selections.iter().zip(&mut sources.selections) {
-                    let Some((entries, source)) = context.bind_source(selection)? else { continue };
+                    let Some((entries, has_matches, source)) = context.bind_source(selection)? else { continue };
                     let (source, unmasked) = match hidden_rows {
                         Some(hidden_rows) => (source.without_rows(hidden_rows), Some((hidden_rows, source))),
                         None => (source, None),
                     };
-                    let count_bits = |mask: &Vec<u64>| mask.iter().map(|word| word.count_ones() as usize).sum();
-                    let entry_count = entries.as_ref().map_or(section.entry_count(), count_bits);
-                    bound_sources.push(BoundSource { source, entries, entry_count, unmasked, block_index });
+                    let entry_count = entries.as_ref().map_or(section.entry_count(), Bitmap::count_indexes);
+                    let has_match_in_each_entry = has_matches && unmasked.is_none();
+                    bound_sources.push(BoundSource {
+                        source,
+                        entries,
+                        entry_count,
+                        has_match_in_each_entry,
+                        unmasked,
+                        block_index,
+                    });
                 }
             }
-            let block_sources = sources.selections.iter().flat_map(|bound_sources| {
-                bound_sources.iter().rev().take_while(|bound| bound.block_index == block_index)
-            });
-            if block_sources.clone().next().is_some() {
-                // The users of the first block are numbered at no cost.
-                let has_entries = if block_index == 0 { None } else { mark_users(block, block_sources)? };
-                sources.blocks.push(UnitBlock { block, hash_range, has_entries });
+            if sources.iter_block_sources(block_index).next().is_some() {
+                sources.blocks.push(UnitBlock { block, hash_range });
             }
         }
         Ok(sources)
+    }
+
+    fn iter_block_sources(&self, block_index: usize) -> impl Iterator<Item = &BoundSource<'a>> {
+        self.selections.iter().flat_map(move |sources| {
+            let later_sources = &sources[sources.partition_point(|bound| bound.block_index < block_index)..];
+            later_sources.iter().take_while(move |bound| bound.block_index == block_index)
+        })
+    }
+
+    /// Returns the indexes of those users of the block `block_index` for whose entries some source is valid.
+    pub(super) fn find_users_with_entries(&self, block_index: usize) -> Result<Bitmap, StorageError> {
+        let mut users = Bitmap::default();
+        for BoundSource { source, entries, .. } in self.iter_block_sources(block_index) {
+            let positions = source.section.user_bitmap()?;
+            users.unite(
+                entries.as_ref().map_or_else(|| positions.to_vec().into(), |entries| entries.deposit(positions)),
+            );
+        }
+        Ok(users)
+    }
+
+    /// Counts the users of the blocks, each once per block.
+    pub(super) fn count_users(&self) -> usize {
+        self.blocks.iter().map(|unit_block| unit_block.block.info().user_count).sum()
     }
 
     /// Returns a bound on the users who have an event of the selection `selection_index`.
@@ -98,24 +122,4 @@ impl<'a> UnitSources<'a> {
         let entry_counts = self.plan.required_selections.iter().map(|index| self.count_entries(*index));
         entry_counts.fold(unit.user_count.max(1), usize::min).div_ceil(BATCH_USER_COUNT)
     }
-}
-
-/// Returns whether each user of `block` has an entry in `sources`, unless most do.
-fn mark_users<'a, 'source: 'a>(
-    block: Block,
-    sources: impl Iterator<Item = &'a BoundSource<'source>> + Clone,
-) -> Result<Option<Vec<bool>>, StorageError> {
-    if 2 * sources.clone().map(|bound| bound.entry_count).sum::<usize>() > block.info().user_count {
-        return Ok(None);
-    }
-    let mut has_entries = vec![false; block.info().user_count];
-    for BoundSource { source, entries, .. } in sources {
-        let user_indexes = source.section.user_indexes()?;
-        let mark_user = |entry: usize| has_entries[user_indexes.get(entry) as usize] = true;
-        match entries {
-            Some(mask) => visit_bits(mask, 0..user_indexes.len(), mark_user),
-            None => (0..user_indexes.len()).for_each(mark_user),
-        }
-    }
-    Ok(Some(has_entries))
 }

@@ -4,10 +4,8 @@ use std::ops::RangeInclusive;
 
 use userseq_storage::StorageError;
 
-use crate::scan::{Cursors, Probe, UserSet, WorkList, simd};
-
-/// The members are renumbered if there are this many users for each.
-const MIN_USERS_PER_MEMBER: usize = 4;
+use crate::scan::bitmap::Bitmap;
+use crate::scan::{Cursors, Probe, UserSet, WorkList};
 
 impl UserSet<'_> {
     /// Removes the users whom the query's user filters reject. Their selections are the last ones.
@@ -24,68 +22,57 @@ impl UserSet<'_> {
         accepted: &RangeInclusive<u64>,
     ) -> Result<(), StorageError> {
         let (times, (min_count, max_count)) = (&self.sources.plan.range, (*accepted.start(), *accepted.end()));
-        let needs_only_one = max_count == 0 || (min_count, max_count) == (1, u64::MAX);
-        let members = (self.len() * MIN_USERS_PER_MEMBER < self.is_member.len()).then(|| self.list_members());
-        let member_indexes = members.as_ref().map(|members| self.index_members(members));
+        match (min_count, max_count) {
+            (1, u64::MAX) => self.members = self.find_users_with(selection_index, times)?,
+            (0, 0) => self.members.subtract(&self.find_users_with(selection_index, times)?),
+            _ => {
+                let mut accepted_users = Bitmap::default();
+                for part in self.split() {
+                    let counts = part.count_events(selection_index, accepted)?;
+                    let ranks = Bitmap::from_iter((0..counts.len()).filter(|rank| accepted.contains(&counts[*rank])));
+                    accepted_users.unite(ranks.deposit(part.members.words()));
+                }
+                self.members = accepted_users;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts each member's events of the selection `selection_index` in the query's range, as far as it takes to
+    /// tell whether the count is `accepted`.
+    fn count_events(&self, selection_index: usize, accepted: &RangeInclusive<u64>) -> Result<Vec<u64>, StorageError> {
+        let (times, ranks) = (&self.sources.plan.range, self.members.build_ranks());
         // The entries decide most small users. The rows of the other entries go to `cursors`.
-        let (mut counts, mut cursors) = (vec![0u64; members.as_ref().map_or(self.is_member.len(), Vec::len)], None);
+        let (mut counts, mut cursors) = (vec![0u64; self.len()], None);
         self.visit_entries(selection_index, |bound, chunk| {
             let (is_unfiltered, counts) = (bound.source.test.accepts_all(), &mut counts[..]);
-            if let Some(member_indexes) = &member_indexes {
-                for index in chunk.indexes.iter().map(|index| usize::from(*index)) {
-                    chunk.users[index] = member_indexes[chunk.users[index] as usize];
-                }
-            }
-            if needs_only_one && is_unfiltered && bound.source.is_within(times) {
-                chunk.indexes.iter().for_each(|index| counts[chunk.users[usize::from(*index)] as usize] = 1);
-                return Ok(());
-            }
+            ranks.replace_indexes(&mut chunk.users[..chunk.len]);
             chunk.read_rows(bound, times)?;
             if is_unfiltered || chunk.count_matches(bound) {
                 let mut indexes = std::mem::take(&mut chunk.indexes);
                 indexes.update_and_retain(|&mut index| {
                     let (row_count, index) = (chunk.get_rows(index).len() as u32, usize::from(index));
                     let match_count = if is_unfiltered { row_count } else { chunk.match_counts[index] };
-                    let (has_first, has_last) =
-                        (chunk.first_times[index] >= times.start, chunk.last_times[index] < times.end);
-                    let is_decided =
-                        (has_first & has_last) | (needs_only_one & (match_count == row_count) & (has_first | has_last));
+                    let is_decided = (chunk.first_times[index] >= times.start) & (chunk.last_times[index] < times.end);
                     counts[chunk.users[index] as usize] += u64::from(is_decided) * u64::from(match_count);
                     !is_decided
                 });
                 chunk.indexes = indexes;
             }
             if !chunk.indexes.is_empty() {
-                chunk.add_cursors(bound, |user| user, cursors.get_or_insert_with(|| Cursors::new(counts.len(), 0)));
+                chunk.add_cursors(bound, cursors.get_or_insert_with(|| Cursors::new(counts.len(), 0)));
             }
             Ok(())
         })?;
         if let Some(mut cursors) = cursors {
             let mut probes = list_undecided_users(&cursors, &counts, accepted, times.start);
-            if needs_only_one {
-                cursors.find_first(&mut probes);
-                probes.iter().for_each(|probe| counts[probe.user as usize] += u64::from(probe.time < times.end));
-            } else {
-                cursors.skip_before(&probes);
-                probes.iter_mut().for_each(|probe| probe.time = times.end);
-                cursors.take_before(&probes, |cursor, rows| {
-                    counts[cursor.user as usize] += cursor.to_piece().count_matches(rows) as u64;
-                });
-            }
+            cursors.skip_before(&probes);
+            probes.iter_mut().for_each(|probe| probe.time = times.end);
+            cursors.take_before(&probes, |cursor, rows| {
+                counts[cursor.user as usize] += cursor.to_piece().count_matches(rows) as u64;
+            });
         }
-        let are_accepted = counts.iter().map(|count| (min_count <= *count) & (*count <= max_count));
-        match members {
-            Some(members) => members
-                .iter()
-                .zip(are_accepted)
-                .filter(|(_, is_accepted)| !is_accepted)
-                .for_each(|(number, _)| self.remove_member(*number)),
-            None => self.retain_users(&simd::vectorize(
-                #[inline(always)]
-                || Vec::from_iter(are_accepted),
-            )),
-        }
-        Ok(())
+        Ok(counts)
     }
 }
 

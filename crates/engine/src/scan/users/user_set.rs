@@ -1,58 +1,45 @@
 //! The users of a hash range, before their pieces are built.
 //!
-//! Flat passes over the entries of sections remove the users who cannot affect the result, at about a nanosecond each.
+//! Operations on bitmaps, and flat passes over the entries of sections, remove the users who cannot affect the result.
 //! Only the others become a [`Batch`].
 
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Timestamp};
 use userseq_storage::{StorageError, StoredId};
 
-use super::entries::{CHUNK_LEN, EntryChunk, prefetch_entries};
-use super::numbering::{NO_NUMBER, UserNumbering};
-use super::sources::{BoundSource, UnitBlock, UnitSources};
-use crate::scan::events::chunk::split_rows;
-use crate::scan::{Batch, Cursors, WorkList};
+use super::entries::EntryChunk;
+use super::numbering::{BlockNumbers, number_users};
+use super::sources::{BoundSource, UnitSources};
+use crate::scan::bitmap::Bitmap;
+use crate::scan::{Batch, Cursors};
+
+/// The most users of a batch, give or take a few. The lists of their pieces stay in the second-level cache.
+pub(in crate::scan) const BATCH_USER_COUNT: usize = 4096;
 
 /// Some of the users of a hash range.
 #[derive(Clone)]
 pub(crate) struct UserSet<'a> {
     pub(super) sources: &'a UnitSources<'a>,
     /// Indexed like [`UnitSources::blocks`].
-    blocks: Rc<[BlockUsers]>,
-    /// Indexed by the number of a user.
-    pub(super) is_member: Vec<bool>,
-    member_count: usize,
-    chunk: Rc<RefCell<EntryChunk>>,
-}
-
-struct BlockUsers {
-    /// The indexes in the block of the users of the hash range.
-    indexes: Range<usize>,
-    /// Their numbers, unless these count from 0.
-    numbers: Option<Vec<u32>>,
+    blocks: Rc<[BlockNumbers]>,
+    /// The numbers of the users.
+    pub(super) members: Bitmap,
+    pub(super) chunk: Rc<RefCell<EntryChunk>>,
 }
 
 impl<'a> UserSet<'a> {
     /// Returns the users of `hash_range` who pass the user filters, and may have events of the required selections.
     pub fn new(sources: &'a UnitSources<'a>, hash_range: HashRange) -> Result<Self, StorageError> {
-        let (mut numbering, mut blocks) = (UserNumbering::default(), Vec::new());
-        for UnitBlock { block, hash_range: block_range, has_entries } in &sources.blocks {
-            let indexes = block_range.intersect(hash_range).map_or(Ok(0..0), |range| block.find_users(range))?;
-            blocks.push(BlockUsers {
-                numbers: numbering.assign_numbers(block, indexes.clone(), has_entries.as_deref())?,
-                indexes,
-            });
-        }
-        let member_count = numbering.user_count as usize;
-        let (blocks, is_member) = (blocks.into(), vec![true; member_count]);
-        let mut users = Self { sources, blocks, is_member, member_count, chunk: Rc::default() };
-        for &selection_index in &sources.plan.required_selections {
-            // A pass that leaves most users is not worth its cost.
-            let unit_user_count: usize = sources.blocks.iter().map(|block| block.block.info().user_count).sum();
-            if 2 * sources.count_entries(selection_index) < unit_user_count {
+        let (blocks, members) = number_users(sources, hash_range)?;
+        let mut users = Self { sources, blocks: blocks.into(), members, chunk: Rc::default() };
+        let mut required_selections = sources.plan.required_selections.clone();
+        required_selections.sort_by_key(|index| sources.count_entries(*index));
+        for selection_index in required_selections {
+            // Reading entries to remove few users is not worth its cost.
+            if 2 * sources.count_entries(selection_index) < sources.count_users() {
                 users.retain_users_with(selection_index)?;
             }
         }
@@ -61,65 +48,52 @@ impl<'a> UserSet<'a> {
     }
 
     pub fn len(&self) -> usize {
-        self.member_count
+        self.members.count_indexes()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.member_count == 0
+        self.members.is_empty()
     }
 
-    /// Keeps the members whose element of `is_retained` is true.
-    pub(super) fn retain_users(&mut self, is_retained: &[bool]) {
-        self.is_member.iter_mut().zip(is_retained).for_each(|(is_member, is_retained)| *is_member &= is_retained);
-        self.member_count = self.is_member.iter().map(|is_member| u32::from(*is_member)).sum::<u32>() as usize;
+    /// Returns the set of `members`, which must be among those of this one.
+    pub(super) fn with_members(&self, members: Bitmap) -> Self {
+        Self { sources: self.sources, blocks: self.blocks.clone(), members, chunk: self.chunk.clone() }
     }
 
-    pub(super) fn remove_member(&mut self, number: u32) {
-        self.is_member[number as usize] = false;
-        self.member_count -= 1;
+    /// Divides the members into sets that each make one [batch](Self::read_batch). None is empty.
+    pub fn split(&self) -> impl Iterator<Item = Self> {
+        self.members.split(BATCH_USER_COUNT).map(|members| self.with_members(members))
     }
 
     /// Removes and returns the members who certainly have no event of the selection `selection_index`.
     pub fn split_off_users_without(&mut self, selection_index: usize) -> Result<Self, StorageError> {
         let mut others = self.clone();
         self.retain_users_with(selection_index)?;
-        others.is_member.iter_mut().zip(&self.is_member).for_each(|(is_member, is_kept)| *is_member &= !is_kept);
-        others.member_count -= self.member_count;
+        others.members.subtract(&self.members);
         Ok(others)
     }
 
     /// Removes the members who certainly have no event of the selection `selection_index`.
     pub fn retain_users_with(&mut self, selection_index: usize) -> Result<(), StorageError> {
-        self.retain_users(&self.find_users_with(selection_index)?);
+        self.members = self.find_candidates(selection_index, self.get_times(selection_index))?.possible;
         Ok(())
     }
 
-    /// Returns, by number, whether a member may have an event of the selection `selection_index`.
-    fn find_users_with(&self, selection_index: usize) -> Result<Vec<bool>, StorageError> {
-        let (mut has_rows, times) = (vec![false; self.is_member.len()], self.get_times(selection_index));
-        self.visit_entries(selection_index, |bound, chunk| {
-            // An index has already removed nearly all entries that have no match.
-            if (!bound.source.test.accepts_all() && bound.entries.is_none()) || !bound.source.is_within(times) {
-                Self::read_matching_rows(bound, chunk, times)?;
-            }
-            chunk.indexes.iter().for_each(|index| has_rows[chunk.users[usize::from(*index)] as usize] = true);
-            Ok(())
-        })?;
-        Ok(has_rows)
-    }
-
-    fn get_times(&self, selection_index: usize) -> &'a Range<i64> {
+    fn get_times(&self, selection_index: usize) -> &'a Range<Timestamp> {
         &self.sources.plan.selections[selection_index].times
     }
 
-    /// Reads the rows of `chunk`, and drops the entries that can be seen cheaply to have no match in `times`.
-    #[inline]
-    fn read_matching_rows(bound: &BoundSource, chunk: &mut EntryChunk, times: &Range<i64>) -> Result<(), StorageError> {
-        chunk.read_rows(bound, times)?;
-        if !bound.source.test.accepts_all() {
-            chunk.count_matches(bound);
-        }
-        Ok(())
+    /// Returns the entries of the members for which `bound` is valid.
+    pub(super) fn select_entries(&self, bound: &BoundSource) -> Result<Bitmap, StorageError> {
+        let block_users = self.blocks[bound.block_index].find_indexes(&self.members);
+        let mut entries = block_users.extract(bound.source.section.user_bitmap()?);
+        bound.entries.iter().for_each(|valid_entries| entries.intersect(valid_entries));
+        Ok(entries)
+    }
+
+    /// Returns the numbers of the users of `entries`, which are members' entries of `bound`.
+    pub(super) fn find_users(&self, bound: &BoundSource, entries: &Bitmap) -> Result<Bitmap, StorageError> {
+        Ok(self.blocks[bound.block_index].find_numbers(entries.deposit(bound.source.section.user_bitmap()?)))
     }
 
     /// Passes the members' entries in the selection `selection_index` to `visit`, with the numbers of their users.
@@ -130,96 +104,56 @@ impl<'a> UserSet<'a> {
         selection_index: usize,
         mut visit: impl FnMut(&'a BoundSource<'a>, &mut EntryChunk) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        let chunk = &mut *self.chunk.borrow_mut();
-        for bound in self.sources.selections[selection_index].iter().rev().filter(|_| !self.is_empty()) {
-            let (BlockUsers { indexes, numbers }, section) = (&self.blocks[bound.block_index], bound.source.section);
-            let is_whole_block = indexes.len() == self.sources.blocks[bound.block_index].block.info().user_count;
-            let entries =
-                if is_whole_block { 0..section.entry_count() } else { section.find_entries(indexes.clone())? };
-            let (user_indexes, first_index) = (section.user_indexes()?, indexes.start as u32);
-            prefetch_entries(bound, entries.clone())?;
-            for entries in split_rows(entries, CHUNK_LEN) {
-                chunk.select_entries(entries, bound.entries.as_deref(), &user_indexes);
-                if chunk.indexes.is_empty() {
-                    continue;
-                }
-                let EntryChunk { indexes, users, .. } = chunk;
-                users.iter_mut().for_each(|user| *user = user.wrapping_sub(first_index));
-                if let Some(numbers) = numbers {
-                    for index in indexes.iter().map(|index| usize::from(*index)) {
-                        users[index] = numbers[users[index] as usize];
-                    }
-                }
-                if self.member_count < self.is_member.len() {
-                    let is_member = &self.is_member[..];
-                    indexes.update_and_retain(|&mut index| is_member[users[usize::from(index)] as usize]);
-                }
-                if !indexes.is_empty() {
-                    visit(bound, chunk)?;
-                }
-            }
+        for bound in self.sources.selections[selection_index].iter().rev() {
+            self.chunk.borrow_mut().visit_chunks(&self.select_entries(bound)?, |chunk| {
+                chunk.read_users(bound.source.section)?;
+                self.blocks[bound.block_index].replace_indexes(&mut chunk.users[..chunk.len]);
+                visit(bound, chunk)
+            })?;
         }
         Ok(())
     }
 
-    /// Returns the ascending numbers of the members. A batch numbers its users by their indexes in this list.
-    pub(super) fn list_members(&self) -> Vec<u32> {
-        let mut members = Vec::with_capacity(self.member_count + 1);
-        for (flags, first_number) in self.is_member.chunks(16).zip((0..).step_by(16)) {
-            if flags != [false; 16] {
-                flags.iter().zip(first_number..).for_each(|(is_member, number)| members.push_if(*is_member, number));
-            }
-        }
-        members
-    }
-
-    /// Returns, by number, the index of each user in `members`.
-    pub(super) fn index_members(&self, members: &[u32]) -> Vec<u32> {
-        let mut indexes = vec![0; self.is_member.len()];
-        members.iter().zip(0..).for_each(|(number, index)| indexes[*number as usize] = index);
-        indexes
-    }
-
     /// Returns the hash and id of each user of [`Self::read_batch`].
     pub fn list_user_ids(&self) -> Result<Vec<(u64, StoredId<'a>)>, StorageError> {
-        let mut users = vec![None; self.is_member.len()];
-        for (UnitBlock { block, .. }, BlockUsers { indexes, numbers }) in self.sources.blocks.iter().zip(&*self.blocks)
-        {
-            let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
-            for (offset, index) in indexes.clone().enumerate() {
-                let number = numbers.as_ref().map_or(offset, |numbers| numbers[offset] as usize);
-                if number != NO_NUMBER as usize && self.is_member[number] {
-                    users[number] = Some((hashes.get(index) as u64, ids.get(index)));
-                }
+        let (mut users, ranks) = (vec![None; self.len()], self.members.build_ranks());
+        for (unit_block, numbers) in self.sources.blocks.iter().zip(&*self.blocks) {
+            let (hashes, ids) = (unit_block.block.user_hashes()?, unit_block.block.user_ids()?);
+            let indexes = Vec::from_iter(numbers.find_indexes(&self.members).iter().map(|index| index as u32));
+            let mut batch_numbers = indexes.clone();
+            numbers.replace_indexes(&mut batch_numbers);
+            ranks.replace_indexes(&mut batch_numbers);
+            for (index, number) in indexes.into_iter().zip(batch_numbers) {
+                users[number as usize] = Some((hashes.get(index as usize) as u64, ids.get(index as usize)));
             }
         }
         Ok(users.into_iter().flatten().collect())
     }
 
-    /// Returns the members with their rows in all selections of the analysis.
+    /// Returns the members with their rows in all selections of the analysis. A large set should be
+    /// [split](Self::split) first.
     pub fn read_batch(&self) -> Result<Batch<'a>, StorageError> {
         let plan = self.sources.plan;
-        self.read_selections(plan.selections.len() - plan.user_filter_counts.len())
+        self.read_selections(0..plan.selections.len() - plan.user_filter_counts.len())
     }
 
-    /// Returns the members with their rows in the first `selection_count` selections.
-    pub fn read_selections(&self, selection_count: usize) -> Result<Batch<'a>, StorageError> {
-        let indexes = if self.member_count < self.is_member.len() {
-            self.index_members(&self.list_members())
-        } else {
-            Vec::new()
-        };
-        let get_batch_number = |number: u32| indexes.get(number as usize).copied().unwrap_or(number);
+    /// Returns the members, numbered in their order from 0, with their rows in `selections`.
+    pub fn read_selections(&self, selections: Range<usize>) -> Result<Batch<'a>, StorageError> {
+        let (member_count, ranks) = (self.len(), self.members.build_ranks());
         let read_selection = |selection_index| {
-            let capacity = self.sources.count_entries(selection_index).min(2 * self.member_count);
-            let mut cursors = Cursors::new(self.member_count, capacity);
+            let capacity = self.sources.count_entries(selection_index).min(2 * member_count);
+            let mut cursors = Cursors::new(member_count, capacity);
             self.visit_entries(selection_index, |bound, chunk| {
-                Self::read_matching_rows(bound, chunk, self.get_times(selection_index))?;
-                chunk.add_cursors(bound, get_batch_number, &mut cursors);
+                ranks.replace_indexes(&mut chunk.users[..chunk.len]);
+                chunk.read_rows(bound, self.get_times(selection_index))?;
+                if !bound.source.test.accepts_all() {
+                    chunk.count_matches(bound);
+                }
+                chunk.add_cursors(bound, &mut cursors);
                 Ok(())
             })?;
             Ok::<_, StorageError>(cursors)
         };
-        Ok(Batch::new(self.member_count, (0..selection_count).map(read_selection).collect::<Result<_, _>>()?))
+        Ok(Batch::new(member_count, selections.map(read_selection).collect::<Result<_, _>>()?))
     }
 }

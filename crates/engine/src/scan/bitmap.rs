@@ -1,0 +1,257 @@
+//! Sets of users or entries, and the translation between the two numberings.
+//!
+//! The entries of a section are numbered in the order of their users. So a set of users becomes the set of their
+//! entries by [extracting](Bitmap::extract) the bits of the users who have one, 64 users with one instruction.
+
+use std::ops::Range;
+
+use fearless_simd::{Level, dispatch};
+
+use crate::scan::simd::{deposit_bits, extract_bits, vectorize};
+
+pub(crate) const WORD_BITS: usize = u64::BITS as usize;
+
+/// A set of indexes. The bits past its words are clear.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Bitmap {
+    words: Vec<u64>,
+}
+
+impl From<Vec<u64>> for Bitmap {
+    fn from(words: Vec<u64>) -> Self {
+        Self { words }
+    }
+}
+
+impl FromIterator<usize> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        let mut bitmap = Self::default();
+        indexes.into_iter().for_each(|index| bitmap.insert(index));
+        bitmap
+    }
+}
+
+impl Bitmap {
+    pub fn from_range(indexes: Range<usize>) -> Self {
+        let mut words = vec![0; indexes.end.div_ceil(WORD_BITS)];
+        if !indexes.is_empty() {
+            words[indexes.start / WORD_BITS..].fill(u64::MAX);
+            words[indexes.start / WORD_BITS] &= u64::MAX << (indexes.start % WORD_BITS);
+            words[(indexes.end - 1) / WORD_BITS] &= u64::MAX >> (indexes.end.wrapping_neg() % WORD_BITS);
+        }
+        Self { words }
+    }
+
+    pub fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    /// Returns whether every index is below `bound`.
+    pub fn is_below(&self, bound: usize) -> bool {
+        iter_bits(self.words.get(bound / WORD_BITS..).unwrap_or_default()).all(|index| index < bound % WORD_BITS)
+    }
+
+    #[inline]
+    pub fn insert(&mut self, index: usize) {
+        if index / WORD_BITS >= self.words.len() {
+            self.words.resize(index / WORD_BITS + 1, 0);
+        }
+        self.words[index / WORD_BITS] |= 1 << (index % WORD_BITS);
+    }
+
+    pub fn count_indexes(&self) -> usize {
+        vectorize(
+            #[inline(always)]
+            || count_bits(&self.words),
+        )
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.words.iter().all(|word| *word == 0)
+    }
+
+    pub fn intersect(&mut self, other: &Self) {
+        self.words.truncate(other.words.len());
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word &= other);
+    }
+
+    pub fn subtract(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word &= !other);
+    }
+
+    pub fn unite(&mut self, mut other: Self) {
+        if self.words.len() < other.words.len() {
+            std::mem::swap(self, &mut other);
+        }
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
+    }
+
+    /// Iterates in ascending order.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        iter_bits(&self.words)
+    }
+
+    /// Returns the rank among `positions` of each index that is also one of those.
+    pub fn extract(&self, positions: &[u64]) -> Self {
+        let words = &self.words[..self.words.len().min(positions.len())];
+        let start = words.iter().position(|word| *word != 0).unwrap_or(words.len());
+        let mut ranks = vec![0; words.len() + 1];
+        let end_rank = dispatch!(Level::new(), simd => {
+            let (mut rank, mut pending_bits) = (count_bits(&positions[..start]), 0);
+            for (word, positions) in words[start..].iter().zip(&positions[start..]) {
+                let bits = u128::from(extract_bits(simd, *word, *positions)) << (rank % WORD_BITS) | pending_bits;
+                let next_rank = rank + positions.count_ones() as usize;
+                ranks[rank / WORD_BITS] = bits as u64;
+                pending_bits = bits >> (WORD_BITS * usize::from(next_rank / WORD_BITS > rank / WORD_BITS));
+                rank = next_rank;
+            }
+            ranks[rank / WORD_BITS] = pending_bits as u64;
+            rank
+        });
+        ranks.truncate(end_rank.div_ceil(WORD_BITS));
+        Self { words: ranks }
+    }
+
+    /// Returns those of `positions` whose rank is in the set. It is the inverse of [`Self::extract`].
+    pub fn deposit(&self, positions: &[u64]) -> Self {
+        let get_word = |index: usize| u128::from(self.words.get(index).copied().unwrap_or(0));
+        let mut words = vec![0; positions.len()];
+        dispatch!(Level::new(), simd => {
+            let mut rank = 0;
+            for (word, positions) in words.iter_mut().zip(positions) {
+                let bits = get_word(rank / WORD_BITS + 1) << WORD_BITS | get_word(rank / WORD_BITS);
+                *word = deposit_bits(simd, (bits >> (rank % WORD_BITS)) as u64, *positions);
+                rank += positions.count_ones() as usize;
+            }
+        });
+        Self { words }
+    }
+
+    /// Divides the set into consecutive parts of about `max_len` indexes, none of them empty.
+    pub fn split(&self, max_len: usize) -> impl Iterator<Item = Self> {
+        let (mut start, mut remaining_len) = (0, self.count_indexes());
+        let part_len = remaining_len.div_ceil(remaining_len.div_ceil(max_len).max(1));
+        std::iter::from_fn(move || {
+            let (mut end, mut len) = (start, 0);
+            vectorize(
+                #[inline(always)]
+                || {
+                    while len < part_len.min(remaining_len) {
+                        (len, end) = (len + self.words[end].count_ones() as usize, end + 1);
+                    }
+                },
+            );
+            let mut words = vec![0; end];
+            words[start..].copy_from_slice(&self.words[start..end]);
+            (start, remaining_len) = (end, remaining_len - len);
+            (len > 0).then_some(Self { words })
+        })
+    }
+
+    /// Returns a table for finding the ranks of the indexes.
+    pub fn build_ranks(&self) -> Ranks<'_> {
+        let first_word_index = self.words.iter().position(|word| *word != 0).unwrap_or(0);
+        let words = &self.words[first_word_index..];
+        let mut word_ranks = vec![0; words.len()];
+        vectorize(
+            #[inline(always)]
+            || {
+                let mut rank = 0;
+                for (word_rank, word) in word_ranks.iter_mut().zip(words) {
+                    (*word_rank, rank) = (rank, rank + word.count_ones());
+                }
+            },
+        );
+        Ranks { first_word_index, words, word_ranks }
+    }
+}
+
+/// The *rank* of an index of a set is the number of smaller ones.
+pub(crate) struct Ranks<'a> {
+    first_word_index: usize,
+    words: &'a [u64],
+    word_ranks: Vec<u32>,
+}
+
+impl Ranks<'_> {
+    /// Replaces each of `indexes`, which must be in the set, by its rank.
+    pub fn replace_indexes(&self, indexes: &mut [u32]) {
+        let (words, word_ranks) = (self.words, &self.word_ranks[..self.words.len()]);
+        vectorize(
+            #[inline(always)]
+            || {
+                for index in indexes {
+                    let word_index = *index as usize / WORD_BITS - self.first_word_index;
+                    *index =
+                        word_ranks[word_index] + (words[word_index] & ((1 << (*index % u64::BITS)) - 1)).count_ones();
+                }
+            },
+        );
+    }
+}
+
+#[inline(always)]
+fn count_bits(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+/// Iterates over the set bits of `words` in ascending order.
+#[inline]
+fn iter_bits(words: &[u64]) -> impl Iterator<Item = usize> {
+    words.iter().enumerate().flat_map(|(word_index, &(mut word))| {
+        std::iter::from_fn(move || {
+            let bit = (word != 0).then(|| word.trailing_zeros() as usize)?;
+            word &= word - 1;
+            Some(word_index * WORD_BITS + bit)
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_sets() -> Vec<Vec<usize>> {
+        let ranges = [0..0, 0..1, 0..64, 63..65, 128..192, 5..700, 300..1000];
+        let list_steps = |range: Range<usize>| [1, 2, 7, 150].map(|step| range.clone().step_by(step).collect());
+        ranges.into_iter().flat_map(list_steps).collect()
+    }
+
+    #[test]
+    fn a_range_has_exactly_its_indexes() {
+        for range in [0..0, 0..1, 0..64, 63..65, 64..64, 70..70, 70..128, 5..700] {
+            assert!(Bitmap::from_range(range.clone()).iter().eq(range));
+        }
+    }
+
+    #[test]
+    fn extraction_gives_ranks_and_deposit_reverses_it() {
+        for (indexes, positions) in
+            list_sets().iter().flat_map(|left| list_sets().into_iter().map(move |it| (left, it)))
+        {
+            let expected_ranks =
+                Vec::from_iter((0..positions.len()).filter(|rank| indexes.contains(&positions[*rank])));
+            let position_bitmap = Bitmap::from_iter(positions.iter().copied());
+            let ranks = Bitmap::from_iter(indexes.iter().copied()).extract(position_bitmap.words());
+            assert_eq!(Vec::from_iter(ranks.iter()), expected_ranks);
+            assert!(
+                ranks.deposit(position_bitmap.words()).iter().eq(expected_ranks.iter().map(|rank| positions[*rank]))
+            );
+        }
+    }
+
+    #[test]
+    fn parts_are_bounded_and_rank_their_own_indexes() {
+        for indexes in list_sets() {
+            let parts = Vec::from_iter(Bitmap::from_iter(indexes.iter().copied()).split(100));
+            assert!(parts.iter().flat_map(Bitmap::iter).eq(indexes));
+            for part in parts {
+                let mut ranks = Vec::from_iter(part.iter().map(|index| index as u32));
+                part.build_ranks().replace_indexes(&mut ranks);
+                assert!((1..100 + WORD_BITS).contains(&ranks.len()));
+                assert!(ranks.iter().copied().eq(0..ranks.len() as u32));
+            }
+        }
+    }
+}
