@@ -1,11 +1,11 @@
 """Erasure, expiry and dropping a dataset, against a real node."""
 
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 
 import pandas as pd
 import pytest
 
-from userseq import Client, Count, RequestError
+from userseq import Client, Count, Event, Property, RequestError
 
 
 def test_erasure_deletes_only_the_listed_users(client: Client, dataset: str) -> None:
@@ -30,3 +30,21 @@ def test_dropped_dataset_is_not_found(client: Client, dataset: str) -> None:
     client.drop_dataset(dataset)
     with pytest.raises(RequestError, match="does not exist"):
         client.get_dataset(dataset)
+
+
+def test_a_load_replaces_its_range_and_an_erasure_takes_a_matcher(client: Client, dataset: str) -> None:
+    def create_frame(*hours: int) -> pd.DataFrame:
+        timestamps = [datetime(2024, 3, 1) + timedelta(hours=hour) for hour in hours]
+        return pd.DataFrame({"user_id": "1", "timestamp": timestamps, "event_type": "click", "hour": hours})
+
+    def list_hours() -> list[int]:
+        return [row["group"][0] for row in client.query(dataset, Count(breakdown=["hour"])).rows]
+
+    day = (date(2024, 3, 1), date(2024, 3, 2))
+    client.load(dataset, create_frame(-1, 0, 5, 24))
+    with pytest.raises(RequestError, match="2024-03-02T00:00:00Z, but the load replaces"):
+        client.load(dataset, create_frame(7, 24), replace_range=day)
+    client.load(dataset, create_frame(7, 8), replace_range=day)
+    assert list_hours() == [-1, 7, 8, 24]
+    client.erase_events(dataset, Event(where=[Property("hour").ne(8)]), start=day[0], end=day[1])
+    assert list_hours() == [-1, 8, 24]

@@ -1,8 +1,11 @@
 //! The bodies of deletions.
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DeletionFilter, Error, format_timestamp, parse_timestamp};
+use serde_json::value::RawValue;
+use userseq_model::{DeletionFilter, Error, EventSelection, Schema, format_bounds, format_timestamp, parse_timestamp};
 use utoipa::ToSchema;
+
+use super::parse_range;
 
 /// A user id. An integer equals its decimal spelling.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -14,8 +17,8 @@ pub enum UserId {
     Integer(i64),
 }
 
-/// Deletes events of earlier commits. It has exactly one field.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+/// Deletes events of earlier commits. It has `user_ids`, or `before`, or any of the other fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeletionRequest {
     /// The users whose events are erased.
@@ -24,33 +27,55 @@ pub struct DeletionRequest {
     /// The time, in RFC 3339, before which all events are deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before: Option<String>,
+    /// The start of the range whose events are deleted, in RFC 3339 or as a date in UTC.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
+    /// The first instant after that range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to: Option<String>,
+    /// A matcher that the deleted events must pass.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub events: Option<Box<RawValue>>,
 }
 
 impl From<&DeletionFilter> for DeletionRequest {
     fn from(filter: &DeletionFilter) -> Self {
         match filter {
             DeletionFilter::Users(user_ids) => {
-                Self { user_ids: Some(user_ids.iter().cloned().map(UserId::Text).collect()), before: None }
+                Self { user_ids: Some(user_ids.iter().cloned().map(UserId::Text).collect()), ..Self::default() }
             }
-            DeletionFilter::Before(cutoff) => Self { user_ids: None, before: Some(format_timestamp(*cutoff)) },
+            DeletionFilter::Before(cutoff) => Self { before: Some(format_timestamp(*cutoff)), ..Self::default() },
+            DeletionFilter::Events(events) => {
+                let [from, to] = format_bounds(events.range());
+                let matcher = RawValue::from_string(events.matcher_json().to_owned()).expect("a matcher is valid JSON");
+                Self { from, to, events: Some(matcher), ..Self::default() }
+            }
         }
     }
 }
 
-impl TryFrom<DeletionRequest> for DeletionFilter {
-    type Error = Error;
-
-    fn try_from(request: DeletionRequest) -> Result<Self, Error> {
+impl DeletionRequest {
+    /// Validates the request for a dataset with `schema`.
+    pub fn into_filter(self, schema: &Schema) -> Result<DeletionFilter, Error> {
         let spell_id = |user_id| match user_id {
             UserId::Text(text) => text,
             UserId::Integer(value) => value.to_string(),
         };
-        match (request.user_ids, request.before) {
-            (Some(user_ids), None) => Ok(Self::Users(user_ids.into_iter().map(spell_id).collect())),
-            (None, Some(time)) => {
-                parse_timestamp(&time).map(Self::Before).map_err(|error| error.with_context("before"))
+        let has_selection = self.from.is_some() || self.to.is_some() || self.events.is_some();
+        match (self.user_ids, self.before, has_selection) {
+            (Some(user_ids), None, false) => Ok(DeletionFilter::Users(user_ids.into_iter().map(spell_id).collect())),
+            (None, Some(time), false) => {
+                parse_timestamp(&time).map(DeletionFilter::Before).map_err(|error| error.with_context("before"))
             }
-            _ => Err(Error::invalid_request("a deletion must have either user_ids or before")),
+            (None, None, true) => {
+                let range = parse_range(self.from.as_deref(), self.to.as_deref())?;
+                EventSelection::new(range, self.events.as_deref().map(RawValue::get), schema)
+                    .map(DeletionFilter::Events)
+            }
+            _ => Err(Error::invalid_request(
+                "a deletion must have either user_ids or before, or else any of from, to and events",
+            )),
         }
     }
 }
@@ -76,8 +101,10 @@ pub struct DeletionSummary {
     pub sequence: u64,
     /// The number of users that an erasure listed.
     pub user_count: Option<u64>,
-    /// The cutoff of an expiry.
+    /// The cutoff of an expiry, or the end of a deleted range.
     pub before: Option<String>,
+    /// The start of a deleted range.
+    pub from: Option<String>,
 }
 
 /// Sets or removes the time to live of a dataset.

@@ -1,7 +1,10 @@
 //! The bodies of bulk loads.
 
+use std::ops::Range;
+
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
-use userseq_model::{ConflictPolicy, Timestamp};
+use userseq_model::{ConflictPolicy, Error, Timestamp, build_range, format_timestamp, parse_instant};
 use utoipa::ToSchema;
 
 use super::DatasetDefinition;
@@ -16,6 +19,33 @@ pub struct LoadRequest {
     /// A checksum of the input. Repeating the idempotency key with another one does not return the first load.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<u32>,
+    /// Makes the commit delete the events that this range has now. All rows must lie in it. It needs the role `admin`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replace: Option<TimeRange>,
+}
+
+/// A time range. Each bound is in RFC 3339, or a date in UTC.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TimeRange {
+    /// The first instant.
+    pub from: String,
+    /// The first instant after the range.
+    pub to: String,
+}
+
+impl From<&Range<Timestamp>> for TimeRange {
+    fn from(range: &Range<Timestamp>) -> Self {
+        Self { from: format_timestamp(range.start), to: format_timestamp(range.end) }
+    }
+}
+
+/// Parses the fields `from` and `to` of a request. Each is in RFC 3339 or a date in UTC, and unbounded if absent.
+pub fn parse_range(from: Option<&str>, to: Option<&str>) -> Result<Range<Timestamp>, Error> {
+    let parse = |name, text: Option<&str>| {
+        text.map(|text| parse_instant(text, &TimeZone::UTC)).transpose().map_err(|error| error.with_context(name))
+    };
+    build_range(parse("from", from)?, parse("to", to)?)
 }
 
 /// A bulk load. Beginning it again with the same idempotency key reports its progress.

@@ -17,7 +17,7 @@ use userseq_runtime::{Peer, Request};
 use crate::Node;
 use crate::context::create_unavailable_error;
 use crate::multicast::{Multicast, call_nodes, call_storing_nodes, register_relay};
-use crate::replica::{PrepareExpiry, find_unpurged_files};
+use crate::replica::{PrepareDeletion, find_unpurged_files};
 
 /// Asks whether the recipient's disk may have events that were deleted up to `sequence`.
 #[derive(Serialize, Deserialize)]
@@ -57,12 +57,19 @@ impl Node {
     ) -> Result<Sequence> {
         filter.validate()?;
         let dataset_id = self.refresh_dataset(dataset_name).await?.id;
-        if let DeletionFilter::Before(cutoff) = filter {
-            let preparation = call_storing_nodes(&self.context, PrepareExpiry { dataset_id, cutoff });
+        let filter = Arc::new(filter);
+        if !matches!(*filter, DeletionFilter::Users(_)) {
+            let preparation = call_storing_nodes(&self.context, PrepareDeletion { dataset_id, filter: filter.clone() });
             let _ = tokio::time::timeout(self.context.settings().bulk_rpc_timeout, preparation).await;
         }
-        let key = self.create_deletion_key(idempotency_key, &(dataset_name, &filter));
-        Ok(self.catalog().propose(DeleteEvents { dataset_id, filter: Arc::new(filter), key }).await?)
+        let key = match &*filter {
+            // A selection holds the schema too, which may change between two attempts.
+            DeletionFilter::Events(events) => {
+                self.create_deletion_key(idempotency_key, &(dataset_name, events.range(), events.matcher_json()))
+            }
+            filter => self.create_deletion_key(idempotency_key, &(dataset_name, filter)),
+        };
+        Ok(self.catalog().propose(DeleteEvents { dataset_id, filter, key }).await?)
     }
 
     /// Commits the removal of a dataset, and returns its sequence.

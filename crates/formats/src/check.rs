@@ -38,6 +38,9 @@ pub struct CheckReport {
     pub event_types: BTreeMap<String, u64>,
     /// The earliest and the latest timestamp, in RFC 3339.
     pub time_range: Option<[String; 2]>,
+    /// The events that a load which replaces a time range would delete. Only a caller with a cluster can count them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deleted_event_count: Option<u64>,
     /// Inferred types and spellings that may be unintended.
     pub notes: Vec<String>,
     /// The number of invalid rows, plus the number of inputs that cannot be read to their end, plus 1 if too many
@@ -89,6 +92,7 @@ pub fn check_inputs(inputs: &[Input], schema: Option<&Schema>, on_conflict: Conf
         event_types,
         rounded_value_count,
         time_range: time_range.map(|range| range.map(format_timestamp)),
+        deleted_event_count: None,
         notes,
         problem_count,
         problems,
@@ -183,6 +187,9 @@ impl fmt::Display for CheckReport {
         }
         if self.duplicate_count + self.conflict_count > 0 {
             write!(formatter, "\nOf those, duplicates: {}; conflicts: {}", self.duplicate_count, self.conflict_count)?;
+        }
+        if let Some(event_count) = self.deleted_event_count {
+            write!(formatter, "\nEvents that the load would delete: {event_count}")?;
         }
         writeln!(formatter, "\nProperties: {}", self.properties.len())?;
         for (name, property_type) in &self.properties {

@@ -1,9 +1,11 @@
 //! The formats, and the options that adapt a file to the event model.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use jiff::tz::TimeZone;
+use userseq_model::Timestamp;
 
 use crate::RejectedRows;
 
@@ -165,6 +167,8 @@ pub struct ReadOptions {
     pub partition_values: Vec<(String, Option<String>)>,
     /// The time zone of timestamps that have no offset; by default UTC.
     pub timezone: Option<TimeZone>,
+    /// The time range that the load replaces. A row outside it is invalid.
+    pub replaced_range: Option<Range<Timestamp>>,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Event, Result, Timestamp, format_timestamp};
+use crate::{Error, Event, EventSelection, Result, Timestamp, format_timestamp};
 
 /// The most users that one commit erases. Every node holds the list until the commit leaves the log.
 pub const MAX_ERASED_USER_COUNT: usize = 10_000;
@@ -19,6 +19,8 @@ pub enum DeletionFilter {
     Users(BTreeSet<String>),
     /// The events whose timestamp is less than this one.
     Before(Timestamp),
+    /// The events in a time range that pass a matcher.
+    Events(EventSelection),
 }
 
 impl DeletionFilter {
@@ -40,6 +42,7 @@ impl DeletionFilter {
         match self {
             Self::Users(user_ids) => user_ids.contains(&event.user_id.as_id().to_string()),
             Self::Before(cutoff) => event.timestamp < *cutoff,
+            Self::Events(selection) => selection.contains(event),
         }
     }
 }
@@ -50,6 +53,7 @@ impl fmt::Debug for DeletionFilter {
         match self {
             Self::Users(user_ids) => write!(formatter, "the events of {} users", user_ids.len()),
             Self::Before(cutoff) => write!(formatter, "the events before {}", format_timestamp(*cutoff)),
+            Self::Events(selection) => selection.fmt(formatter),
         }
     }
 }

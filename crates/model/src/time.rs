@@ -1,5 +1,7 @@
 //! Timestamps and durations, both in microseconds.
 
+use jiff::tz::TimeZone;
+
 use crate::{Error, Result};
 
 /// Microseconds since 1970-01-01T00:00:00Z, from [`MIN_TIMESTAMP`] to [`MAX_TIMESTAMP`].
@@ -51,6 +53,16 @@ pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
     text.parse::<jiff::Timestamp>()
         .map(|timestamp| timestamp.as_microsecond())
         .map_err(|error| Error::invalid_request(format!("invalid timestamp {text:?}: {error}")))
+}
+
+/// Parses an RFC 3339 timestamp, or a date or local time in `timezone`. A date means its first instant.
+pub fn parse_instant(text: &str, timezone: &TimeZone) -> Result<Timestamp> {
+    let instant = text.parse::<jiff::Timestamp>().or_else(|_| timezone.to_timestamp(text.parse()?));
+    instant.map(|instant| instant.as_microsecond()).map_err(|_| {
+        Error::invalid_request(format!(
+            "expected an RFC 3339 timestamp or a date such as \"2026-11-01\", found {text:?}"
+        ))
+    })
 }
 
 /// Returns by how many seconds `watermark` trails `now`. A clock that is behind the watermark gives 0.

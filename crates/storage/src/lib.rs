@@ -14,6 +14,7 @@ mod mask;
 mod options;
 mod packed;
 mod run;
+mod selection;
 mod slice;
 mod snapshot;
 mod store;

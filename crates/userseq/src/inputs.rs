@@ -50,7 +50,7 @@ pub struct InputArguments {
     float_labels: Option<FloatLabels>,
     /// The IANA time zone of timestamps that have no offset [default: UTC]
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
-    timezone: Option<TimeZone>,
+    pub timezone: Option<TimeZone>,
     /// Skip invalid rows and write them to FILE, instead of failing
     #[arg(long, value_name = "FILE")]
     rejected_rows: Option<PathBuf>,
@@ -74,6 +74,7 @@ impl InputArguments {
             float_labels: self.float_labels,
             partition_values: Vec::new(),
             timezone: self.timezone.clone(),
+            replaced_range: None,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
     }

@@ -16,6 +16,7 @@ mod output;
 mod progress;
 mod render;
 mod restart;
+mod selection;
 mod signals;
 mod upload;
 

@@ -19,12 +19,15 @@ from userseq._frames import DataFrame, PropertyType
 from userseq._json import convert_to_fields, encode_json
 from userseq._transport import Transport
 from userseq.errors import RequestError, UserseqError
+from userseq.matchers import Event, Instant
 from userseq.producer import Producer
 from userseq.queries import Query
 from userseq.result import Result
 
 # A commit returns only when the replicas have sorted the whole load.
 LOAD_COMMIT_TIMEOUT_SECONDS = 3600.0
+# The replicas get this long to find the events of a deletion before it commits.
+DELETION_TIMEOUT_SECONDS = 120.0
 DEFAULT_QUERY_TIMEOUT_SECONDS = 60.0
 UNIT_SECONDS = {"us": 1e-6, "ms": 1e-3, "s": 1, "m": 60, "h": 3600, "d": 86400}
 
@@ -131,16 +134,22 @@ class Client:
         *,
         idempotency_key: str | None = None,
         on_conflict: Literal["fail", "keep-first"] = "fail",
+        replace_range: tuple[Instant, Instant] | None = None,
     ) -> Commit:
         """Commit `frame` as one atomic bulk load, which replaces earlier copies of its events.
 
         A missing dataset is created with the frame's column types, and a failed load removes it again. The load fails
         if over 1% of an event type's rows have the identity of an earlier row but other values, unless `on_conflict`
         is `"keep-first"`.
+
+        With `replace_range`, a start and an excluded end, the commit also deletes the events that the dataset has in
+        that range, and every row must lie in it. Dates and times without a zone are in UTC.
         """
         table = _frames.convert_to_table(frame)
         fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
-        request = {"dataset": self._define_missing_dataset(dataset, table), "fingerprint": fingerprint}
+        request: dict[str, Any] = {"dataset": self._define_missing_dataset(dataset, table), "fingerprint": fingerprint}
+        if replace_range is not None:
+            request["replace"] = {"from": replace_range[0], "to": replace_range[1]}
         body = encode_json(request).encode()
         load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
         if load["committed"]:
@@ -169,9 +178,14 @@ class Client:
         """Delete the events of up to 10,000 users in one commit, and return its sequence. Later events are kept."""
         if isinstance(user_ids, str | bytes):
             raise TypeError(f"user_ids must be a collection of ids, not {type(user_ids).__name__}")
-        body = encode_json({"user_ids": list(user_ids)}).encode()
-        commit = self._request("POST", f"{_get_path(dataset)}/deletions", body, headers=_build_key_header(None))
-        return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
+        return self._delete_events(dataset, {"user_ids": list(user_ids)})
+
+    def erase_events(
+        self, dataset: str, events: Event | None = None, *, start: Instant | None = None, end: Instant | None = None
+    ) -> int:
+        """Delete the matches of `events` from `start` to just before `end` in one commit, and return its sequence."""
+        matcher = None if events is None else convert_to_fields(events)
+        return self._delete_events(dataset, {"events": matcher, "from": start, "to": end})
 
     def set_time_to_live(self, dataset: str, time_to_live: timedelta | str | None) -> Dataset:
         """Delete events once they reach an age such as `"90d"`, starting now. `None` keeps them forever."""
@@ -185,6 +199,13 @@ class Client:
     def is_purged(self, sequence: int) -> bool:
         """Return whether the bytes of the events that were deleted up to `sequence` have left every node's disk."""
         return bool(self._request("GET", f"/v1/cluster/purges/{sequence}")["is_complete"])
+
+    def _delete_events(self, dataset: str, request: Mapping[str, Any]) -> int:
+        path, body = f"{_get_path(dataset)}/deletions", encode_json(request).encode()
+        commit = self._request(
+            "POST", path, body, headers=_build_key_header(None), extra_seconds=DELETION_TIMEOUT_SECONDS
+        )
+        return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
     def _define_missing_dataset(self, dataset: str, table: pa.Table) -> dict[str, Any] | None:
         try:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import KW_ONLY, dataclass, field
-from datetime import timedelta
+from datetime import date, timedelta
 from decimal import Decimal
 from typing import TypeAlias
 
@@ -11,6 +11,8 @@ from userseq._json import FLATTENED
 Scalar: TypeAlias = str | int | float | Decimal | bool
 # A `timedelta`, or text such as "90s", "12h" or "30d".
 Duration: TypeAlias = timedelta | str
+# A `date`, a `datetime`, or text in RFC 3339.
+Instant: TypeAlias = date | str
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 //! The file `catalog/raft/checkpoint`: one frame that holds a [`Content`].
 //!
-//! Versions 1 to 3 have only the leading fields of [`CatalogState`]. The later ones take their defaults.
+//! Versions 1 to 4 have only the leading fields of [`CatalogState`]. The later ones take their defaults.
 
 use std::{fmt, io};
 
@@ -15,10 +15,11 @@ use super::machine::{CheckpointMeta, to_io_error};
 use crate::CatalogState;
 
 pub(super) const PATH: &str = "catalog/raft/checkpoint";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const VERSION_1_STATE_FIELD_COUNT: usize = 24;
 const VERSION_2_STATE_FIELD_COUNT: usize = 27;
 const VERSION_3_STATE_FIELD_COUNT: usize = 28;
+const VERSION_4_STATE_FIELD_COUNT: usize = 29;
 
 /// The result of the applied entries. A clone takes constant time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,6 +39,7 @@ impl Content {
             1 => Self::decode_leading_fields::<VERSION_1_STATE_FIELD_COUNT>(payload),
             2 => Self::decode_leading_fields::<VERSION_2_STATE_FIELD_COUNT>(payload),
             3 => Self::decode_leading_fields::<VERSION_3_STATE_FIELD_COUNT>(payload),
+            4 => Self::decode_leading_fields::<VERSION_4_STATE_FIELD_COUNT>(payload),
             _ => frame::decode_payload(payload),
         });
         content.map_err(|error| to_io_error(PATH, error))

@@ -101,4 +101,5 @@ define_commands![
     RecordUpgrade,
     WidenDataset,
     RecordLoadReport,
+    BeginReplacement,
 ];

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{DeletionFilter, Error, Timestamp};
 
 use super::{
-    CatalogState, Dataset, DatasetId, IdempotencyKey, LoadStatus, LogRecord, Proposal, Sequence, remove_where,
+    CatalogState, Dataset, DatasetId, IdempotencyKey, LoadId, LoadStatus, LogRecord, Proposal, Replacement, Sequence,
+    remove_where,
 };
 use crate::Rejection;
 
@@ -38,6 +39,10 @@ pub enum DeletionKind {
     Expiry(Timestamp),
     /// The dataset.
     Drop,
+    /// The events from the first time to the second that pass a matcher.
+    Selection(Timestamp, Timestamp),
+    /// The events from the first time to the second, for those of a bulk load with the same sequence.
+    Replacement(Timestamp, Timestamp),
 }
 
 /// A committed deletion.
@@ -47,7 +52,7 @@ pub struct Deletion {
     pub dataset_id: DatasetId,
     /// What it removed.
     pub kind: DeletionKind,
-    /// The events to hide. `None` for a dropped dataset, and at or below the log floor.
+    /// The events to hide. `None` for a dropped dataset or a replacement, and at or below the log floor.
     pub filter: Option<Arc<DeletionFilter>>,
     /// The catalog's clock at the commit.
     pub committed_at: Duration,
@@ -117,21 +122,37 @@ impl CatalogState {
     /// Commits the deletion of the events that match `filter` or, without one, of all events of the dataset.
     fn commit_deletion(
         &mut self,
-        mut dataset: Dataset,
+        dataset: Dataset,
         filter: Option<Arc<DeletionFilter>>,
         key: Option<IdempotencyKey>,
     ) -> Sequence {
-        let (sequence, dataset_id) = (self.allocate_sequence(), dataset.id);
+        let sequence = self.allocate_sequence();
         let kind = match filter.as_deref() {
             Some(DeletionFilter::Users(user_ids)) => DeletionKind::Erasure(user_ids.len() as u64),
             Some(DeletionFilter::Before(cutoff)) => DeletionKind::Expiry(*cutoff),
+            Some(DeletionFilter::Events(events)) => DeletionKind::Selection(events.range().start, events.range().end),
             None => DeletionKind::Drop,
         };
-        (dataset.deleted_sequence, dataset.is_provisional) = (sequence, false);
-        self.datasets.insert(dataset.name.clone(), Arc::new(dataset));
-        self.deletions.insert(sequence, Deletion { dataset_id, kind, filter, committed_at: self.clock, key });
+        let deletion = Deletion { dataset_id: dataset.id, kind, filter, committed_at: self.clock, key };
+        self.record_deletion(sequence, dataset, deletion);
         self.log.insert(sequence, LogRecord::Deletion(sequence));
         sequence
+    }
+
+    /// Records the deletion that is part of the commit `sequence` of a load, if that replaces a time range.
+    pub(super) fn record_replacement(&mut self, sequence: Sequence, load_id: LoadId) -> Result<(), Error> {
+        let Some(Replacement { range, .. }) = self.find_replacement(load_id) else { return Ok(()) };
+        let (dataset_id, kind) =
+            (self.get_load(load_id)?.dataset_id, DeletionKind::Replacement(range.start, range.end));
+        let deletion = Deletion { dataset_id, kind, filter: None, committed_at: self.clock, key: None };
+        self.record_deletion(sequence, Dataset::clone(self.get_dataset_by_id(dataset_id)?), deletion);
+        Ok(())
+    }
+
+    fn record_deletion(&mut self, sequence: Sequence, mut dataset: Dataset, deletion: Deletion) {
+        (dataset.deleted_sequence, dataset.is_provisional) = (sequence, false);
+        self.datasets.insert(dataset.name.clone(), Arc::new(dataset));
+        self.deletions.insert(sequence, deletion);
     }
 
     /// Commits the removal of `dataset`, and aborts its uncommitted loads.

@@ -268,6 +268,7 @@ impl Proposal for CommitLoad {
         let sequence = state.allocate_sequence();
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
         state.log.insert(sequence, LogRecord::Load(load_id));
+        state.record_replacement(sequence, load_id)?;
         Ok(sequence)
     }
 }

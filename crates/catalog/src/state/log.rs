@@ -86,7 +86,7 @@ pub enum Commit<'a> {
     Load(&'a Arc<Load>),
     /// An erasure, an expiry or the removal of a dataset.
     Deletion(&'a Deletion),
-    /// The batches of a segment whose copies are all lost. The commit of [`super::RecordLosses`] is a gap without batches.
+    /// The batches of a segment whose copies are all lost. A gap without batches only separates two snapshots.
     Gap(&'a [(DatasetId, Sequence)]),
 }
 
@@ -115,6 +115,13 @@ impl CatalogState {
     pub(super) fn allocate_sequence(&mut self) -> Sequence {
         self.last_sequence += 1;
         self.last_sequence
+    }
+
+    /// Commits a gap without batches, and returns its sequence.
+    pub(super) fn commit_gap(&mut self) -> Sequence {
+        let sequence = self.allocate_sequence();
+        self.log.insert(sequence, LogRecord::Gap(Arc::default()));
+        sequence
     }
 
     fn check_holders(&self, holders: &[NodeId]) -> Result<(), Rejection> {

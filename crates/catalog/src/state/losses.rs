@@ -168,8 +168,7 @@ impl Proposal for RecordLosses {
             }
         }
         // A snapshot without the lost events needs a sequence of its own.
-        let sequence = state.allocate_sequence();
-        state.log.insert(sequence, LogRecord::Gap(Arc::default()));
+        let sequence = state.commit_gap();
         for (dataset_id, range, commits) in self.losses.iter().cloned() {
             if state.get_dataset_by_id(dataset_id).is_ok() {
                 Arc::make_mut(state.losses.entry(dataset_id).or_default()).push(Loss { sequence, range, commits });

@@ -21,6 +21,7 @@ mod losses;
 mod members;
 mod offsets;
 mod placement;
+mod replacements;
 mod revocations;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -47,6 +48,7 @@ pub use members::*;
 pub use offsets::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
+pub use replacements::*;
 pub use revocations::*;
 
 /// The position of a commit in the commit order. The first commit has sequence 1; snapshot 0 is empty.
@@ -130,6 +132,10 @@ pub struct CatalogState {
     /// What becomes of the rows of the loads that are committed or about to be. Earlier releases recorded nothing.
     #[serde(default)]
     pub load_reports: OrdMap<LoadId, Arc<userseq_model::LoadReport>>,
+    // Version 4 of the checkpoint ends here.
+    /// What the loads that replace a time range delete. Read it with [`Self::find_replacement`].
+    #[serde(default)]
+    replacements: OrdMap<LoadId, Replacement>,
 }
 
 impl CatalogState {

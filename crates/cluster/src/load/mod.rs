@@ -8,12 +8,14 @@ mod commit;
 mod staged;
 mod staging;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
-    AbortLoad, BeginLoad, CatalogState, FinishPart, IdempotencyKey, Load, LoadId, LoadPart, LoadStatus, Sequence,
+    AbortLoad, BeginLoad, BeginReplacement, CatalogState, FinishPart, IdempotencyKey, Load, LoadId, LoadPart,
+    LoadStatus, Sequence,
 };
 use userseq_model::{ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, Result, Timestamp};
 
@@ -83,23 +85,34 @@ impl LoadHandle {
 impl Node {
     /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
     pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
-        self.begin_load_of_input(dataset_name, idempotency_key, None).await
+        self.begin_load_of_input(dataset_name, idempotency_key, None, None).await
     }
 
     /// Like [`Self::begin_load`], but a committed load whose input had another `fingerprint` is a `conflict`, and an
-    /// open one is discarded.
+    /// open one is discarded. The commit also deletes the events that `replaced_range` has now.
     pub async fn begin_load_of_input(
         &self,
         dataset_name: &str,
         idempotency_key: Option<&str>,
         fingerprint: Option<u32>,
+        replaced_range: Option<Range<Timestamp>>,
     ) -> Result<LoadHandle> {
         let dataset_id = self.get_dataset(dataset_name).await?.id;
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
         let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint)));
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
-        let load = self.catalog().propose(BeginLoad { dataset_id, key }).await?;
-        Ok(LoadHandle::new(&self.catalog().get_state(), &load))
+        let (command, is_replacement) = (BeginLoad { dataset_id, key }, replaced_range.is_some());
+        let load = match replaced_range {
+            Some(range) => self.catalog().propose(BeginReplacement { load: command, range }).await?,
+            None => self.catalog().propose(command).await?,
+        };
+        let state = self.catalog().get_state();
+        // A request with a fingerprint is that of a whole load, whose sender has not agreed to a deletion.
+        if fingerprint.is_some() && !is_replacement && state.find_replacement(load.id).is_some() {
+            let message = format!("the idempotency key was used for load {}, which replaces a time range", load.id);
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        Ok(LoadHandle::new(&state, &load))
     }
 
     /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
-use userseq_catalog::{CatalogState, LoadId, LoadStatus, Partition, TouchLoad};
-use userseq_model::{Error, HashRange, Result};
+use userseq_catalog::{CatalogState, LoadId, LoadStatus, Partition, Replacement, TouchLoad};
+use userseq_model::{Error, HashRange, Result, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
 
@@ -53,6 +53,7 @@ pub(crate) async fn stage_slice(
     let dataset = widen_dataset(context, dataset, slice.list_properties()).await?;
     let cut_slice = move || {
         slice.validate(&dataset.schema)?;
+        check_replaced_range(&job_state, load_id, &slice)?;
         let row_count = slice.row_count() as u64;
         Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, load_id, address, &slice)? }))
     };
@@ -62,6 +63,14 @@ pub(crate) async fn stage_slice(
         send_writes(context, staged, &state, writes).await?;
     }
     Ok(row_count)
+}
+
+fn check_replaced_range(state: &CatalogState, load_id: LoadId, slice: &Slice) -> Result<(), StorageError> {
+    let Some(Replacement { range, .. }) = state.find_replacement(load_id) else { return Ok(()) };
+    slice.find_timestamp_outside(range)?.map_or(Ok(()), |timestamp| {
+        let (timestamp, range) = (format_timestamp(timestamp), describe_range(range));
+        Err(StorageError::Invalid(format!("a row has timestamp {timestamp}, but the load replaces the events {range}")))
+    })
 }
 
 /// Returns, for each node that is up, the rows of its partitions.

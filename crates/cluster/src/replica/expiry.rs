@@ -1,4 +1,4 @@
-//! Finds the rows of an expiry before it commits, beside the follower, so that it does not delay live events.
+//! Finds the rows of an expiry, or of another deletion by time, before it commits, beside the follower, so that it does not delay live events.
 //!
 //! This is only a cache: a store that has not prepared an expiry does the same work when it applies the commit.
 
@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use userseq_catalog::DatasetId;
-use userseq_model::{HashRange, Result, Timestamp};
+use userseq_model::{DeletionFilter, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::StorageError;
 
@@ -19,20 +19,20 @@ use super::state::OpenStore;
 use crate::context::{Context, wait_for};
 use crate::multicast::{Multicast, register_relay};
 
-/// Returns once the recipient's stores have prepared the deletion of the events before `cutoff`.
+/// Returns once the recipient's stores have prepared the deletion of the events that match `filter`.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PrepareExpiry {
+pub(crate) struct PrepareDeletion {
     pub dataset_id: DatasetId,
-    pub cutoff: Timestamp,
+    pub filter: Arc<DeletionFilter>,
 }
 
-impl Request for PrepareExpiry {
-    const SERVICE: &'static str = "replica.prepare_expiry";
+impl Request for PrepareDeletion {
+    const SERVICE: &'static str = "replica.prepare_deletion";
     type Response = Result<()>;
 }
 
-impl Multicast for PrepareExpiry {
-    const RELAY_SERVICE: &'static str = "replica.prepare_expiry.relay";
+impl Multicast for PrepareDeletion {
+    const RELAY_SERVICE: &'static str = "replica.prepare_deletion.relay";
     type Output = ();
 
     fn get_timeout(context: &Context, _: NodeId) -> Duration {
@@ -56,15 +56,15 @@ impl ExpiryPreparer {
             permits: Semaphore::new(context.config.get_job_limit()),
         });
         context.register(&preparer, Self::serve_expiry_preparation);
-        register_relay::<PrepareExpiry>(context);
+        register_relay::<PrepareDeletion>(context);
         preparer
     }
 
-    async fn serve_expiry_preparation(self: Arc<Self>, request: PrepareExpiry) -> Result<()> {
+    async fn serve_expiry_preparation(self: Arc<Self>, request: PrepareDeletion) -> Result<()> {
         let table = self.replicas.get_table();
         let stores = table.iter_replicas(request.dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store());
         let stores = Vec::from_iter(stores);
-        try_join_all(stores.iter().map(|store| self.prepare_expiry(store, request.cutoff))).await?;
+        try_join_all(stores.iter().map(|store| self.prepare_deletion(store, request.filter.clone()))).await?;
         Ok(())
     }
 
@@ -78,13 +78,13 @@ impl ExpiryPreparer {
                 dataset.expiry.find_upcoming_cutoff(state.clock).filter(|cutoff| Some(*cutoff) != prepared_cutoff)
             };
             let cutoff = wait_for(&store.catalog_change, find_new_cutoff).await;
-            self.prepare_expiry(store, cutoff).await?;
+            self.prepare_deletion(store, Arc::new(DeletionFilter::Before(cutoff))).await?;
             prepared_cutoff = Some(cutoff);
         }
     }
 
-    async fn prepare_expiry(&self, store: &Arc<OpenStore>, cutoff: Timestamp) -> Result<(), StorageError> {
+    async fn prepare_deletion(&self, store: &Arc<OpenStore>, filter: Arc<DeletionFilter>) -> Result<(), StorageError> {
         let _permit = self.permits.acquire().await;
-        store.run_job_at(&self.context, JobPriority::Low, move |store| store.prepare_expiry(cutoff)).await
+        store.run_job_at(&self.context, JobPriority::Low, move |store| store.prepare_deletion(&filter)).await
     }
 }

@@ -40,7 +40,7 @@ use userseq_storage::{Snapshot, StorageError, StoreStatistics};
 
 use self::deficits::DeficitReporter;
 use self::directories::Directories;
-pub(crate) use self::expiry::PrepareExpiry;
+pub(crate) use self::expiry::PrepareDeletion;
 use self::follower::Follower;
 pub(crate) use self::maintenance::CompactDataset;
 use self::maintenance::Maintenance;
@@ -240,7 +240,7 @@ impl Replicas {
         let mut pins = self.pins.lock();
         pins.retain(|_, (_, expiry_time)| *expiry_time > Instant::now());
         let pinned_sequences = pins.range((dataset_id, 0)..=(dataset_id, u64::MAX)).map(|(_, (sequence, _))| *sequence);
-        pinned_sequences.fold(state.get_snapshot_floor(), Sequence::min)
+        pinned_sequences.chain(state.iter_replacement_bases(dataset_id)).fold(state.get_snapshot_floor(), Sequence::min)
     }
 
     fn get_table(&self) -> Arc<Table> {

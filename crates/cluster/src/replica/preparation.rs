@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Sequence};
+use userseq_catalog::{CatalogState, Commit, Load, LoadId, LoadStatus, Replacement, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{PreparedLoad, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
-use crate::context::{Context, wait_for};
+use crate::context::{Context, create_unavailable_error, wait_for};
 use crate::load::{FetchError, Selection, StagedLoads};
 use crate::log::get_dataset_id;
 use crate::multicast::{Multicast, register_relay};
@@ -102,6 +102,16 @@ impl LoadPreparer {
 
     /// Fails only if the store or the disk is unusable. A load that cannot be prepared must not stop the follower.
     async fn prepare_load(&self, store: &Arc<OpenStore>, load: &Load) -> Result<Preparation, StorageError> {
+        let replacement = self.context.catalog.get_state().find_replacement(load.id).cloned();
+        if let Some(Replacement { base_sequence, .. }) = replacement {
+            let application =
+                wait_for(&self.replicas.changes, || (store.applied_sequence() >= base_sequence).then_some(()));
+            // The store may be waiting for another load, which only this task can prepare.
+            if tokio::time::timeout(self.context.settings().retry_interval, application).await.is_err() {
+                let error = create_unavailable_error(format!("a replica has yet to apply sequence {base_sequence}"));
+                return Ok(Preparation::Failed(error.into()));
+            }
+        }
         let earlier_sequence = find_last_unapplied_sequence(&self.context.catalog.get_state(), store, load);
         let permit = self.permits.acquire().await;
         loop {
@@ -116,11 +126,14 @@ impl LoadPreparer {
             let scanned_ranges = predict_scanned_ranges(&self.context.catalog.get_state(), self.context.node_id());
             let job_count =
                 selection.estimate_bytes(store.hash_range()).div_ceil(self.context.config.get_load_job_bytes());
-            let (staged, rows) = (self.staged.clone(), selection.clone());
+            let (staged, rows, replacement) = (self.staged.clone(), selection.clone(), replacement.clone());
             let preparation = store.run_job_at(&self.context, JobPriority::Low, move |store| {
                 let read_inputs = |range| staged.read_inputs(&rows, range);
-                let load =
+                let mut load =
                     store.prepare_load_in_jobs(&dataset.schema, job_count.next_power_of_two() as usize, read_inputs)?;
+                if let Some(Replacement { range, base_sequence }) = replacement {
+                    store.add_replaced_range(&mut load, base_sequence, &range)?;
+                }
                 store.warm_up_load(&load, &scanned_ranges).map(|()| load)
             });
             return match preparation.await {

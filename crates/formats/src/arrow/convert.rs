@@ -144,6 +144,7 @@ impl Converter<'_> {
         let column = self.get_column(Reserved::Timestamp);
         if let ArrowColumn::Timestamp(array) = column
             && array.null_count() == 0
+            && self.binding.conventions.options.replaced_range.is_none()
         {
             array.values().iter().try_for_each(|&timestamp| check_timestamp(timestamp).map(drop))?;
             return Ok(array.values().to_vec());

@@ -93,14 +93,15 @@ impl<'a> Cell<'a> {
 
     #[inline(always)]
     pub(crate) fn to_timestamp(self, conventions: &Conventions) -> Result<Timestamp, Problem> {
-        match self {
+        let timestamp = match self {
             Self::Timestamp(timestamp) => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) if conventions.get_timezone().is_none() => check_timestamp(timestamp),
             Self::LocalTimestamp(timestamp) => convert_local_time(to_datetime(timestamp)?, conventions.get_timezone()),
             Self::Date(midnight) => convert_date(to_datetime(midnight)?.date(), conventions.get_timezone()),
             Self::Integer(number) => convert_epoch(number),
             _ => parse_timestamp(self.format_value().ok_or(Problem::Missing)?.trim_ascii(), conventions),
-        }
+        };
+        conventions.check_replaced_range(timestamp?)
     }
 
     #[inline(always)]

@@ -1,8 +1,9 @@
 //! Settles the values that can be read in two ways: by the user's options, or else by the rest of the file.
 
 use jiff::tz::TimeZone;
+use userseq_model::Timestamp;
 
-use super::{Cell, LabelEvidence};
+use super::{Cell, LabelEvidence, Problem};
 use crate::survey::{LazySurvey, Survey};
 use crate::{DateOrder, DecimalSeparator, ReadOptions};
 
@@ -19,6 +20,13 @@ pub(crate) struct Conventions {
 impl Conventions {
     pub(super) fn get_timezone(&self) -> Option<&TimeZone> {
         self.options.timezone.as_ref()
+    }
+
+    /// Fails unless the load may have an event at `timestamp`.
+    #[inline]
+    pub(crate) fn check_replaced_range(&self, timestamp: Timestamp) -> Result<Timestamp, Problem> {
+        let is_allowed = self.options.replaced_range.as_ref().is_none_or(|range| range.contains(&timestamp));
+        if is_allowed { Ok(timestamp) } else { Err(Problem::OutsideReplacedRange) }
     }
 
     pub(super) fn get_declared_date_order(&self) -> Option<DateOrder> {

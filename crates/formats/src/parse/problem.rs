@@ -45,6 +45,8 @@ pub(crate) enum Problem {
     SpreadsheetSerial,
     #[error("outside the years 1 to 9000")]
     TimestampOutOfRange,
+    #[error("outside the range that the load replaces")]
+    OutsideReplacedRange,
     #[error("the date is ambiguous; pass --date-order dmy or --date-order mdy")]
     AmbiguousDate,
     #[error("not a valid date under the given --date-order")]

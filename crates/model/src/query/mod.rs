@@ -7,6 +7,7 @@ mod lookup;
 mod matcher;
 mod parse;
 mod regex;
+mod value_test;
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -17,6 +18,7 @@ pub use attribution::{Attribution, AttributionModel, CreditMeasure, MAX_MARKOV_G
 pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};
 pub use lookup::{Sample, Timeline, Users};
 pub use matcher::{Condition, Matcher, Operator, Predicate};
+pub use value_test::{Scalar, ValueTest};
 
 use crate::{PropertyType, Timestamp};
 

@@ -29,6 +29,13 @@ impl Query {
     }
 }
 
+impl Matcher {
+    /// Parses and validates the matcher `json`.
+    pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
+        Fields::read_object(json, schema, &Cell::default(), "matcher", read_matcher)
+    }
+}
+
 fn read_query(fields: &mut Fields) -> Result<Query> {
     let query_type = fields.require("type", Fields::take)?;
     let timezone = match fields.take::<String>("timezone")? {
@@ -81,9 +88,7 @@ fn read_query(fields: &mut Fields) -> Result<Query> {
 /// Takes an RFC 3339 timestamp, or a date or local time in `timezone`.
 fn take_instant(fields: &mut Fields, name: &'static str, timezone: &TimeZone) -> Result<Option<Timestamp>> {
     let Some(text) = fields.take::<String>(name)? else { return Ok(None) };
-    let instant = text.parse::<jiff::Timestamp>().or_else(|_| timezone.to_timestamp(text.parse()?));
-    let message = |_| format!("expected an RFC 3339 timestamp or a date such as \"2026-11-01\", found {text:?}");
-    instant.map(|instant| Some(instant.as_microsecond())).map_err(|error| fields.reject(name, message(error)))
+    crate::parse_instant(&text, timezone).map(Some).map_err(|error| fields.reject(name, error))
 }
 
 fn take_breakdown(fields: &mut Fields) -> Result<Vec<Field>> {

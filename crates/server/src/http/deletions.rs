@@ -9,7 +9,7 @@ use userseq_api::{
 };
 use userseq_catalog::DeletionKind;
 use userseq_cluster::UnpurgedNode;
-use userseq_model::{DeletionFilter, MICROS_PER_SECOND, format_timestamp, parse_duration};
+use userseq_model::{MICROS_PER_SECOND, format_bounds, format_timestamp, parse_duration};
 
 use super::ApiState;
 use super::access::{Caller, DatasetAccess};
@@ -19,7 +19,7 @@ use super::error::ApiResult;
 use super::extract::{IdempotencyKey, JsonBody, Path};
 use crate::security::Role;
 
-/// Deletes the events of listed users, or all events before a time, in one commit.
+/// Deletes the events of listed users, or those that a time range and a matcher select, in one commit.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/deletions",
@@ -34,7 +34,7 @@ pub(super) async fn delete_events(
     JsonBody(request): JsonBody<DeletionRequest>,
 ) -> ApiResult<Json<DeletionCommit>> {
     let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
-    let filter = DeletionFilter::try_from(request)?;
+    let filter = request.into_filter(&api.node.refresh_dataset(dataset).await?.schema)?;
     let description = format!("{filter:?}");
     let sequence = api.node.delete_events(dataset, filter, key.as_deref()).await?;
     tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence, "deleted {description}");
@@ -48,12 +48,15 @@ pub(super) async fn list_deletions(State(api): ApiState, access: DatasetAccess) 
     let state = api.node.catalog().get_state();
     let deletions = state.deletions.iter().filter(|(_, deletion)| deletion.dataset_id == dataset_id);
     let summaries = deletions.map(|(&sequence, deletion)| {
-        let (user_count, before) = match deletion.kind {
-            DeletionKind::Erasure(user_count) => (Some(user_count), None),
-            DeletionKind::Expiry(cutoff) => (None, Some(format_timestamp(cutoff))),
-            DeletionKind::Drop => (None, None),
+        let (user_count, [from, before]) = match deletion.kind {
+            DeletionKind::Erasure(user_count) => (Some(user_count), [None, None]),
+            DeletionKind::Expiry(cutoff) => (None, [None, Some(format_timestamp(cutoff))]),
+            DeletionKind::Selection(from, to) | DeletionKind::Replacement(from, to) => {
+                (None, format_bounds(&(from..to)))
+            }
+            DeletionKind::Drop => (None, [None, None]),
         };
-        DeletionSummary { sequence, user_count, before }
+        DeletionSummary { sequence, user_count, before, from }
     });
     Ok(Json(DeletionList { deletions: summaries.collect() }))
 }

@@ -9,15 +9,18 @@ use axum::http::HeaderMap;
 use serde::Deserialize;
 use userseq_api::{
     Empty, FinishedPart, Load, LoadCommit, LoadCounts, LoadList, LoadRequest, LoadSummary, ReadReport,
-    SLICE_CONTENT_TYPE, StagedSlice,
+    SLICE_CONTENT_TYPE, StagedSlice, parse_range,
 };
-use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus};
+use userseq_catalog::{CatalogState, Dataset, LoadId, LoadPart, LoadStatus, Replacement};
 use userseq_cluster::{CommitOptions, LoadReceipt, SliceAddress};
-use userseq_model::{ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, parse_timestamp};
+use userseq_model::{
+    ConflictPolicy, Error, ErrorCode, EventBatch, LoadReport, MAX_TIMESTAMP, Result, describe_range, parse_timestamp,
+};
 use userseq_storage::Slice;
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
+use super::audit::AUDIT_TARGET;
 use super::datasets::convert_definition;
 use super::error::ApiResult;
 use super::events::{get_content_type, parse_events, parse_format};
@@ -87,11 +90,13 @@ pub(super) async fn begin_load(
     IdempotencyKey(key): IdempotencyKey,
     JsonBody(request): JsonBody<LoadRequest>,
 ) -> ApiResult<Json<Load>> {
-    let name = access.authorize(Role::Write)?;
+    let name = access.authorize(if request.replace.is_some() { Role::Admin } else { Role::Write })?;
+    let replaced_range = request.replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
+    let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
     if let Some(definition) = request.dataset {
         api.node.put_provisional_dataset(convert_definition(name, definition)).await?;
     }
-    let load = api.node.begin_load_of_input(name, key.as_deref(), request.fingerprint).await?;
+    let load = api.node.begin_load_of_input(name, key.as_deref(), request.fingerprint, replaced_range).await?;
     let committed = load.committed.map(convert_receipt);
     Ok(Json(Load {
         load_id: load.load_id,
@@ -162,9 +167,18 @@ pub(super) async fn commit_load(
     Path(LoadPath { load_id }): Path<LoadPath>,
     QueryString(CommitParameters { complete_until, on_conflict }): QueryString<CommitParameters>,
 ) -> ApiResult<Json<LoadCommit>> {
-    authorize_load(&api, &access, load_id).await?;
+    let dataset = authorize_load(&api, &access, load_id).await?;
+    let replacement = api.node.catalog().get_state().find_replacement(LoadId(load_id)).cloned();
+    if replacement.is_some() {
+        access.authorize(Role::Admin)?;
+    }
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
-    Ok(Json(convert_receipt(api.node.commit_load_with(load_id, CommitOptions { complete_until, on_conflict }).await?)))
+    let receipt = api.node.commit_load_with(load_id, CommitOptions { complete_until, on_conflict }).await?;
+    if let Some(Replacement { range, .. }) = replacement {
+        let (caller, dataset, sequence) = (access.claims.name.as_str(), dataset.name.as_str(), receipt.sequence);
+        tracing::info!(target: AUDIT_TARGET, caller, dataset, %sequence, "replaced the events {}", describe_range(&range));
+    }
+    Ok(Json(convert_receipt(receipt)))
 }
 
 fn convert_receipt(LoadReceipt { sequence, event_count, report }: LoadReceipt) -> LoadCommit {

@@ -6,11 +6,12 @@ mod order;
 mod users;
 mod validate;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use userseq_model::{EventBatch, HashRange, Property};
+use userseq_model::{EventBatch, HashRange, Property, Timestamp};
 
 use self::encode::encode_batches;
 use crate::Result;
@@ -80,6 +81,12 @@ impl Slice {
     /// Returns the range that the slice was cut for, or the whole hash space.
     pub fn hash_range(&self) -> HashRange {
         self.footer.hash_range
+    }
+
+    /// Returns a timestamp of a row that lies outside `times`, if there is one.
+    pub fn find_timestamp_outside(&self, times: &Range<Timestamp>) -> Result<Option<Timestamp>> {
+        let timestamps = self.container.read_column(&self.footer.rows.timestamps)?;
+        Ok(timestamps.iter_range(0..timestamps.len()).find(|timestamp| !times.contains(timestamp)))
     }
 
     /// Returns the number of rows whose user hash is in `range`.

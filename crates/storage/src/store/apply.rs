@@ -1,7 +1,9 @@
 //! Applies live commits and bulk loads.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use userseq_model::query::Matcher;
 use userseq_model::{DuplicateCounts, HashRange, Schema, Timestamp};
 
 use super::Store;
@@ -20,6 +22,10 @@ pub struct PreparedLoad {
     /// The rows that the load replaces, by layer id and run.
     replaced_rows: BTreeMap<u64, Vec<Mask>>,
     counts: DuplicateCounts,
+    /// The events that the load deletes, whether or not it has a copy of them.
+    deleted_events: Vec<RunView>,
+    /// Their rows, like `replaced_rows`.
+    deleted_rows: BTreeMap<u64, Vec<Mask>>,
 }
 
 impl PreparedLoad {
@@ -46,6 +52,9 @@ impl PreparedLoad {
         let views = self.list_views();
         for layer in layers {
             self.replaced_rows.insert(layer.id, layer.find_copies(&views)?);
+            if !self.deleted_events.is_empty() {
+                self.deleted_rows.insert(layer.id, layer.find_copies(&self.deleted_events)?);
+            }
         }
         Ok(())
     }
@@ -111,6 +120,8 @@ impl Store {
             runs: Vec::new(),
             replaced_rows: BTreeMap::new(),
             counts: DuplicateCounts::default(),
+            deleted_events: Vec::new(),
+            deleted_rows: BTreeMap::new(),
         };
         for range in self.hash_range.split(job_count) {
             let runs = BuildPlan::for_load(schema, &read_inputs(range)?).build_counted_runs(
@@ -123,6 +134,21 @@ impl Store {
         }
         self.update_load(&mut load)?;
         Ok(load)
+    }
+
+    /// Makes `load`, prepared by this store, also delete the events in `times` of the retained snapshot `base_sequence`.
+    pub fn add_replaced_range(
+        &self,
+        load: &mut PreparedLoad,
+        base_sequence: u64,
+        times: &Range<Timestamp>,
+    ) -> Result<()> {
+        let events = self.snapshot(base_sequence)?.select_events(self.hash_range, times, &Matcher::default())?;
+        let has_times = |view: &&RunView| view.run.time_range().0 < times.end && view.run.time_range().1 >= times.start;
+        load.deleted_events = events.runs.iter().filter(has_times).cloned().collect();
+        let layers = self.state.lock().list_layers_without(&BTreeMap::new());
+        load.replaced_rows.clear();
+        load.probe_layers(layers)
     }
 
     /// Finds the rows that `load`, prepared by this store, replaces in the layers that have appeared since.
@@ -170,13 +196,19 @@ impl Store {
 }
 
 /// Publishes `load`, which has probed every current layer.
-fn commit_load(state: &mut State, sequence: u64, load: PreparedLoad) {
-    state.sequences.advance(sequence, !load.runs.is_empty());
-    if load.runs.is_empty() {
+fn commit_load(state: &mut State, sequence: u64, mut load: PreparedLoad) {
+    let views = [load.list_views(), load.deleted_events].concat();
+    state.sequences.advance(sequence, !views.is_empty());
+    if views.is_empty() {
         return;
     }
-    let commit = MissedCommit::Load(load.list_views());
-    state.hide_rows(sequence, load.replaced_rows, &commit);
-    let layer = Layer::new(state.allocate_layer_id(), vec![sequence], load.runs);
-    state.layers.push(layer);
+    for (layer_id, deleted_rows) in load.deleted_rows {
+        let masks = load.replaced_rows.get_mut(&layer_id).into_iter().flatten();
+        masks.zip(deleted_rows).for_each(|(mask, deleted_rows)| mask.extend(&deleted_rows));
+    }
+    state.hide_rows(sequence, load.replaced_rows, &MissedCommit::Load(views));
+    if !load.runs.is_empty() {
+        let layer = Layer::new(state.allocate_layer_id(), vec![sequence], load.runs);
+        state.layers.push(layer);
+    }
 }

@@ -18,24 +18,24 @@ use super::state::{MissedCommit, State};
 use crate::mask::Mask;
 use crate::{Result, RunView};
 
-/// The rows that an expiry will hide.
+/// The rows that a deletion will hide.
 #[derive(Debug)]
-pub(super) struct PreparedExpiry {
-    cutoff: Timestamp,
+pub(super) struct PreparedDeletion {
+    filter: Arc<DeletionFilter>,
     masks_by_layer: BTreeMap<u64, Vec<Mask>>,
 }
 
 impl Store {
-    /// Does the slow part of deleting the events before `cutoff`, which reads most timestamps, before its commit.
+    /// Does the slow part of deleting the events that match `filter`, which reads most timestamps, before its commit.
     /// [`Self::apply_deletion`] then reads only the layers that have appeared since. It replaces an earlier preparation.
-    pub fn prepare_expiry(&self, cutoff: Timestamp) -> Result<()> {
-        let mut prepared = self.prepared_expiry.lock();
-        prepared.take_if(|prepared| prepared.cutoff != cutoff);
-        let PreparedExpiry { masks_by_layer, .. } =
-            prepared.get_or_insert_with(|| PreparedExpiry { cutoff, masks_by_layer: BTreeMap::new() });
+    pub fn prepare_deletion(&self, filter: &Arc<DeletionFilter>) -> Result<()> {
+        let mut prepared = self.prepared_deletion.lock();
+        prepared.take_if(|prepared| prepared.filter != *filter);
+        let PreparedDeletion { masks_by_layer, .. } = prepared
+            .get_or_insert_with(|| PreparedDeletion { filter: filter.clone(), masks_by_layer: BTreeMap::new() });
         let layers = self.state.lock().list_layers_without(masks_by_layer);
         for layer in layers {
-            masks_by_layer.insert(layer.id, layer.find_deleted_rows(&DeletionFilter::Before(cutoff))?);
+            masks_by_layer.insert(layer.id, layer.find_deleted_rows(filter)?);
         }
         Ok(())
     }
@@ -48,8 +48,8 @@ impl Store {
             return Ok(());
         }
         let prepared = match **filter {
-            DeletionFilter::Before(cutoff) => self.prepared_expiry.lock().take_if(|prepared| prepared.cutoff == cutoff),
             DeletionFilter::Users(_) => None,
+            _ => self.prepared_deletion.lock().take_if(|prepared| prepared.filter == *filter),
         };
         let mut masks_by_layer = prepared.map(|prepared| prepared.masks_by_layer).unwrap_or_default();
         loop {
@@ -124,6 +124,9 @@ impl Layer {
             }
             DeletionFilter::Before(cutoff) => {
                 runs.iter().map(|run| find_expired_rows(&run.get_view(0), *cutoff)).collect()
+            }
+            DeletionFilter::Events(events) => {
+                runs.iter().map(|run| run.get_view(0).find_rows(events.range(), events.matcher(), true)).collect()
             }
         }
     }

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use userseq_model::HashRange;
 
 pub use apply::PreparedLoad;
-use deletion::{PreparedExpiry, find_purged_sequence};
+use deletion::{PreparedDeletion, find_purged_sequence};
 use directory::MANIFEST_NAME;
 pub(crate) use directory::{Directory, RunFile, RunFileWriter};
 use flush::Checkpoint;
@@ -74,7 +74,7 @@ pub struct Store {
     merge_ended: Condvar,
     /// Serializes commits.
     apply_lock: Mutex<()>,
-    prepared_expiry: Mutex<Option<PreparedExpiry>>,
+    prepared_deletion: Mutex<Option<PreparedDeletion>>,
     /// What the manifest on disk lists. The lock serializes flushes.
     checkpoint: Mutex<Checkpoint>,
     durable_sequence: AtomicU64,
@@ -103,7 +103,7 @@ impl Store {
             state: Mutex::new(state),
             merge_ended: Condvar::new(),
             apply_lock: Mutex::new(()),
-            prepared_expiry: Mutex::new(None),
+            prepared_deletion: Mutex::new(None),
             checkpoint: Mutex::new(checkpoint),
         })
     }

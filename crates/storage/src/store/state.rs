@@ -67,7 +67,7 @@ impl RetainedSequences {
 /// A commit that hid rows of a running merge's inputs.
 #[derive(Clone, Debug)]
 pub(super) enum MissedCommit {
-    /// The runs of a bulk load.
+    /// The runs of a bulk load, and the events that it deletes.
     Load(Vec<RunView>),
     Deletion(Arc<DeletionFilter>),
 }

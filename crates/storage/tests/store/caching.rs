@@ -65,7 +65,7 @@ fn a_prepared_expiry_reads_no_file_at_its_commit_and_covers_later_events() -> Re
     for (prepared_cutoff, reads_files) in [(15, false), (12, true)] {
         let (store, cache) = open_store()?;
         store.apply_load(1, store.prepare_load(&create_schema(1), &[create_slice(10)])?)?;
-        store.prepare_expiry(prepared_cutoff)?;
+        store.prepare_deletion(&Arc::new(DeletionFilter::Before(prepared_cutoff)))?;
         store.apply_live(2, &create_schema(1), &[create_slice(0)])?;
         let read_bytes = cache.get_statistics().read_bytes;
         store.apply_deletion(3, &Arc::new(DeletionFilter::Before(15)))?;

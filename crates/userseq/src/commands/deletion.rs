@@ -17,10 +17,13 @@ use crate::inputs::read_text_file;
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::escape_text;
+use crate::selection::{SelectionArguments, count_selected_events};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Leaves room in a request body for JSON escapes, which take up to six bytes for one.
 const MAX_COMMIT_BYTES: usize = MAX_ERASED_USER_ID_BYTES / 8;
+/// `erase` takes one of the first three, or any of the others.
+const FILTER_ARGUMENTS: [&str; 6] = ["user_ids", "users_file", "before", "from", "to", "events"];
 
 #[derive(Args)]
 pub struct Confirmation {
@@ -31,7 +34,7 @@ pub struct Confirmation {
 
 impl Confirmation {
     /// Fails unless the user agrees to delete `description` of `dataset`.
-    fn confirm(&self, description: &str, dataset: &str) -> Result<()> {
+    pub fn confirm(&self, description: &str, dataset: &str) -> Result<()> {
         if self.yes {
             return Ok(());
         }
@@ -46,7 +49,8 @@ impl Confirmation {
 }
 
 #[derive(Args)]
-#[command(group = ArgGroup::new("events").required(true).args(["user_ids", "users_file", "before"]))]
+#[command(group = ArgGroup::new("filter").required(true).multiple(true).args(FILTER_ARGUMENTS))]
+#[command(group = ArgGroup::new("whole").args(&FILTER_ARGUMENTS[..3]).conflicts_with_all(&FILTER_ARGUMENTS[3..]))]
 pub struct EraseArguments {
     /// The name of the dataset
     dataset: String,
@@ -60,6 +64,11 @@ pub struct EraseArguments {
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     before: Option<Timestamp>,
     #[command(flatten)]
+    selection: SelectionArguments,
+    /// Only count the events that --from, --to and --events select
+    #[arg(long, conflicts_with = "whole")]
+    dry_run: bool,
+    #[command(flatten)]
     confirmation: Confirmation,
 }
 
@@ -69,7 +78,16 @@ impl EraseArguments {
             Some(path) => read_user_ids(path)?,
             None => BTreeSet::from_iter(self.user_ids),
         };
-        let filter = self.before.map_or_else(|| DeletionFilter::Users(user_ids), DeletionFilter::Before);
+        let mut filter = self.before.map_or_else(|| DeletionFilter::Users(user_ids), DeletionFilter::Before);
+        if self.selection.is_present() {
+            let client = arguments.create_reader()?;
+            let selection = self.selection.parse(&client.get_dataset(&self.dataset).await?.to_schema())?;
+            if self.dry_run {
+                let event_count = count_selected_events(&client, &self.dataset, &selection).await?;
+                return print_json(&json!({"deleted_event_count": event_count}));
+            }
+            filter = DeletionFilter::Events(selection);
+        }
         self.confirmation.confirm(&format!("{filter:?}"), &self.dataset)?;
         let (client, mut sequence) = (arguments.create_writer()?, 0);
         for part in split_filter(filter) {

@@ -1,19 +1,24 @@
 //! `userseq load`.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
-use userseq_formats::{check_inputs, open_inputs};
+use userseq_formats::{ReadOptions, check_inputs, open_inputs};
 use userseq_loader::Loader;
+use userseq_model::{EventSelection, Schema, Timestamp};
 
 use super::load_objects::{ObjectLoad, find_object_urls};
+use super::replacement::ReplacementArguments;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::escape_text;
+use crate::selection::count_selected_events;
 use crate::upload::{ConflictArguments, FileArguments, complete_load};
 
 #[derive(Args)]
@@ -28,13 +33,16 @@ pub struct LoadArguments {
     /// Repeating the command with the same key returns the first commit instead of loading again
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
-    /// Only show the columns and any invalid or conflicting rows. With --url, the files are checked against the dataset
+    /// Only show the columns and any invalid or conflicting rows. With --url, the files are checked against the dataset,
+    /// and the events that --replace-from would delete are counted
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
     conflicts: ConflictArguments,
     #[command(flatten)]
     input: InputArguments,
+    #[command(flatten)]
+    replacement: ReplacementArguments,
 }
 
 impl LoadArguments {
@@ -44,6 +52,7 @@ impl LoadArguments {
             ensure!(object_urls.is_none(), "--dry-run requires local files");
             return self.check_files(arguments).await;
         }
+        let replaced_range = self.replacement.confirm_range(&self.input, &self.dataset)?;
         let client = arguments.create_writer()?;
         let commit = match object_urls {
             Some(urls) => {
@@ -55,17 +64,23 @@ impl LoadArguments {
                     idempotency_key: self.idempotency_key.as_deref(),
                     on_conflict: self.conflicts.on_conflict,
                     objects_per_node: self.source.threads.map(usize::from),
+                    replace: replaced_range.as_ref().map(Into::into),
                 };
                 load.run(&client, arguments).await?
             }
-            None => self.load_files(&client).await?,
+            None => self.load_files(&client, replaced_range).await?,
         };
         wait_until_visible(&client, commit.outcome.sequence).await;
         print_json(&commit)
     }
 
-    async fn load_files(&self, client: &Client) -> Result<ReadReport<LoadCommit>> {
-        let options = self.input.create_read_options()?;
+    async fn load_files(
+        &self,
+        client: &Client,
+        replaced_range: Option<Range<Timestamp>>,
+    ) -> Result<ReadReport<LoadCommit>> {
+        let replace = replaced_range.as_ref().map(Into::into);
+        let options = ReadOptions { replaced_range, ..self.input.create_read_options()? };
         let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
         let schema = existing_schema.clone().map_or_else(|| infer_schema(&inputs), Ok)?;
@@ -73,7 +88,7 @@ impl LoadArguments {
         let fingerprint = fingerprint.transpose()?;
         let part = self.source.read_part(inputs, &schema).await?;
         let dataset = existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema));
-        let request = LoadRequest { dataset, fingerprint };
+        let request = LoadRequest { dataset, fingerprint, replace };
         let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });
@@ -84,13 +99,23 @@ impl LoadArguments {
     }
 
     async fn check_files(&self, arguments: &ClientArguments) -> Result<()> {
-        let inputs = open_inputs(&self.source.files, &self.input.create_read_options()?)?;
+        let replaced_range = self.replacement.parse_range(&self.input)?;
+        let options = ReadOptions { replaced_range: replaced_range.clone(), ..self.input.create_read_options()? };
+        let inputs = open_inputs(&self.source.files, &options)?;
         let schema = match arguments.get_urls() {
             Ok(_) => find_schema(&arguments.create_reader()?, &self.dataset).await?,
             Err(_) => None,
         };
         let spinner = start_spinner("Checking");
-        let report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
+        let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
+        if let Some(range) = replaced_range {
+            let (client, selection) =
+                (arguments.create_reader()?, EventSelection::new(range, None, &Schema::default())?);
+            report.deleted_event_count = Some(match schema {
+                Some(_) => count_selected_events(&client, &self.dataset, &selection).await?,
+                None => 0,
+            });
+        }
         drop(spinner);
         match arguments.format {
             OutputFormat::Json => print_json(&report)?,

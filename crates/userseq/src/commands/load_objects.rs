@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use userseq_client::Client;
-use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings};
+use userseq_client::wire::{
+    DatasetDefinition, LoadCommit, LoadRequest, ObjectInput, ReadReport, ReadSettings, TimeRange,
+};
 use userseq_loader::Loader;
 use userseq_model::{ConflictPolicy, PropertyType};
 use userseq_s3::S3Url;
@@ -36,6 +38,7 @@ pub struct ObjectLoad<'a> {
     pub idempotency_key: Option<&'a str>,
     pub on_conflict: ConflictPolicy,
     pub objects_per_node: Option<usize>,
+    pub replace: Option<TimeRange>,
 }
 
 impl ObjectLoad<'_> {
@@ -50,7 +53,8 @@ impl ObjectLoad<'_> {
             None => self.infer_definition(client, &inputs, arguments).await?,
         };
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
-        let request = LoadRequest { dataset: Some(definition), fingerprint: Some(fingerprint_value(&inputs)?) };
+        let fingerprint = Some(fingerprint_value(&inputs)?);
+        let request = LoadRequest { dataset: Some(definition), fingerprint, replace: self.replace.clone() };
         let load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });

@@ -12,6 +12,7 @@ use userseq_client::{Client, generate_idempotency_key};
 use userseq_formats::open_inputs;
 use userseq_loader::{Loader, get_fingerprint};
 
+use super::replacement::ReplacementArguments;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_inputs;
 use crate::inputs::{InputArguments, infer_schema};
@@ -37,12 +38,15 @@ pub struct BeginArguments {
     idempotency_key: Option<String>,
     #[command(flatten)]
     input: InputArguments,
+    #[command(flatten)]
+    replacement: ReplacementArguments,
 }
 
 impl BeginArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
-        let mut request = LoadRequest::default();
+        let replace = self.replacement.confirm_range(&self.input, &self.dataset)?.as_ref().map(Into::into);
+        let mut request = LoadRequest { replace, ..LoadRequest::default() };
         if find_schema(&client, &self.dataset).await?.is_none() {
             ensure!(
                 !self.sample_files.is_empty(),

@@ -17,6 +17,7 @@ mod load_parts;
 mod node;
 mod query;
 mod reference;
+mod replacement;
 mod running_queries;
 mod security;
 mod status;

@@ -123,7 +123,7 @@ fn read_commits(entries: &[CommitEntry], inputs: Vec<Vec<Input>>, schema: &Schem
         let kind = match (&entry.kind, entry.deletion.clone(), entry.files.is_empty()) {
             (EntryKind::Live, None, _) => CommitKind::Live,
             (EntryKind::Bulk, None, _) => CommitKind::Bulk,
-            (EntryKind::Deletion, Some(request), true) => CommitKind::Deletion(request.try_into()?),
+            (EntryKind::Deletion, Some(request), true) => CommitKind::Deletion(request.into_filter(schema)?),
             _ => bail!("commit {sequence}: the kind \"deletion\" takes the field deletion, and the others take files"),
         };
         commits.push(Commit { sequence, kind, batches: batches.collect::<Result<_>>()? });

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::shell::{Shell, assert_contains};
 
@@ -70,4 +70,54 @@ fn erased_user_leaves_every_file_of_every_node() {
     assert_eq!(shell.run_json(&format!("purge-status {sequence} --wait"))["is_complete"], true);
     assert_eq!(search_files(directory), Vec::<PathBuf>::new());
     assert_eq!(shell.count_events("ads"), 4);
+}
+
+fn format_clicks(clicks: &[(&str, &str)]) -> String {
+    let rows = clicks.iter().map(|(time, page)| format!("{page}-user,2026-11-{time}:00:00,click,{page}\n"));
+    rows.fold("user_id,timestamp,event_type,page\n".to_owned(), |text, row| text + &row)
+}
+
+fn list_pages(shell: &Shell) -> String {
+    let rows = shell.query_rows("ads", json!({"type": "count", "breakdown": ["page"]}));
+    let repeat_page = |row: &Value| row["group"][0].as_str().unwrap().repeat(row["events"].as_u64().unwrap() as usize);
+    rows.as_array().unwrap().iter().map(repeat_page).collect()
+}
+
+#[test]
+fn a_load_replaces_the_events_that_its_range_had_when_it_began() {
+    let shell = Shell::start_cluster(3);
+    shell.write_file("old.csv", format_clicks(&[("01T23", "a"), ("02T00", "b"), ("02T12", "c"), ("03T00", "d")]));
+    shell.write_file("new.csv", format_clicks(&[("02T12", "c"), ("02T13", "e")]));
+    shell.run("load ads old.csv");
+    let day = "--replace-from 2026-11-02 --replace-to 2026-11-03";
+    assert_contains(&shell.run_failing(&format!("load ads new.csv {day}")), &["permanently deletes", "--yes"]);
+    let error = shell.run_failing(&format!("load ads old.csv {day} --yes"));
+    assert_contains(&error, &["old.csv", "row 2", "2026-11-01T23:00:00", "outside the range"]);
+    assert_eq!(shell.run_json(&format!("load ads new.csv {day} --dry-run"))["deleted_event_count"], 2);
+    assert_eq!(list_pages(&shell), "abcd");
+    shell.run(&format!("load ads new.csv {day} --yes"));
+    assert_eq!(list_pages(&shell), "acde");
+
+    shell.run(&format!("load-begin ads --idempotency-key day {day} --yes"));
+    shell.write_file("late.csv", format_clicks(&[("02T05", "f")]));
+    shell.run("ingest ads late.csv");
+    shell.run("dataset compact ads");
+    assert_contains(&shell.run_failing("load-add ads --load day --part 0 old.csv"), &["the load replaces the events"]);
+    shell.run("load-commit ads --load day --parts 0");
+    assert_eq!(list_pages(&shell), "adf");
+}
+
+#[test]
+fn an_erasure_takes_a_range_and_a_matcher() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("events.csv", format_clicks(&[("01T14", "a"), ("01T15", "b"), ("02T14", "c"), ("02T15", "d")]));
+    shell.run("load ads events.csv");
+    let matcher = r#"--events {"where":[{"property":"page","op":"ne","value":"c"}]}"#;
+    let command = format!("erase ads --from 2026-11-02 --to 2026-11-03 --timezone Asia/Tokyo {matcher}");
+    assert_eq!(shell.run_json(&format!("{command} --dry-run"))["deleted_event_count"], 1);
+    assert_contains(&shell.run_failing(&command), &["the matching events from 2026-11-01T15:00:00Z", "--yes"]);
+    assert_eq!(shell.run_to_exit("erase ads a-user --to 2026-11-03 --yes").status.code(), Some(2));
+    assert_contains(&shell.run_failing("erase ads --from 2026-11-03 --to 2026-11-03 --yes"), &["is empty"]);
+    shell.run(&format!("{command} --yes"));
+    assert_eq!(list_pages(&shell), "acd");
 }

@@ -1,0 +1,74 @@
+//! Bulk loads that replace a time range.
+//!
+//! Such a load deletes the events that its range had in one snapshot, its *base*: the commits before the load began.
+//!
+//! Invariant: every store retains the base, whatever the snapshot floor, until the load is garbage.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{Error, ErrorCode, Timestamp, describe_range};
+
+use super::{BeginLoad, CatalogState, DatasetId, Load, LoadId, Proposal, Sequence};
+use crate::Rejection;
+
+/// What a bulk load deletes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// The times of the deleted events, and of all rows of the load.
+    pub range: Range<Timestamp>,
+    /// The snapshot that has the deleted events.
+    pub base_sequence: Sequence,
+}
+
+impl CatalogState {
+    /// Returns what the load `load_id` deletes, if anything.
+    pub fn find_replacement(&self, load_id: LoadId) -> Option<&Replacement> {
+        self.replacements.get(&load_id)
+    }
+
+    /// Returns the snapshots of a dataset that are the base of a load which some store may have yet to apply.
+    pub fn iter_replacement_bases(&self, dataset_id: DatasetId) -> impl Iterator<Item = Sequence> {
+        let is_pending = move |load_id: &LoadId| {
+            self.loads.get(load_id).is_some_and(|load| load.dataset_id == dataset_id) && !self.is_load_garbage(*load_id)
+        };
+        let pending = self.replacements.iter().filter(move |(load_id, _)| is_pending(load_id));
+        pending.map(|(_, replacement)| replacement.base_sequence)
+    }
+}
+
+/// A [`BeginLoad`] whose commit also deletes the events that `range` has now.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BeginReplacement {
+    /// The load.
+    pub load: BeginLoad,
+    /// See [`Replacement::range`].
+    pub range: Range<Timestamp>,
+}
+
+impl Proposal for BeginReplacement {
+    type Reply = Arc<Load>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
+        let last_id = state.last_id;
+        let load = self.load.apply(state)?;
+        if load.id.0 > last_id {
+            let replacements = std::mem::take(&mut state.replacements).into_iter();
+            state.replacements = replacements.filter(|(load_id, _)| state.loads.contains_key(load_id)).collect();
+            // Stores apply the live batches of an epoch together, unless another kind of commit separates them.
+            if state.last_sequence > state.closed_sequence {
+                state.commit_gap();
+            }
+            let replacement = Replacement { range: self.range.clone(), base_sequence: state.last_sequence };
+            state.replacements.insert(load.id, replacement);
+        } else if state.find_replacement(load.id).is_none_or(|replacement| replacement.range != self.range) {
+            let (load_id, range) = (load.id, describe_range(&self.range));
+            let message = format!(
+                "the idempotency key was used for load {load_id}, which does not replace the events {range}; use a new key"
+            );
+            return Err(Error::new(ErrorCode::Conflict, message).into());
+        }
+        Ok(load)
+    }
+}

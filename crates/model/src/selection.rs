@@ -1,0 +1,104 @@
+//! Events that are selected by time and by a matcher, for a deletion or an export.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+
+use crate::query::{Matcher, UNBOUNDED_RANGE, ValueTest};
+use crate::{Error, Event, Result, Schema, Timestamp, Value, format_timestamp};
+
+/// The events in a time range that pass a matcher.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EventSelection {
+    range: Range<Timestamp>,
+    matcher_json: String,
+    /// The schema under which the matcher was validated.
+    schema: Schema,
+    #[serde(skip)]
+    matcher: OnceLock<Matcher>,
+}
+
+impl EventSelection {
+    /// Validates `matcher_json` against `schema`. Without it, every event in `range` is selected.
+    pub fn new(range: Range<Timestamp>, matcher_json: Option<&str>, schema: &Schema) -> Result<Self> {
+        let matcher_json = matcher_json.unwrap_or("{}").to_owned();
+        let matcher = Matcher::parse(&matcher_json, schema)?.into();
+        Ok(Self { range, matcher_json, schema: schema.clone(), matcher })
+    }
+
+    /// Returns the times of the selected events.
+    pub fn range(&self) -> &Range<Timestamp> {
+        &self.range
+    }
+
+    /// Returns the matcher as it was given.
+    pub fn matcher_json(&self) -> &str {
+        &self.matcher_json
+    }
+
+    /// Returns the matcher.
+    pub fn matcher(&self) -> &Matcher {
+        let parse = || Matcher::parse(&self.matcher_json, &self.schema).expect("the constructor validated the matcher");
+        self.matcher.get_or_init(parse)
+    }
+
+    /// Returns whether `event` is selected.
+    pub fn contains(&self, event: &Event) -> bool {
+        self.range.contains(&event.timestamp) && is_match(self.matcher(), event)
+    }
+}
+
+fn is_match(matcher: &Matcher, event: &Event) -> bool {
+    let event_type = Value::from(event.event_type.as_str());
+    matcher.event_types.as_ref().is_none_or(|names| names.contains(&event.event_type))
+        && matcher.conditions.iter().all(|condition| {
+            let value = match condition.field.property_index {
+                Some(_) => event.properties.get(&condition.field.name).unwrap_or(&Value::Null),
+                None => &event_type,
+            };
+            ValueTest::new(&condition.predicate).accepts(value.into())
+        })
+}
+
+impl PartialEq for EventSelection {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.range, &self.matcher_json, &self.schema) == (&other.range, &other.matcher_json, &other.schema)
+    }
+}
+
+impl Eq for EventSelection {}
+
+/// Omits the matcher's values, which may identify a person.
+impl fmt::Debug for EventSelection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let adjective = if *self.matcher() == Matcher::default() { "" } else { "matching " };
+        write!(formatter, "the {adjective}events {}", describe_range(&self.range))
+    }
+}
+
+/// Returns the range from `from` to `to`, each unbounded if absent. Fails if it is empty.
+pub fn build_range(from: Option<Timestamp>, to: Option<Timestamp>) -> Result<Range<Timestamp>> {
+    let range = from.unwrap_or(UNBOUNDED_RANGE.start)..to.unwrap_or(UNBOUNDED_RANGE.end);
+    if range.is_empty() {
+        return Err(Error::invalid_request(format!("the range {} is empty", describe_range(&range))));
+    }
+    Ok(range)
+}
+
+/// Returns the start and the end of `range` in RFC 3339, each unless it is unbounded.
+pub fn format_bounds(range: &Range<Timestamp>) -> [Option<String>; 2] {
+    let format = |time, unbounded_time| (time != unbounded_time).then(|| format_timestamp(time));
+    [format(range.start, UNBOUNDED_RANGE.start), format(range.end, UNBOUNDED_RANGE.end)]
+}
+
+/// Describes `range` as a phrase that follows a noun, such as `from T1 to T2`.
+pub fn describe_range(range: &Range<Timestamp>) -> String {
+    match format_bounds(range) {
+        [Some(from), Some(to)] => format!("from {from} to {to}"),
+        [Some(from), None] => format!("from {from} on"),
+        [None, Some(to)] => format!("before {to}"),
+        [None, None] => "of all times".to_owned(),
+    }
+}

@@ -1,0 +1,139 @@
+//! Finds the rows of a run that a time range and a matcher select, for deletions and exports.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use userseq_model::query::{Condition, Matcher, Scalar, ValueTest};
+use userseq_model::{Amount, HashRange, PropertyType, Timestamp};
+
+use crate::mask::Mask;
+use crate::{PropertyView, Result, RunReader, RunView, Section, Snapshot};
+
+impl Snapshot {
+    /// Returns the snapshot of the users in `range` with only the events in `times` that pass `matcher`.
+    pub fn select_events(&self, range: HashRange, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
+        let select = |view: RunView| view.select_events(times, matcher);
+        let views = self
+            .runs
+            .iter()
+            .filter_map(|view| Some(RunView { hash_range: view.hash_range.intersect(range)?, ..view.clone() }));
+        let hash_range = self.hash_range.intersect(range).unwrap_or(range);
+        Ok(Self { hash_range, runs: views.map(select).collect::<Result<_>>()?, ..self.clone() })
+    }
+}
+
+impl RunView {
+    /// Also hides the rows that lie outside `times` or fail `matcher`.
+    fn select_events(self, times: &Range<Timestamp>, matcher: &Matcher) -> Result<Self> {
+        let mut mask = self.find_rows(times, matcher, false)?;
+        self.mask.inspect(|hidden_rows| mask.extend(hidden_rows));
+        Ok(Self { run: self.run, hash_range: self.hash_range, mask: Some(Arc::new(mask)) })
+    }
+
+    /// Returns the rows, hidden or not, for which lying in `times` and passing `matcher` equals `is_selected`.
+    pub(crate) fn find_rows(&self, times: &Range<Timestamp>, matcher: &Matcher, is_selected: bool) -> Result<Mask> {
+        let (mut mask, mut matcher) = (Mask::default(), RunMatcher::new(matcher));
+        for block_index in self.run.find_block_indexes(self.hash_range) {
+            let reader = self.run.open_transient_reader();
+            let block = reader.read_block(block_index)?;
+            for section in block.sections() {
+                let entries = section.find_entries(block.find_users(self.hash_range)?)?;
+                let rows = section.user_offsets()?.get_offset_range(entries);
+                let mut matches = list_rows_in(section, rows.clone(), times)?;
+                matcher.retain_matches(section, &mut matches)?;
+                let mut matches = matches.into_iter().peekable();
+                if is_selected {
+                    mask.hide_rows(block_index, section, matches);
+                } else {
+                    mask.hide_rows(block_index, section, rows.filter(|row| matches.next_if_eq(row).is_none()));
+                }
+            }
+        }
+        Ok(mask)
+    }
+}
+
+fn list_rows_in(section: Section, rows: Range<usize>, times: &Range<Timestamp>) -> Result<Vec<usize>> {
+    let ((first_time, last_time), mut selected_rows) = (section.time_range(), Vec::new());
+    if first_time < times.end && last_time >= times.start {
+        let mut row_numbers = rows.clone();
+        section.timestamps()?.visit_chunks(rows, |timestamps| {
+            let pairs = timestamps.iter().zip(&mut row_numbers);
+            selected_rows.extend(pairs.filter(|(time, _)| times.contains(time)).map(|(_, row)| row));
+        });
+    }
+    Ok(selected_rows)
+}
+
+/// A matcher, and what it has learnt of the dictionaries of one run.
+struct RunMatcher<'a> {
+    matcher: &'a Matcher,
+    conditions: Vec<RunCondition<'a>>,
+}
+
+struct RunCondition<'a> {
+    condition: &'a Condition,
+    test: ValueTest<'a>,
+    /// By code. It is empty until a section needs it.
+    accepted_codes: Vec<bool>,
+}
+
+impl<'a> RunMatcher<'a> {
+    fn new(matcher: &'a Matcher) -> Self {
+        let conditions = matcher.conditions.iter().map(|condition| RunCondition {
+            condition,
+            test: ValueTest::new(&condition.predicate),
+            accepted_codes: Vec::new(),
+        });
+        Self { matcher, conditions: conditions.collect() }
+    }
+
+    fn retain_matches(&mut self, section: Section, rows: &mut Vec<usize>) -> Result<()> {
+        let event_type = &section.run().event_types()[section.type_code() as usize];
+        if self.matcher.event_types.as_ref().is_some_and(|names| !names.contains(event_type)) {
+            rows.clear();
+        }
+        for condition in &mut self.conditions {
+            match condition.condition.field.property_index {
+                Some(property_index) if !rows.is_empty() => condition.retain_matches(section, property_index, rows)?,
+                None if !condition.test.accepts(Scalar::Text(event_type)) => rows.clear(),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RunCondition<'_> {
+    /// Goes by the stored type, since the dataset's may have widened after the condition was validated.
+    fn retain_matches(&mut self, section: Section, property_index: usize, rows: &mut Vec<usize>) -> Result<()> {
+        let property = section.property(property_index)?;
+        match section.run().footer.dictionaries.get_stored_type(property_index) {
+            PropertyType::String => {
+                self.evaluate_dictionary(section.run(), property_index)?;
+                rows.retain(|&row| self.accepted_codes[property.values.get(row) as usize]);
+            }
+            stored_type => rows.retain(|&row| self.test.accepts(read_number(property, stored_type, row))),
+        }
+        Ok(())
+    }
+
+    fn evaluate_dictionary(&mut self, run: &RunReader, property_index: usize) -> Result<()> {
+        if self.accepted_codes.is_empty() {
+            let dictionary = run.dictionary(property_index)?;
+            self.accepted_codes.push(self.test.accepts(Scalar::Null));
+            let add_code = |_, text: &str| self.accepted_codes.push(self.test.accepts(Scalar::Text(text)));
+            dictionary.visit_texts(0..dictionary.len(), add_code)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the value in `row` of a property whose `property_type` is not `string`.
+pub(crate) fn read_number(property: PropertyView, property_type: PropertyType, row: usize) -> Scalar<'static> {
+    property.get_decimal(row).map_or(Scalar::Null, |number| match property_type {
+        PropertyType::Boolean => Scalar::Boolean(number.value != 0),
+        PropertyType::Integer => Scalar::Number(Amount::from_integer(number.value.into())),
+        _ => Scalar::Number(number.to_amount()),
+    })
+}
