@@ -3,14 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::fields::Fields;
-use super::matcher::read_matcher;
-use super::parse::{DEFAULT_WINDOW, MAX_MATCHER_LIST_LENGTH, take_matcher};
-use super::{Field, Interval, Matcher};
+use super::json_types::{Duration, JsonType, NumericField, Objects, OneOrMany, define_object};
+use super::matcher::MatcherJson;
+use super::parse::{DEFAULT_WINDOW, GroupedFields, MAX_MATCHER_LIST_LENGTH};
+use super::{Analysis, Field, Interval, Matcher, Query};
 use crate::{Amount, DECIMAL_SCALE, Result};
 
 /// The most groups that [`AttributionModel::Markov`] takes as states.
 pub const MAX_MARKOV_GROUPS: usize = 200;
-const DEFAULT_POSITION_WEIGHT: i64 = 400_000;
 
 /// Shares each conversion among the touches that precede it.
 #[derive(Clone, Debug)]
@@ -87,28 +87,49 @@ impl AttributionModel {
     }
 }
 
-pub(super) fn read_attribution(fields: &mut Fields, breakdown: &[Field]) -> Result<Attribution> {
-    let attribution = Attribution {
-        models: fields.take_one_or_many("models")?.unwrap_or_else(|| vec![AttributionModel::LastTouch]),
-        half_life: fields.take_duration("half_life", "7d")?,
-        value: fields.take_numeric_field("value")?,
-        reset_on_conversion: fields.take("reset_on_conversion")?.unwrap_or(false),
-        match_field: fields.take_field("match_property")?,
-        position_weights: fields
-            .take_object("position_weights", read_position_weights)?
-            .unwrap_or([DEFAULT_POSITION_WEIGHT; 2]),
-        interval: fields.take("interval")?,
-        rank_by: fields.take("rank_by")?,
-        conversion: fields.require("conversion", take_matcher)?,
-        touches: fields.take_objects("touches", 1..=MAX_MATCHER_LIST_LENGTH, |fields| {
-            Ok(Touch {
-                matcher: read_matcher(fields)?,
-                lookback: fields.take_duration("lookback", DEFAULT_WINDOW)?,
-                priority: fields.take("priority")?.unwrap_or(0),
-            })
-        })?,
-    };
-    let Attribution { models, touches, .. } = &attribution;
+define_object! {
+    /// Shares each conversion among the touches that precede it.
+    pub(super) struct AttributionQuery extends grouped: GroupedFields -> Query {
+        /// One model or a list of distinct models.
+        models: OneOrMany<AttributionModel> = "last_touch",
+        /// The age at which a touch's weight halves under `time_decay`.
+        half_life: Duration = "7d",
+        /// The numeric property that holds the value of a conversion.
+        value: Option<NumericField>,
+        /// Whether a conversion uses up the touches before it.
+        reset_on_conversion: bool = false,
+        /// A property whose non-null value a touch and its conversion must share.
+        match_property: Option<Field>,
+        position_weights: PositionWeights = serde_json::Map::new(),
+        interval: Option<Interval>,
+        /// Makes all models list the same groups, ranked by this measure summed over the models.
+        rank_by: Option<CreditMeasure>,
+        conversion: MatcherJson,
+        touches: Objects<TouchJson, 1, MAX_MATCHER_LIST_LENGTH>,
+    }
+}
+
+impl AttributionQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let attribution = Attribution {
+            conversion: self.conversion,
+            value: self.value,
+            touches: self.touches,
+            models: self.models,
+            half_life: self.half_life,
+            reset_on_conversion: self.reset_on_conversion,
+            match_field: self.match_property,
+            position_weights: self.position_weights,
+            interval: self.interval,
+            rank_by: self.rank_by,
+        };
+        check_options(fields, &attribution, &self.grouped.breakdown)?;
+        self.grouped.build_query(fields, Analysis::Attribution(attribution))
+    }
+}
+
+fn check_options(fields: &Fields, attribution: &Attribution, breakdown: &[Field]) -> Result<()> {
+    let Attribution { models, touches, .. } = attribution;
     if models.is_empty() || (1..models.len()).any(|index| models[..index].contains(&models[index])) {
         return Err(fields.reject("models", "expected at least one model, each listed once"));
     }
@@ -124,19 +145,42 @@ pub(super) fn read_attribution(fields: &mut Fields, breakdown: &[Field]) -> Resu
         ("match_property", attribution.match_field.is_some()),
         ("priority", touches.iter().any(|touch| touch.priority != touches[0].priority)),
     ];
-    fields.reject_combinations("model markov", models.contains(&AttributionModel::Markov), &unsupported)?;
-    Ok(attribution)
+    fields.reject_combinations("model markov", models.contains(&AttributionModel::Markov), &unsupported)
 }
 
-fn read_position_weights(fields: &mut Fields) -> Result<[i64; 2]> {
-    let default = Amount::from_millionths(DEFAULT_POSITION_WEIGHT.into());
-    let [first, last]: [Amount; 2] =
-        [fields.take("first")?.unwrap_or(default), fields.take("last")?.unwrap_or(default)];
-    if first.0 < 0 || last.0 < 0 || first.0.saturating_add(last.0) > Amount::SCALE {
-        return Err(fields.reject(
-            "first",
-            format!("first and last must be at least 0 and add up to at most 1, found {first} and {last}"),
-        ));
+define_object! {
+    /// Events that can receive credit.
+    pub(super) struct TouchJson extends matcher: MatcherJson -> Touch {
+        /// The longest time from such an event to a conversion.
+        lookback: Duration = DEFAULT_WINDOW,
+        /// A conversion takes only the touches of the highest priority that it has any of.
+        priority: i32 = 0,
     }
-    Ok([first, last].map(|weight| (weight.0 * i128::from(DECIMAL_SCALE) / Amount::SCALE) as i64))
+}
+
+impl TouchJson {
+    fn resolve(self, _: &Fields) -> Result<Touch> {
+        Ok(Touch { matcher: self.matcher, lookback: self.lookback, priority: self.priority })
+    }
+}
+
+define_object! {
+    /// The shares of the first and the last touch under `position_based`.
+    pub(super) struct PositionWeights -> [i64; 2] {
+        first: Amount = 0.4,
+        last: Amount = 0.4,
+    }
+}
+
+impl PositionWeights {
+    fn resolve(self, fields: &Fields) -> Result<[i64; 2]> {
+        let Self { first, last } = self;
+        if first.0 < 0 || last.0 < 0 || first.0.saturating_add(last.0) > Amount::SCALE {
+            return Err(fields.reject(
+                "first",
+                format!("first and last must be at least 0 and add up to at most 1, found {first} and {last}"),
+            ));
+        }
+        Ok([first, last].map(|weight| (weight.0 * i128::from(DECIMAL_SCALE) / Amount::SCALE) as i64))
+    }
 }

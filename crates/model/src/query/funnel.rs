@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use super::fields::Fields;
-use super::matcher::read_matcher;
-use super::parse::{DEFAULT_WINDOW, MAX_MATCHER_LIST_LENGTH};
-use super::{Field, Interval, MAX_FUNNEL_STEPS, Matcher};
+use super::json_types::{Duration, JsonType, Objects, define_object};
+use super::matcher::MatcherJson;
+use super::parse::{DEFAULT_WINDOW, GroupedFields, MAX_MATCHER_LIST_LENGTH};
+use super::{Analysis, Field, Interval, MAX_FUNNEL_STEPS, Matcher, Query};
 use crate::{Result, parse_duration};
 
 const MAX_ANY_ORDER_STEPS: usize = 8;
@@ -81,58 +83,114 @@ pub struct HoldConstant {
     pub step_indexes: Range<usize>,
 }
 
-pub(super) fn read_funnel(fields: &mut Fields, breakdown: &[Field]) -> Result<Funnel> {
-    let read_step = |fields: &mut Fields| Ok((read_matcher(fields)?, fields.take_optional_duration("within")?));
-    let (steps, step_limits): (Vec<_>, Vec<_>) =
-        fields.take_objects("steps", 2..=MAX_FUNNEL_STEPS, read_step)?.into_iter().unzip();
-    let step_count = steps.len();
-    let funnel = Funnel {
-        steps,
-        step_limits,
-        window: fields.take_duration("window", DEFAULT_WINDOW)?,
-        interval: fields.take("interval")?,
-        exclusions: fields.take_objects("exclude", 0..=MAX_MATCHER_LIST_LENGTH, |fields| {
-            let matcher = read_matcher(fields)?;
-            let step = fields.require("after_step", |fields, name| fields.take_integer(name, 1..=step_count - 1))?;
-            Ok(Exclusion { matcher, step_index: step - 1 })
-        })?,
-        hold_constant: fields.take_object("hold_constant", |fields| read_hold_constant(fields, step_count))?,
-        order: fields.take("order")?.unwrap_or(StepOrder::Sequential),
-        attempts: fields.take("attempts")?.unwrap_or(Attempts::All),
-        breakdown_step_index: fields.take_integer("breakdown_step", 1..=step_count)?.unwrap_or(1) - 1,
-        time_to_convert: take_duration_bounds(fields, "time_to_convert")?,
-    };
-    check_options(fields, &funnel, breakdown)?;
-    Ok(funnel)
+define_object! {
+    /// Counts the users who reach each step of a sequence.
+    pub(super) struct FunnelQuery extends grouped: GroupedFields -> Query {
+        steps: Objects<Step, 2, MAX_FUNNEL_STEPS>,
+        /// The longest time from the first step to the last.
+        window: Duration = DEFAULT_WINDOW,
+        interval: Option<Interval>,
+        exclude: Objects<ExclusionJson, 0, MAX_MATCHER_LIST_LENGTH>,
+        hold_constant: Option<HoldConstantJson>,
+        order: StepOrder = "sequential",
+        attempts: Attempts = "all",
+        /// The step that the breakdown reads, from 1.
+        breakdown_step: usize = 1,
+        /// The increasing upper bounds of a histogram's buckets, or `true` for the default ones.
+        time_to_convert: DurationBounds = false,
+    }
 }
 
-fn read_hold_constant(fields: &mut Fields, step_count: usize) -> Result<HoldConstant> {
-    let field = fields.require("property", Fields::take_field)?;
-    let steps: Vec<usize> = fields.take("steps")?.unwrap_or_else(|| (1..=step_count).collect());
+define_object! {
+    /// A step of a funnel.
+    pub(super) struct Step extends matcher: MatcherJson {
+        /// The longest time since the previous step.
+        within: Option<Duration>,
+    }
+}
+
+define_object! {
+    /// Forbids matches strictly between the timestamps of two consecutive steps.
+    pub(super) struct ExclusionJson extends matcher: MatcherJson {
+        /// The earlier step, from 1.
+        after_step: usize,
+    }
+}
+
+define_object! {
+    /// Requires consecutive steps to carry one non-null value.
+    pub(super) struct HoldConstantJson {
+        property: Field,
+        /// The steps, from 1; all by default.
+        steps: Option<Vec<usize>>,
+    }
+}
+
+impl FunnelQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let step_count = self.steps.len();
+        let (steps, step_limits) = self.steps.into_iter().map(|step| (step.matcher, step.within)).unzip();
+        let resolve_exclusion = |(index, ExclusionJson { matcher, after_step })| {
+            let step = fields.check_bounds(&format!("exclude[{index}].after_step"), after_step, 1..=step_count - 1)?;
+            Ok(Exclusion { matcher, step_index: step - 1 })
+        };
+        let funnel = Funnel {
+            steps,
+            step_limits,
+            window: self.window,
+            interval: self.interval,
+            exclusions: self.exclude.into_iter().enumerate().map(resolve_exclusion).collect::<Result<_>>()?,
+            hold_constant: self
+                .hold_constant
+                .map(|hold| resolve_hold_constant(fields, hold, step_count))
+                .transpose()?,
+            order: self.order,
+            attempts: self.attempts,
+            breakdown_step_index: fields.check_bounds("breakdown_step", self.breakdown_step, 1..=step_count)? - 1,
+            time_to_convert: self.time_to_convert,
+        };
+        check_options(fields, &funnel, &self.grouped.breakdown)?;
+        self.grouped.build_query(fields, Analysis::Funnel(funnel))
+    }
+}
+
+fn resolve_hold_constant(fields: &Fields, hold: HoldConstantJson, step_count: usize) -> Result<HoldConstant> {
+    let steps = hold.steps.unwrap_or_else(|| (1..=step_count).collect());
     let is_valid =
         steps.iter().all(|step| (1..=step_count).contains(step)) && steps.windows(2).all(|pair| pair[0] + 1 == pair[1]);
     match (steps.first(), steps.last()) {
-        (Some(first), Some(last)) if is_valid => Ok(HoldConstant { field, step_indexes: first - 1..*last }),
-        _ => Err(fields.reject("steps", format!("expected consecutive steps from 1 to {step_count}, found {steps:?}"))),
+        (Some(first), Some(last)) if is_valid => {
+            Ok(HoldConstant { field: hold.property, step_indexes: first - 1..*last })
+        }
+        _ => {
+            let message = format!("expected consecutive steps from 1 to {step_count}, found {steps:?}");
+            Err(fields.reject("hold_constant.steps", message))
+        }
     }
 }
 
-fn take_duration_bounds(fields: &mut Fields, name: &'static str) -> Result<Option<Vec<i64>>> {
-    let texts: Vec<&str> = match fields.take_raw(name) {
-        Some(raw) if raw.get() == "true" => DEFAULT_DURATION_BOUNDS.to_vec(),
-        Some(raw) if raw.get() != "false" => fields.decode(name, raw)?,
-        _ => return Ok(None),
-    };
-    let bounds: Vec<i64> = texts
-        .iter()
-        .map(|text| parse_duration(text).map_err(|error| fields.reject(name, error)))
-        .collect::<Result<_>>()?;
-    if bounds.len() > MAX_DURATION_BOUNDS || !bounds.is_sorted_by(|left, right| left < right) {
-        return Err(
-            fields.reject(name, format!("expected up to {MAX_DURATION_BOUNDS} increasing durations, found {texts:?}"))
-        );
+/// A list of increasing durations, or a boolean.
+pub(super) struct DurationBounds;
+
+impl JsonType for DurationBounds {
+    type Output = Option<Vec<i64>>;
+
+    fn read(fields: &Fields, name: &str, raw: &RawValue) -> Result<Self::Output> {
+        let texts: Vec<&str> = match raw.get() {
+            "true" => DEFAULT_DURATION_BOUNDS.to_vec(),
+            "false" => return Ok(None),
+            _ => fields.decode(name, raw)?,
+        };
+        let bounds: Vec<i64> = texts
+            .iter()
+            .map(|text| parse_duration(text).map_err(|error| fields.reject(name, error)))
+            .collect::<Result<_>>()?;
+        if bounds.len() > MAX_DURATION_BOUNDS || !bounds.is_sorted_by(|left, right| left < right) {
+            return Err(fields
+                .reject(name, format!("expected up to {MAX_DURATION_BOUNDS} increasing durations, found {texts:?}")));
+        }
+        Ok(Some(bounds))
     }
-    Ok(Some(bounds))
 }
 
 /// Rejects the combinations that have no meaning, or no algorithm that is near-linear in a user's events.

@@ -5,13 +5,13 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::fields::Fields;
-use super::matcher::read_matcher;
-use super::{Analysis, AttributionModel, MAX_PATH_DEPTH, Matcher};
+use super::json_types::{Integer, JsonType, Objects, define_object};
+use super::matcher::MatcherJson;
+use super::parse::CommonFields;
+use super::{Analysis, AttributionModel, MAX_PATH_DEPTH, Matcher, Query};
 use crate::{Error, OwnedId, QueryResult, Result, Value};
 
-pub(super) const DEFAULT_LOOKUP_LIMIT: usize = 100;
-pub(super) const MAX_LOOKUP_LIMIT: usize = 10_000;
-const DEFAULT_SAMPLE_LIMIT: usize = 20;
+const MAX_LOOKUP_LIMIT: usize = 10_000;
 const MAX_SAMPLE_LIMIT: usize = 1_000;
 const MAX_ROW_KEYS: usize = 256;
 
@@ -48,7 +48,7 @@ pub struct Sample {
 
 /// The fields that identify a row of any analysis. As a selector, it accepts any value in an absent field.
 #[derive(Clone, Debug, Deserialize)]
-struct RowKey {
+pub(super) struct RowKey {
     group: Option<Vec<Value>>,
     period: Option<Date>,
     cohort: Option<Date>,
@@ -61,7 +61,7 @@ struct RowKey {
 
 /// A condition on the label at one step of a path, which is `None` after its end.
 #[derive(Clone, Debug)]
-struct StepCondition {
+pub(super) struct StepCondition {
     step: usize,
     labels: Vec<Option<String>>,
     is_negated: bool,
@@ -113,6 +113,18 @@ impl Sample {
         Ok(false)
     }
 
+    /// Removes from `analysis` what the sample does not need.
+    pub(super) fn reduce_analysis(&self, fields: &Fields, analysis: &mut Analysis) -> Result<()> {
+        match analysis {
+            Analysis::Attribution(attribution) => {
+                remove_markov_model(fields, self.rows.as_deref().unwrap_or_default(), &mut attribution.models)?;
+            }
+            Analysis::Paths(paths) => paths.flow_label_count = None,
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn is_positive_in_object(&self, json: &str) -> Result<bool> {
         let object: serde_json::Value = serde_json::from_str(json).expect("a result is valid JSON");
         let read_number = |name: &str, pointer: &str| {
@@ -126,50 +138,72 @@ impl Sample {
     }
 }
 
-fn take_events(fields: &mut Fields) -> Result<Matcher> {
-    Ok(fields.take_object("events", read_matcher)?.unwrap_or_default())
-}
-
-pub(super) fn read_users(fields: &mut Fields) -> Result<Users> {
-    Ok(Users { events: take_events(fields)? })
-}
-
-pub(super) fn read_timeline(fields: &mut Fields) -> Result<Timeline> {
-    let (events, offset) = (take_events(fields)?, fields.take("offset")?.unwrap_or(0));
-    let user_id = match fields.require("user_id", Fields::take)? {
-        Value::String(text) => OwnedId::parse(&text),
-        Value::Integer(number) => OwnedId::parse(&number.to_string()),
-        value => return Err(fields.reject("user_id", format!("expected a string or an integer, found {value}"))),
-    };
-    Ok(Timeline { user_id, events, offset })
-}
-
-/// Takes the field `sample`, unless `analysis` is itself a lookup.
-pub(super) fn take_sample(fields: &mut Fields, analysis: &mut Analysis) -> Result<Option<Sample>> {
-    if matches!(analysis, Analysis::Users(_) | Analysis::Timeline(_)) {
-        return Ok(None);
+define_object! {
+    /// The fields of the queries that list users or events.
+    pub(super) struct LookupFields extends common: CommonFields {
+        /// The most users or events to return.
+        limit: Integer<1, MAX_LOOKUP_LIMIT> = 100,
     }
-    fields.take_object("sample", |fields| {
-        let rows = fields.take_objects("rows", 0..=MAX_ROW_KEYS, read_row_key)?;
-        match analysis {
-            Analysis::Attribution(attribution) => remove_markov_model(fields, &rows, &mut attribution.models)?,
-            Analysis::Paths(paths) => paths.flow_label_count = None,
-            _ => {}
-        }
-        Ok(Sample {
-            limit: fields.take_integer("limit", 1..=MAX_SAMPLE_LIMIT)?.unwrap_or(DEFAULT_SAMPLE_LIMIT),
-            rows: Some(rows).filter(|rows| !rows.is_empty()),
-            minus: take_pointer(fields, "minus")?,
-            cell: fields.require("cell", take_pointer)?,
-        })
-    })
+}
+
+define_object! {
+    /// Lists the users with the most matching events.
+    pub(super) struct UsersQuery extends lookup: LookupFields -> Query {
+        events: Option<MatcherJson>,
+    }
+}
+
+impl UsersQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let users = Users { events: self.events.unwrap_or_default() };
+        self.lookup.common.build_query(fields, Analysis::Users(users), self.lookup.limit, None)
+    }
+}
+
+define_object! {
+    /// Lists one page of one user's events.
+    pub(super) struct TimelineQuery extends lookup: LookupFields -> Query {
+        events: Option<MatcherJson>,
+        /// The number of matches before the page.
+        offset: u64 = 0,
+        user_id: OwnedId,
+    }
+}
+
+impl TimelineQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let timeline = Timeline { user_id: self.user_id, events: self.events.unwrap_or_default(), offset: self.offset };
+        self.lookup.common.build_query(fields, Analysis::Timeline(timeline), self.lookup.limit, None)
+    }
+}
+
+define_object! {
+    /// Replaces the result by the users behind one of its numbers.
+    pub(super) struct SampleJson -> Sample {
+        rows: Objects<RowSelector, 0, MAX_ROW_KEYS>,
+        /// The most users to return.
+        limit: Integer<1, MAX_SAMPLE_LIMIT> = 20,
+        /// A JSON pointer to a number to subtract.
+        minus: Option<CountPointer>,
+        /// A JSON pointer to the number, within a selected row or else within the result.
+        cell: CountPointer,
+    }
+}
+
+impl SampleJson {
+    fn resolve(self, _: &Fields) -> Result<Sample> {
+        let Self { rows, limit, minus, cell } = self;
+        Ok(Sample { limit, rows: Some(rows).filter(|rows| !rows.is_empty()), cell, minus })
+    }
 }
 
 /// The credit of `markov` is not a sum over users, so none of its rows may be selected, and it need not be computed.
 fn remove_markov_model(fields: &Fields, rows: &[RowKey], models: &mut Vec<AttributionModel>) -> Result<()> {
     let Some(index) = models.iter().position(|model| *model == AttributionModel::Markov) else { return Ok(()) };
     if rows.iter().any(|row| row.model.is_none_or(|model| model == AttributionModel::Markov)) {
-        return Err(fields.reject("rows", "model markov credits no single user; select the rows of another model"));
+        return Err(
+            fields.reject("sample.rows", "model markov credits no single user; select the rows of another model")
+        );
     }
     // The totals need at least one model.
     if models.len() > 1 {
@@ -177,38 +211,63 @@ fn remove_markov_model(fields: &Fields, rows: &[RowKey], models: &mut Vec<Attrib
     } else if rows.is_empty() {
         models[index] = AttributionModel::LastTouch;
     } else {
-        return Err(fields.reject("rows", "the query has only the model markov, which credits no single user"));
+        return Err(fields.reject("sample.rows", "the query has only the model markov, which credits no single user"));
     }
     Ok(())
 }
 
-fn read_row_key(fields: &mut Fields) -> Result<RowKey> {
-    Ok(RowKey {
-        group: fields.take("group")?,
-        period: fields.take("period")?,
-        cohort: fields.take("cohort")?,
-        path: fields.take("path")?,
-        model: fields.take("model")?,
-        steps: fields.take_objects("steps", 0..=MAX_PATH_DEPTH + 1, read_step_condition)?,
-    })
-}
-
-fn read_step_condition(fields: &mut Fields) -> Result<StepCondition> {
-    let step = fields.require("step", |fields, name| fields.take_integer(name, 0..=MAX_PATH_DEPTH))?;
-    match (fields.take("in")?, fields.take("not_in")?) {
-        (Some(labels), None) => Ok(StepCondition { step, labels, is_negated: false }),
-        (None, Some(labels)) => Ok(StepCondition { step, labels, is_negated: true }),
-        _ => Err(fields.reject("in", "expected exactly one of in and not_in")),
+define_object! {
+    /// Selects the rows that have all of the given values.
+    pub(super) struct RowSelector -> RowKey {
+        group: Option<Vec<Value>>,
+        period: Option<Date>,
+        cohort: Option<Date>,
+        path: Option<Vec<String>>,
+        model: Option<AttributionModel>,
+        steps: Objects<StepConditionJson, 0, { MAX_PATH_DEPTH + 1 }>,
     }
 }
 
-/// Amounts can be negative, so one user's could hide another's in the sum over a set of users. Durations are no sums.
-fn take_pointer(fields: &mut Fields, name: &'static str) -> Result<Option<String>> {
-    match fields.take::<String>(name)? {
-        Some(pointer) if ["/sum", "/value", "_seconds"].iter().any(|suffix| pointer.ends_with(suffix)) => {
-            let message = format!("expected a count of users, events or conversions, found the amount {pointer:?}");
-            Err(fields.reject(name, message))
+impl RowSelector {
+    fn resolve(self, _: &Fields) -> Result<RowKey> {
+        let Self { group, period, cohort, path, model, steps } = self;
+        Ok(RowKey { group, period, cohort, path, model, steps })
+    }
+}
+
+define_object! {
+    /// A condition on the label at one step of a path, which is null after its end.
+    pub(super) struct StepConditionJson -> StepCondition {
+        /// The anchor is step 0.
+        step: Integer<0, MAX_PATH_DEPTH>,
+        r#in: Option<Vec<Option<String>>>,
+        not_in: Option<Vec<Option<String>>>,
+    }
+}
+
+impl StepConditionJson {
+    fn resolve(self, fields: &Fields) -> Result<StepCondition> {
+        match (self.r#in, self.not_in) {
+            (Some(labels), None) => Ok(StepCondition { step: self.step, labels, is_negated: false }),
+            (None, Some(labels)) => Ok(StepCondition { step: self.step, labels, is_negated: true }),
+            _ => Err(fields.reject("in", "expected exactly one of in and not_in")),
         }
-        pointer => Ok(pointer),
+    }
+}
+
+/// A JSON pointer to a count. Amounts can be negative, so one user's could hide another's in the sum over a set of
+/// users. Durations are no sums.
+pub(super) struct CountPointer;
+
+impl JsonType for CountPointer {
+    type Output = String;
+
+    fn read(fields: &Fields, name: &str, raw: &RawValue) -> Result<String> {
+        let pointer: String = fields.decode(name, raw)?;
+        if ["/sum", "/value", "_seconds"].iter().any(|suffix| pointer.ends_with(suffix)) {
+            let message = format!("expected a count of users, events or conversions, found the amount {pointer:?}");
+            return Err(fields.reject(name, message));
+        }
+        Ok(pointer)
     }
 }

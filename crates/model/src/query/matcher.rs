@@ -2,9 +2,11 @@
 
 use regex::Regex;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::Field;
 use super::fields::Fields;
+use super::json_types::{Deferred, JsonType, Objects, OneOrMany, define_object};
 use super::regex::compile_regex;
 use crate::{PropertyType, Result, Value};
 
@@ -95,61 +97,83 @@ pub enum Operator {
     IsNotNull,
 }
 
-pub(super) fn read_matcher(fields: &mut Fields) -> Result<Matcher> {
-    Ok(Matcher {
-        event_types: fields.take_one_or_many("event")?,
-        conditions: fields.take_objects("where", 0..=MAX_CONDITIONS, read_condition)?,
-    })
+define_object! {
+    /// Selects the events that have one of the types and pass all conditions.
+    pub(super) struct MatcherJson -> Matcher {
+        /// The accepted types; any by default.
+        event: Option<OneOrMany<String>>,
+        r#where: Objects<ConditionJson, 0, MAX_CONDITIONS>,
+    }
 }
 
-fn read_condition(fields: &mut Fields) -> Result<Condition> {
-    let field = fields.require("property", Fields::take_field)?;
-    let predicate = match fields.require("op", Fields::take)? {
-        Operator::Eq => Predicate::In(vec![read_operand(fields, &field)?]),
-        Operator::Ne => Predicate::NotIn(vec![read_operand(fields, &field)?]),
-        Operator::In => Predicate::In(read_operands(fields, &field)?),
-        Operator::NotIn => Predicate::NotIn(read_operands(fields, &field)?),
-        Operator::Lt => Predicate::Less(read_operand(fields, &field)?),
-        Operator::Le => Predicate::LessOrEqual(read_operand(fields, &field)?),
-        Operator::Gt => Predicate::Greater(read_operand(fields, &field)?),
-        Operator::Ge => Predicate::GreaterOrEqual(read_operand(fields, &field)?),
-        Operator::Contains => Predicate::Contains(read_text_operand(fields, &field)?),
-        Operator::StartsWith => Predicate::StartsWith(read_text_operand(fields, &field)?),
-        Operator::Regex => {
-            let pattern = read_text_operand(fields, &field)?;
-            Predicate::Regex(
-                compile_regex(&pattern, fields.regex_usage).map_err(|error| fields.reject("value", error))?,
-            )
+impl MatcherJson {
+    fn resolve(self, _: &Fields) -> Result<Matcher> {
+        Ok(Matcher { event_types: self.event, conditions: self.r#where })
+    }
+}
+
+define_object! {
+    /// A test of a property or of `event_type`.
+    pub(super) struct ConditionJson -> Condition {
+        property: Field,
+        op: Operator,
+        /// A list for `in` and `not_in`, nothing for `is_null` and `is_not_null`, and one value otherwise.
+        value: Option<Deferred<OneOrMany<Value>>>,
+    }
+}
+
+impl ConditionJson {
+    fn resolve(self, fields: &Fields) -> Result<Condition> {
+        let read_operand = || check_operand(fields, &self.property, self.decode_value(fields)?);
+        let read_operands = || -> Result<Vec<Value>> {
+            let operands: Vec<Value> = fields.decode("value", self.require_value(fields)?)?;
+            operands.into_iter().map(|operand| check_operand(fields, &self.property, operand)).collect()
+        };
+        let predicate = match self.op {
+            Operator::Eq => Predicate::In(vec![read_operand()?]),
+            Operator::Ne => Predicate::NotIn(vec![read_operand()?]),
+            Operator::In => Predicate::In(read_operands()?),
+            Operator::NotIn => Predicate::NotIn(read_operands()?),
+            Operator::Lt => Predicate::Less(read_operand()?),
+            Operator::Le => Predicate::LessOrEqual(read_operand()?),
+            Operator::Gt => Predicate::Greater(read_operand()?),
+            Operator::Ge => Predicate::GreaterOrEqual(read_operand()?),
+            Operator::Contains => Predicate::Contains(self.read_text_operand(fields)?),
+            Operator::StartsWith => Predicate::StartsWith(self.read_text_operand(fields)?),
+            Operator::Regex => {
+                let regex = compile_regex(&self.read_text_operand(fields)?, fields.regex_usage);
+                Predicate::Regex(regex.map_err(|error| fields.reject("value", error))?)
+            }
+            Operator::IsNull => self.reject_operand(fields).map(|()| Predicate::IsNull)?,
+            Operator::IsNotNull => self.reject_operand(fields).map(|()| Predicate::IsNotNull)?,
+        };
+        Ok(Condition { field: self.property, predicate })
+    }
+
+    fn decode_value(&self, fields: &Fields) -> Result<Value> {
+        self.value.as_ref().map_or(Ok(Value::Null), |raw| fields.decode("value", raw))
+    }
+
+    fn require_value(&self, fields: &Fields) -> Result<&RawValue> {
+        self.value.as_deref().ok_or_else(|| fields.reject("value", "this field is required"))
+    }
+
+    fn reject_operand(&self, fields: &Fields) -> Result<()> {
+        match self.decode_value(fields)? {
+            Value::Null => Ok(()),
+            value => Err(fields.reject("value", format!("is_null and is_not_null take no value, found {value}"))),
         }
-        Operator::IsNull => reject_operand(fields).map(|()| Predicate::IsNull)?,
-        Operator::IsNotNull => reject_operand(fields).map(|()| Predicate::IsNotNull)?,
-    };
-    Ok(Condition { field, predicate })
-}
-
-fn reject_operand(fields: &mut Fields) -> Result<()> {
-    match fields.take::<Value>("value")? {
-        Some(value) => Err(fields.reject("value", format!("is_null and is_not_null take no value, found {value}"))),
-        None => Ok(()),
     }
-}
 
-fn read_operand(fields: &mut Fields, field: &Field) -> Result<Value> {
-    let operand = fields.take("value")?.unwrap_or(Value::Null);
-    check_operand(fields, field, operand)
-}
-
-fn read_operands(fields: &mut Fields, field: &Field) -> Result<Vec<Value>> {
-    let operands: Vec<Value> = fields.require("value", Fields::take)?;
-    operands.into_iter().map(|operand| check_operand(fields, field, operand)).collect()
-}
-
-fn read_text_operand(fields: &mut Fields, field: &Field) -> Result<String> {
-    if !PropertyType::String.holds(field.property_type) {
-        let message = format!("this operator needs a string, but {:?} has type {}", field.name, field.property_type);
-        return Err(fields.reject("op", message));
+    fn read_text_operand(&self, fields: &Fields) -> Result<String> {
+        let Field { name, property_type, .. } = &self.property;
+        if !PropertyType::String.holds(*property_type) {
+            return Err(
+                fields.reject("op", format!("this operator needs a string, but {name:?} has type {property_type}"))
+            );
+        }
+        fields.decode("value", self.require_value(fields)?)
     }
-    fields.require("value", Fields::take)
 }
 
 fn check_operand(fields: &Fields, field: &Field, operand: Value) -> Result<Value> {

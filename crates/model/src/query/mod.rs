@@ -3,8 +3,11 @@
 mod attribution;
 mod fields;
 mod funnel;
+mod json_types;
 mod lookup;
 mod matcher;
+#[cfg(feature = "openapi")]
+mod openapi;
 mod parse;
 mod regex;
 mod value_test;

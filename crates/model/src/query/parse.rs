@@ -1,164 +1,282 @@
 //! Builds a [`Query`] from JSON, applying defaults and limits.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use jiff::tz::TimeZone;
 
-use super::attribution::read_attribution;
+use super::attribution::AttributionQuery;
 use super::fields::Fields;
-use super::funnel::read_funnel;
-use super::lookup::{DEFAULT_LOOKUP_LIMIT, MAX_LOOKUP_LIMIT, read_timeline, read_users, take_sample};
-use super::matcher::read_matcher;
+use super::funnel::FunnelQuery;
+use super::json_types::{Duration, Integer, JsonType, NumericField, Objects, OneOrMany, define_object};
+use super::lookup::{SampleJson, TimelineQuery, UsersQuery};
+use super::matcher::MatcherJson;
 use super::*;
 use crate::{MICROS_PER_DAY, Result, Schema};
 
 pub(super) const DEFAULT_WINDOW: &str = "30d";
-const DEFAULT_GROUP_LIMIT: usize = 10_000;
-const DEFAULT_PATH_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 10_000_000;
 const MAX_FLOW_LABEL_COUNT: usize = 100;
 const MAX_FREQUENCY_BUCKETS: usize = 1_000;
 pub(super) const MAX_MATCHER_LIST_LENGTH: usize = 32;
 const MAX_RETENTION_PERIODS: usize = 4_000;
 
+/// Lists the object of each [`QueryType`].
+macro_rules! define_query_types {
+    ($($query_type:ident => $object:ident,)+) => {
+        fn read_query(fields: &mut Fields) -> Result<Query> {
+            match fields.read_tag::<QueryType>("type")? {
+                $(QueryType::$query_type => fields.read_as::<$object>(),)+
+            }
+        }
+
+        #[cfg(feature = "openapi")]
+        pub(super) fn describe_query_types(components: &mut openapi::Components) -> Vec<(QueryType, openapi::Schema)> {
+            vec![$((QueryType::$query_type, <$object as openapi::Describe>::describe(components))),+]
+        }
+    };
+}
+
+define_query_types! {
+    Count => CountQuery,
+    Funnel => FunnelQuery,
+    Retention => RetentionQuery,
+    Paths => PathsQuery,
+    Attribution => AttributionQuery,
+    Frequency => FrequencyQuery,
+    Users => UsersQuery,
+    Timeline => TimelineQuery,
+}
+
 impl Query {
     /// Parses and validates the query `json`. An error names the field and its value.
     pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
-        Fields::read_object(json, schema, &Cell::default(), "", read_query)
+        read_query(&mut Fields::parse(json, schema, &Cell::default(), "")?)
     }
 }
 
 impl Matcher {
     /// Parses and validates the matcher `json`.
     pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
-        Fields::read_object(json, schema, &Cell::default(), "matcher", read_matcher)
+        Fields::parse(json, schema, &Cell::default(), "matcher")?.read_as::<MatcherJson>()
     }
 }
 
-fn read_query(fields: &mut Fields) -> Result<Query> {
-    let query_type = fields.require("type", Fields::take)?;
-    let timezone = match fields.take::<String>("timezone")? {
-        Some(name) => TimeZone::get(&name)
-            .ok()
-            .filter(|timezone| !timezone.is_unknown())
-            .ok_or_else(|| fields.reject("timezone", format!("{name:?} is not an IANA time zone")))?,
-        None => TimeZone::UTC,
-    };
-    let from = take_instant(fields, "from", &timezone)?.unwrap_or(UNBOUNDED_RANGE.start);
-    let to = take_instant(fields, "to", &timezone)?.unwrap_or(UNBOUNDED_RANGE.end);
-    if from > to {
-        let (from, to) = (crate::format_timestamp(from), crate::format_timestamp(to));
-        return Err(fields.reject("from", format!("{from} is after to, {to}")));
+define_object! {
+    /// The fields of every query.
+    pub(super) struct CommonFields {
+        /// The IANA zone of dates and calendar periods; UTC by default.
+        timezone: Option<String>,
+        /// The start of the range: an RFC 3339 instant, or a date or local time in `timezone`.
+        from: Option<String>,
+        /// The exclusive end of the range, in the same forms.
+        to: Option<String>,
+        /// The conditions that a user must all pass.
+        user_filters: Objects<UserFilterJson, 0, MAX_MATCHER_LIST_LENGTH>,
+        /// Waits until this sequence is visible.
+        min_snapshot: Option<u64>,
+        /// Reads exactly a snapshot that an earlier query returned.
+        snapshot: Option<u64>,
+        /// How long the query may take.
+        timeout: Duration = "60s",
+        /// `false` bypasses every cache of results and partial results.
+        cache: bool = true,
     }
-    let (breakdown, default_limit, max_limit) = match query_type {
-        QueryType::Paths => (Vec::new(), DEFAULT_PATH_LIMIT, MAX_LIMIT),
-        QueryType::Users | QueryType::Timeline => (Vec::new(), DEFAULT_LOOKUP_LIMIT, MAX_LOOKUP_LIMIT),
-        _ => (take_breakdown(fields)?, DEFAULT_GROUP_LIMIT, MAX_LIMIT),
-    };
-    let mut query = Query {
-        range: from..to,
-        timezone,
-        limit: fields.take_integer("limit", 1..=max_limit)?.unwrap_or(default_limit),
-        user_filters: fields.take_objects("user_filters", 0..=MAX_MATCHER_LIST_LENGTH, read_user_filter)?,
-        min_snapshot: fields.take("min_snapshot")?,
-        snapshot: fields.take("snapshot")?,
-        timeout: Duration::from_micros(fields.take_duration("timeout", "60s")?.unsigned_abs()),
-        cache: fields.take("cache")?.unwrap_or(true),
-        sample: None,
-        analysis: match query_type {
-            QueryType::Count => Analysis::Count(read_count(fields)?),
-            QueryType::Funnel => Analysis::Funnel(read_funnel(fields, &breakdown)?),
-            QueryType::Retention => Analysis::Retention(read_retention(fields)?),
-            QueryType::Paths => Analysis::Paths(read_paths(fields)?),
-            QueryType::Attribution => Analysis::Attribution(read_attribution(fields, &breakdown)?),
-            QueryType::Frequency => Analysis::Frequency(read_frequency(fields)?),
-            QueryType::Users => Analysis::Users(read_users(fields)?),
-            QueryType::Timeline => Analysis::Timeline(read_timeline(fields)?),
-        },
-        breakdown,
-    };
-    if let Some(sample) = take_sample(fields, &mut query.analysis)? {
-        // The rank of a row depends on the users who are scanned, so no row may be cut.
-        (query.sample, query.limit) = (Some(sample), MAX_LIMIT);
+}
+
+impl CommonFields {
+    /// Returns a query without a breakdown.
+    pub fn build_query(
+        self,
+        fields: &Fields,
+        mut analysis: Analysis,
+        limit: usize,
+        sample: Option<Sample>,
+    ) -> Result<Query> {
+        let timezone = match self.timezone {
+            Some(name) => TimeZone::get(&name)
+                .ok()
+                .filter(|timezone| !timezone.is_unknown())
+                .ok_or_else(|| fields.reject("timezone", format!("{name:?} is not an IANA time zone")))?,
+            None => TimeZone::UTC,
+        };
+        let from = resolve_instant(fields, "from", self.from, &timezone)?.unwrap_or(UNBOUNDED_RANGE.start);
+        let to = resolve_instant(fields, "to", self.to, &timezone)?.unwrap_or(UNBOUNDED_RANGE.end);
+        if from > to {
+            let (from, to) = (crate::format_timestamp(from), crate::format_timestamp(to));
+            return Err(fields.reject("from", format!("{from} is after to, {to}")));
+        }
+        if let Some(sample) = &sample {
+            sample.reduce_analysis(fields, &mut analysis)?;
+        }
+        Ok(Query {
+            analysis,
+            range: from..to,
+            timezone,
+            breakdown: Vec::new(),
+            // The rank of a row depends on the users who are scanned, so a sample may cut no row.
+            limit: if sample.is_some() { MAX_LIMIT } else { limit },
+            user_filters: self.user_filters,
+            min_snapshot: self.min_snapshot,
+            snapshot: self.snapshot,
+            timeout: std::time::Duration::from_micros(self.timeout.unsigned_abs()),
+            cache: self.cache,
+            sample,
+        })
     }
-    Ok(query)
 }
 
-/// Takes an RFC 3339 timestamp, or a date or local time in `timezone`.
-fn take_instant(fields: &mut Fields, name: &'static str, timezone: &TimeZone) -> Result<Option<Timestamp>> {
-    let Some(text) = fields.take::<String>(name)? else { return Ok(None) };
-    crate::parse_instant(&text, timezone).map(Some).map_err(|error| fields.reject(name, error))
+/// Parses an RFC 3339 timestamp, or a date or local time in `timezone`.
+fn resolve_instant(
+    fields: &Fields,
+    name: &str,
+    text: Option<String>,
+    timezone: &TimeZone,
+) -> Result<Option<Timestamp>> {
+    text.map(|text| crate::parse_instant(&text, timezone).map_err(|error| fields.reject(name, error))).transpose()
 }
 
-fn take_breakdown(fields: &mut Fields) -> Result<Vec<Field>> {
-    let names: Vec<String> = fields.take_one_or_many("breakdown")?.unwrap_or_default();
-    if names.len() > MAX_BREAKDOWN_FIELDS {
-        let message = format!("expected at most {MAX_BREAKDOWN_FIELDS} properties, found {}", names.len());
-        return Err(fields.reject("breakdown", message));
+define_object! {
+    /// The fields of every query whose rows are groups.
+    pub(super) struct GroupedFields extends common: CommonFields {
+        /// The properties that group the rows.
+        breakdown: OneOrMany<Field> = [""; 0],
+        /// The most groups to return.
+        limit: Integer<1, MAX_LIMIT> = 10_000,
+        sample: Option<SampleJson>,
     }
-    names.into_iter().map(|name| fields.resolve_field("breakdown", name)).collect()
 }
 
-pub(super) fn take_matcher(fields: &mut Fields, name: &'static str) -> Result<Option<Matcher>> {
-    fields.take_object(name, read_matcher)
-}
-
-fn read_user_filter(fields: &mut Fields) -> Result<UserFilter> {
-    let max_count: Option<u64> = fields.take("max_count")?;
-    let min_count = fields.take("min_count")?.unwrap_or(u64::from(max_count.is_none()));
-    let max_count = max_count.unwrap_or(u64::MAX);
-    if min_count > max_count {
-        return Err(fields.reject("min_count", format!("{min_count} is greater than max_count, {max_count}")));
+impl GroupedFields {
+    pub fn build_query(self, fields: &Fields, analysis: Analysis) -> Result<Query> {
+        let Self { common, breakdown, limit, sample } = self;
+        if breakdown.len() > MAX_BREAKDOWN_FIELDS {
+            let message = format!("expected at most {MAX_BREAKDOWN_FIELDS} properties, found {}", breakdown.len());
+            return Err(fields.reject("breakdown", message));
+        }
+        Ok(Query { breakdown, ..common.build_query(fields, analysis, limit, sample)? })
     }
-    Ok(UserFilter { matcher: read_matcher(fields)?, counts: min_count..=max_count })
 }
 
-fn read_count(fields: &mut Fields) -> Result<Count> {
-    Ok(Count {
-        events: take_matcher(fields, "events")?.unwrap_or_default(),
-        interval: fields.take("interval")?,
-        sum: fields.take_numeric_field("sum")?,
-    })
+define_object! {
+    /// Keeps the users whose number of matches in the range is within the bounds.
+    pub(super) struct UserFilterJson extends matcher: MatcherJson -> UserFilter {
+        /// 1 by default, or 0 if `max_count` is given.
+        min_count: Option<u64>,
+        max_count: Option<u64>,
+    }
 }
 
-fn read_retention(fields: &mut Fields) -> Result<Retention> {
-    let interval = fields.take("interval")?.unwrap_or(Interval::Day);
-    let is_rolling = fields.take("rolling")?.unwrap_or(false);
-    fields.reject_combinations("rolling", is_rolling, &[("interval month", interval == Interval::Month)])?;
-    Ok(Retention {
-        interval,
-        rolling_period: is_rolling.then_some(if interval == Interval::Week {
-            7 * MICROS_PER_DAY
-        } else {
-            MICROS_PER_DAY
-        }),
-        periods: fields.take_integer("periods", 0..=MAX_RETENTION_PERIODS)?.unwrap_or(30),
-        mode: fields.take("mode")?.unwrap_or(RetentionMode::On),
-        start: fields.require("start", take_matcher)?,
-        returning: fields.require("return", take_matcher)?,
-    })
+impl UserFilterJson {
+    fn resolve(self, fields: &Fields) -> Result<UserFilter> {
+        let min_count = self.min_count.unwrap_or(u64::from(self.max_count.is_none()));
+        let max_count = self.max_count.unwrap_or(u64::MAX);
+        if min_count > max_count {
+            return Err(fields.reject("min_count", format!("{min_count} is greater than max_count, {max_count}")));
+        }
+        Ok(UserFilter { matcher: self.matcher, counts: min_count..=max_count })
+    }
 }
 
-fn read_paths(fields: &mut Fields) -> Result<Paths> {
-    Ok(Paths {
-        direction: fields.take("direction")?.unwrap_or(Direction::Forward),
-        events: take_matcher(fields, "events")?.unwrap_or_default(),
-        label: fields.take_field("label")?.unwrap_or_else(Field::event_type),
-        depth: fields.take_integer("depth", 0..=MAX_PATH_DEPTH)?.unwrap_or(4),
-        window: fields.take_duration("window", DEFAULT_WINDOW)?,
-        collapse_repeats: fields.take("collapse_repeats")?.unwrap_or(true),
-        end: take_matcher(fields, "end")?,
-        idle_gap: fields.take_optional_duration("idle_gap")?,
-        flow_label_count: fields.take_integer("flows", 1..=MAX_FLOW_LABEL_COUNT)?,
-        anchor: fields.require("anchor", take_matcher)?,
-    })
+define_object! {
+    /// Counts events and their distinct users.
+    struct CountQuery extends grouped: GroupedFields -> Query {
+        events: Option<MatcherJson>,
+        interval: Option<Interval>,
+        /// A numeric property to sum.
+        sum: Option<NumericField>,
+    }
 }
 
-fn read_frequency(fields: &mut Fields) -> Result<Frequency> {
-    Ok(Frequency {
-        events: take_matcher(fields, "events")?.unwrap_or_default(),
-        conversion: take_matcher(fields, "conversion")?,
-        max_frequency: fields.take_integer("max_frequency", 1..=MAX_FREQUENCY_BUCKETS)?.unwrap_or(10),
-    })
+impl CountQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let Self { grouped, events, interval, sum } = self;
+        grouped.build_query(fields, Analysis::Count(Count { events: events.unwrap_or_default(), interval, sum }))
+    }
+}
+
+define_object! {
+    /// Counts the users of each cohort who return in later periods.
+    struct RetentionQuery extends grouped: GroupedFields -> Query {
+        interval: Interval = "day",
+        /// Whether periods start at each user's own start event.
+        rolling: bool = false,
+        /// The last period to report; period 0 is the cohort's own.
+        periods: Integer<0, MAX_RETENTION_PERIODS> = 30,
+        mode: RetentionMode = "on",
+        start: MatcherJson,
+        r#return: MatcherJson,
+    }
+}
+
+impl RetentionQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let Self { grouped, interval, rolling, periods, mode, start, r#return: returning } = self;
+        fields.reject_combinations("rolling", rolling, &[("interval month", interval == Interval::Month)])?;
+        let rolling_period = rolling.then_some(if interval == Interval::Week { 7 } else { 1 } * MICROS_PER_DAY);
+        let retention = Retention { start, returning, interval, periods, mode, rolling_period };
+        grouped.build_query(fields, Analysis::Retention(retention))
+    }
+}
+
+define_object! {
+    /// Counts the label sequences that follow or precede an anchor event.
+    struct PathsQuery extends common: CommonFields -> Query {
+        /// The most paths to return.
+        limit: Integer<1, MAX_LIMIT> = 100,
+        direction: Direction = "forward",
+        /// The events that extend a path.
+        events: Option<MatcherJson>,
+        /// The property that names an event.
+        label: Field = "event_type",
+        /// The most labels after the anchor's.
+        depth: Integer<0, MAX_PATH_DEPTH> = 4,
+        /// The longest time from the anchor.
+        window: Duration = DEFAULT_WINDOW,
+        /// Whether a label equal to the previous one is skipped.
+        collapse_repeats: bool = true,
+        /// The event that ends a path.
+        end: Option<MatcherJson>,
+        /// The longest time between consecutive events of a path.
+        idle_gap: Option<Duration>,
+        /// Adds `flows` to the response, which name this many labels at each step.
+        flows: Option<Integer<1, MAX_FLOW_LABEL_COUNT>>,
+        anchor: MatcherJson,
+        sample: Option<SampleJson>,
+    }
+}
+
+impl PathsQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let paths = Paths {
+            anchor: self.anchor,
+            direction: self.direction,
+            events: self.events.unwrap_or_default(),
+            label: self.label,
+            depth: self.depth,
+            window: self.window,
+            collapse_repeats: self.collapse_repeats,
+            end: self.end,
+            idle_gap: self.idle_gap,
+            flow_label_count: self.flows,
+        };
+        self.common.build_query(fields, Analysis::Paths(paths), self.limit, self.sample)
+    }
+}
+
+define_object! {
+    /// Counts users by how often they had an event, and how many of them converted.
+    struct FrequencyQuery extends grouped: GroupedFields -> Query {
+        events: Option<MatcherJson>,
+        conversion: Option<MatcherJson>,
+        /// The last bucket holds this frequency and all higher ones.
+        max_frequency: Integer<1, MAX_FREQUENCY_BUCKETS> = 10,
+    }
+}
+
+impl FrequencyQuery {
+    fn resolve(self, fields: &Fields) -> Result<Query> {
+        let Self { grouped, events, conversion, max_frequency } = self;
+        let frequency = Frequency { events: events.unwrap_or_default(), conversion, max_frequency };
+        grouped.build_query(fields, Analysis::Frequency(frequency))
+    }
 }

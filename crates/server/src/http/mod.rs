@@ -18,7 +18,6 @@ mod objects;
 mod offsets;
 mod openapi;
 mod queries;
-mod query_schema;
 mod reload;
 mod revocations;
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
 use userseq_api::{Empty, QueryList, RunningQuery};
-use userseq_model::{Error, ErrorCode, QueryResponse};
+use userseq_model::{Error, ErrorCode, Query, QueryResponse};
 
 use super::ApiState;
 use super::access::{Caller, DatasetAccess};
@@ -22,7 +22,6 @@ use super::audit::AUDIT_TARGET;
 use super::body::read_text;
 use super::error::ApiResult;
 use super::extract::Path;
-use super::query_schema::Query;
 use crate::security::{Claims, Role};
 
 const MAX_LOGGED_QUERY_BYTES: usize = 4096;

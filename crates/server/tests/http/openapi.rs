@@ -18,7 +18,7 @@ fn list_fields<'a>(document: &'a Value, schema: &'a Value, query_type: &Value) -
     let resolve_part = |part| list_fields(document, part, query_type);
     let variants = list_parts("oneOf").map(resolve_part);
     let variants = variants.filter(|fields| fields.get("type").is_none_or(|tag| tag["enum"][0] == *query_type));
-    let parts = list_parts("allOf").chain(schema.get("items")).map(resolve_part);
+    let parts = list_parts("allOf").chain(list_parts("anyOf")).chain(schema.get("items")).map(resolve_part);
     own_fields.chain(parts.chain(variants).flatten()).collect()
 }
 
