@@ -24,7 +24,8 @@ pub use build::{MergeInput, Origins};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use error::{Result, StorageError, WithPath};
 pub use format::{
-    IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer, get_thread_read_time,
+    CodeAutomaton, IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer,
+    get_thread_read_time,
 };
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;

@@ -36,6 +36,6 @@ pub use property::PropertyView;
 pub(crate) use property::{ExpandedProperty, PropertyDescriptor};
 pub(crate) use rows::{Dictionaries, PropertyIndexes, RowColumns, StoredProperty};
 pub(crate) use stored::{Container, Footer, Retention, StoredContainer};
+pub use texts::{CodeAutomaton, StoredText, TextBuffer};
 pub(crate) use texts::{SortedTexts, TextOrder, Texts, TextsDescriptor, sort_texts};
-pub use texts::{StoredText, TextBuffer};
 pub use uuids::{IdBuffer, StyledUuid};

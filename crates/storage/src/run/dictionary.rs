@@ -6,7 +6,7 @@ use userseq_model::TextColumn;
 
 use super::RunReader;
 use crate::format::{Texts, sort_texts};
-use crate::{CacheValue, Result, TextBuffer};
+use crate::{CacheValue, CodeAutomaton, Result, TextBuffer};
 
 /// The order of a dictionary of format 1 or 2, which is not stored sorted. Readers see it sorted all the same.
 #[derive(Debug)]
@@ -127,21 +127,31 @@ impl<'a> Dictionary<'a> {
         }
     }
 
-    /// Like [`Self::visit_texts`], for only the entries that contain `needle`.
-    pub fn visit_containing(
+    /// Returns an automaton that matches `regex` against the compressed entries, if there are any and `regex` allows
+    /// one. That takes a few hundred microseconds.
+    pub fn compile_regex(&self, regex: &str) -> Option<CodeAutomaton> {
+        self.texts.compile_regex(regex).filter(|_| self.stored_indexes.is_none())
+    }
+
+    /// Calls `accept` with each index in `range` whose entry satisfies `is_match`, in any order. `automaton` decides
+    /// most entries instead; it must come from this dictionary and a regex that is equivalent to `is_match`.
+    pub fn find_matches(
         &self,
         range: Range<usize>,
-        needle: &str,
-        mut visit: impl FnMut(usize, &str),
+        automaton: Option<&CodeAutomaton>,
+        is_match: impl Fn(&str) -> bool,
+        mut accept: impl FnMut(usize),
     ) -> Result<()> {
-        if self.stored_indexes.is_none() {
-            return self.texts.visit_containing(range, needle, visit);
-        }
-        self.visit_entries(range, |index, text| {
-            if text.contains(needle) {
-                visit(index, text);
+        let undecided = automaton.map(|automaton| self.texts.search(range.clone(), automaton, &mut accept));
+        let test_entry = |index, text: &str| {
+            if is_match(text) {
+                accept(index);
             }
-        })
+        };
+        match undecided.transpose()? {
+            Some(indexes) => self.visit_entries(indexes.iter().copied(), test_entry),
+            None => self.visit_texts(range, test_entry),
+        }
     }
 
     #[inline]

@@ -114,7 +114,10 @@ fn read_every_column(run: &RunReader, property_count: usize) -> Result<()> {
     for index in 0..property_count {
         let dictionary = run.dictionary(index)?;
         list_indexes(dictionary.len()).try_for_each(|code| dictionary.get(code, buffer).map(drop))?;
-        dictionary.visit_containing(dictionary.find_prefix("")?, "a", |_, text| _ = black_box(text))?;
+        for automaton in [None, dictionary.compile_regex("a").as_ref()] {
+            let check_index = |index| assert!(index < dictionary.len());
+            dictionary.find_matches(dictionary.find_prefix("")?, automaton, |text| text.contains('a'), check_index)?;
+        }
         for property_type in [PropertyType::String, PropertyType::Integer] {
             run.find_candidates(index, property_type, &[1..=1, 3..=4])?;
         }

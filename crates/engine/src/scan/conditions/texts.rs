@@ -9,13 +9,15 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use once_cell::sync::OnceCell;
 use userseq_model::Value;
 use userseq_model::query::Predicate;
-use userseq_storage::{Dictionary, PackedColumn, StorageError};
+use userseq_storage::{CodeAutomaton, Dictionary, PackedColumn, StorageError};
 
 use super::filter::RowTest;
 use crate::{ScanControl, ScanError};
 
 /// The entries that a thread evaluates between two checks for cancellation.
 const TASK_ENTRY_COUNT: usize = 1 << 14;
+/// Decompressing fewer entries is faster than compiling an automaton for them.
+const MIN_AUTOMATON_ENTRY_COUNT: usize = 1 << 13;
 /// More ranges are tested with one bit per code.
 const MAX_COMPARED_RANGES: usize = 4;
 /// With more ranges than this, looking each up in an index costs more than it is likely to save.
@@ -32,6 +34,7 @@ pub(super) struct AcceptedCodes {
     bits: Box<[AtomicU64]>,
     tasks: Box<[OnceCell<()>]>,
     next_task: AtomicUsize,
+    automaton: OnceCell<Option<CodeAutomaton>>,
 }
 
 /// Returns whether `text` passes `predicate`.
@@ -134,6 +137,7 @@ impl AcceptedCodes {
             bits: bits.into_iter().map(AtomicU64::new).collect(),
             tasks: (0..task_count).map(|_| OnceCell::new()).collect(),
             next_task: AtomicUsize::new(0),
+            automaton: OnceCell::new(),
         })
     }
 
@@ -163,17 +167,12 @@ impl AcceptedCodes {
             self.tasks[task].get_or_try_init(|| {
                 control.check_cancelled()?;
                 let indexes = task * TASK_ENTRY_COUNT..dictionary.len().min((task + 1) * TASK_ENTRY_COUNT);
-                match predicate {
-                    Predicate::Contains(part) => {
-                        dictionary.visit_containing(indexes, part, |index, _| self.accept_entry(index))?
-                    }
-                    _ => {
-                        // Threads that share a regex contend for its scratch space.
-                        let predicate = &predicate.clone();
-                        dictionary.visit_texts(indexes, |index, text| self.evaluate_entry(predicate, index, text))?
-                    }
-                }
-                Ok::<_, ScanError>(())
+                // Threads that share a regex contend for its scratch space.
+                let (predicate, automaton) = (&predicate.clone(), self.get_automaton(predicate, dictionary, control)?);
+                let is_match = |text: &str| is_text_match(predicate, text);
+                Ok::<_, ScanError>(
+                    dictionary.find_matches(indexes, automaton, is_match, |index| self.accept_entry(index))?,
+                )
             })?;
         }
         let words = self.bits.iter().map(|word| word.load(Ordering::Relaxed)).zip((0..).step_by(64));
@@ -182,6 +181,25 @@ impl AcceptedCodes {
         });
         self.ranges.get_or_init(|| join_codes(codes, MAX_INDEXED_RANGES));
         Ok(())
+    }
+
+    /// Returns the automaton that tests compressed entries, unless they are too few to repay compiling it.
+    fn get_automaton(
+        &self,
+        predicate: &Predicate,
+        dictionary: &Dictionary,
+        control: &ScanControl,
+    ) -> Result<Option<&CodeAutomaton>, ScanError> {
+        let compile = || {
+            let automaton = match predicate {
+                _ if dictionary.len() < MIN_AUTOMATON_ENTRY_COUNT => None,
+                Predicate::Contains(part) => dictionary.compile_regex(&regex::escape(part)),
+                Predicate::Regex(regex) => dictionary.compile_regex(regex.as_str()),
+                _ => None,
+            };
+            control.charge_memory(automaton.as_ref().map_or(0, |_| CodeAutomaton::BYTE_COUNT)).map(|()| automaton)
+        };
+        self.automaton.get_or_try_init(compile).map(Option::as_ref)
     }
 
     /// Evaluates only the entries of `codes`.
@@ -194,14 +212,11 @@ impl AcceptedCodes {
         let mut indexes: Vec<usize> = codes.filter_map(|code| (code as usize).checked_sub(1)).collect();
         indexes.sort_unstable();
         indexes.dedup();
-        dictionary.visit_entries(indexes.into_iter(), |index, text| self.evaluate_entry(predicate, index, text))
-    }
-
-    #[inline]
-    fn evaluate_entry(&self, predicate: &Predicate, index: usize, text: &str) {
-        if is_text_match(predicate, text) {
-            self.accept_entry(index);
-        }
+        dictionary.visit_entries(indexes.into_iter(), |index, text| {
+            if is_text_match(predicate, text) {
+                self.accept_entry(index);
+            }
+        })
     }
 
     /// Returns the test of a column of `codes`. It rejects those that are not evaluated.

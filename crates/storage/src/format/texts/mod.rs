@@ -1,5 +1,6 @@
 //! Lists of strings, in pages that are each plain, compressed or binary UUIDs.
 
+mod automaton;
 mod plain;
 mod search;
 mod sorter;
@@ -14,6 +15,7 @@ use std::iter::Peekable;
 use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 
+pub use automaton::CodeAutomaton;
 pub(crate) use plain::{PlainTexts, PlainTextsDescriptor};
 pub(crate) use sorter::{SortedTexts, TextOrder, TextSorter, sort_texts};
 use symbols::SymbolTable;

@@ -1,11 +1,11 @@
-//! Reads and searches many consecutive strings, decompressing them in bulk.
+//! Reads and searches many consecutive strings, many at a time.
 
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u8x64};
-use memchr::memmem::Finder;
 
+use super::automaton::{CodeAutomaton, Outcome};
 use super::symbols::{SymbolTable, TERMINATOR};
 use super::text::{TextForm, decode_utf8};
 use super::{Page, StoredText, TextBuffer, Texts};
@@ -15,45 +15,35 @@ use crate::Result;
 const CHUNK_LEN: usize = 128;
 const MALFORMED_PAGE_REASON: &str = "a page of a dictionary is malformed";
 
-/// Decoded strings.
-enum Chunk<'a> {
-    One(StoredText<'a>),
-    /// Strings that are each followed by [`TERMINATOR`], and the position of each terminator.
-    Terminated(&'a [u8], &'a [usize]),
-}
-
-impl Chunk<'_> {
-    /// Calls `visit` with each string. It returns nothing if they are not UTF-8.
-    #[inline]
-    fn visit_texts(self, mut visit: impl FnMut(StoredText)) -> Option<()> {
-        match self {
-            Self::One(text) => visit(text),
-            Self::Terminated(bytes, ends) => {
-                let (texts, mut start) = (decode_utf8(bytes)?, 0);
-                for &end in ends {
-                    visit(texts[start..end].into());
-                    start = end + 1;
-                }
-            }
-        }
-        Some(())
-    }
-}
-
-/// The buffers of a [`Chunk::Terminated`].
+/// The buffers for decompressing many strings at once.
 #[derive(Default)]
 struct ChunkDecoder {
+    /// Strings that are each followed by [`TERMINATOR`].
     bytes: Vec<u8>,
+    /// The position of each terminator.
     ends: Vec<usize>,
 }
 
 impl ChunkDecoder {
-    /// Decompresses `codes`, and returns their strings if there are `text_count`.
-    fn decode(&mut self, symbols: &SymbolTable, codes: &[u8], text_count: usize) -> Option<Chunk<'_>> {
+    /// Calls `visit` with each string of `codes`. It returns nothing unless they are `text_count` UTF-8 strings.
+    #[inline]
+    fn visit_texts(
+        &mut self,
+        symbols: &SymbolTable,
+        codes: &[u8],
+        text_count: usize,
+        mut visit: impl FnMut(StoredText),
+    ) -> Option<()> {
         let Self { bytes, ends } = self;
         symbols.decompress(codes, bytes);
         dispatch!(Level::new(), simd => find_terminators(simd, bytes, ends));
-        (ends.len() == text_count && bytes.last() == Some(&TERMINATOR)).then_some(Chunk::Terminated(bytes, ends))
+        let is_complete = ends.len() == text_count && bytes.last() == Some(&TERMINATOR);
+        let (texts, mut start) = (decode_utf8(bytes).filter(|_| is_complete)?, 0);
+        for &end in &*ends {
+            visit(texts[start..end].into());
+            start = end + 1;
+        }
+        Some(())
     }
 }
 
@@ -67,9 +57,23 @@ impl Texts<'_> {
     /// Like [`Self::visit_range`], but UUIDs stay numbers.
     #[inline]
     pub fn visit_decompressed(&self, range: Range<usize>, mut visit: impl FnMut(usize, StoredText)) -> Result<()> {
-        self.visit_chunks(range, |mut indexes, chunk| {
-            chunk.visit_texts(|text| visit(indexes.next().expect("a chunk has one string for each index"), text))
-        })
+        let mut decoder = ChunkDecoder::default();
+        for (page, first_index, indexes) in self.descriptor.pages.iter_range(range) {
+            let mut next_index = first_index + indexes.start;
+            let mut visit_next = |text: StoredText| {
+                visit(next_index, text);
+                next_index += 1;
+            };
+            let outcome = match self.read_page(page)? {
+                Page::Compressed(mut page) => indexes.clone().step_by(CHUNK_LEN).try_for_each(|start| {
+                    let end = indexes.end.min(start + CHUNK_LEN);
+                    decoder.visit_texts(page.symbols, page.get_codes(start..end)?, end - start, &mut visit_next)
+                }),
+                mut page => indexes.clone().try_for_each(|index| page.get(index).map(&mut visit_next)),
+            };
+            self.container.require(outcome.is_some(), MALFORMED_PAGE_REASON)?;
+        }
+        Ok(())
     }
 
     /// Like [`Self::visit`], but decompresses the strings, many at a time.
@@ -81,8 +85,7 @@ impl Texts<'_> {
         let (mut decoder, mut is_valid) = (ChunkDecoder::default(), true);
         let mut flush = |codes: &mut Vec<u8>, count: &mut usize, next_text: Option<StoredText>| {
             if let Some(symbols) = self.descriptor.symbols.as_deref().filter(|_| *count > 0) {
-                let chunk = decoder.decode(symbols, codes, std::mem::take(count));
-                is_valid &= chunk.and_then(|chunk| chunk.visit_texts(&mut visit)).is_some();
+                is_valid &= decoder.visit_texts(symbols, codes, std::mem::take(count), &mut visit).is_some();
                 codes.clear();
             }
             next_text.into_iter().for_each(&mut visit);
@@ -115,58 +118,35 @@ impl Texts<'_> {
             && (self.descriptor.symbols.is_none() || self.visit_decompressed(0..self.len(), |_, _| {}).is_ok())
     }
 
-    /// Like [`Self::visit_range`], for only the strings that contain `needle`.
-    pub fn visit_containing(
-        &self,
-        range: Range<usize>,
-        needle: &str,
-        mut visit: impl FnMut(usize, &str),
-    ) -> Result<()> {
-        let (finder, has_terminator) = (Finder::new(needle), needle.as_bytes().contains(&TERMINATOR));
-        let buffer = &mut TextBuffer::default();
-        self.visit_chunks(range, |indexes, chunk| {
-            match chunk {
-                Chunk::One(text) => {
-                    let text = text.spell(buffer);
-                    finder.find(text.as_bytes()).inspect(|_| visit(indexes.start, text));
-                }
-                Chunk::Terminated(bytes, ends) if !has_terminator => {
-                    let (mut count, mut start) = (0, 0);
-                    while let Some(offset) = finder.find(&bytes[start..]).filter(|_| count < ends.len()) {
-                        count += ends[count..].iter().take_while(|&&end| end < start + offset).count();
-                        start = count.checked_sub(1).map_or(0, |previous| ends[previous] + 1);
-                        visit(indexes.start + count, decode_utf8(&bytes[start..ends[count]])?);
-                        (start, count) = (ends[count] + 1, count + 1);
-                    }
-                }
-                Chunk::Terminated(..) => {}
-            }
-            Some(())
-        })
+    /// Returns an automaton for [`Self::search`], if strings are compressed and `regex` allows one.
+    pub fn compile_regex(&self, regex: &str) -> Option<CodeAutomaton> {
+        CodeAutomaton::new(regex, self.descriptor.symbols.as_deref()?)
     }
 
-    /// Calls `visit` with the indexes and the strings of each chunk. It returns nothing if the chunk is malformed.
-    #[inline]
-    fn visit_chunks(
+    /// Calls `accept` with the indexes in `range` whose strings `automaton` accepts. Returns those that it cannot
+    /// decide, ascending.
+    pub fn search(
         &self,
         range: Range<usize>,
-        mut visit: impl FnMut(Range<usize>, Chunk) -> Option<()>,
-    ) -> Result<()> {
-        let mut decoder = ChunkDecoder::default();
+        automaton: &CodeAutomaton,
+        mut accept: impl FnMut(usize),
+    ) -> Result<Vec<usize>> {
+        let mut undecided_indexes = Vec::new();
         for (page, first_index, indexes) in self.descriptor.pages.iter_range(range) {
-            let outcome = match self.read_page(page)? {
-                Page::Compressed(mut page) => indexes.clone().step_by(CHUNK_LEN).try_for_each(|start| {
-                    let end = indexes.end.min(start + CHUNK_LEN);
-                    let chunk = decoder.decode(page.symbols, page.get_codes(start..end)?, end - start)?;
-                    visit(first_index + start..first_index + end, chunk)
-                }),
-                mut page => indexes.clone().try_for_each(|index| {
-                    visit(first_index + index..first_index + index + 1, Chunk::One(page.get(index)?))
-                }),
+            let (start, end) = (first_index + indexes.start, first_index + indexes.end);
+            let Page::Compressed(mut page) = self.read_page(page)? else {
+                undecided_indexes.extend(start..end);
+                continue;
             };
-            self.container.require(outcome.is_some(), MALFORMED_PAGE_REASON)?;
+            let visit = |index: usize, outcome| match outcome {
+                _ if start + index >= end => {}
+                Outcome::Accepted => accept(start + index),
+                _ => undecided_indexes.push(start + index),
+            };
+            let text_count = page.get_codes(indexes).map(|codes| automaton.search(codes, visit));
+            self.container.require(text_count == Some(end - start), MALFORMED_PAGE_REASON)?;
         }
-        Ok(())
+        Ok(undecided_indexes)
     }
 }
 

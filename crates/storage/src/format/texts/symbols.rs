@@ -1,7 +1,7 @@
 //! Text compression with FSST, which replaces substrings of up to 8 bytes by one-byte codes.
 //!
 //! Each string is compressed alone, so it can be read or copied alone. It is compressed together with a terminator,
-//! so that many consecutive strings can also be decompressed by one call and searched as one buffer.
+//! so that many consecutive strings can also be decompressed or searched as one stream.
 
 use fsst::{Compressor, Decompressor, ESCAPE_CODE, Symbol};
 use serde::{Deserialize, Serialize};
@@ -55,16 +55,18 @@ fn ends_in_escape(codes: &[u8]) -> bool {
 }
 
 impl SymbolTable {
+    /// Returns the substring of `code`, which is not the escape.
+    #[inline]
+    pub fn iter_bytes(&self, code: u8) -> impl DoubleEndedIterator<Item = u8> {
+        self.symbols[usize::from(code)].to_u64().to_le_bytes().into_iter().take(self.lengths[usize::from(code)].into())
+    }
+
     /// Returns whether the last byte that `codes` decompress to is the terminator.
     #[inline]
     pub fn is_terminated(&self, codes: &[u8]) -> bool {
         match codes.split_last() {
             Some((&literal, codes)) if ends_in_escape(codes) => literal == TERMINATOR,
-            Some((&code, _)) if code != ESCAPE_CODE => {
-                let (bytes, len) =
-                    (self.symbols[usize::from(code)].to_u64().to_le_bytes(), self.lengths[usize::from(code)]);
-                bytes[..len.into()].last() == Some(&TERMINATOR)
-            }
+            Some((&code, _)) if code != ESCAPE_CODE => self.iter_bytes(code).next_back() == Some(TERMINATOR),
             _ => false,
         }
     }

@@ -1,6 +1,7 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use regex::Regex;
 
 use super::*;
 use crate::format::ContainerWriter;
@@ -20,6 +21,54 @@ fn generate_text(rng: &mut ChaCha8Rng, kind: usize) -> String {
 fn list_texts(texts: Texts) -> Result<Vec<String>> {
     let mut listed = Vec::new();
     texts.visit_range(0..texts.len(), |_, text| listed.push(text.to_owned())).map(|()| listed)
+}
+
+/// Compares the automaton of `pattern` with the regex library. Returns how many strings it left undecided.
+fn check_search(texts: Texts, expected: &[String], pattern: &str) -> Result<Option<usize>> {
+    let Some(automaton) = texts.compile_regex(pattern) else { return Ok(None) };
+    let (regex, range, mut found) = (Regex::new(pattern).unwrap(), expected.len() / 7..expected.len() - 1, Vec::new());
+    let undecided = texts.search(range.clone(), &automaton, |index| found.push(index))?;
+    found.extend(undecided.iter().filter(|&&index| regex.is_match(&expected[index])));
+    found.sort();
+    assert_eq!(found, Vec::from_iter(range.filter(|&index| regex.is_match(&expected[index]))), "{pattern:?}");
+    Ok(Some(undecided.len()))
+}
+
+#[test]
+fn an_automaton_over_codes_agrees_with_its_regex() -> Result<()> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(2);
+    let words = ["a", "b", "ab", "shop/", " ", "\n", "größe", "日本語", "K", "0", "17", "?utm_source="];
+    let generate_entry = |index: usize| {
+        // The longest strings span several lanes, and rare characters become escaped literals.
+        let word_count = if index.is_multiple_of(1000) { 3000 } else { rng.random_range(0..25) };
+        let generate_word = |_| match rng.random_range(0..300) {
+            0 => rng.random_range('\u{1}'..'\u{300}').to_string(),
+            _ => words.choose(rng).unwrap().to_string(),
+        };
+        (0..word_count).map(generate_word).collect()
+    };
+    let mut expected: Vec<String> = (0..12_000).map(generate_entry).collect();
+    expected.sort();
+    expected.dedup();
+    let (mut sorter, mut writer) = (TextSorter::default(), ContainerWriter::default());
+    expected.iter().for_each(|text| sorter.add(text.as_str().into()));
+    let descriptor = TextsDescriptor::write(&mut writer, &sorter.finish(TextOrder::Sorted).0, true);
+    let container = open_columns(writer)?;
+    let count_undecided = |pattern| check_search(descriptor.bind(&container), &expected, pattern);
+
+    for pattern in
+        ["aba", "^a", "b$", "(?m)^ab$", "本語a", "(?i)GRÖ", "(?s)^a.*K$", "[0-9]{3}[?]utm_source=(a|b)", r"\w{9}", "~"]
+    {
+        assert!(count_undecided(pattern)?.is_some_and(|count| count < expected.len() / 20), "{pattern:?}");
+    }
+    // These give up on other text than ASCII, or have more states than the table.
+    for pattern in [r"\bab\b", "a.{14}K"] {
+        assert!(count_undecided(pattern)?.is_some_and(|count| count > expected.len() / 20), "{pattern:?}");
+    }
+    for pattern in ["", "a*", r"(?-u:\B)", "("] {
+        assert_eq!(count_undecided(pattern)?, None, "{pattern:?}");
+    }
+    Ok(())
 }
 
 #[test]
@@ -50,11 +99,8 @@ fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Resu
         for (text, code) in repeated_inputs().zip(codes) {
             assert_eq!(texts.get(code as usize - 1)?.spell(buffer), text);
         }
-        for needle in ["", "a", "\0", "ö", "1h", "-12", "e/1"] {
-            let (range, mut found) = (expected.len() / 7..expected.len() - 1, Vec::new());
-            texts.visit_containing(range.clone(), needle, |index, text| found.push((index, text.to_owned())))?;
-            let matches = range.filter(|&index| expected[index].contains(needle));
-            assert_eq!(found, Vec::from_iter(matches.map(|index| (index, expected[index].clone()))), "{needle:?}");
+        for pattern in ["a", "\0", "ö", "1h", "-12", "e/1", r"^h.*\d{2}$"] {
+            check_search(texts, &expected, pattern)?;
         }
         for step in [3, 500] {
             let (indexes, mut writer) = ((0..expected.len()).step_by(step), ContainerWriter::default());
