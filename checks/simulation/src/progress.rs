@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::{Instant, sleep};
 use userseq_catalog::{CatalogState, Lifecycle, REPLICA_COUNT};
+use userseq_model::Sequence;
 use userseq_storage::Disk;
 
 use crate::Cluster;
@@ -44,7 +45,7 @@ pub(crate) async fn check_converged(cluster: &Cluster, sequence: u64) -> Result<
     check_placement(&state, copy_count)?;
     let has_live_voters = state.voters.nodes.values().all(|voter| !voter.is_learner && state.is_up(voter.peer.id));
     ensure!(has_live_voters && state.voters.nodes.len() >= copy_count, "the voters are {:?}", state.voters);
-    ensure!(state.log_floor >= sequence, "the log floor is {}, expected {sequence}", state.log_floor);
+    ensure!(state.log_floor >= Sequence(sequence), "the log floor is {}, expected {sequence}", state.log_floor);
     let status = cluster.call(machines[0], |node| async move { node.get_status().await }).await?;
     ensure!(status.under_replicated_partitions == 0, "the status is {status:?}");
     Ok(())

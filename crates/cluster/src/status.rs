@@ -105,7 +105,7 @@ pub(crate) async fn collect_status(context: &Context) -> ClusterStatus {
         partition_count: state.placement.partitions.len() as u64,
         under_replicated_partitions: under_replicated_count.max(is_catalog_under_replicated.into()),
         unavailable_partitions: count_partitions_below(&possible_counts, 1),
-        snapshot: state.published.sequence,
+        snapshot: state.published.sequence.0,
         watermark: state.published.watermark,
     }
 }

@@ -107,7 +107,7 @@ impl Engine {
         let (tasks, round) = (Tasks { pool: &self.pool, control }, &request.round);
         let get_key = || {
             let kept_inputs = control.list_kept_inputs(inputs);
-            (request.query_id, kept_inputs.iter().map(|(snapshot, range)| (snapshot.sequence(), *range)).collect())
+            (request.query_id, kept_inputs.iter().map(|(snapshot, range)| (snapshot.sequence().0, *range)).collect())
         };
         let run_scan = || -> Result<_, ScanError> {
             let (output, summary) = self.run_scan(request, inputs, control)?;

@@ -19,6 +19,7 @@ pub mod query;
 mod result;
 mod schema;
 mod selection;
+mod sequence;
 mod time;
 mod value;
 
@@ -46,6 +47,9 @@ pub use result::{
 };
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};
-pub use time::{MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp};
-pub use time::{format_duration, format_timestamp, get_lag_seconds, parse_duration, parse_instant, parse_timestamp};
+pub use sequence::{AtomicSequence, Sequence};
+pub use time::{
+    MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp, format_duration, format_timestamp,
+    get_lag_seconds, parse_duration, parse_instant, parse_timestamp,
+};
 pub use value::Value;

@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use rustix::time::{ClockId, clock_gettime};
 use userseq_formats::{Input, ReadOptions, infer_schema};
 use userseq_generator::{Config, Generator};
-use userseq_model::{EventBatch, HashRange};
+use userseq_model::{EventBatch, HashRange, Sequence};
 use userseq_storage::{Disk, LocalDisk, Slice, Store, StoreOptions};
 
 #[global_allocator]
@@ -79,7 +79,7 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
     let (mut event_count, mut disk_bytes) = (0, 0);
     for (range, slices) in HashRange::FULL.split(PARTITION_COUNT).zip(&staged_slices) {
         let store = Store::open(disk.clone(), &range.to_string(), range, StoreOptions::default())?;
-        stages.measure("build", || store.apply_load(1, store.prepare_load(&schema, slices)?))?;
+        stages.measure("build", || store.apply_load(Sequence(1), store.prepare_load(&schema, slices)?))?;
         event_count += store.statistics().event_count;
         disk_bytes += store.statistics().disk_bytes;
     }
@@ -101,7 +101,7 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     let store = Store::open(disk, "store", HashRange::FULL, StoreOptions::default())?;
     let parts =
         (0..generator.history_part_count()).map(|part| Slice::from_batches(&[generator.generate_history_part(part)]));
-    store.apply_load(1, store.prepare_load(&schema, &parts.collect::<Result<Vec<_>, _>>()?)?)?;
+    store.apply_load(Sequence(1), store.prepare_load(&schema, &parts.collect::<Result<Vec<_>, _>>()?)?)?;
     let base = store.statistics();
 
     let batches_per_epoch = config.live_rate.div_ceil(config.live_batch_size as u64);
@@ -113,8 +113,8 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
         let segments = batches.chunks(BATCHES_PER_SEGMENT).map(Slice::from_batches);
         let slices = stages.measure("slice", || segments.collect::<Result<Vec<_>, _>>())?;
         log_bytes += slices.iter().map(|slice| slice.as_bytes().len()).sum::<usize>();
-        stages.measure("apply", || store.apply_live(epoch + 2, &schema, &slices))?;
-        store.set_floor(epoch.saturating_sub(FLUSH_INTERVAL_EPOCHS));
+        stages.measure("apply", || store.apply_live(Sequence(epoch + 2), &schema, &slices))?;
+        store.set_floor(Sequence(epoch.saturating_sub(FLUSH_INTERVAL_EPOCHS)));
         while stages.measure("merge", || store.merge_deltas())? {}
         layer_count_sum += store.statistics().layer_count;
         user_count_sum += count_stored_users(&store)?;
@@ -125,7 +125,7 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
     }
     let live_event_count = epoch_count * batches_per_epoch * config.live_batch_size as u64;
     stages.report(live_event_count);
-    store.set_floor(u64::MAX);
+    store.set_floor(Sequence::MAX);
     store.flush()?;
     let end = store.statistics();
     // Small layers inflate the delta, so the amplification is relative to the size of an event in the base.
@@ -144,7 +144,7 @@ fn measure_live(disk: Arc<dyn Disk>, epoch_count: u64, generator: &Generator) ->
 }
 
 fn measure_nightly_load(store: &Store, generator: &Generator, event_count: u64) -> Result<()> {
-    let (mut stages, sequence) = (Stages::default(), store.applied_sequence() + 1);
+    let (mut stages, sequence) = (Stages::default(), store.applied_sequence().next());
     let parts =
         (0..generator.nightly_part_count(event_count)).map(|part| generator.generate_nightly_part(event_count, part));
     let slices: Vec<Slice> = parts.map(|batch| Slice::from_batches(&[batch])).collect::<Result<_, _>>()?;

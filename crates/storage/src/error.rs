@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use rustix::io::Errno;
-use userseq_model::{Error, ErrorCode};
+use userseq_model::{Error, ErrorCode, Sequence};
 
 /// The result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -42,11 +42,11 @@ pub enum StorageError {
     #[error("snapshot {sequence} is outside the retained sequences {floor} to {applied_sequence}")]
     SnapshotUnavailable {
         /// The requested snapshot.
-        sequence: u64,
+        sequence: Sequence,
         /// The oldest retained snapshot.
-        floor: u64,
+        floor: Sequence,
         /// The newest snapshot.
-        applied_sequence: u64,
+        applied_sequence: Sequence,
     },
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, Schema};
+use userseq_model::{EventBatch, HashRange, Schema, Sequence};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
@@ -64,7 +64,7 @@ impl RunView {
 /// Cloning is cheap. The data stays readable whatever happens to the store.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
-    pub(crate) sequence: u64,
+    pub(crate) sequence: Sequence,
     pub(crate) hash_range: HashRange,
     pub(crate) runs: Arc<[RunView]>,
 }
@@ -76,7 +76,11 @@ impl Snapshot {
         let inputs = MergeInput::from_slices(&slices);
         let plan = BuildPlan::for_load(schema, &inputs);
         let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
-        Ok(Self { sequence: 1, hash_range: HashRange::FULL, runs: runs.into_iter().map(|(view, _)| view).collect() })
+        Ok(Self {
+            sequence: Sequence(1),
+            hash_range: HashRange::FULL,
+            runs: runs.into_iter().map(|(view, _)| view).collect(),
+        })
     }
 
     /// Returns the hashes that the snapshot covers.
@@ -102,7 +106,7 @@ impl Snapshot {
     }
 
     /// Returns the last sequence that the snapshot contains.
-    pub fn sequence(&self) -> u64 {
+    pub fn sequence(&self) -> Sequence {
         self.sequence
     }
 

@@ -16,7 +16,12 @@ impl Client {
             while let Some(batch) = export.read_batch().await? {
                 batches.push(batch);
             }
-            Ok(Export { source: format!("machine {index}"), snapshot: export.snapshot(), batches, answers: Vec::new() })
+            Ok(Export {
+                source: format!("machine {index}"),
+                snapshot: export.snapshot().0,
+                batches,
+                answers: Vec::new(),
+            })
         };
         let export = self.call(index, read_events).await?;
         self.record.lock().history.exports.push(export);

@@ -161,7 +161,7 @@ impl Client {
             let sequence = self.retry_until_success(delete_events).await;
             self.record_receipt(write_index, CommitReceipt { sequence, event_count: 0 });
             if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) {
-                return sequence;
+                return sequence.0;
             }
         }
     }
@@ -276,8 +276,12 @@ impl Client {
         let record = &mut *self.record.lock();
         let acknowledgements = &mut record.history.writes[write_index].acknowledgements;
         record.pending_write_count -= usize::from(acknowledgements.is_empty());
-        acknowledgements.push(Acknowledgement { sequence, event_count, received_at: self.cluster.clock.get_time() });
-        sequence
+        acknowledgements.push(Acknowledgement {
+            sequence: sequence.0,
+            event_count,
+            received_at: self.cluster.clock.get_time(),
+        });
+        sequence.0
     }
 
     /// Calls a machine with a valid request. An error that blames the request is a violation.

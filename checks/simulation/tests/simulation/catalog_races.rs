@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use userseq_model::{ErrorCode, MICROS_PER_DAY};
+use userseq_model::{ErrorCode, MICROS_PER_DAY, Sequence};
 use userseq_simulation::{Crash, Fault, Interference, inject_fault, wait_until};
 
 use crate::support::*;
@@ -46,8 +46,8 @@ fn reports_of_an_earlier_boot_do_not_release_the_log() {
         cluster.network.end_interference("catalog.heartbeat");
         sleep_seconds(20).await;
         let state = cluster.get_state();
-        ensure!(state.published.sequence >= sequence, "the batch is not visible");
-        ensure!(state.log_floor < sequence, "the log floor passed a batch that a replica lacks");
+        ensure!(state.published.sequence >= Sequence(sequence), "the batch is not visible");
+        ensure!(state.log_floor < Sequence(sequence), "the log floor passed a batch that a replica lacks");
         Ok(())
     });
 }

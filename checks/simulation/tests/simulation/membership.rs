@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{Either, select, try_join_all};
+use userseq_model::Sequence;
 use userseq_simulation::{Client, Crash, Fault, Interference, Simulation, inject_fault};
 
 use crate::support::*;
@@ -137,8 +138,8 @@ fn a_slow_move_holds_the_log_floor_and_a_dead_target_releases_it() {
         .await?;
         let sequence = client.ingest(10).await;
         sleep_seconds(30).await;
-        ensure!(cluster.get_state().log_floor < sequence, "the log floor passed a move in progress");
-        let release = wait_for_state(cluster, "the log floor", |state| state.log_floor >= sequence);
+        ensure!(cluster.get_state().log_floor < Sequence(sequence), "the log floor passed a move in progress");
+        let release = wait_for_state(cluster, "the log floor", |state| state.log_floor >= Sequence(sequence));
         inject_fault(cluster, &[target], &Fault::Crash(Crash::PowerLoss), release).await
     });
 }

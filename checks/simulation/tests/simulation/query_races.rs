@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join;
 use userseq_catalog::CatalogConfig;
-use userseq_model::ErrorCode;
+use userseq_model::{ErrorCode, Sequence};
 use userseq_simulation::{Conditions, Crash, Fault, Interference, inject_fault, wait_until};
 use userseq_storage::Disk;
 
@@ -106,7 +106,8 @@ fn a_query_that_outlives_its_snapshot_restarts_at_a_newer_one() {
         cluster.network.interfere("query.gather", Interference::HoldRequests);
         let expire_snapshot = async {
             client.ingest(50).await;
-            wait_for_state(cluster, "the expiry", |state| state.get_snapshot_floor() > first_snapshot).await?;
+            wait_for_state(cluster, "the expiry", |state| state.get_snapshot_floor() > Sequence(first_snapshot))
+                .await?;
             sleep_seconds(3).await;
             cluster.network.heal();
             anyhow::Ok(())

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
 use tokio::time::timeout;
 use userseq_catalog::{LoadId, LoadStatus};
-use userseq_model::ErrorCode;
+use userseq_model::{ErrorCode, Sequence};
 use userseq_simulation::{Crash, Fault, Interference, inject_fault};
 
 use crate::support::*;
@@ -99,7 +99,7 @@ fn a_segment_is_re_replicated_before_its_last_holder_is_lost() {
             wait_for_file_presence(cluster, index, "slices/", true).await?;
             sleep_seconds(10).await;
         }
-        ensure!(cluster.get_state().log_floor < sequence, "the segment was not needed until the end");
+        ensure!(cluster.get_state().log_floor < Sequence(sequence), "the segment was not needed until the end");
         Ok(())
     });
 }

@@ -45,8 +45,9 @@ pub(super) fn find_publishable_sequence(
 ) -> Option<Sequence> {
     let next_sequence = state.iter_epochs(state.published.sequence).next()?.sequence;
     let find_majority_sequence = |partition: &Partition| {
-        let get_applied =
-            |node_id: &NodeId| find_copy(state, reports, partition, *node_id).map_or(0, |copy| copy.applied_sequence);
+        let get_applied = |node_id: &NodeId| {
+            find_copy(state, reports, partition, *node_id).map_or(Sequence::ZERO, |copy| copy.applied_sequence)
+        };
         let mut sequences: Vec<Sequence> = partition.replicas.iter().map(get_applied).collect();
         sequences.sort_unstable();
         // A surplus replica does not raise the number that must have applied.

@@ -69,14 +69,14 @@ impl CatalogState {
 
     /// Returns whether [`RecordUpgrade`] has yet to be applied to a state that has commits.
     pub(crate) fn is_upgrade_unrecorded(&self) -> bool {
-        self.latest_timestamps.upgrade.is_none() && self.last_sequence > 0
+        self.latest_timestamps.upgrade.is_none() && self.last_sequence > Sequence::ZERO
     }
 
     /// Records the latest timestamp of the commit that is about to get the next sequence.
     pub(super) fn record_latest_timestamp(&mut self, dataset_id: DatasetId, timestamp: Option<Timestamp>) {
         let Some(timestamp) = timestamp else { return };
-        if self.last_sequence == 0 {
-            self.latest_timestamps.upgrade = Some(Upgrade { last_sequence: 0, wall_time: timestamp });
+        if self.last_sequence == Sequence::ZERO {
+            self.latest_timestamps.upgrade = Some(Upgrade { last_sequence: Sequence::ZERO, wall_time: timestamp });
         }
         let snapshot_floor = self.get_snapshot_floor();
         let history = self.latest_timestamps.by_dataset.entry(dataset_id).or_default();

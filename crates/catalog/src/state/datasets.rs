@@ -168,7 +168,7 @@ impl PutDataset {
             name: name.clone(),
             schema,
             created_sequence,
-            deleted_sequence: 0,
+            deleted_sequence: Sequence::ZERO,
             expiry,
             is_provisional: true,
         })

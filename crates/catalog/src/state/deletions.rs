@@ -171,7 +171,7 @@ impl CatalogState {
 
     /// Returns whether a pin may go on keeping `snapshot` of a dataset, and with it the users that were erased since.
     pub fn is_pin_allowed(&self, dataset_id: DatasetId, snapshot: Sequence) -> bool {
-        !self.deletions.range(snapshot.saturating_add(1)..).any(|(_, deletion)| {
+        !self.deletions.range(snapshot.next()..).any(|(_, deletion)| {
             deletion.dataset_id == dataset_id
                 && matches!(deletion.kind, DeletionKind::Erasure(_))
                 && self.clock > deletion.committed_at + MAX_PIN_TIME_AFTER_ERASURE

@@ -113,7 +113,7 @@ impl CatalogState {
     }
 
     pub(super) fn allocate_sequence(&mut self) -> Sequence {
-        self.last_sequence += 1;
+        self.last_sequence = self.last_sequence.next();
         self.last_sequence
     }
 

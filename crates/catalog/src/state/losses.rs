@@ -45,7 +45,7 @@ impl CatalogState {
     /// Returns the sequence up to which `range` of a dataset has lost all its events, or 0.
     pub fn get_lost_sequence(&self, dataset_id: DatasetId, range: HashRange) -> Sequence {
         let is_total = |loss: &&Loss| loss.commits == LostCommits::All && loss.range.covers(range);
-        self.get_losses(dataset_id).iter().rfind(is_total).map_or(0, |loss| loss.sequence)
+        self.get_losses(dataset_id).iter().rfind(is_total).map_or(Sequence::ZERO, |loss| loss.sequence)
     }
 
     /// Returns whether the replicas of `range` omit the live batch or load `sequence` of a dataset.

@@ -50,9 +50,7 @@ pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use replacements::*;
 pub use revocations::*;
-
-/// The position of a commit in the commit order. The first commit has sequence 1; snapshot 0 is empty.
-pub type Sequence = u64;
+pub use userseq_model::Sequence;
 
 /// The position of an entry in the Raft log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

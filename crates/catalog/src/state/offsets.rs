@@ -9,7 +9,7 @@ use userseq_model::{Error, ErrorCode, OffsetUpdate};
 use super::{CatalogState, DatasetId, Sequence, remove_through};
 
 /// The reply for a batch that is void because its [`OffsetUpdate`] does not match. No commit has this sequence.
-pub const OFFSET_CONFLICT: Sequence = 0;
+pub const OFFSET_CONFLICT: Sequence = Sequence::ZERO;
 
 /// The next offset to read, by source and partition.
 pub type SourceOffsets = OrdMap<String, OrdMap<u32, u64>>;
@@ -32,7 +32,7 @@ impl CatalogState {
 
     /// Forgets the offsets of the snapshots that are no longer readable.
     pub(super) fn remove_old_offsets(&mut self) {
-        if let Some(last_expired_sequence) = self.get_snapshot_floor().checked_sub(1) {
+        if let Some(last_expired_sequence) = self.get_snapshot_floor().0.checked_sub(1).map(Sequence) {
             remove_through(&mut self.earlier_offsets, last_expired_sequence);
         }
     }

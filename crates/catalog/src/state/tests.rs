@@ -49,8 +49,10 @@ impl Fixture {
         CommitSegments { lease_id: self.lease_id, segments: vec![segment] }
     }
 
-    fn commit(&mut self, number: u64, keys: &[Option<&str>]) -> Result<Vec<Sequence>, Rejection> {
-        self.state.apply(&self.create_commit(number, keys)).map(|reply| reply.concat())
+    fn commit(&mut self, number: u64, keys: &[Option<&str>]) -> Result<Vec<u64>, Rejection> {
+        self.state
+            .apply(&self.create_commit(number, keys))
+            .map(|reply| reply.concat().iter().map(|sequence| sequence.0).collect())
     }
 
     fn close_epoch(&mut self, watermark: i64) {
@@ -97,7 +99,10 @@ fn repeated_commit_returns_the_same_sequences_and_an_older_one_is_rejected() {
         assert_eq!(fixture.commit(0, &[Some("a"), None, Some("a")]), Ok(vec![1, 2, 1]));
     }
     let segment = fixture.state.segments.values().next().unwrap();
-    assert_eq!(segment.batches.iter().map(|batch| batch.sequence).collect::<Vec<_>>(), [Some(1), Some(2), None]);
+    assert_eq!(
+        segment.batches.iter().map(|batch| batch.sequence).collect::<Vec<_>>(),
+        [Some(Sequence(1)), Some(Sequence(2)), None]
+    );
     assert_eq!(fixture.commit(2, &[None]), Ok(vec![3]));
     assert!(matches!(fixture.commit(1, &[None]), Err(Rejection::Stale(_))));
     assert_eq!([0, 1, 2, 3].map(|number| fixture.is_garbage(number)), [false, true, false, false]);
@@ -107,10 +112,10 @@ fn repeated_commit_returns_the_same_sequences_and_an_older_one_is_rejected() {
 fn a_commit_has_the_same_effect_without_its_keys() {
     let fixture = Fixture::new();
     let mut command = fixture.create_commit(0, &[Some("a"), None, Some("a"), Some("b"), Some("c"), Some("b")]);
-    command.segments[0].batches[4].first_sequence = Some(7);
+    command.segments[0].batches[4].first_sequence = Some(Sequence(7));
     let (mut voter_state, mut follower_state) = (fixture.state.clone(), fixture.state);
     let reply = voter_state.apply(&command).unwrap();
-    assert_eq!(reply, [[1, 2, 1, 3, 7, 3]]);
+    assert_eq!(reply, [[1, 2, 1, 3, 7, 3].map(Sequence)]);
     command.remove_keys(&reply);
     assert!(command.segments[0].batches.iter().all(|batch| batch.key.is_none()));
     assert_eq!(follower_state.apply(&command), Ok(reply));
@@ -142,8 +147,8 @@ fn delayed_commands_of_an_earlier_boot_have_no_effect() {
     let mut fixture = Fixture::new();
     fixture.commit(0, &[None]).unwrap();
     fixture.close_epoch(1);
-    fixture.state.apply(&PublishSnapshot { sequence: 1 }).unwrap();
-    let floor = fixture.create_floor(1);
+    fixture.state.apply(&PublishSnapshot { sequence: Sequence(1) }).unwrap();
+    let floor = fixture.create_floor(Sequence(1));
     fixture.reboot_writer();
     let before = fixture.state.clone();
     assert!(fixture.state.apply(&floor).is_err());
@@ -160,16 +165,16 @@ fn epochs_form_a_chain_and_watermarks_never_decrease() {
         fixture.commit(number, &[None, None]).unwrap();
         fixture.close_epoch(watermark);
     }
-    let [first, second] = [2, 4].map(|sequence| fixture.state.epochs[&sequence]);
-    assert_eq!((second.previous_sequence, second.previous_hash, second.watermark), (2, first.hash, 100));
+    let [first, second] = [2, 4].map(|sequence| fixture.state.epochs[&Sequence(sequence)]);
+    assert_eq!((second.previous_sequence.0, second.previous_hash, second.watermark), (2, first.hash, 100));
     assert_ne!(first.hash, second.hash);
-    fixture.state.apply(&PublishSnapshot { sequence: 3 }).unwrap();
+    fixture.state.apply(&PublishSnapshot { sequence: Sequence(3) }).unwrap();
     fixture.close_epoch(200);
-    assert_eq!(fixture.state.published, PublishedSnapshot { sequence: 2, watermark: 100 });
-    fixture.state.apply(&PublishSnapshot { sequence: 4 }).unwrap();
-    fixture.state.apply(&PublishSnapshot { sequence: 2 }).unwrap();
+    assert_eq!(fixture.state.published, PublishedSnapshot { sequence: Sequence(2), watermark: 100 });
+    fixture.state.apply(&PublishSnapshot { sequence: Sequence(4) }).unwrap();
+    fixture.state.apply(&PublishSnapshot { sequence: Sequence(2) }).unwrap();
     fixture.close_epoch(300);
-    assert_eq!(fixture.state.published, PublishedSnapshot { sequence: 4, watermark: 300 });
+    assert_eq!(fixture.state.published, PublishedSnapshot { sequence: Sequence(4), watermark: 300 });
 }
 
 #[test]
@@ -179,14 +184,19 @@ fn floors_release_only_published_epochs_and_old_snapshots() {
         fixture.commit(number, &[None]).unwrap();
         fixture.close_epoch(1);
     }
-    fixture.state.apply(&PublishSnapshot { sequence: 1 }).unwrap();
-    fixture.state.apply(&fixture.create_floor(2)).unwrap();
-    assert_eq!((fixture.state.log_floor, fixture.is_garbage(0), fixture.is_garbage(1)), (1, true, false));
-    assert_eq!(fixture.state.iter_commits(0, 9).map(|(sequence, _)| sequence).collect::<Vec<_>>(), [2]);
+    fixture.state.apply(&PublishSnapshot { sequence: Sequence(1) }).unwrap();
+    fixture.state.apply(&fixture.create_floor(Sequence(2))).unwrap();
+    assert_eq!((fixture.state.log_floor.0, fixture.is_garbage(0), fixture.is_garbage(1)), (1, true, false));
+    assert_eq!(
+        fixture.state.iter_commits(Sequence::ZERO, Sequence(9)).map(|(sequence, _)| sequence.0).collect::<Vec<_>>(),
+        [2]
+    );
     (0..6).for_each(|_| fixture.close_epoch(1));
-    assert!(fixture.state.get_snapshot_floor() == 0 && fixture.state.find_snapshot(0).is_some());
+    assert!(
+        fixture.state.get_snapshot_floor() == Sequence::ZERO && fixture.state.find_snapshot(Sequence::ZERO).is_some()
+    );
     fixture.close_epoch(1);
-    assert!(fixture.state.get_snapshot_floor() == 1 && fixture.state.find_snapshot(0).is_none());
+    assert!(fixture.state.get_snapshot_floor() == Sequence(1) && fixture.state.find_snapshot(Sequence::ZERO).is_none());
 }
 
 #[test]
@@ -195,14 +205,17 @@ fn a_returned_snapshot_restarts_its_retention_and_that_of_newer_ones() {
     for number in 0..3 {
         fixture.commit(number, &[None]).unwrap();
         fixture.close_epoch(1);
-        fixture.state.apply(&PublishSnapshot { sequence: number + 1 }).unwrap();
+        fixture.state.apply(&PublishSnapshot { sequence: Sequence(number + 1) }).unwrap();
     }
     (0..4).for_each(|_| fixture.close_epoch(1));
-    fixture.state.apply(&RetainSnapshot { sequence: 1 }).unwrap();
+    fixture.state.apply(&RetainSnapshot { sequence: Sequence(1) }).unwrap();
     (0..6).for_each(|_| fixture.close_epoch(1));
-    assert_eq!([0, 1, 2].map(|sequence| fixture.state.find_snapshot(sequence).is_some()), [false, true, true]);
+    assert_eq!(
+        [0, 1, 2].map(|sequence| fixture.state.find_snapshot(Sequence(sequence)).is_some()),
+        [false, true, true]
+    );
     fixture.close_epoch(1);
-    assert_eq!(fixture.state.get_snapshot_floor(), 3);
+    assert_eq!(fixture.state.get_snapshot_floor(), Sequence(3));
 }
 
 #[test]
@@ -222,10 +235,10 @@ fn load_commits_once_with_the_first_attempt_of_each_part() {
     assert!(state.apply(&CommitLoad::new(load_id, 1)).is_err());
     assert_eq!(
         [0, 1].map(|placement_version| state.apply(&CommitLoad::new(load_id, placement_version))),
-        [Ok(1), Ok(1)]
+        [Ok(Sequence(1)), Ok(Sequence(1))]
     );
     assert!(state.apply(&AbortLoad { load_id }).is_err());
-    assert_eq!(state.apply(&begin).unwrap().status, LoadStatus::Committed(1));
+    assert_eq!(state.apply(&begin).unwrap().status, LoadStatus::Committed(Sequence(1)));
     assert!(!state.is_load_garbage(load_id));
 }
 
@@ -319,7 +332,7 @@ fn each_readable_snapshot_has_the_offsets_of_exactly_its_commits() {
     let list_offsets = |Fixture { state, dataset_id, .. }: &Fixture| {
         let find_offset = |snapshot| Some(state.list_offsets(*dataset_id, Some(snapshot)).ok()?.get("topic").cloned());
         Vec::from_iter(
-            (0..9).filter_map(|snapshot| Some((snapshot, find_offset(snapshot)?.map(|offsets| offsets[&0])))),
+            (0..9).filter_map(|snapshot| Some((snapshot, find_offset(Sequence(snapshot))?.map(|offsets| offsets[&0])))),
         )
     };
     advance_offset(&mut fixture, 0, None, 10);
@@ -347,8 +360,8 @@ fn each_readable_snapshot_has_the_latest_timestamp_of_exactly_its_commits() {
         fixture.state.apply(&command).unwrap();
         fixture.close_epoch(100);
         fixture.state.apply(&PublishSnapshot { sequence: Sequence::MAX }).unwrap();
-        for snapshot in (0..20).filter_map(|sequence| fixture.state.find_snapshot(sequence)) {
-            let latest_timestamp = match snapshot.sequence {
+        for snapshot in (0..20).filter_map(|sequence| fixture.state.find_snapshot(Sequence(sequence))) {
+            let latest_timestamp = match snapshot.sequence.0 {
                 0 => None,
                 1..4 => Some(10),
                 sequence => Some(26 + sequence as i64),
@@ -378,10 +391,10 @@ fn a_snapshot_cannot_stay_pinned_long_after_an_erasure() {
     let dataset_id = fixture.dataset_id;
     fixture.commit(0, &[None]).unwrap();
     let (filter, key) = (DeletionFilter::Users(["ann".into()].into()).into(), IdempotencyKey::new(dataset_id, "erase"));
-    assert_eq!(fixture.state.apply(&DeleteEvents { dataset_id, filter, key }), Ok(2));
+    assert_eq!(fixture.state.apply(&DeleteEvents { dataset_id, filter, key }), Ok(Sequence(2)));
     for expected in [[true, true], [false, true]] {
         fixture.state.clock += Duration::from_secs(7 * 3600);
-        assert_eq!([1, 2].map(|snapshot| fixture.state.is_pin_allowed(dataset_id, snapshot)), expected);
+        assert_eq!([1, 2].map(|snapshot| fixture.state.is_pin_allowed(dataset_id, Sequence(snapshot))), expected);
     }
 }
 

@@ -11,10 +11,14 @@ use crate::harness::{Cluster, from_seconds, get_address};
 async fn single_node_commits_publishes_and_restarts() {
     let mut cluster = Cluster::start(1, 1).await;
     assert_eq!(cluster.commit(0, "a").await, Ok(1));
-    cluster.wait_until("the log is released", |state| state.published.sequence == 1 && state.log_floor == 1).await;
+    cluster
+        .wait_until("the log is released", |state| {
+            state.published.sequence == Sequence(1) && state.log_floor == Sequence(1)
+        })
+        .await;
     cluster.restart(0).await;
     cluster.nodes[0].catalog.wait_until_ready().await;
-    assert_eq!(cluster.nodes[0].catalog.get_state().published.sequence, 1);
+    assert_eq!(cluster.nodes[0].catalog.get_state().published.sequence, Sequence(1));
     assert!(cluster.get_state().leases.is_empty(), "a reboot closes the node's leases");
     assert_eq!((cluster.commit(0, "a").await, cluster.commit(0, "b").await), (Ok(1), Ok(2)));
 }
@@ -34,7 +38,7 @@ async fn commit_is_published_on_every_node_and_all_states_agree() {
     let sequence = cluster.commit(69, "a").await.unwrap();
     let start = Instant::now();
     for node in &cluster.nodes {
-        node.catalog.wait_until(|state| state.published.sequence == sequence).await;
+        node.catalog.wait_until(|state| state.published.sequence == Sequence(sequence)).await;
     }
     assert!(start.elapsed() < from_seconds(1), "published after {:?}", start.elapsed());
     let expected = cluster.get_state();
@@ -87,9 +91,9 @@ async fn watermark_stops_while_a_partition_cannot_apply() {
     let commit_time = cluster.nodes[0].environment.get_wall_time();
     sleep(from_seconds(20)).await;
     let published = cluster.get_state().published;
-    assert!(published.sequence < sequence && published.watermark <= commit_time);
+    assert!(published.sequence < Sequence(sequence) && published.watermark <= commit_time);
     cluster.nodes[fault_targets[0]].host.resume();
-    cluster.wait_until("the commit is published", |state| state.published.sequence == sequence).await;
+    cluster.wait_until("the commit is published", |state| state.published.sequence == Sequence(sequence)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -103,7 +107,9 @@ async fn child_changes_parent_and_stays_up_when_its_link_fails() {
     let member_version = cluster.get_state().member_version;
     let sequence = cluster.commit(leader, "a").await.unwrap();
     sleep(from_seconds(30)).await;
-    assert!(children.iter().all(|child| cluster.nodes[*child].catalog.get_state().published.sequence == sequence));
+    assert!(
+        children.iter().all(|child| cluster.nodes[*child].catalog.get_state().published.sequence == Sequence(sequence))
+    );
     assert_eq!(cluster.get_state().member_version, member_version, "a node was declared down");
 }
 

@@ -16,7 +16,7 @@ const FAULT_COUNT: usize = 12;
 struct Run {
     cluster: Cluster,
     random: Environment,
-    acknowledged: BTreeMap<String, Sequence>,
+    acknowledged: BTreeMap<String, u64>,
     states: BTreeMap<u64, Arc<CatalogState>>,
 }
 

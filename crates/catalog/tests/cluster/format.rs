@@ -38,7 +38,7 @@ async fn write_sample() {
         run_commands(&cluster, "in_checkpoint").await;
     }
     run_commands(&cluster, "in_log").await;
-    cluster.wait_until("the log is released", |state| state.log_floor == 4).await;
+    cluster.wait_until("the log is released", |state| state.log_floor == Sequence(4)).await;
     std::fs::create_dir_all(get_sample_path("raft")).unwrap();
     for name in FILES {
         std::fs::write(get_sample_path(name), cluster.nodes[0].disk.read(&format!("catalog/{name}")).unwrap()).unwrap();
@@ -58,7 +58,7 @@ async fn sample_of_format_1_opens() {
     let state = cluster.get_state();
     assert_eq!(state.datasets["in_log"].schema.find_property("revenue"), Some((0, PropertyType::Decimal)));
     let loads: Vec<_> = state.loads.values().map(|load| (load.status, load.count_events())).collect();
-    assert_eq!(loads, [(LoadStatus::Committed(1), 3), (LoadStatus::Committed(3), 3)]);
+    assert_eq!(loads, [(LoadStatus::Committed(Sequence(1)), 3), (LoadStatus::Committed(Sequence(3)), 3)]);
     for (key, sequence) in [("in_checkpoint", 2), ("in_log", 4), ("new", 5)] {
         assert_eq!(cluster.commit(0, key).await, Ok(sequence));
     }

@@ -161,7 +161,7 @@ impl Cluster {
     }
 
     /// Commits one batch through node `index` under a new lease.
-    pub async fn commit(&self, index: usize, key: &str) -> Result<Sequence, CatalogError> {
+    pub async fn commit(&self, index: usize, key: &str) -> Result<u64, CatalogError> {
         let (catalog, environment) = (&self.nodes[index].catalog, &self.nodes[index].environment);
         let dataset =
             catalog.propose(PutDataset { name: "events".into(), properties: Vec::new(), event_order: None }).await?;
@@ -172,7 +172,7 @@ impl Cluster {
             state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).map(|member| member.peer.id);
         let batches = vec![NewBatch::new(dataset.id, 10, Some(IdempotencyKey::new(dataset.id, key)))];
         let segment = NewSegment { number: 0, holders: holders.take(3).collect(), byte_count: 100, batches };
-        Ok(catalog.propose(CommitSegments { lease_id, segments: vec![segment] }).await?[0][0])
+        Ok(catalog.propose(CommitSegments { lease_id, segments: vec![segment] }).await?[0][0].0)
     }
 }
 

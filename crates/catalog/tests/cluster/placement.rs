@@ -63,7 +63,7 @@ async fn cluster_grows_from_1_to_3_to_30_nodes_and_shrinks_again() {
     cluster.restart(29).await;
     cluster.wait_until_settled().await;
     assert_eq!((cluster.commit(29, "key1").await, cluster.commit(29, "key3").await), (Ok(1), Ok(3)));
-    cluster.wait_until("the log is released", |state| state.log_floor == 3).await;
+    cluster.wait_until("the log is released", |state| state.log_floor == Sequence(3)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -74,13 +74,13 @@ async fn short_outage_moves_no_data_and_keeps_the_log() {
     assert_eq!(cluster.commit(1, "a").await, Ok(1));
     sleep(from_seconds(20)).await;
     let state = cluster.get_state();
-    assert_eq!((state.published.sequence, state.log_floor), (1, 0));
+    assert_eq!((state.published.sequence.0, state.log_floor.0), (1, 0));
     assert_eq!(state.count_under_replicated_partitions(), placement.partitions.len());
     for index in [0, 3, 6] {
         cluster.restart(index).await;
     }
     cluster.wait_until_settled().await;
-    assert_eq!((&cluster.get_state().placement, cluster.get_state().log_floor), (&placement, 1));
+    assert_eq!((&cluster.get_state().placement, cluster.get_state().log_floor.0), (&placement, 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,7 +91,7 @@ async fn lost_zone_is_rebuilt_in_the_others_and_used_again_when_it_returns() {
     sleep(from_seconds(40)).await;
     cluster.wait_until_settled().await;
     assert_replicated(&cluster.get_state(), 2);
-    assert_eq!(cluster.get_state().log_floor, 1);
+    assert_eq!(cluster.get_state().log_floor, Sequence(1));
     for index in [0, 3, 6] {
         cluster.restart(index).await;
     }
@@ -121,11 +121,11 @@ async fn partition_without_a_live_replica_keeps_its_replicas_and_the_log() {
     sleep(from_seconds(120)).await;
     let state = cluster.get_state();
     assert!(state.count_unavailable_partitions() > 0);
-    assert_eq!((state.published.sequence, state.log_floor), (0, 0));
+    assert_eq!((state.published.sequence.0, state.log_floor.0), (0, 0));
     cluster.restart(fault_targets[0]).await;
     cluster
         .wait_until("the commit is durable", |state| {
-            state.log_floor == 1 && state.count_under_replicated_partitions() == 0
+            state.log_floor == Sequence(1) && state.count_under_replicated_partitions() == 0
         })
         .await;
 }

@@ -35,7 +35,7 @@ async fn whole_cluster_recovers_from_power_loss() {
                 cluster.restart(index).await;
             }
             cluster.wait_until_settled().await;
-            assert_eq!(cluster.get_state().published.sequence, round);
+            assert_eq!(cluster.get_state().published.sequence, Sequence(round));
         }
     }
 }
@@ -49,7 +49,7 @@ async fn any_node_rejoins_with_an_empty_or_old_disk() {
         sleep(from_seconds(sequence % 2 * 100)).await;
         cluster.restart_with_disk(index, disk).await;
         cluster.nodes[index].catalog.wait_until_ready().await;
-        assert_eq!(cluster.nodes[index].catalog.get_state().last_sequence, sequence);
+        assert_eq!(cluster.nodes[index].catalog.get_state().last_sequence, Sequence(sequence));
         cluster.wait_until_settled().await;
         assert_eq!((cluster.list_voters().len(), cluster.get_state().members.len()), (3, 3));
     }
@@ -231,5 +231,5 @@ async fn override_after_the_loss_of_a_majority_reuses_no_id() {
     cluster.wait_until_settled().await;
     assert_eq!((cluster.commit(survivor, "kept").await, cluster.commit(survivor, "new").await), (Ok(1), Ok(2)));
     assert!(cluster.get_state().leases.keys().all(|lease_id| lease_id.0 > lost_id));
-    cluster.wait_until("the commit is published", |state| state.published.sequence == 2).await;
+    cluster.wait_until("the commit is published", |state| state.published.sequence == Sequence(2)).await;
 }

@@ -134,7 +134,7 @@ impl LogReader {
         let steps = || std::iter::once(step).chain(&later_steps);
         let end = later_steps.last().unwrap_or(step).through;
         // A store that is behind by less than the length of the window reaches it while it is retained.
-        let start = if is_live { 0 } else { step.after.saturating_sub(end - step.after) };
+        let start = if is_live { Sequence::ZERO } else { Sequence(step.after.0.saturating_sub(end.0 - step.after.0)) };
         let ranges: RangeSet = list_ranges(start..end).into_iter().chain([range]).collect();
         let (segments, read_ranges) = (steps().flat_map(iter_references).collect(), ranges.clone());
         let (sources, relay) = (self.sources.clone(), self.relay.clone());

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
-use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result};
+use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result, Sequence};
 use userseq_runtime::{NodeId, Request};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -196,7 +196,7 @@ impl Executor {
                     stats.critical_path.merge_seconds += stats.critical_path.get_remaining_seconds(start.elapsed());
                     stats.critical_path.admission_seconds = grant.wait_time.as_secs_f64();
                     let response = QueryResponse {
-                        snapshot: sequence,
+                        snapshot: sequence.0,
                         watermark,
                         complete_until,
                         open: pinned.first_request.query().has_open_window(complete_until),
@@ -216,7 +216,7 @@ impl Executor {
 }
 
 pub(super) fn get_snapshot(response: &QueryResponse) -> PublishedSnapshot {
-    PublishedSnapshot { sequence: response.snapshot, watermark: response.watermark }
+    PublishedSnapshot { sequence: Sequence(response.snapshot), watermark: response.watermark }
 }
 
 fn add_round_cost(stats: &mut QueryStats, cost: Cost) {

@@ -140,10 +140,10 @@ impl Coordinator {
 
     async fn pin_snapshot(&self, query: &Query) -> Result<PublishedSnapshot> {
         if let Some(sequence) = query.snapshot {
-            return self.find_requested_snapshot(sequence).await;
+            return self.find_requested_snapshot(Sequence(sequence)).await;
         }
         let min_sequence = query.min_snapshot.unwrap_or(0);
-        Ok(self.context.catalog.wait_until(|state| state.published.sequence >= min_sequence).await.published)
+        Ok(self.context.catalog.wait_until(|state| state.published.sequence >= Sequence(min_sequence)).await.published)
     }
 
     /// Returns the snapshot `sequence`, which a node that is ahead of this one may have returned.

@@ -39,7 +39,7 @@ impl SnapshotRetainer {
     /// Notes that a query which did not name a snapshot is about to return `response`.
     pub fn retain_snapshot(&self, response: &QueryResponse) {
         if response.lag_seconds > self.max_lag_seconds {
-            let sequence = response.snapshot;
+            let sequence = Sequence(response.snapshot);
             self.oldest_sequence
                 .send_modify(|oldest| *oldest = Some(oldest.map_or(sequence, |oldest| oldest.min(sequence))));
         }

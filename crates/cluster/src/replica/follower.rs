@@ -199,7 +199,7 @@ fn plan_action(
     let (ReplicaKey { dataset_id, range }, start_sequence) = (replica.key, replica.get_start_sequence(state));
     if applied_sequence < start_sequence {
         return match applied_sequence {
-            0 => Ok(Some(Action::Skip { sequence: start_sequence })),
+            Sequence::ZERO => Ok(Some(Action::Skip { sequence: start_sequence })),
             _ => Err(Interruption::Abandoned(start_sequence)),
         };
     }

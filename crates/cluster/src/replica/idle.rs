@@ -36,7 +36,7 @@ type IdleIntervals = BTreeMap<String, IdleInterval>;
 
 /// After each change of the catalog, wakes the stores that have work and moves the others to the newest epoch.
 pub(super) async fn dispatch_changes(replicas: Arc<Replicas>) {
-    let mut dispatched_sequence = 0;
+    let mut dispatched_sequence = Sequence::ZERO;
     loop {
         let (change, state) = (replicas.context.watch_next_change(), replicas.context.catalog.get_state());
         let idle_stores = wake_busy_stores(&replicas, &state, dispatched_sequence);

@@ -183,7 +183,7 @@ impl LoadPreparer {
         };
         let (selection, byte_count) = rows_with_room.await.inspect_err(|error| match (error, load.status) {
             (FetchError::Failed(error), LoadStatus::Committed(sequence))
-                if error.code == ErrorCode::Overloaded && sequence == store.applied_sequence() + 1 =>
+                if error.code == ErrorCode::Overloaded && sequence == store.applied_sequence().next() =>
             {
                 store.handle_full_disk(&self.context, error);
             }
@@ -238,7 +238,7 @@ impl LoadPreparer {
 fn list_pending_loads(state: &CatalogState, replica: &Replica, store: &OpenStore) -> Vec<Arc<Load>> {
     let get_sequence = |load: &Load| match load.status {
         LoadStatus::Open => None,
-        LoadStatus::Sealed => Some(u64::MAX),
+        LoadStatus::Sealed => Some(Sequence::MAX),
         LoadStatus::Committed(sequence) => Some(sequence),
     };
     let applied_sequence = store.applied_sequence();
@@ -266,5 +266,5 @@ fn find_last_unapplied_sequence(state: &CatalogState, store: &OpenStore, load: &
     let commits = commits.take_while(|(_, commit)| !is_unprepared_load(commit));
     let mut commits = commits.filter(|(_, commit)| load.status == LoadStatus::Sealed && is_related(commit));
     let first_commit = commits.next().filter(|(sequence, _)| *sequence > state.published.sequence);
-    first_commit.map_or(0, |first_commit| commits.last().unwrap_or(first_commit).0)
+    first_commit.map_or(Sequence::ZERO, |first_commit| commits.last().unwrap_or(first_commit).0)
 }

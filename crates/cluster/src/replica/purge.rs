@@ -33,7 +33,7 @@ pub(super) fn is_purge_due(replicas: &Replicas, state: &CatalogState, store: &Op
     if last_sequence <= store.purged_sequence() || !store.needs_purge(last_sequence) {
         return false;
     }
-    let mut deletions = state.deletions.range(store.purged_sequence() + 1..);
+    let mut deletions = state.deletions.range(store.purged_sequence().next()..);
     let oldest =
         deletions.find(|(sequence, deletion)| deletion.dataset_id == dataset_id && store.needs_purge(**sequence));
     oldest.is_none_or(|(sequence, deletion)| {
@@ -64,7 +64,7 @@ pub(crate) async fn find_unpurged_files(
     let directories = replicas.context.run_storage_job(list_directories).await?;
     let mut unpurged = directories.into_iter().filter(|(path, key)| {
         let has_deletions =
-            state.get_dataset_by_id(key.dataset_id).map_or(true, |dataset| dataset.deleted_sequence > 0);
+            state.get_dataset_by_id(key.dataset_id).map_or(true, |dataset| dataset.deleted_sequence > Sequence::ZERO);
         has_deletions && !purged_paths.contains(path)
     });
     Ok(unpurged.next().map(|(_, key)| format!("the files of {key} predate the deletion")))
@@ -72,5 +72,5 @@ pub(crate) async fn find_unpurged_files(
 
 /// Returns the sequence of the last deletion in the dataset of `store`, or 0.
 fn get_deleted_sequence(state: &CatalogState, store: &OpenStore) -> Sequence {
-    state.get_dataset_by_id(store.key().dataset_id).map_or(0, |dataset| dataset.deleted_sequence)
+    state.get_dataset_by_id(store.key().dataset_id).map_or(Sequence::ZERO, |dataset| dataset.deleted_sequence)
 }

@@ -146,7 +146,7 @@ impl Recovery {
             Ok(OpenStore::new(installer.finish(&manifest, key.range, context.config.get_store_options())?, directory))
         };
         let store = context.run_storage_job_at(JobPriority::Low, finish).await?;
-        let epoch_sequence = store.history_tag().map_or(0, |(sequence, _)| sequence);
+        let epoch_sequence = store.history_tag().map_or(Sequence::ZERO, |(sequence, _)| sequence);
         let arrival = context.wait_for(|state| (state.closed_sequence >= epoch_sequence).then_some(state));
         let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;
         let state = state.map_err(|_| create_unavailable_error("the copy is ahead of this node's catalog"))?;

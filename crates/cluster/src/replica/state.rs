@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 use userseq_catalog::{CatalogState, DatasetId, Epoch, LoadId, Sequence};
-use userseq_model::{DuplicateCounts, Error, HashRange, Timestamp};
+use userseq_model::{AtomicSequence, DuplicateCounts, Error, HashRange, Timestamp};
 use userseq_runtime::JobPriority;
 use userseq_storage::{PreparedLoad, StorageError, Store, sync};
 
@@ -125,7 +124,7 @@ pub(super) struct OpenStore {
     /// Held while commits are applied. `true` once no more may be.
     is_frozen: sync::Mutex<bool>,
     /// No commit above this has concerned the store. It is `Sequence::MAX` while one is being applied.
-    changed_sequence: AtomicU64,
+    changed_sequence: AtomicSequence,
     /// The last interval that is recorded on disk.
     durable_interval: Mutex<Option<IdleInterval>>,
     store: Store,
@@ -147,7 +146,7 @@ impl OpenStore {
             rewrite_permit: Semaphore::new(1),
             is_frozen: sync::Mutex::new(false),
             // A store at sequence 0 may have no manifest yet.
-            changed_sequence: store.applied_sequence().max(1).into(),
+            changed_sequence: store.applied_sequence().max(Sequence(1)).into(),
             durable_interval: Mutex::default(),
             store,
             directory,
@@ -209,9 +208,9 @@ impl OpenStore {
     ) -> Result<(), StorageError> {
         let is_frozen = self.is_frozen.lock();
         if !*is_frozen {
-            self.changed_sequence.store(Sequence::MAX, Ordering::SeqCst);
+            self.changed_sequence.store(Sequence::MAX);
             apply()?;
-            self.changed_sequence.store(self.applied_sequence().max(1), Ordering::SeqCst);
+            self.changed_sequence.store(self.applied_sequence().max(Sequence(1)));
             let completed_epoch = epoch.filter(|epoch| epoch.sequence == self.applied_sequence());
             completed_epoch.inspect(|epoch| self.set_history_tag(epoch.sequence, epoch.hash));
         }
@@ -238,19 +237,21 @@ impl OpenStore {
 
     /// Returns whether the manifest lacks a commit that concerns the store.
     pub fn has_unflushed_changes(&self) -> bool {
-        self.changed_sequence.load(Ordering::SeqCst) > self.store.durable_sequence()
+        self.changed_sequence.load() > self.store.durable_sequence()
     }
 
     /// Returns the sequence at which the store would continue after a crash.
     pub fn durable_sequence(&self) -> Sequence {
-        self.store.durable_sequence().max(self.durable_interval.lock().map_or(0, |interval| interval.through))
+        self.store
+            .durable_sequence()
+            .max(self.durable_interval.lock().map_or(Sequence::ZERO, |interval| interval.through))
     }
 
     /// Returns the interval to record for the store, if one reaches beyond its manifest.
     pub fn find_idle_interval(&self) -> Option<IdleInterval> {
         // The tag is read first: a commit that it includes has raised `changed_sequence` before.
         let (tag, after) = (self.history_tag(), self.store.durable_sequence());
-        let is_idle = self.changed_sequence.load(Ordering::SeqCst) <= after;
+        let is_idle = self.changed_sequence.load() <= after;
         let interval = tag.filter(|_| is_idle).map(|(through, epoch_hash)| IdleInterval { after, through, epoch_hash });
         interval.or(*self.durable_interval.lock()).filter(|interval| interval.through > after)
     }

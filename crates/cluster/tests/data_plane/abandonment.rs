@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use userseq_catalog::{Loss, LostCommits};
-use userseq_model::{ErrorCode, Event, EventBatch, HashRange};
+use userseq_model::{ErrorCode, Event, EventBatch, HashRange, Sequence};
 use userseq_storage::MemoryDisk;
 
 use crate::harness::*;
@@ -39,7 +39,7 @@ async fn abandon_and_check(cluster: &mut Cluster, index: usize, lost_indexes: &[
     for commit in &mut cluster.commits {
         let is_kept = |event: &Event| {
             let hash = event.user_id.as_id().hash_user();
-            !state.is_commit_lost(dataset_id, HashRange::new(hash, hash), commit.sequence)
+            !state.is_commit_lost(dataset_id, HashRange::new(hash, hash), Sequence(commit.sequence))
         };
         let events: Vec<Event> = commit.batches.iter().flat_map(EventBatch::iter_events).filter(is_kept).collect();
         commit.batches = vec![EventBatch::from_events(&create_schema(), &events)];
@@ -107,7 +107,7 @@ async fn a_segment_that_no_replica_has_read_is_lost_for_the_other_users_too() {
     destroy_nodes(&mut cluster, &lost).await;
     cluster.ingest(kept[0], 550..700).await;
     let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
-    assert_eq!(get_lost_percentage(&losses, &LostCommits::Only(vec![sequence])), 50, "{losses:?}");
+    assert_eq!(get_lost_percentage(&losses, &LostCommits::Only(vec![Sequence(sequence)])), 50, "{losses:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -131,7 +131,11 @@ async fn a_dataset_that_is_still_in_the_log_loses_only_the_staged_slices() {
     destroy_nodes(&mut cluster, &lost).await;
     cluster.ingest(kept[0], 350..500).await;
     let losses = abandon_and_check(&mut cluster, kept[0], &lost).await;
-    assert_eq!((losses.len(), get_lost_percentage(&losses, &LostCommits::Only(vec![sequence]))), (1, 50), "{losses:?}");
+    assert_eq!(
+        (losses.len(), get_lost_percentage(&losses, &LostCommits::Only(vec![Sequence(sequence)]))),
+        (1, 50),
+        "{losses:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

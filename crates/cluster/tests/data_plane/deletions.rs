@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use userseq_catalog::DeletionKind;
 use userseq_model::{
-    DeletionFilter, ErrorCode, Event, EventBatch, HashRange, MICROS_PER_SECOND, OwnedId, PropertyType, Schema,
+    DeletionFilter, ErrorCode, Event, EventBatch, HashRange, MICROS_PER_SECOND, OwnedId, PropertyType, Schema, Sequence,
 };
 use userseq_reference::{Commit, CommitKind};
 use userseq_storage::Disk;
@@ -34,7 +34,7 @@ impl Cluster {
     async fn ingest_batches(&mut self, batches: Vec<EventBatch>) {
         let key = format!("commit {}", self.commits.len());
         let receipt = retry(async || self.node(0).ingest(DATASET, batches.clone(), Some(&key)).await).await;
-        self.commits.push(Commit { sequence: receipt.sequence, kind: CommitKind::Live, batches });
+        self.commits.push(Commit { sequence: receipt.sequence.0, kind: CommitKind::Live, batches });
     }
 
     /// Starts a cluster that has the erased user in runs and, most recently, in the log and in staged slices.
@@ -56,10 +56,10 @@ impl Cluster {
     async fn erase_user(&mut self, key: &str) -> u64 {
         let filter = DeletionFilter::Users([ERASED_USER.to_owned(), "5".to_owned()].into());
         let sequence = retry(async || self.node(0).delete_events(DATASET, filter.clone(), Some(key)).await).await;
-        if self.commits.iter().all(|commit| commit.sequence != sequence) {
-            self.commits.push(Commit { sequence, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+        if self.commits.iter().all(|commit| commit.sequence != sequence.0) {
+            self.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
         }
-        sequence
+        sequence.0
     }
 
     /// Returns the paths of the files, on any disk, that contain `text`.
@@ -70,7 +70,8 @@ impl Cluster {
     }
 
     async fn wait_until_purged(&self, sequence: u64) {
-        let is_purged = async || self.node(0).list_unpurged_nodes(sequence).await.is_ok_and(|nodes| nodes.is_empty());
+        let is_purged =
+            async || self.node(0).list_unpurged_nodes(Sequence(sequence)).await.is_ok_and(|nodes| nodes.is_empty());
         wait_until("every node confirms the purge", is_purged).await;
     }
 }
@@ -87,7 +88,7 @@ async fn erased_user_leaves_every_file() {
             assert!(paths.iter().any(|path| path.starts_with(prefix)), "no match in {prefix}, only in {paths:?}");
         }
         cluster.check_events().await;
-        let export = cluster.node(0).export(DATASET, Some(older_snapshot)).await.unwrap();
+        let export = cluster.node(0).export(DATASET, Some(Sequence(older_snapshot))).await.unwrap();
         cluster.compare_events(&read_events(export).await.unwrap(), older_snapshot);
 
         cluster.wait_until_purged(sequence).await;
@@ -140,7 +141,7 @@ async fn purge_is_not_confirmed_while_a_member_is_down() {
     cluster.cut_power(2).await;
     let sequence = cluster.erase_user("key").await;
     let list_addresses = async || {
-        let nodes = retry(async || cluster.node(0).list_unpurged_nodes(sequence).await).await;
+        let nodes = retry(async || cluster.node(0).list_unpurged_nodes(Sequence(sequence)).await).await;
         Vec::from_iter(nodes.into_iter().map(|node| node.address))
     };
     wait_until("only one node is pending", async || list_addresses().await == [Cluster::get_address(2)]).await;
@@ -161,7 +162,7 @@ async fn repeated_erasure_spares_later_commits() {
     assert_eq!(cluster.erase_user("key").await, sequence);
     cluster.check_events().await;
     let other_filter = DeletionFilter::Users(["other".to_owned()].into());
-    assert!(cluster.node(0).delete_events(DATASET, other_filter, Some("key")).await.unwrap() > sequence);
+    assert!(cluster.node(0).delete_events(DATASET, other_filter, Some("key")).await.unwrap() > Sequence(sequence));
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,9 +186,9 @@ async fn dropped_dataset_leaves_every_file_and_spares_the_others() {
     let sequence = sequence.unwrap();
     assert_eq!(node.commit_load(load_id).await.unwrap_err().code, ErrorCode::NotFound);
     assert_eq!(node.query(name, r#"{"type": "count"}"#).await.unwrap_err().code, ErrorCode::NotFound);
-    cluster.wait_until_purged(sequence).await;
+    cluster.wait_until_purged(sequence.0).await;
     cluster.restart_on_disk(1, old_disk).await;
-    cluster.wait_until_purged(sequence).await;
+    cluster.wait_until_purged(sequence.0).await;
     assert_eq!(cluster.search_files("secret"), [""; 0]);
 
     node.put_dataset(name, Vec::new(), None).await.unwrap();
@@ -214,11 +215,11 @@ async fn events_expire_only_while_a_time_to_live_is_set() {
         let DeletionKind::Expiry(cutoff) = deletion.kind else { panic!("expected an expiry, found {deletion:?}") };
         ages.push((now - cutoff) / MICROS_PER_SECOND);
         let kind = CommitKind::Deletion(DeletionFilter::Before(cutoff));
-        cluster.commits.push(Commit { sequence, kind, batches: Vec::new() });
+        cluster.commits.push(Commit { sequence: sequence.0, kind, batches: Vec::new() });
     }
     assert!((4..=6).contains(&ages.len()) && ages.iter().all(|age| (85..=110).contains(age)), "{ages:?}");
     cluster.check_events().await;
-    cluster.wait_until_purged(cluster.get_state().last_sequence).await;
+    cluster.wait_until_purged(cluster.get_state().last_sequence.0).await;
     assert_eq!(cluster.search_files("secret"), [""; 0]);
 }
 
@@ -230,12 +231,12 @@ async fn pinned_snapshot_stays_exact_and_delays_the_purge_until_it_is_released()
     let snapshot = node.create_pin(DATASET, 1, None, duration).await.unwrap();
     let sequence = cluster.erase_user("key").await;
     sleep(duration / 2).await;
-    assert_eq!(node.list_unpurged_nodes(sequence).await.unwrap().len(), 3);
+    assert_eq!(node.list_unpurged_nodes(Sequence(sequence)).await.unwrap().len(), 3);
     let mut events = Vec::new();
     for range in HashRange::FULL.split(7) {
         events.extend(read_events(node.export_range(DATASET, snapshot, range).await.unwrap()).await.unwrap());
     }
-    cluster.compare_events(&events, snapshot);
+    cluster.compare_events(&events, snapshot.0);
 
     assert_eq!(node.renew_pin(DATASET, 1, Duration::ZERO).await, Ok(snapshot));
     cluster.wait_until_purged(sequence).await;
@@ -265,7 +266,7 @@ async fn a_load_and_the_expiry_after_it_share_one_rewrite() {
     assert!(list_stores(&cluster).iter().all(|store| store.layer_count > 1), "the swap has not waited");
     let filter = DeletionFilter::Before(1_700_000_100 * MICROS_PER_SECOND);
     let sequence = cluster.node(0).delete_events(DATASET, filter.clone(), None).await.unwrap();
-    cluster.commits.push(Commit { sequence, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
     let written_bytes = sum_written_bytes(&cluster);
     sleep(Duration::from_secs(90)).await;
     assert_eq!(cluster.node(0).list_unpurged_nodes(sequence).await.unwrap(), []);
@@ -291,6 +292,6 @@ async fn a_deletion_frees_space_on_a_disk_that_is_below_its_reserve() {
     let filter = DeletionFilter::Before(1_700_000_000_000_000 + 900 * 1_000_000);
     let sequence = retry(async || cluster.node(0).delete_events(DATASET, filter.clone(), Some("key")).await).await;
     wait_until("the space comes back", async || count_run_bytes() < initial_bytes / 4).await;
-    cluster.commits.push(Commit { sequence, kind: CommitKind::Deletion(filter), batches: Vec::new() });
+    cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
     cluster.check_events().await;
 }

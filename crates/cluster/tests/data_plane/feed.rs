@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use userseq_cluster::{Node, NodeConfig};
-use userseq_model::{ErrorCode, HashRange};
+use userseq_model::{ErrorCode, HashRange, Sequence};
 use userseq_reference::{Commit, CommitKind};
 use userseq_runtime::frame;
 use userseq_storage::{Disk, Slice};
@@ -30,7 +30,7 @@ async fn send_batches(cluster: &mut Cluster, batch_rate: u64, dataset_names: &[&
         let (node, key) = (cluster.node(number as usize % cluster.disks.len()), format!("batch {version}"));
         let batches = vec![create_batch(version % 200 * 2..version % 200 * 2 + 20, version)];
         let sequence = retry(async || node.ingest(name, batches.clone(), Some(&key)).await).await.sequence;
-        (name == DATASET).then_some(Commit { sequence, kind: CommitKind::Live, batches })
+        (name == DATASET).then_some(Commit { sequence: sequence.0, kind: CommitKind::Live, batches })
     });
     let mut commits = Vec::from_iter(join_all(calls).await.into_iter().flatten());
     commits.sort_by_key(|commit| commit.sequence);
@@ -136,7 +136,7 @@ async fn a_linearizable_read_does_not_wait_for_the_epoch_of_a_live_commit() {
         let start_time = Instant::now();
         let state = cluster.node(number as usize % 9).catalog().read_linearizable().await.unwrap();
         // The clock is simulated.
-        assert!(state.last_sequence >= sequence && start_time.elapsed() < Duration::from_millis(100));
+        assert!(state.last_sequence >= Sequence(sequence) && start_time.elapsed() < Duration::from_millis(100));
     }
 }
 

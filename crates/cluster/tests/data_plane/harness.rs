@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 use userseq_catalog::{CatalogConfig, CatalogState, LoadPart};
 use userseq_cluster::{Node, NodeConfig, Settings, SliceAddress};
-use userseq_model::{ErrorCode, Event, EventBatch, OwnedId, PropertyType, Result, Schema, Value};
+use userseq_model::{ErrorCode, Event, EventBatch, OwnedId, PropertyType, Result, Schema, Sequence, Value};
 use userseq_reference::{Commit, CommitKind, Dataset};
 use userseq_runtime::memory::MemoryNetwork;
 use userseq_storage::{MemoryDisk, Slice, StoreOptions};
@@ -167,8 +167,8 @@ impl Cluster {
         let (batches, key) = (vec![create_batch(event_ids, version)], format!("commit {version}"));
         let sequence =
             retry(async || self.node(index).ingest(DATASET, batches.clone(), Some(&key)).await).await.sequence;
-        self.commits.push(Commit { sequence, kind: CommitKind::Live, batches });
-        sequence
+        self.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Live, batches });
+        sequence.0
     }
 
     /// Stages `batches` as the slices of one part through node `index`, with retries.
@@ -194,8 +194,8 @@ impl Cluster {
 
     pub async fn commit_load(&mut self, index: usize, (load_id, batches): (u64, Vec<EventBatch>)) -> u64 {
         let sequence = retry(async || self.node(index).commit_load(load_id).await).await.sequence;
-        self.commits.push(Commit { sequence, kind: CommitKind::Bulk, batches });
-        sequence
+        self.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Bulk, batches });
+        sequence.0
     }
 
     pub async fn load(&mut self, index: usize, event_ids: Range<i64>) -> u64 {
@@ -219,7 +219,7 @@ impl Cluster {
     /// Waits until the log floor has passed every commit.
     pub async fn wait_until_log_is_truncated(&self) {
         let last_sequence = self.get_last_sequence();
-        wait_until("the log is truncated", async || self.get_state().log_floor >= last_sequence).await;
+        wait_until("the log is truncated", async || self.get_state().log_floor >= Sequence(last_sequence)).await;
     }
 
     fn get_last_sequence(&self) -> u64 {
@@ -230,7 +230,7 @@ impl Cluster {
     pub async fn check_events(&self) {
         let last_sequence = self.get_last_sequence();
         for node in self.iter_nodes() {
-            let is_visible = async || node.catalog().get_state().published.sequence >= last_sequence;
+            let is_visible = async || node.catalog().get_state().published.sequence >= Sequence(last_sequence);
             wait_until("the last commit is visible", is_visible).await;
             let events = retry(async || read_events(node.export(DATASET, None).await?).await).await;
             self.compare_events(&events, last_sequence);

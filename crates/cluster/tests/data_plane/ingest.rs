@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use userseq_model::{ErrorCode, PropertyColumn, PropertyType, Value};
+use userseq_model::{ErrorCode, PropertyColumn, PropertyType, Sequence, Value};
 use userseq_reference::{Commit, CommitKind};
 
 use crate::harness::*;
@@ -57,12 +57,12 @@ async fn concurrent_batches_share_a_segment_and_a_repeated_key_adds_nothing() {
     let sequences =
         Vec::from_iter(replies.map(|reply| reply.map(|receipt| receipt.sequence).map_err(|error| error.code)));
     assert_eq!([sequences[1], sequences[3]], [Err(ErrorCode::Conflict); 2]);
-    assert_eq!([sequences[5], sequences[6]], [sequences[0], Ok(first_sequence)]);
+    assert_eq!([sequences[5], sequences[6]], [sequences[0], Ok(Sequence(first_sequence))]);
     sleep(Duration::from_millis(500)).await;
     assert!(cluster.get_state().segments.values().any(|segment| segment.batches.len() == requests.len()));
     for index in [0, 2, 4] {
         let batches = requests[index].0.clone();
-        cluster.commits.push(Commit { sequence: sequences[index].unwrap(), kind: CommitKind::Live, batches });
+        cluster.commits.push(Commit { sequence: sequences[index].unwrap().0, kind: CommitKind::Live, batches });
     }
     cluster.check_events().await;
 }
@@ -98,9 +98,15 @@ async fn a_segment_gets_a_fallback_holder_when_a_holder_is_unreachable() {
     let mut cluster = Cluster::start(6, create_config()).await;
     let get_holders = async |cluster: &mut Cluster, event_ids| {
         let sequence = cluster.ingest(0, event_ids).await;
-        wait_until("the commit is known", async || cluster.get_state().last_sequence >= sequence).await;
+        wait_until("the commit is known", async || cluster.get_state().last_sequence >= Sequence(sequence)).await;
         let state = cluster.get_state();
-        state.segments.values().find(|segment| segment.batches[0].sequence == Some(sequence)).unwrap().holders.clone()
+        state
+            .segments
+            .values()
+            .find(|segment| segment.batches[0].sequence == Some(Sequence(sequence)))
+            .unwrap()
+            .holders
+            .clone()
     };
     let first_holders = get_holders(&mut cluster, 0..10).await;
     let state = cluster.get_state();
@@ -140,7 +146,7 @@ async fn a_full_queue_refuses_batches_and_then_recovers() {
     let codes: Vec<_> = results.iter().map(|result| result.as_ref().err().map(|error| error.code)).collect();
     assert_eq!(codes, [None, None, Some(ErrorCode::Overloaded), Some(ErrorCode::Overloaded)]);
     for (receipt, batches) in results.into_iter().flatten().zip(batches) {
-        cluster.commits.push(Commit { sequence: receipt.sequence, kind: CommitKind::Live, batches });
+        cluster.commits.push(Commit { sequence: receipt.sequence.0, kind: CommitKind::Live, batches });
     }
     cluster.ingest(0, 1000..2000).await;
     cluster.check_events().await;
@@ -164,11 +170,11 @@ async fn an_export_keeps_its_snapshot_beyond_the_retention() {
     let mut cluster = Cluster::start(3, create_config()).await;
     let sequence = cluster.ingest(0, 0..500).await;
     cluster.check_events().await;
-    let export = cluster.node(1).export(DATASET, Some(sequence)).await.unwrap();
+    let export = cluster.node(1).export(DATASET, Some(Sequence(sequence))).await.unwrap();
     cluster.load(0, 0..600).await;
     cluster.node(0).compact(DATASET).await.unwrap();
     sleep(Duration::from_secs(200)).await;
-    let error = cluster.node(1).export(DATASET, Some(sequence)).await.err().unwrap();
+    let error = cluster.node(1).export(DATASET, Some(Sequence(sequence))).await.err().unwrap();
     assert_eq!(error.code, ErrorCode::SnapshotExpired);
     cluster.compare_events(&read_events(export).await.unwrap(), sequence);
 }
@@ -206,7 +212,7 @@ async fn a_forwarded_batch_commits_once_when_the_responses_of_its_writers_are_lo
     let receipt = cluster.node(entry_index).ingest(DATASET, vec![create_batch(0..10, 0)], None).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     let state = cluster.get_state();
-    assert_eq!((receipt.sequence, state.last_sequence, state.leases.len()), (10, 10, writer_ids.len() + 1));
+    assert_eq!((receipt.sequence.0, state.last_sequence.0, state.leases.len()), (10, 10, writer_ids.len() + 1));
 }
 
 #[tokio::test(start_paused = true)]
@@ -260,7 +266,7 @@ async fn a_silent_holder_does_not_delay_visibility() {
         let sequence = cluster.ingest(writer_index, round * 50..round * 50 + 50).await;
         // The clock is simulated.
         sleep(Duration::from_secs(2)).await;
-        assert!(cluster.get_state().published.sequence >= sequence, "round {round}");
+        assert!(cluster.get_state().published.sequence >= Sequence(sequence), "round {round}");
     }
 }
 
@@ -283,7 +289,7 @@ async fn an_empty_batch_and_an_empty_load_commit() {
     let mut cluster = Cluster::start(3, create_config()).await;
     let batch_sequence = cluster.node(0).ingest(DATASET, Vec::new(), None).await.unwrap().sequence;
     let load_id = cluster.node(1).begin_load(DATASET, None).await.unwrap().load_id;
-    assert!(cluster.commit_load(1, (load_id, Vec::new())).await > batch_sequence);
+    assert!(cluster.commit_load(1, (load_id, Vec::new())).await > batch_sequence.0);
     cluster.ingest(2, 0..0).await;
     cluster.ingest(2, 0..10).await;
     cluster.check_events().await;

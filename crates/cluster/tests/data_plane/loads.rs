@@ -30,7 +30,7 @@ async fn parts_are_ordered_by_number_and_the_first_finished_attempt_counts() {
     assert_eq!((resumed_load.load_id, resumed_load.finished_parts), (load_id, vec![0, 5, 9]));
     let sequence = cluster.commit_load(1, (load_id, parts.concat())).await;
     let receipt = cluster.node(2).commit_load(load_id).await.unwrap();
-    assert_eq!((receipt.sequence, receipt.event_count), (sequence, 270));
+    assert_eq!((receipt.sequence.0, receipt.event_count), (sequence, 270));
     assert_eq!(cluster.node(0).begin_load(DATASET, Some("nightly")).await.unwrap().committed, Some(receipt));
     cluster.check_events().await;
 }

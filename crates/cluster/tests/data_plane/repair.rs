@@ -163,7 +163,9 @@ async fn a_feed_that_fills_every_disk_is_refused_and_queries_continue() {
     while refusal_count < 50 {
         let batches = vec![create_batch(first_id..first_id + 500, 0)];
         match cluster.node(0).ingest(DATASET, batches.clone(), None).await {
-            Ok(receipt) => cluster.commits.push(Commit { sequence: receipt.sequence, kind: CommitKind::Live, batches }),
+            Ok(receipt) => {
+                cluster.commits.push(Commit { sequence: receipt.sequence.0, kind: CommitKind::Live, batches })
+            }
             Err(error) if error.code == ErrorCode::Overloaded => refusal_count += 1,
             Err(error) => panic!("expected `overloaded`: {error}"),
         }

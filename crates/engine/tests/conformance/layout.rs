@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rand::Rng;
-use userseq_model::{Event, EventBatch, HashRange, OccurrenceCounter, Schema};
+use userseq_model::{Event, EventBatch, HashRange, OccurrenceCounter, Schema, Sequence};
 use userseq_storage::{MemoryDisk, Slice, Snapshot, Store, StoreOptions};
 use userseq_testkit::CommitKind;
 use userseq_testkit::random::{Random, create_random, pick};
@@ -74,7 +74,9 @@ impl Layout {
             events.chunks(batch_rows).map(|rows| EventBatch::from_events(schema, rows)).collect();
         if let CommitKind::Deletion(filter) = kind {
             self.apply_pending_commits()?;
-            self.stores.iter().try_for_each(|store| store.apply_deletion(sequence, &Arc::new(filter.clone())))?;
+            self.stores
+                .iter()
+                .try_for_each(|store| store.apply_deletion(Sequence(sequence), &Arc::new(filter.clone())))?;
         } else if *kind == CommitKind::Live {
             let mut occurrences = OccurrenceCounter::default();
             batches.iter_mut().for_each(|batch| occurrences.assign(batch));
@@ -86,7 +88,7 @@ impl Layout {
             let loads: Vec<_> = self.stores.iter().map(|store| store.prepare_load(schema, &slices)).collect();
             self.apply_pending_commits()?;
             for (store, load) in self.stores.iter().zip(loads) {
-                store.apply_load(sequence, load?)?;
+                store.apply_load(Sequence(sequence), load?)?;
             }
         }
         if self.is_maintained && self.random.random_bool(0.3) {
@@ -103,7 +105,7 @@ impl Layout {
 
     pub fn get_snapshots(&mut self, sequence: u64) -> Result<Vec<Snapshot>> {
         self.apply_pending_commits()?;
-        Ok(self.stores.iter().map(|store| store.snapshot(sequence)).collect::<Result<_, _>>()?)
+        Ok(self.stores.iter().map(|store| store.snapshot(Sequence(sequence))).collect::<Result<_, _>>()?)
     }
 
     pub fn count_events(&mut self, sequence: u64) -> Result<u64> {
@@ -113,7 +115,7 @@ impl Layout {
     fn apply_pending_commits(&mut self) -> Result<()> {
         let Some((sequence, schema)) = self.pending_commit.take() else { return Ok(()) };
         let slices = std::mem::take(&mut self.pending_slices);
-        Ok(self.stores.iter().try_for_each(|store| store.apply_live(sequence, &schema, &slices))?)
+        Ok(self.stores.iter().try_for_each(|store| store.apply_live(Sequence(sequence), &schema, &slices))?)
     }
 
     /// Merges, reopens or splits one store, or leaves it as it is.

@@ -62,11 +62,11 @@ fn list_losses(state: &CatalogState, is_readable: impl Fn(&str) -> bool) -> Vec<
     let losses = datasets.flat_map(|dataset| {
         state.get_losses(dataset.id).iter().map(|loss| Loss {
             dataset: dataset.name.clone(),
-            sequence: loss.sequence,
+            sequence: loss.sequence.0,
             range: loss.range.to_string(),
             user_share: loss.range.width() as f64 / HashRange::FULL.width() as f64,
             commits: match &loss.commits {
-                LostCommits::Only(sequences) => Some(sequences.clone()),
+                LostCommits::Only(sequences) => Some(sequences.iter().map(|sequence| sequence.0).collect()),
                 LostCommits::All => None,
             },
         })
@@ -81,7 +81,7 @@ pub(super) async fn get_snapshot(State(api): ApiState, Extension(claims): Caller
     api.node.catalog().check_ready()?;
     let published = api.node.catalog().get_state().published;
     Ok(Json(SnapshotStatus {
-        snapshot: published.sequence,
+        snapshot: published.sequence.0,
         watermark: format_timestamp(published.watermark),
         lag_seconds: get_lag_seconds(published.watermark, api.environment.get_wall_time()),
     }))

@@ -9,7 +9,7 @@ use userseq_api::{
 };
 use userseq_catalog::DeletionKind;
 use userseq_cluster::UnpurgedNode;
-use userseq_model::{MICROS_PER_SECOND, format_bounds, format_timestamp, parse_duration};
+use userseq_model::{MICROS_PER_SECOND, Sequence, format_bounds, format_timestamp, parse_duration};
 
 use super::ApiState;
 use super::access::{Caller, DatasetAccess};
@@ -37,8 +37,8 @@ pub(super) async fn delete_events(
     let filter = request.into_filter(&api.node.refresh_dataset(dataset).await?.schema)?;
     let description = format!("{filter:?}");
     let sequence = api.node.delete_events(dataset, filter, key.as_deref()).await?;
-    tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence, "deleted {description}");
-    Ok(Json(DeletionCommit { sequence }))
+    tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence = sequence.0, "deleted {description}");
+    Ok(Json(DeletionCommit { sequence: sequence.0 }))
 }
 
 /// Returns the deletions of the last day, expiries included.
@@ -56,7 +56,7 @@ pub(super) async fn list_deletions(State(api): ApiState, access: DatasetAccess) 
             }
             DeletionKind::Drop => (None, [None, None]),
         };
-        DeletionSummary { sequence, user_count, before, from }
+        DeletionSummary { sequence: sequence.0, user_count, before, from }
     });
     Ok(Json(DeletionList { deletions: summaries.collect() }))
 }
@@ -75,8 +75,8 @@ pub(super) async fn drop_dataset(
 ) -> ApiResult<Json<DeletionCommit>> {
     let (dataset, caller) = (access.authorize(Role::Admin)?, access.claims.name.as_str());
     let sequence = api.node.drop_dataset(dataset, key.as_deref()).await?;
-    tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence, "dropped the dataset");
-    Ok(Json(DeletionCommit { sequence }))
+    tracing::info!(target: AUDIT_TARGET, caller, dataset, sequence = sequence.0, "dropped the dataset");
+    Ok(Json(DeletionCommit { sequence: sequence.0 }))
 }
 
 /// Sets or removes the age at which events are deleted. Events that are already older are deleted at once.
@@ -108,7 +108,7 @@ pub(super) async fn get_purge_status(
     Path(sequence): Path<u64>,
 ) -> ApiResult<Json<PurgeStatus>> {
     claims.authorize_cluster(Role::Admin)?;
-    let nodes = api.node.list_unpurged_nodes(sequence).await?.into_iter();
+    let nodes = api.node.list_unpurged_nodes(Sequence(sequence)).await?.into_iter();
     let pending_nodes = Vec::from_iter(nodes.map(|UnpurgedNode { address, reason }| PendingNode { address, reason }));
     Ok(Json(PurgeStatus { is_complete: pending_nodes.is_empty(), pending_nodes }))
 }

@@ -55,7 +55,7 @@ pub(super) async fn commit_events(
     let CommitReceipt { sequence, event_count } =
         api.node.ingest_with_offsets(ticket, &dataset.name, batches, key.as_deref(), offsets).await?;
     api.metrics.record_live_events(event_count);
-    Ok(Json(ReadReport { outcome: Commit { sequence, event_count, conflict_count }, rounded_value_count }))
+    Ok(Json(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count }))
 }
 
 pub(super) fn get_content_type(headers: &HeaderMap) -> &str {

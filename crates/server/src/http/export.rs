@@ -17,7 +17,7 @@ use serde::Deserialize;
 use userseq_api::{Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER};
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, WriteOptions};
-use userseq_model::{Error, HashRange, Result};
+use userseq_model::{Error, HashRange, Result, Sequence};
 use userseq_runtime::Environment;
 use utoipa::IntoParams;
 
@@ -89,9 +89,11 @@ pub(super) async fn export_dataset(
     let dataset = access.authorize(Role::Read)?;
     let format = format.map_or(Ok(Format::Parquet), |name| name.parse()).map_err(Error::invalid_request)?;
     let export = match (snapshot, part, part_count) {
-        (_, None, None) => api.node.export(dataset, snapshot).await?,
+        (_, None, None) => api.node.export(dataset, snapshot.map(Sequence)).await?,
         (Some(snapshot), Some(part), Some(part_count)) if part < part_count => {
-            api.node.export_range(dataset, snapshot, HashRange::FULL.get_part(part.into(), part_count.into())).await?
+            api.node
+                .export_range(dataset, Sequence(snapshot), HashRange::FULL.get_part(part.into(), part_count.into()))
+                .await?
         }
         _ => return Err(Error::invalid_request("part requires snapshot and a greater part_count").into()),
     };
@@ -128,7 +130,7 @@ pub(super) async fn create_pin(
     JsonBody(PinRequest { snapshot, seconds }): JsonBody<PinRequest>,
 ) -> ApiResult<Json<Pin>> {
     let (dataset, duration) = (access.authorize(Role::Read)?, Duration::from_secs(seconds));
-    Ok(Json(Pin { snapshot: api.node.create_pin(dataset, pin_id, snapshot, duration).await? }))
+    Ok(Json(Pin { snapshot: api.node.create_pin(dataset, pin_id, snapshot.map(Sequence), duration).await?.0 }))
 }
 
 /// Renews or releases a pin.
@@ -145,5 +147,5 @@ pub(super) async fn renew_pin(
     JsonBody(PinRenewal { seconds }): JsonBody<PinRenewal>,
 ) -> ApiResult<Json<Pin>> {
     let (dataset, duration) = (access.authorize(Role::Read)?, Duration::from_secs(seconds));
-    Ok(Json(Pin { snapshot: api.node.renew_pin(dataset, pin_id, duration).await? }))
+    Ok(Json(Pin { snapshot: api.node.renew_pin(dataset, pin_id, duration).await?.0 }))
 }

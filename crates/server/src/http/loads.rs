@@ -71,7 +71,13 @@ pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> A
             LoadStatus::Committed(sequence) => ("committed", Some(sequence)),
         };
         let (part_count, event_count) = (load.parts.len() as u64, load.count_events());
-        LoadSummary { load_id: load.id.0, state: state.to_owned(), part_count, event_count, sequence }
+        LoadSummary {
+            load_id: load.id.0,
+            state: state.to_owned(),
+            part_count,
+            event_count,
+            sequence: sequence.map(|sequence| sequence.0),
+        }
     });
     Ok(Json(LoadList { loads: loads.collect() }))
 }
@@ -185,7 +191,7 @@ fn convert_receipt(LoadReceipt { sequence, event_count, report }: LoadReceipt) -
     let convert_report = |LoadReport { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }| {
         LoadCounts { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }
     };
-    LoadCommit { sequence, event_count, counts: report.map(Arc::unwrap_or_clone).map(convert_report) }
+    LoadCommit { sequence: sequence.0, event_count, counts: report.map(Arc::unwrap_or_clone).map(convert_report) }
 }
 
 /// Discards an uncommitted load. It succeeds if the load no longer exists, so it can be repeated.

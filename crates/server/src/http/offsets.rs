@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use userseq_api::{OFFSETS_HEADER, Offsets, SourceList};
-use userseq_model::{Error, OffsetUpdate, Result};
+use userseq_model::{Error, OffsetUpdate, Result, Sequence};
 use utoipa::IntoParams;
 
 use super::ApiState;
@@ -41,7 +41,7 @@ pub(super) async fn list_offsets(
 ) -> ApiResult<Json<SourceList>> {
     let name = access.authorize(Role::Read)?;
     let state = api.node.catalog().read_linearizable().await?;
-    let sources = state.list_offsets(state.get_dataset(name)?.id, snapshot)?.into_iter();
+    let sources = state.list_offsets(state.get_dataset(name)?.id, snapshot.map(Sequence))?.into_iter();
     Ok(Json(SourceList { sources: sources.map(|(name, offsets)| (name, offsets.into_iter().collect())).collect() }))
 }
 

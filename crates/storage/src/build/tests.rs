@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema, Sequence};
 
 use super::sort::sort_by_spread_key;
 use crate::format::ColumnDescriptor;
@@ -28,14 +28,14 @@ fn users_with_one_hash_stay_distinct() -> Result<()> {
     let schema = Schema::default();
     let options = StoreOptions { block_rows: 2, ..StoreOptions::default() };
     let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
-    store.apply_live(1, &schema, &[create_colliding_slice(&["d", "7", "b"])?])?;
-    store.apply_live(2, &schema, &[create_colliding_slice(&["d", "a"])?])?;
-    store.apply_load(3, store.prepare_load(&schema, &[create_colliding_slice(&["c", "7", "a"])?])?)?;
-    assert_eq!(store.snapshot(2)?.count_events()?, 4);
-    assert_eq!(store.snapshot(3)?.count_events()?, 5);
+    store.apply_live(Sequence(1), &schema, &[create_colliding_slice(&["d", "7", "b"])?])?;
+    store.apply_live(Sequence(2), &schema, &[create_colliding_slice(&["d", "a"])?])?;
+    store.apply_load(Sequence(3), store.prepare_load(&schema, &[create_colliding_slice(&["c", "7", "a"])?])?)?;
+    assert_eq!(store.snapshot(Sequence(2))?.count_events()?, 4);
+    assert_eq!(store.snapshot(Sequence(3))?.count_events()?, 5);
 
     store.compact()?;
-    let snapshot = store.snapshot(3)?;
+    let snapshot = store.snapshot(Sequence(3))?;
     let mut user_ids = Vec::new();
     for block in snapshot.runs()[0].run().open_reader().find_blocks(HashRange::FULL) {
         let ids = block.user_ids()?;

@@ -6,7 +6,7 @@ mod wide_events;
 use std::hint::black_box;
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, PropertyType, Schema};
+use userseq_model::{EventBatch, HashRange, PropertyType, Schema, Sequence};
 use userseq_testkit::mutation::mutate_bytes;
 use userseq_testkit::random::{Domain, Random, create_random};
 use userseq_testkit::scenario::{ScenarioSize, list_seeds};
@@ -25,8 +25,8 @@ fn create_run(random: &mut Random) -> Result<(Arc<Run>, Schema)> {
     let batch = EventBatch::from_events(&domain.schema, &domain.generate_rows(random, 60, &[]));
     let options = StoreOptions { block_rows: 30, indexes_all_properties: true, ..StoreOptions::default() };
     let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
-    store.apply_live(1, &domain.schema, &[Slice::from_batches(&[batch])?])?;
-    Ok((store.snapshot(1)?.runs()[0].run().clone(), domain.schema))
+    store.apply_live(Sequence(1), &domain.schema, &[Slice::from_batches(&[batch])?])?;
+    Ok((store.snapshot(Sequence(1))?.runs()[0].run().clone(), domain.schema))
 }
 
 fn create_wide_run() -> Result<(Arc<Run>, Schema)> {
@@ -34,8 +34,8 @@ fn create_wide_run() -> Result<(Arc<Run>, Schema)> {
     let batch = EventBatch::from_events(&schema, &wide_events::generate_events(1, wide_events::MIN_USER_COUNT));
     let options = StoreOptions { indexes_all_properties: true, ..StoreOptions::default() };
     let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
-    store.apply_load(1, store.prepare_load(&schema, &[Slice::from_batches(&[batch])?])?)?;
-    Ok((store.snapshot(1)?.runs()[0].run().clone(), schema))
+    store.apply_load(Sequence(1), store.prepare_load(&schema, &[Slice::from_batches(&[batch])?])?)?;
+    Ok((store.snapshot(Sequence(1))?.runs()[0].run().clone(), schema))
 }
 
 #[test]

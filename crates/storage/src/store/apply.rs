@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use userseq_model::query::Matcher;
-use userseq_model::{DuplicateCounts, HashRange, Schema, Timestamp};
+use userseq_model::{DuplicateCounts, HashRange, Schema, Sequence, Timestamp};
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
@@ -45,7 +45,7 @@ impl PreparedLoad {
     }
 
     fn list_views(&self) -> Vec<RunView> {
-        self.runs.iter().map(|run| run.get_view(0)).collect()
+        self.runs.iter().map(|run| run.get_view(Sequence::ZERO)).collect()
     }
 
     fn probe_layers(&mut self, layers: Vec<Layer>) -> Result<()> {
@@ -65,12 +65,12 @@ impl Store {
     ///
     /// An event whose identity the store already has is dropped, and rows outside the store's range are ignored.
     /// Nothing happens if `sequence` was already applied, or after an error.
-    pub fn apply_live(&self, sequence: u64, schema: &Schema, slices: &[Slice]) -> Result<()> {
+    pub fn apply_live(&self, sequence: Sequence, schema: &Schema, slices: &[Slice]) -> Result<()> {
         self.apply_live_inputs(sequence, schema, &MergeInput::from_slices(slices))
     }
 
     /// Like [`Self::apply_live`], for rows whose commit order is that of their new origins, then that of `inputs`.
-    pub fn apply_live_inputs(&self, sequence: u64, schema: &Schema, inputs: &[MergeInput]) -> Result<()> {
+    pub fn apply_live_inputs(&self, sequence: Sequence, schema: &Schema, inputs: &[MergeInput]) -> Result<()> {
         let _apply_guard = self.apply_lock.lock();
         if sequence <= self.applied_sequence() {
             return Ok(());
@@ -93,7 +93,7 @@ impl Store {
     }
 
     /// Records that the commits after the applied sequence and up to `sequence` have nothing for this store.
-    pub fn skip_commits(&self, sequence: u64) {
+    pub fn skip_commits(&self, sequence: Sequence) {
         let _apply_guard = self.apply_lock.lock();
         let sequences = &mut self.state.lock().sequences;
         sequences.advance(sequence.max(sequences.applied()), false);
@@ -140,7 +140,7 @@ impl Store {
     pub fn add_replaced_range(
         &self,
         load: &mut PreparedLoad,
-        base_sequence: u64,
+        base_sequence: Sequence,
         times: &Range<Timestamp>,
     ) -> Result<()> {
         let events = self.snapshot(base_sequence)?.select_events(self.hash_range, times, &Matcher::default())?;
@@ -172,7 +172,7 @@ impl Store {
     /// older copies. Only layers that appeared since [`Self::prepare_load`] are probed.
     ///
     /// Nothing happens if `sequence` was already applied. The load is durable after the next flush.
-    pub fn apply_load(&self, sequence: u64, mut load: PreparedLoad) -> Result<()> {
+    pub fn apply_load(&self, sequence: Sequence, mut load: PreparedLoad) -> Result<()> {
         if load.directory_path != self.directory.path {
             let message =
                 format!("a load prepared in `{}` cannot be applied to `{}`", load.directory_path, self.directory.path);
@@ -196,7 +196,7 @@ impl Store {
 }
 
 /// Publishes `load`, which has probed every current layer.
-fn commit_load(state: &mut State, sequence: u64, mut load: PreparedLoad) {
+fn commit_load(state: &mut State, sequence: Sequence, mut load: PreparedLoad) {
     let views = [load.list_views(), load.deleted_events].concat();
     state.sequences.advance(sequence, !views.is_empty());
     if views.is_empty() {

@@ -8,9 +8,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
-use userseq_model::{DeletionFilter, HashRange, Id, Timestamp};
+use userseq_model::{DeletionFilter, HashRange, Id, Sequence, Timestamp};
 
 use super::Store;
 use super::layer::Layer;
@@ -42,7 +41,7 @@ impl Store {
 
     /// Hides, from the snapshot `sequence` on, the applied events that match `filter`. An event that a later commit
     /// repeats is new. Nothing happens if `sequence` was already applied. The deletion is durable after the next flush.
-    pub fn apply_deletion(&self, sequence: u64, filter: &Arc<DeletionFilter>) -> Result<()> {
+    pub fn apply_deletion(&self, sequence: Sequence, filter: &Arc<DeletionFilter>) -> Result<()> {
         let _apply_guard = self.apply_lock.lock();
         if sequence <= self.applied_sequence() {
             return Ok(());
@@ -68,26 +67,26 @@ impl Store {
     }
 
     /// Returns whether [`Self::purge`] has a layer to rewrite for the deletions up to `sequence`.
-    pub fn needs_purge(&self, sequence: u64) -> bool {
+    pub fn needs_purge(&self, sequence: Sequence) -> bool {
         self.state.lock().iter_current_layers().any(|layer| layer.predates(sequence))
     }
 
     /// Rewrites the layers that predate `sequence`, or the applied sequence if that is lower, then flushes. Their
     /// files are deleted by the first flush after the floor has passed them.
-    pub fn purge(&self, sequence: u64) -> Result<()> {
+    pub fn purge(&self, sequence: Sequence) -> Result<()> {
         let sequence = sequence.min(self.applied_sequence());
         self.rewrite_layers(Some(sequence), |layer| layer.predates(sequence))
     }
 
     /// Returns a sequence such that no file in the manifest has a byte of the events deleted up to it.
-    pub fn purged_sequence(&self) -> u64 {
-        self.purged_sequence.load(Ordering::Acquire)
+    pub fn purged_sequence(&self) -> Sequence {
+        self.purged_sequence.load()
     }
 }
 
 /// Returns [`Store::purged_sequence`] for a manifest of `layers` at `durable_sequence`.
-pub(super) fn find_purged_sequence(layers: &[Layer], durable_sequence: u64) -> u64 {
-    layers.iter().map(|layer| layer.sequences[0]).fold(durable_sequence, u64::min)
+pub(super) fn find_purged_sequence(layers: &[Layer], durable_sequence: Sequence) -> Sequence {
+    layers.iter().map(|layer| layer.sequences[0]).fold(durable_sequence, Sequence::min)
 }
 
 impl State {
@@ -97,7 +96,7 @@ impl State {
     }
 
     /// Hides rows of the current layers from `sequence` on, and makes the running merges hide them in their outputs.
-    pub fn hide_rows(&mut self, sequence: u64, masks_by_layer: BTreeMap<u64, Vec<Mask>>, commit: &MissedCommit) {
+    pub fn hide_rows(&mut self, sequence: Sequence, masks_by_layer: BTreeMap<u64, Vec<Mask>>, commit: &MissedCommit) {
         self.missed_commits.values_mut().for_each(|commits| commits.push((sequence, commit.clone())));
         for (layer_id, masks) in masks_by_layer {
             if let Some(layer) = self.find_layer(layer_id).filter(|layer| layer.is_current()) {
@@ -108,7 +107,7 @@ impl State {
 }
 
 impl Layer {
-    fn predates(&self, sequence: u64) -> bool {
+    fn predates(&self, sequence: Sequence) -> bool {
         self.list_durable_layers().iter().any(|layer| layer.sequences[0] < sequence)
     }
 
@@ -120,14 +119,15 @@ impl Layer {
                 let mut users: Vec<_> =
                     user_ids.iter().map(|id| Id::parse(id)).map(|id| (id.hash_user(), id)).collect();
                 users.sort_unstable_by_key(|(hash, _)| *hash);
-                runs.iter().map(|run| find_user_rows(&run.get_view(0), &users)).collect()
+                runs.iter().map(|run| find_user_rows(&run.get_view(Sequence::ZERO), &users)).collect()
             }
             DeletionFilter::Before(cutoff) => {
-                runs.iter().map(|run| find_expired_rows(&run.get_view(0), *cutoff)).collect()
+                runs.iter().map(|run| find_expired_rows(&run.get_view(Sequence::ZERO), *cutoff)).collect()
             }
-            DeletionFilter::Events(events) => {
-                runs.iter().map(|run| run.get_view(0).find_rows(events.range(), events.matcher(), true)).collect()
-            }
+            DeletionFilter::Events(events) => runs
+                .iter()
+                .map(|run| run.get_view(Sequence::ZERO).find_rows(events.range(), events.matcher(), true))
+                .collect(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use userseq_model::Sequence;
 
 use bytes::Bytes;
 
@@ -34,7 +34,7 @@ impl Checkpoint {
 impl Store {
     /// Makes every retained snapshot durable and deletes the files that none reads. Returns the durable sequence,
     /// which is at least the sequence that was applied before the call.
-    pub fn flush(&self) -> Result<u64> {
+    pub fn flush(&self) -> Result<Sequence> {
         self.write_checkpoint().map(|_| self.durable_sequence())
     }
 
@@ -69,8 +69,8 @@ impl Store {
                 file.set_in_manifest(next.files.contains_key(number));
             }
             *checkpoint = next;
-            self.durable_sequence.store(applied_sequence, Ordering::Release);
-            self.purged_sequence.store(find_purged_sequence(&layers, applied_sequence), Ordering::Release);
+            self.durable_sequence.store(applied_sequence);
+            self.purged_sequence.store(find_purged_sequence(&layers, applied_sequence));
         }
         Ok(checkpoint.clone())
     }

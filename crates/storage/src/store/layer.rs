@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 
 use super::RunFile;
 use crate::duplicates::find_copies;
@@ -11,7 +11,7 @@ use crate::mask::Mask;
 use crate::{Result, Run, RunView};
 
 /// The hidden rows of a run from a sequence on.
-pub(super) type VersionedMask = (u64, Arc<Mask>);
+pub(super) type VersionedMask = (Sequence, Arc<Mask>);
 
 #[derive(Clone, Debug)]
 pub(super) struct LayerRun {
@@ -31,13 +31,13 @@ impl LayerRun {
     }
 
     /// Returns the run with the rows hidden that were replaced or are duplicates at `sequence`.
-    pub fn get_view(&self, sequence: u64) -> RunView {
+    pub fn get_view(&self, sequence: Sequence) -> RunView {
         let mask = self.masks.iter().rfind(|(first_sequence, _)| *first_sequence <= sequence);
         RunView { run: self.run.clone(), hash_range: self.hash_range, mask: mask.map(|(_, mask)| mask.clone()) }
     }
 
     /// Like [`Self::get_view`], also hiding the rows whose origin is at least `first_hidden_origin`.
-    fn get_historic_view(&self, sequence: u64, first_hidden_origin: usize) -> Result<RunView> {
+    fn get_historic_view(&self, sequence: Sequence, first_hidden_origin: usize) -> Result<RunView> {
         let view = self.get_view(sequence);
         let mut cache = self.history_cache.lock();
         if cache.as_ref().is_none_or(|(cached_sequence, _)| *cached_sequence != sequence) {
@@ -61,9 +61,9 @@ pub(super) struct Layer {
     /// Unique within one open store.
     pub id: u64,
     /// Ascending and not empty. A row is visible from `sequences[origin]` on.
-    pub sequences: Vec<u64>,
+    pub sequences: Vec<Sequence>,
     /// The first snapshot that reads the layer's merged successor instead.
-    pub retired_at: Option<u64>,
+    pub retired_at: Option<Sequence>,
     /// Whether a running merge has the layer as an input.
     pub is_claimed: bool,
     /// What scans have spent on the smaller layers since this one was built, in users read.
@@ -75,7 +75,7 @@ pub(super) struct Layer {
 }
 
 impl Layer {
-    pub fn new(id: u64, sequences: Vec<u64>, runs: Vec<LayerRun>) -> Self {
+    pub fn new(id: u64, sequences: Vec<Sequence>, runs: Vec<LayerRun>) -> Self {
         Self {
             id,
             sequences,
@@ -91,7 +91,7 @@ impl Layer {
         self.retired_at.is_none()
     }
 
-    pub fn is_visible_at(&self, sequence: u64) -> bool {
+    pub fn is_visible_at(&self, sequence: Sequence) -> bool {
         self.sequences[0] <= sequence && self.retired_at.is_none_or(|retired_at| sequence < retired_at)
     }
 
@@ -115,18 +115,18 @@ impl Layer {
     }
 
     /// Returns whether no hidden row is visible in any snapshot from `floor` on.
-    pub fn has_static_masks(&self, floor: u64) -> bool {
+    pub fn has_static_masks(&self, floor: Sequence) -> bool {
         self.iter_mask_sequences().all(|sequence| sequence <= self.sequences[0].max(floor))
     }
 
     /// Returns the sequences at which rows were hidden.
-    fn iter_mask_sequences(&self) -> impl Iterator<Item = u64> {
+    fn iter_mask_sequences(&self) -> impl Iterator<Item = Sequence> {
         self.runs.iter().flat_map(|run| &run.masks).map(|(sequence, _)| *sequence)
     }
 
     /// Returns the last sequence at which the layer's visible rows changed.
-    pub fn last_change(&self) -> u64 {
-        self.iter_mask_sequences().chain(self.sequences.iter().copied()).fold(0, u64::max)
+    pub fn last_change(&self) -> Sequence {
+        self.iter_mask_sequences().chain(self.sequences.iter().copied()).fold(Sequence::ZERO, Sequence::max)
     }
 
     /// Estimates the number of hidden rows that the layer's files hold.
@@ -162,11 +162,11 @@ impl Layer {
 
     /// Returns the runs as the newest snapshot sees them.
     pub fn iter_latest_views(&self) -> impl Iterator<Item = RunView> {
-        self.runs.iter().map(|run| run.get_view(u64::MAX))
+        self.runs.iter().map(|run| run.get_view(Sequence::MAX))
     }
 
     /// Returns the runs as the snapshot `sequence` sees them.
-    pub fn iter_views(&self, sequence: u64) -> impl Iterator<Item = Result<RunView>> {
+    pub fn iter_views(&self, sequence: Sequence) -> impl Iterator<Item = Result<RunView>> {
         let visible_origin_count = self.sequences.partition_point(|&first_sequence| first_sequence <= sequence);
         self.runs.iter().map(move |run| {
             if visible_origin_count == self.sequences.len() {
@@ -179,12 +179,12 @@ impl Layer {
 
     /// Returns, for each of [`Self::list_all_runs`], its rows whose identity is also in `others`.
     pub fn find_copies(&self, others: &[RunView]) -> Result<Vec<Mask>> {
-        self.list_all_runs().iter().map(|run| find_copies(&run.get_view(0), others)).collect()
+        self.list_all_runs().iter().map(|run| find_copies(&run.get_view(Sequence::ZERO), others)).collect()
     }
 
     /// Hides the rows of `masks`, one for each of [`Self::list_all_runs`], from `sequence` on, which must not precede
     /// any earlier change.
-    pub fn hide_rows(&mut self, sequence: u64, masks: Vec<Mask>) {
+    pub fn hide_rows(&mut self, sequence: Sequence, masks: Vec<Mask>) {
         let backing_runs = Arc::make_mut(&mut self.backing_layers).iter_mut().flat_map(|layer| &mut layer.runs);
         let runs = self.runs.iter_mut().chain(backing_runs);
         for (run, mut mask) in runs.zip(masks).filter(|(_, mask)| mask.hidden_count() > 0) {
@@ -196,7 +196,7 @@ impl Layer {
     }
 
     /// Drops the masks and cached data that no snapshot from `floor` on reads.
-    pub fn release_history(&mut self, floor: u64) {
+    pub fn release_history(&mut self, floor: Sequence) {
         if self.backing_layers.iter().flat_map(|layer| &layer.runs).any(|run| run.masks.len() > 1) {
             Arc::make_mut(&mut self.backing_layers).iter_mut().for_each(|layer| layer.release_history(floor));
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 
 use super::Directory;
 use super::layer::{Layer, LayerRun, VersionedMask};
@@ -27,8 +27,8 @@ pub(super) struct Manifest {
 
 #[derive(Debug, Deserialize, Serialize)]
 pub(super) struct LayerEntry {
-    sequences: Vec<u64>,
-    retired_at: Option<u64>,
+    sequences: Vec<Sequence>,
+    retired_at: Option<Sequence>,
     pub runs: Vec<RunEntry>,
 }
 

@@ -6,6 +6,7 @@
 //! passes them.
 
 use parking_lot::MutexGuard;
+use userseq_model::Sequence;
 
 use super::Store;
 use super::layer::{Layer, LayerRun};
@@ -35,9 +36,9 @@ pub(super) struct Merge<'a> {
     store: &'a Store,
     inputs: Vec<Layer>,
     output_id: u64,
-    floor: u64,
+    floor: Sequence,
     /// For a purge: the output is built in any case, and is visible from no earlier sequence than this one.
-    purge_sequence: Option<u64>,
+    purge_sequence: Option<Sequence>,
 }
 
 impl Drop for Merge<'_> {
@@ -116,7 +117,8 @@ impl<'a> Merge<'a> {
     }
 
     fn build_output(&self, inputs: &[Layer], keeps_history: bool, is_output_on_disk: bool) -> Result<Layer> {
-        let mut sequences = vec![inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(0, u64::max)];
+        let mut sequences =
+            vec![inputs.iter().map(Layer::last_change).chain(self.purge_sequence).fold(Sequence::ZERO, Sequence::max)];
         let mut origin_maps = vec![Vec::new(); inputs.len()];
         if keeps_history {
             // No snapshot is older than the floor, so all earlier sequences share one origin.
@@ -163,7 +165,7 @@ impl<'a> Merge<'a> {
         let is_input = |layer: &Layer| self.inputs.iter().any(|input| input.id == layer.id);
         let index = state.layers.iter().position(is_input).expect("claimed layers are never removed");
         for layer in state.layers.iter_mut().filter(|layer| is_input(layer)) {
-            layer.retired_at = Some(if keeps_history { 0 } else { output.sequences[0] });
+            layer.retired_at = Some(if keeps_history { Sequence::ZERO } else { output.sequences[0] });
         }
         if !output.runs.is_empty() {
             state.layers.insert(index, output);
@@ -243,7 +245,11 @@ impl Store {
     }
 
     /// Waits for the running merges, merges the layers that satisfy `is_input` into one on disk, then flushes.
-    pub(super) fn rewrite_layers(&self, purge_sequence: Option<u64>, is_input: impl Fn(&Layer) -> bool) -> Result<()> {
+    pub(super) fn rewrite_layers(
+        &self,
+        purge_sequence: Option<Sequence>,
+        is_input: impl Fn(&Layer) -> bool,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         state.waiting_compaction_count += 1;
         self.merge_ended.wait_while(&mut state, |state| !state.missed_commits.is_empty());

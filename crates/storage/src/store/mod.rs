@@ -22,9 +22,9 @@ mod transfer;
 mod warm_up;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
-use userseq_model::HashRange;
+use userseq_model::{AtomicSequence, HashRange, Sequence};
 
 pub use apply::PreparedLoad;
 use deletion::{PreparedDeletion, find_purged_sequence};
@@ -77,8 +77,8 @@ pub struct Store {
     prepared_deletion: Mutex<Option<PreparedDeletion>>,
     /// What the manifest on disk lists. The lock serializes flushes.
     checkpoint: Mutex<Checkpoint>,
-    durable_sequence: AtomicU64,
-    purged_sequence: AtomicU64,
+    durable_sequence: AtomicSequence,
+    purged_sequence: AtomicSequence,
 }
 
 impl Store {
@@ -129,33 +129,33 @@ impl Store {
     }
 
     /// Returns the sequence of the newest snapshot.
-    pub fn applied_sequence(&self) -> u64 {
+    pub fn applied_sequence(&self) -> Sequence {
         self.state.lock().sequences.applied()
     }
 
     /// Returns the sequence at which the store would reopen after a crash.
-    pub fn durable_sequence(&self) -> u64 {
-        self.durable_sequence.load(Ordering::Acquire)
+    pub fn durable_sequence(&self) -> Sequence {
+        self.durable_sequence.load()
     }
 
     /// Records `tag`, such as a hash of the commit log, for the applied `sequence`. It replaces the previous tag, is
     /// saved by the next flush and is kept by splits and exports.
-    pub fn set_history_tag(&self, sequence: u64, tag: u64) {
+    pub fn set_history_tag(&self, sequence: Sequence, tag: u64) {
         self.state.lock().sequences.history_tag = Some((sequence, tag));
     }
 
     /// Returns the last (sequence, tag) that was recorded. Its sequence may precede the applied one.
-    pub fn history_tag(&self) -> Option<(u64, u64)> {
+    pub fn history_tag(&self) -> Option<(Sequence, u64)> {
         self.state.lock().sequences.history_tag
     }
 
     /// Returns the sequence of the oldest retained snapshot.
-    pub fn floor(&self) -> u64 {
+    pub fn floor(&self) -> Sequence {
         self.state.lock().sequences.floor()
     }
 
     /// Releases the snapshots before `floor`, but never the newest. The next flush deletes their files.
-    pub fn set_floor(&self, floor: u64) {
+    pub fn set_floor(&self, floor: Sequence) {
         let mut state = self.state.lock();
         state.sequences.raise_floor(floor);
         let expired_layers = state.remove_expired_layers();
@@ -166,7 +166,7 @@ impl Store {
 
     /// Returns the events of the commits up to `sequence`, which must be retained and must not lie inside a group of
     /// commits that was applied together. Each call counts as a scan, which makes merges more worthwhile.
-    pub fn snapshot(&self, sequence: u64) -> Result<Snapshot> {
+    pub fn snapshot(&self, sequence: Sequence) -> Result<Snapshot> {
         let mut state = self.state.lock();
         if !state.sequences.contains(sequence) {
             let (floor, applied_sequence) = (state.sequences.floor(), state.sequences.applied());

@@ -5,6 +5,7 @@
 //! the measurements behind the constants.
 
 use std::cmp::Reverse;
+use userseq_model::Sequence;
 
 use super::layer::Layer;
 use super::merge::Destination;
@@ -132,7 +133,7 @@ pub(super) fn choose_disk_merge(state: &State, options: &StoreOptions) -> Option
 }
 
 /// Returns the backing layers of `layer` that [`Destination::Backing`] merges.
-pub(super) fn choose_backing_layers(layer: &Layer, floor: u64) -> impl Iterator<Item = &Layer> {
+pub(super) fn choose_backing_layers(layer: &Layer, floor: Sequence) -> impl Iterator<Item = &Layer> {
     let max_rows = layer.estimate_visible_rows() / KEPT_BACKING_DIVISOR;
     let is_input =
         move |backing: &&Layer| backing.estimate_visible_rows() <= max_rows && backing.has_static_masks(floor);

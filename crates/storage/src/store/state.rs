@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::DeletionFilter;
+use userseq_model::{DeletionFilter, Sequence};
 
 use super::layer::Layer;
 use crate::RunView;
@@ -13,14 +13,14 @@ use crate::RunView;
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub(super) struct RetainedSequences {
     /// Ascending, disjoint, inclusive intervals; never empty. A gap lies inside commits that were applied together.
-    intervals: Vec<(u64, u64)>,
+    intervals: Vec<(Sequence, Sequence)>,
     /// An applied sequence and the caller's tag for the commits up to it.
-    pub history_tag: Option<(u64, u64)>,
+    pub history_tag: Option<(Sequence, u64)>,
 }
 
 impl Default for RetainedSequences {
     fn default() -> Self {
-        Self { intervals: vec![(0, 0)], history_tag: None }
+        Self { intervals: vec![(Sequence::ZERO, Sequence::ZERO)], history_tag: None }
     }
 }
 
@@ -29,28 +29,28 @@ impl RetainedSequences {
         !self.intervals.is_empty() && self.intervals.iter().flat_map(|&(first, last)| [first, last]).is_sorted()
     }
 
-    pub fn floor(&self) -> u64 {
+    pub fn floor(&self) -> Sequence {
         self.intervals[0].0
     }
 
-    pub fn applied(&self) -> u64 {
+    pub fn applied(&self) -> Sequence {
         self.intervals[self.intervals.len() - 1].1
     }
 
-    pub fn contains(&self, sequence: u64) -> bool {
+    pub fn contains(&self, sequence: Sequence) -> bool {
         self.intervals.iter().rev().any(|&(first, last)| (first..=last).contains(&sequence))
     }
 
     /// Records that the commits up to `sequence` were applied. If they changed nothing, every sequence on the way is
     /// a snapshot too.
-    pub fn advance(&mut self, sequence: u64, has_changes: bool) {
+    pub fn advance(&mut self, sequence: Sequence, has_changes: bool) {
         match self.intervals.last_mut() {
             Some((_, last)) if !has_changes => *last = sequence,
             _ => self.intervals.push((sequence, sequence)),
         }
     }
 
-    pub fn raise_floor(&mut self, floor: u64) {
+    pub fn raise_floor(&mut self, floor: Sequence) {
         let floor = floor.min(self.applied());
         self.intervals.retain(|&(_, last)| last >= floor);
         self.intervals[0].0 = self.floor().max(floor);
@@ -78,7 +78,7 @@ pub(super) struct State {
     /// Current and retired layers, those of older commits first.
     pub layers: Vec<Layer>,
     /// For each running merge, by the id of its output: the commits since it read its inputs, with their sequences.
-    pub missed_commits: BTreeMap<u64, Vec<(u64, MissedCommit)>>,
+    pub missed_commits: BTreeMap<u64, Vec<(Sequence, MissedCommit)>>,
     /// The number of full compactions that wait for the running merges to end.
     pub waiting_compaction_count: usize,
     pub next_layer_id: u64,

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 
 use super::directory::{format_run_name, parse_run_name};
 use super::manifest::Manifest;
@@ -19,7 +19,7 @@ pub struct Export {
     /// The argument of [`Installer::finish`].
     pub manifest: Bytes,
     /// The sequence of the newest snapshot.
-    pub sequence: u64,
+    pub sequence: Sequence,
     /// The name and the content of each file. [`Installer::finish`] verifies what was read.
     pub files: Vec<(String, Arc<dyn DiskReader>)>,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId};
+use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, Sequence};
 use userseq_storage::{ColumnCache, MemoryDisk, Slice, Store, StoreOptions};
 
 use crate::model::{DIRECTORY, create_schema};
@@ -49,7 +49,7 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
     for (sequence, expected_range) in [(1, FIRST_HALF), (2, last_hashes)] {
         let load = store.prepare_load(&create_schema(1), &[create_slice(10 * sequence as i64)])?;
         store.warm_up_load(&load, &[expected_range])?;
-        store.apply_load(sequence, load)?;
+        store.apply_load(Sequence(sequence), load)?;
         assert_eq!(scan_range(&store, &cache, FIRST_HALF)?, 0);
     }
     store.compact()?;
@@ -64,13 +64,16 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
 fn a_prepared_expiry_reads_no_file_at_its_commit_and_covers_later_events() -> Result<()> {
     for (prepared_cutoff, reads_files) in [(15, false), (12, true)] {
         let (store, cache) = open_store()?;
-        store.apply_load(1, store.prepare_load(&create_schema(1), &[create_slice(10)])?)?;
+        store.apply_load(Sequence(1), store.prepare_load(&create_schema(1), &[create_slice(10)])?)?;
         store.prepare_deletion(&Arc::new(DeletionFilter::Before(prepared_cutoff)))?;
-        store.apply_live(2, &create_schema(1), &[create_slice(0)])?;
+        store.apply_live(Sequence(2), &create_schema(1), &[create_slice(0)])?;
         let read_bytes = cache.get_statistics().read_bytes;
-        store.apply_deletion(3, &Arc::new(DeletionFilter::Before(15)))?;
+        store.apply_deletion(Sequence(3), &Arc::new(DeletionFilter::Before(15)))?;
         assert_eq!(cache.get_statistics().read_bytes > read_bytes, reads_files);
-        assert_eq!([store.snapshot(2)?.count_events()?, store.snapshot(3)?.count_events()?], [2000, 500]);
+        assert_eq!(
+            [store.snapshot(Sequence(2))?.count_events()?, store.snapshot(Sequence(3))?.count_events()?],
+            [2000, 500]
+        );
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange};
+use userseq_model::{Event, EventBatch, HashRange, Sequence};
 use userseq_storage::{Disk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
@@ -34,10 +34,10 @@ fn describe_event(event: &Event) -> String {
 
 /// Applies `slice` and lists the events of every snapshot, each under the first sequence that has it.
 fn describe_store(store: &Store, slice: Slice) -> Result<String> {
-    store.apply_live(SLICE_SEQUENCE, &create_full_schema(), &[slice])?;
+    store.apply_live(Sequence(SLICE_SEQUENCE), &create_full_schema(), &[slice])?;
     let (mut text, mut previous_events) = (String::new(), Vec::new());
     for sequence in (2..=SLICE_SEQUENCE).step_by(2) {
-        let mut events = scan_snapshot(&store.snapshot(sequence)?)?;
+        let mut events = scan_snapshot(&store.snapshot(Sequence(sequence))?)?;
         events.sort_by_cached_key(get_identity);
         text += &format!("snapshot {sequence}: {} events\n", events.len());
         text.extend(events.iter().filter(|event| !previous_events.contains(*event)).map(describe_event));
@@ -73,7 +73,7 @@ fn write_store(sample: &Path, store: &Store) -> Result<()> {
 
 /// Returns the number of events of a store of wide logs, and a checksum of their content.
 fn digest_wide_store(store: &Store) -> Result<String> {
-    let mut events = scan_with_schema(&store.snapshot(1)?, &wide_events::create_schema())?;
+    let mut events = scan_with_schema(&store.snapshot(Sequence(1))?, &wide_events::create_schema())?;
     events.sort_by_cached_key(get_identity);
     let checksum = crc32c::crc32c(String::from_iter(events.iter().map(describe_event)).as_bytes());
     Ok(format!("{} events with CRC-32C {checksum:08x}\n", events.len()))
@@ -100,7 +100,7 @@ fn check_sample(version: u32) -> Result<()> {
 
     while store.merge_deltas()? {}
     assert_eq!(describe_store(&store, slice)?, expected);
-    store.set_floor(u64::MAX);
+    store.set_floor(Sequence::MAX);
     for (name, file) in store.export()?.files {
         let bytes = disk.read(&format!("{DIRECTORY}/{name}"))?;
         assert_eq!(bytes[file.byte_count() - 12], NEWEST_VERSION as u8, "format {version}: {name} was not rewritten");
@@ -132,7 +132,7 @@ fn write_sample() -> Result<()> {
         &["67e55044-10b1-426f-9247-bb680e5fe0c8", "f81d4fae-7dec-11d0-a765-00a0c91e6bf6"].map(String::from),
     );
     let uuid_slice = Slice::from_batches(&[EventBatch::from_events(&create_full_schema(), &uuid_events)])?;
-    store.apply_live(SLICE_SEQUENCE - 1, &create_full_schema(), &[uuid_slice])?;
+    store.apply_live(Sequence(SLICE_SEQUENCE - 1), &create_full_schema(), &[uuid_slice])?;
     write_store(&sample, &store)?;
     let slice = model.generate_with_schema(&mut rng, false, create_full_schema()).encode_slices().remove(0);
     fs::write(sample.join("slice"), slice.as_bytes())?;
@@ -146,7 +146,7 @@ fn write_wide_sample() -> Result<()> {
     let options = StoreOptions { indexes_all_properties: true, ..StoreOptions::default() };
     let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, options)?;
     let slice = wide::create_slice(&wide_events::generate_events(1, wide_events::MIN_USER_COUNT))?;
-    store.apply_load(1, store.prepare_load(&wide_events::create_schema(), &[slice])?)?;
+    store.apply_load(Sequence(1), store.prepare_load(&wide_events::create_schema(), &[slice])?)?;
     write_store(&sample, &store)?;
     Ok(fs::write(sample.join("expected.txt"), digest_wide_store(&store)?)?)
 }

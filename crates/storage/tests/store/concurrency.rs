@@ -1,14 +1,13 @@
 //! Commits that arrive during merges and flushes.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
+use std::{io, thread};
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use rand::Rng;
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 use userseq_storage::{Disk, DiskFile, DiskReader, MemoryDisk, Store};
 
 use crate::model::{DIRECTORY, Model, create_populated_store, create_rng, create_small_options, open_store};
@@ -90,7 +89,7 @@ fn check_interrupted(maintain: fn(&Store) -> userseq_storage::Result<()>, interr
             interrupt(&interrupted_store);
         }));
         maintain(&store)?;
-        assert_eq!(store.durable_sequence(), model.last_sequence());
+        assert_eq!(store.durable_sequence(), Sequence(model.last_sequence()));
         model.check_store(&store)?;
         model.check_store(&open_store(&inner.lose_power(), DIRECTORY)?)?;
     }
@@ -123,7 +122,7 @@ fn loads_and_merges_during_a_flush_are_durable() -> Result<()> {
 
 #[test]
 fn floor_may_pass_a_running_merge() -> Result<()> {
-    check_interrupted(Store::compact, |store| store.set_floor(store.applied_sequence() - 2))
+    check_interrupted(Store::compact, |store| store.set_floor(Sequence(store.applied_sequence().0 - 2)))
 }
 
 #[test]
@@ -147,7 +146,7 @@ fn concurrent_maintenance_never_changes_a_snapshot() -> Result<()> {
         let result = (0..60).try_for_each(|_| {
             let is_bulk = rng.random_bool(0.2);
             model.commit_random(&mut rng, is_bulk).apply(&store)?;
-            store.set_floor(model.last_sequence().saturating_sub(4));
+            store.set_floor(Sequence(model.last_sequence().saturating_sub(4)));
             model.check_store(&store)
         });
         is_done.store(true, Ordering::Relaxed);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use userseq_model::{HashRange, Schema};
+use userseq_model::{HashRange, Schema, Sequence};
 use userseq_storage::{Disk, LocalDisk, MemoryDisk, Slice, StorageError, Store, StoreOptions};
 
 use crate::histories::install_export;
@@ -66,18 +66,18 @@ fn missing_or_swapped_run_file_is_corruption() -> Result<()> {
 fn check_damage_after_a_scan(damage: impl Fn(&File, u64) -> std::io::Result<()>) -> Result<()> {
     let (schema, directory, options) = (Schema::default(), tempfile::tempdir()?, StoreOptions::default());
     let store = Store::open(Arc::new(LocalDisk::open(directory.path())?), DIRECTORY, HashRange::FULL, options.clone())?;
-    store.apply_load(1, store.prepare_load(&schema, &create_slices(0..20_000, 10)?)?)?;
-    store.apply_live(2, &schema, &create_slices(20_000..20_010, 10)?)?;
+    store.apply_load(Sequence(1), store.prepare_load(&schema, &create_slices(0..20_000, 10)?)?)?;
+    store.apply_live(Sequence(2), &schema, &create_slices(20_000..20_010, 10)?)?;
     let (name, run_file) = store.export()?.files.remove(0);
-    let expected_events = scan_snapshot(&store.snapshot(2)?)?;
+    let expected_events = scan_snapshot(&store.snapshot(Sequence(2))?)?;
 
     let file = OpenOptions::new().read(true).write(true).open(directory.path().join(DIRECTORY).join(name))?;
     damage(&file, run_file.byte_count() as u64 / 4)?;
-    assert_eq!(scan_snapshot(&store.snapshot(2)?)?, expected_events);
+    assert_eq!(scan_snapshot(&store.snapshot(Sequence(2))?)?, expected_events);
     assert!(store.scrub().unwrap_err().is_corruption());
     options.column_cache.set_capacity(0);
-    assert!(scan_snapshot(&store.snapshot(2)?).unwrap_err().is_corruption());
-    let outcome = store.snapshot(2)?.read_batches(HashRange::FULL).try_for_each(|batch| batch.map(drop));
+    assert!(scan_snapshot(&store.snapshot(Sequence(2))?).unwrap_err().is_corruption());
+    let outcome = store.snapshot(Sequence(2))?.read_batches(HashRange::FULL).try_for_each(|batch| batch.map(drop));
     assert!(outcome.unwrap_err().is_corruption());
     assert!(store.compact().unwrap_err().is_corruption());
     Ok(())
@@ -148,8 +148,8 @@ fn malformed_slice_with_valid_checksums_is_rejected_or_harmless() -> Result<()> 
             continue;
         }
         let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
-        store.apply_live(1, &commit.schema, &[slice])?;
-        assert_eq!(scan_snapshot(&store.snapshot(1)?)?.len() as u64, store.statistics().event_count);
+        store.apply_live(Sequence(1), &commit.schema, &[slice])?;
+        assert_eq!(scan_snapshot(&store.snapshot(Sequence(1))?)?.len() as u64, store.statistics().event_count);
     }
     assert!(rejected_count > 100);
     Ok(())

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use rand::Rng;
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 use userseq_storage::{Disk, MemoryDisk, StorageError, Store};
 
 use crate::histories::install_export;
@@ -25,7 +25,7 @@ fn check_every_failure(
     for operation_count in 0.. {
         let disk = initial_disk.fork();
         let store = open_store(&disk, DIRECTORY)?;
-        store.set_floor(store.applied_sequence() - 2);
+        store.set_floor(Sequence(store.applied_sequence().0 - 2));
         let first_operation = disk.operation_count();
         disk.fail_after(operation_count);
         let result = operation(&disk, &store, &model);
@@ -35,7 +35,7 @@ fn check_every_failure(
         open_store(&restarted, DIRECTORY)?;
         let partial_loss = disk.fork().lose_power_partially(|count| rng.random_range(0..=count));
         for recovered in [disk.fork().lose_power(), partial_loss, restarted.lose_power()] {
-            check_recovery(&recovered, &model, store.durable_sequence())?;
+            check_recovery(&recovered, &model, store.durable_sequence().0)?;
         }
         if disk.operation_count() - first_operation <= operation_count {
             assert!(result.is_ok() && operation_count > 5, "the operation ended after {operation_count} steps");
@@ -47,14 +47,14 @@ fn check_every_failure(
 
 fn check_recovery(disk: &MemoryDisk, model: &Model, durable_sequence: u64) -> Result<()> {
     let store = open_store(disk, DIRECTORY)?;
-    assert!(store.applied_sequence() >= durable_sequence);
+    assert!(store.applied_sequence() >= Sequence(durable_sequence));
     assert_eq!(disk.list(DIRECTORY)?.len(), store.export()?.files.len() + 1, "a file is orphaned");
     model.replay(&store)?;
-    store.set_floor(durable_sequence - 2);
+    store.set_floor(Sequence(durable_sequence - 2));
     model.check_store(&store)?;
     if Store::exists(disk, TARGET_DIRECTORY)? {
         let target = open_store(disk, TARGET_DIRECTORY)?;
-        assert_eq!((target.hash_range(), target.applied_sequence()), (LOW_HALF, model.last_sequence()));
+        assert_eq!((target.hash_range(), target.applied_sequence().0), (LOW_HALF, model.last_sequence()));
         model.check_store(&target)?;
     }
     Ok(())
@@ -77,7 +77,7 @@ fn base_swap_survives_a_crash_at_every_step() -> Result<()> {
     check_every_failure(&[false], |_, store, model| {
         model.replay(store)?;
         store.compact()?;
-        store.set_floor(model.last_sequence());
+        store.set_floor(Sequence(model.last_sequence()));
         store.flush().map(drop)
     })
 }

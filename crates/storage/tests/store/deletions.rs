@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId};
+use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, Sequence};
 use userseq_storage::{Disk, MemoryDisk, Slice, Store};
 
 use crate::model::{DIRECTORY, create_schema, open_store};
@@ -32,25 +32,25 @@ fn contains_secret(disk: &MemoryDisk) -> bool {
 }
 
 fn erase_user(store: &Store, sequence: u64) -> Result<()> {
-    Ok(store.apply_deletion(sequence, &Arc::new(DeletionFilter::Users([ERASED_USER.to_owned()].into())))?)
+    Ok(store.apply_deletion(Sequence(sequence), &Arc::new(DeletionFilter::Users([ERASED_USER.to_owned()].into())))?)
 }
 
 #[test]
 fn purge_removes_the_bytes_once_older_snapshots_expire() -> Result<()> {
     let disk = MemoryDisk::new();
     let (store, schema) = (open_store(&disk, DIRECTORY)?, create_schema(1));
-    store.apply_load(1, store.prepare_load(&schema, &[create_slice(0)])?)?;
-    store.apply_live(2, &schema, &[create_slice(0), create_slice(1)])?;
+    store.apply_load(Sequence(1), store.prepare_load(&schema, &[create_slice(0)])?)?;
+    store.apply_live(Sequence(2), &schema, &[create_slice(0), create_slice(1)])?;
     store.flush()?;
     erase_user(&store, 3)?;
-    store.purge(3)?;
-    assert!(!store.needs_purge(3) && store.purged_sequence() < 3 && contains_secret(&disk));
-    assert_eq!([2, 3].map(|sequence| store.snapshot(sequence).unwrap().count_events().unwrap()), [84, 80]);
+    store.purge(Sequence(3))?;
+    assert!(!store.needs_purge(Sequence(3)) && store.purged_sequence() < Sequence(3) && contains_secret(&disk));
+    assert_eq!([2, 3].map(|sequence| store.snapshot(Sequence(sequence)).unwrap().count_events().unwrap()), [84, 80]);
 
-    store.set_floor(3);
+    store.set_floor(Sequence(3));
     store.flush()?;
-    assert!(store.purged_sequence() == 3 && !contains_secret(&disk));
-    assert_eq!(open_store(&disk.lose_power(), DIRECTORY)?.purged_sequence(), 3);
+    assert!(store.purged_sequence() == Sequence(3) && !contains_secret(&disk));
+    assert_eq!(open_store(&disk.lose_power(), DIRECTORY)?.purged_sequence(), Sequence(3));
     Ok(())
 }
 
@@ -58,20 +58,20 @@ fn purge_removes_the_bytes_once_older_snapshots_expire() -> Result<()> {
 fn purge_removes_the_bytes_of_a_user_outside_the_range_of_the_store() -> Result<()> {
     let disk = MemoryDisk::new();
     let parent = open_store(&disk, "parent")?;
-    parent.apply_live(1, &create_schema(1), &[create_slice(0)])?;
+    parent.apply_live(Sequence(1), &create_schema(1), &[create_slice(0)])?;
     let hash = OwnedId::parse(ERASED_USER).as_id().hash_user();
     let store = Store::derive(&[&parent], DIRECTORY, HashRange::new(0, hash - 1))?;
     drop(parent);
     Store::destroy(&disk, "parent")?;
-    store.apply_live(2, &create_schema(1), &[create_slice(1)])?;
-    let event_count = store.snapshot(2)?.count_events()?;
+    store.apply_live(Sequence(2), &create_schema(1), &[create_slice(1)])?;
+    let event_count = store.snapshot(Sequence(2))?.count_events()?;
     erase_user(&store, 3)?;
-    store.set_floor(3);
+    store.set_floor(Sequence(3));
     store.flush()?;
-    assert!(store.needs_purge(3) && contains_secret(&disk));
+    assert!(store.needs_purge(Sequence(3)) && contains_secret(&disk));
 
-    store.purge(3)?;
-    assert!(store.purged_sequence() == 3 && !contains_secret(&disk));
-    assert_eq!(store.snapshot(3)?.count_events()?, event_count);
+    store.purge(Sequence(3))?;
+    assert!(store.purged_sequence() == Sequence(3) && !contains_secret(&disk));
+    assert_eq!(store.snapshot(Sequence(3))?.count_events()?, event_count);
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 use userseq_storage::{Disk, Export, Installer, MemoryDisk, PreparedLoad, Store, WithPath};
 
 use crate::model::{Commit, Model, create_rng, create_small_options, open_store};
@@ -43,12 +43,14 @@ impl History {
             0..10 => self.model.commit_random(&mut self.rng, false).apply(&self.store)?,
             10..13 => self.advance_load()?,
             13..17 => while self.store.merge_deltas()? && self.rng.random() {},
-            17 | 24 | 25 => assert_eq!(self.store.flush()?, self.model.last_sequence()),
+            17 | 24 | 25 => assert_eq!(self.store.flush()?, Sequence(self.model.last_sequence())),
             18 => self.store.compact()?,
-            19 | 20 => self.store.set_floor(self.model.last_sequence().saturating_sub(self.rng.random_range(0..12))),
+            19 | 20 => {
+                self.store.set_floor(Sequence(self.model.last_sequence().saturating_sub(self.rng.random_range(0..12))))
+            }
             21 => self.crash()?,
             27..30 => self.model.commit_deletion(&mut self.rng).apply(&self.store)?,
-            30 => self.store.purge(self.rng.random_range(0..=self.model.last_sequence()))?,
+            30 => self.store.purge(Sequence(self.rng.random_range(0..=self.model.last_sequence())))?,
             22 => self.split_and_join(step)?,
             _ => {
                 let directory = format!("stores/{step}");
@@ -62,7 +64,7 @@ impl History {
     /// Prepares a load, or commits the one that was prepared some steps earlier.
     fn advance_load(&mut self) -> Result<()> {
         if let Some((commit, load)) = self.pending_load.take() {
-            return Ok(self.store.apply_load(self.model.commit(commit).sequence, load)?);
+            return Ok(self.store.apply_load(Sequence(self.model.commit(commit).sequence), load)?);
         }
         let commit = self.model.generate_commit(&mut self.rng, true);
         let load = self.store.prepare_load(&commit.schema, &commit.encode_slices())?;
@@ -104,7 +106,7 @@ impl History {
     }
 
     fn replace_store(&mut self, store: Store, directory: String) -> Result<()> {
-        assert_eq!(store.applied_sequence(), self.model.last_sequence());
+        assert_eq!(store.applied_sequence(), Sequence(self.model.last_sequence()));
         assert_eq!((store.floor(), store.history_tag()), (self.store.floor(), self.store.history_tag()));
         self.pending_load = None;
         self.store = store;
@@ -115,8 +117,8 @@ impl History {
     fn check_final_compaction(mut self) -> Result<()> {
         self.pending_load = None;
         let sequence = self.model.last_sequence();
-        let pinned_snapshot = self.store.snapshot(sequence)?;
-        self.store.set_floor(sequence);
+        let pinned_snapshot = self.store.snapshot(Sequence(sequence))?;
+        self.store.set_floor(Sequence(sequence));
         self.store.compact()?;
         let statistics = self.store.statistics();
         assert!(statistics.layer_count <= 1);

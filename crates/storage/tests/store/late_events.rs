@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema};
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, Schema, Sequence};
 use userseq_storage::{ColumnCache, MemoryDisk, Slice, Store, StoreOptions};
 
 use crate::model::DIRECTORY;
@@ -33,7 +33,7 @@ fn open_loaded_store(column_cache: &Arc<ColumnCache>) -> Result<Store> {
     let options = StoreOptions { column_cache: column_cache.clone(), ..StoreOptions::default() };
     let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, options)?;
     let slice = encode_slice((0..BASE_EVENT_COUNT).map(|index| create_event(index, false)))?;
-    store.apply_load(1, store.prepare_load(&Schema::default(), &[slice])?)?;
+    store.apply_load(Sequence(1), store.prepare_load(&Schema::default(), &[slice])?)?;
     Ok(store)
 }
 
@@ -42,7 +42,7 @@ fn apply_late_events(store: &Store, cache: &ColumnCache, sequences: Range<u64>) 
     let previous_bytes = cache.get_statistics().read_bytes;
     for sequence in sequences {
         let events = (0..50).map(|index| create_event(BASE_EVENT_COUNT - sequence - index * 1000, true));
-        store.apply_live(sequence, &Schema::default(), &[encode_slice(events)?])?;
+        store.apply_live(Sequence(sequence), &Schema::default(), &[encode_slice(events)?])?;
     }
     Ok(cache.get_statistics().read_bytes - previous_bytes)
 }
@@ -52,7 +52,7 @@ fn one_late_event_reads_a_few_pages() -> Result<()> {
     let cache = Arc::new(ColumnCache::new(0));
     let store = open_loaded_store(&cache)?;
     let previous_bytes = cache.get_statistics().read_bytes;
-    store.apply_live(2, &Schema::default(), &[encode_slice([create_event(500_001, true)].into_iter())?])?;
+    store.apply_live(Sequence(2), &Schema::default(), &[encode_slice([create_event(500_001, true)].into_iter())?])?;
     let read_bytes = cache.get_statistics().read_bytes - previous_bytes;
     assert!(read_bytes <= 200 << 10, "{read_bytes} of {} bytes", store.statistics().disk_bytes);
     Ok(())
@@ -67,7 +67,11 @@ fn a_stream_of_late_events_soon_reads_almost_nothing_and_duplicates_are_still_fo
     assert!(read_bytes / 2000 < 1000, "2,000 late events read {read_bytes} bytes");
 
     let indexes = (0..BASE_EVENT_COUNT).step_by(9973).chain(BASE_EVENT_COUNT - 100..BASE_EVENT_COUNT);
-    store.apply_live(70, &Schema::default(), &[encode_slice(indexes.map(|index| create_event(index, false)))?])?;
-    assert_eq!(store.snapshot(70)?.count_events()?, BASE_EVENT_COUNT + 68 * 50);
+    store.apply_live(
+        Sequence(70),
+        &Schema::default(),
+        &[encode_slice(indexes.map(|index| create_event(index, false)))?],
+    )?;
+    assert_eq!(store.snapshot(Sequence(70))?.count_events()?, BASE_EVENT_COUNT + 68 * 50);
     Ok(())
 }

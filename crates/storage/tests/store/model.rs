@@ -7,7 +7,7 @@ use anyhow::ensure;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Value};
+use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Sequence, Value};
 use userseq_storage::{ColumnCache, MemoryDisk, Result, Slice, Snapshot, Store, StoreOptions};
 
 use crate::scan::scan_snapshot;
@@ -115,11 +115,11 @@ impl Commit {
 
     pub fn apply(&self, store: &Store) -> Result<()> {
         if let Some(filter) = &self.deletion {
-            store.apply_deletion(self.sequence, filter)
+            store.apply_deletion(Sequence(self.sequence), filter)
         } else if self.is_bulk {
-            store.apply_load(self.sequence, store.prepare_load(&self.schema, &self.encode_slices())?)
+            store.apply_load(Sequence(self.sequence), store.prepare_load(&self.schema, &self.encode_slices())?)
         } else {
-            store.apply_live(self.sequence, &self.schema, &self.encode_slices())
+            store.apply_live(Sequence(self.sequence), &self.schema, &self.encode_slices())
         }
     }
 }
@@ -199,7 +199,7 @@ impl Model {
     pub fn replay(&self, store: &Store) -> Result<()> {
         self.commits
             .iter()
-            .filter(|commit| commit.sequence > store.applied_sequence())
+            .filter(|commit| commit.sequence > store.applied_sequence().0)
             .try_for_each(|commit| commit.apply(store))
     }
 
@@ -223,8 +223,8 @@ impl Model {
 
     /// Checks every snapshot from the floor of `store` to its applied sequence.
     pub fn check_store(&self, store: &Store) -> anyhow::Result<()> {
-        let mut sequences = self.snapshots.range(store.floor()..=store.applied_sequence()).map(|entry| *entry.0);
-        sequences.try_for_each(|sequence| self.check_snapshot(&store.snapshot(sequence)?, sequence))
+        let mut sequences = self.snapshots.range(store.floor().0..=store.applied_sequence().0).map(|entry| *entry.0);
+        sequences.try_for_each(|sequence| self.check_snapshot(&store.snapshot(Sequence(sequence))?, sequence))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Cutting, filtering and validating slices.
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema};
+use userseq_model::{Event, EventBatch, HashRange, OwnedId, PropertyType, Schema, Sequence};
 use userseq_storage::{MemoryDisk, MergeInput, Origins, Slice, Snapshot};
 
 use crate::model::{Commit, DIRECTORY, Model, create_full_schema, create_rng, open_store};
@@ -30,7 +30,7 @@ fn cut_and_filtered_slices_hold_exactly_the_remaining_rows() -> Result<()> {
         }
         commit.batches[0].clear();
         let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
-        store.apply_live(model.commit(commit).sequence, &schema, &parts)?;
+        store.apply_live(Sequence(model.commit(commit).sequence), &schema, &parts)?;
         model.check_store(&store)?;
     }
     Ok(())
@@ -48,10 +48,10 @@ fn property_of_another_type_is_named_and_nothing_is_applied() -> Result<()> {
     let slice = Slice::from_batches(&create_batches(&Model::new().generate_commit(&mut create_rng(2), false)))?;
     let schema = Schema::with_properties([("page", PropertyType::Integer)])?;
     let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
-    for error in [slice.validate(&schema).unwrap_err(), store.apply_live(1, &schema, &[slice]).unwrap_err()] {
+    for error in [slice.validate(&schema).unwrap_err(), store.apply_live(Sequence(1), &schema, &[slice]).unwrap_err()] {
         assert_eq!(error.to_string(), "the dataset has no property \"page\" of type string");
     }
-    assert_eq!(store.applied_sequence(), 0);
+    assert_eq!(store.applied_sequence(), Sequence::ZERO);
     Ok(())
 }
 
@@ -81,12 +81,12 @@ fn uuids_take_16_bytes_and_keep_their_exact_spelling() -> Result<()> {
         let slice = slice.cut(HashRange::new(1, u64::MAX))?;
         slice.validate(&schema)?;
         assert_eq!(slice.as_bytes().len() < 18 * ids.len(), is_compact);
-        store.apply_live(sequence, &schema, &[slice])?;
+        store.apply_live(Sequence(sequence), &schema, &[slice])?;
         store.compact()?;
         expected_ids.extend(ids.iter().map(|id| OwnedId::parse(id)));
         expected_ids.sort();
         expected_ids.dedup();
-        let stored_ids = scan_snapshot(&store.snapshot(sequence)?)?.into_iter().map(|event| event.event_id);
+        let stored_ids = scan_snapshot(&store.snapshot(Sequence(sequence))?)?.into_iter().map(|event| event.event_id);
         assert_eq!(Vec::from_iter(stored_ids), expected_ids);
     }
     Ok(())
@@ -108,8 +108,8 @@ fn live_inputs_keep_the_copy_of_the_lowest_origin_and_nothing_of_excluded_rows()
         MergeInput { slice: create_slice(&["void", "first"])?, origins: Origins::Stored, excluded_origins: vec![0] },
     ];
     let store = open_store(&MemoryDisk::new(), DIRECTORY)?;
-    store.apply_live_inputs(1, &schema, &inputs)?;
-    let snapshot = store.snapshot(1)?;
+    store.apply_live_inputs(Sequence(1), &schema, &inputs)?;
+    let snapshot = store.snapshot(Sequence(1))?;
     let pages = Vec::from_iter(scan_snapshot(&snapshot)?.into_iter().map(|event| event.properties["page"].clone()));
     assert_eq!(pages, ["first".into()]);
     assert_eq!(snapshot.runs()[0].run().open_reader().dictionary(0)?.find("void")?, None);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rand::Rng;
-use userseq_model::{Event, EventBatch, HashRange, PropertyType, Value};
+use userseq_model::{Event, EventBatch, HashRange, PropertyType, Sequence, Value};
 use userseq_storage::{MemoryDisk, MergeInput, Origins, RunReader, Slice, Snapshot, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
@@ -30,7 +30,7 @@ fn load_store(events: &[Event]) -> Result<Store> {
         }
     }
     slices.iter().try_for_each(|slice| slice.validate(&create_schema()))?;
-    store.apply_load(1, store.prepare_load(&create_schema(), &slices)?)?;
+    store.apply_load(Sequence(1), store.prepare_load(&create_schema(), &slices)?)?;
     Ok(store)
 }
 
@@ -59,9 +59,9 @@ fn wide_events_survive_cuts_loads_slice_merges_and_compaction() -> Result<()> {
         [&live[..100], &live[100..], &loaded[..500]].map(create_input).into_iter().collect::<Result<Vec<_>>>()?;
     let merged = Slice::merge(&inputs, &Vec::from_iter(HashRange::FULL.split(4)))?;
     merged.validate(&create_schema())?;
-    store.apply_live(2, &create_schema(), &[merged])?;
+    store.apply_live(Sequence(2), &create_schema(), &[merged])?;
     store.compact()?;
-    check_events(&store.snapshot(2)?, [loaded, live].concat())
+    check_events(&store.snapshot(Sequence(2))?, [loaded, live].concat())
 }
 
 /// Asserts that the candidates for `value` are exactly the entries that have it.
@@ -83,7 +83,7 @@ fn check_candidates(run: &RunReader, property_index: usize, property_type: Prope
 #[test]
 fn encodings_and_indexes_are_chosen_from_the_data() -> Result<()> {
     let events = generate_events(3, USER_COUNT);
-    let snapshot = load_store(&events)?.snapshot(1)?;
+    let snapshot = load_store(&events)?.snapshot(Sequence(1))?;
     let [view] = snapshot.runs() else { panic!("the load has several runs") };
     let (run, schema) = (view.run().open_reader(), create_schema());
     let find_index = |name: &str| schema.properties.iter().position(|property| property.name == name).unwrap();
@@ -118,7 +118,7 @@ fn malformed_wide_slice_with_valid_checksums_is_rejected_or_harmless() -> Result
             let parts = HashRange::FULL.split(2).map(|range| slice.cut(range)).collect::<Result<Vec<_>, _>>()?;
             parts.iter().try_for_each(|part| part.validate(&create_schema()))?;
             let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
-            store.apply_live(1, &create_schema(), &parts)?;
+            store.apply_live(Sequence(1), &create_schema(), &parts)?;
             assert_eq!(store.statistics().event_count, slice.row_count() as u64);
         }
     }
@@ -133,8 +133,9 @@ fn a_first_load_caches_its_dictionaries_and_indexes() -> Result<()> {
         (options.column_cache.clone(), Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, options)?);
     let load = store.prepare_load(&create_schema(), &[create_slice(&generate_events(5, MIN_USER_COUNT))?])?;
     store.warm_up_load(&load, &[HashRange::FULL])?;
-    store.apply_load(1, load)?;
-    let (run, read_bytes) = (store.snapshot(1)?.runs()[0].run().open_reader(), cache.get_statistics().read_bytes);
+    store.apply_load(Sequence(1), load)?;
+    let (run, read_bytes) =
+        (store.snapshot(Sequence(1))?.runs()[0].run().open_reader(), cache.get_statistics().read_bytes);
     let code = run.dictionary(0)?.find_lower_bound("advertiser 3")? as i64 + 1;
     assert!(run.find_candidates(0, PropertyType::String, &[code..=code])?.is_some());
     assert_eq!(cache.get_statistics().read_bytes, read_bytes);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use userseq_model::HashRange;
+use userseq_model::{HashRange, Sequence};
 use userseq_runtime::NodeId;
 
 use super::Inputs;
@@ -46,7 +46,7 @@ fn is_fully_reported(Inputs { state, reports, .. }: Inputs, placement: &Placemen
         LoadStatus::Committed(sequence) => Some(sequence),
         LoadStatus::Open | LoadStatus::Sealed => None,
     });
-    let load_sequence = load_sequences.max().unwrap_or(0);
+    let load_sequence = load_sequences.max().unwrap_or(Sequence::ZERO);
     placement.partitions.iter().all(|partition| {
         let mut copies = partition.replicas.iter().filter_map(|node_id| find_copy(state, reports, partition, *node_id));
         copies.any(|copy| copy.applied_sequence >= load_sequence)

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use userseq_model::Sequence;
 
 use super::*;
 use crate::state::tests::create_registration;
@@ -64,8 +65,8 @@ impl Fixture {
             let event_count = (self.count_events)(range);
             RangeProgress {
                 range,
-                applied_sequence: 0,
-                durable_sequence: 0,
+                applied_sequence: Sequence::ZERO,
+                durable_sequence: Sequence::ZERO,
                 event_count,
                 byte_count: event_count,
                 is_recovering: false,
