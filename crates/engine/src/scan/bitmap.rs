@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
 
-use crate::scan::simd::{deposit_bits, extract_bits, vectorize};
+use crate::scan::simd::{OUTPUT_SLACK, deposit_bits, extract_bits, list_set_bits, vectorize};
 
 pub(crate) const WORD_BITS: usize = u64::BITS as usize;
 
@@ -90,6 +90,14 @@ impl Bitmap {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = usize> {
         iter_bits(&self.words)
+    }
+
+    /// Returns the indexes in ascending order.
+    pub fn list_indexes(&self) -> Vec<u32> {
+        let mut indexes = vec![0; self.count_indexes() + OUTPUT_SLACK];
+        let len = list_set_bits(&self.words, 0, &mut indexes);
+        indexes.truncate(len);
+        indexes
     }
 
     /// Returns the rank among `positions` of each index that is also one of those.
@@ -247,7 +255,8 @@ mod tests {
             let parts = Vec::from_iter(Bitmap::from_iter(indexes.iter().copied()).split(100));
             assert!(parts.iter().flat_map(Bitmap::iter).eq(indexes));
             for part in parts {
-                let mut ranks = Vec::from_iter(part.iter().map(|index| index as u32));
+                let mut ranks = part.list_indexes();
+                assert!(ranks.iter().map(|index| *index as usize).eq(part.iter()));
                 part.build_ranks().replace_indexes(&mut ranks);
                 assert!((1..100 + WORD_BITS).contains(&ranks.len()));
                 assert!(ranks.iter().copied().eq(0..ranks.len() as u32));

@@ -44,6 +44,12 @@ impl CreditTable {
     }
 
     #[inline]
+    pub fn is_zero(&self, group: usize) -> bool {
+        self.narrow.get(group).is_none_or(|sums| *sums == [0; 2])
+            && self.wide.get(group).is_none_or(|credit| *credit == FixedCredit::default())
+    }
+
+    #[inline]
     pub fn add(&mut self, group: usize, credit: FixedCredit) {
         grow_to(&mut self.wide, group + 1)[group] += credit;
     }

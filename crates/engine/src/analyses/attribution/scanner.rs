@@ -190,7 +190,11 @@ impl Scanner for AttributionScanner {
         journeys.iter().for_each(|journeys| journeys.add_transitions_to_sums(&grouper, output));
         let mut row = Vec::new();
         for group in 0..grouper.group_count() {
-            row.splice(.., tables.iter().flat_map(|(_, table)| table.get(group).to_counters()));
+            if journeys.is_none() && tables.iter().all(|(_, table)| table.is_zero(group)) {
+                continue;
+            }
+            row.clear();
+            tables.iter().for_each(|(_, table)| row.extend(table.get(group).to_counters()));
             row.extend(journeys.iter().flat_map(|journeys| journeys.get_ends(group).map(i128::from)));
             if row.iter().any(|counter| *counter != 0) {
                 grouper.add_to_sums(group, &row, output);

@@ -247,3 +247,28 @@ pub(crate) fn number_rows(first_number: u32, len: usize, mask: Option<&[u64]>, o
         });
     });
 }
+
+/// Writes `first_index` plus the index of each set bit of `words`, and returns how many it wrote.
+pub(crate) fn list_set_bits(words: &[u64], first_index: u32, output: &mut [u32]) -> usize {
+    /// This many bits of a word are listed without a branch.
+    const SPARSE_BIT_COUNT: usize = 4;
+    dispatch!(Level::new(), simd => {
+        let mut len = 0;
+        for (&(mut word), start) in words.iter().zip((first_index..).step_by(u64::BITS as usize)) {
+            let count = word.count_ones() as usize;
+            if count <= SPARSE_BIT_COUNT {
+                for index in &mut output[len..][..SPARSE_BIT_COUNT] {
+                    (*index, word) = (start + word.trailing_zeros(), word & word.wrapping_sub(1));
+                }
+            } else {
+                let mut indexes = u32x16::from_fn(simd, |lane| lane as u32) + start - 16;
+                store_narrow(simd, u64::BITS as usize, Some(&[word]), &mut output[len..], #[inline(always)] || {
+                    indexes += 16;
+                    indexes
+                });
+            }
+            len += count;
+        }
+        len
+    })
+}

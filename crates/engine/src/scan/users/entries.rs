@@ -100,8 +100,7 @@ impl EntryChunk {
         (self.len, self.span) = (len, start * WORD_BITS..end * WORD_BITS - words[end - 1].leading_zeros() as usize);
         self.mask.clear();
         self.mask.extend_from_slice(&words[start..end]);
-        let mask = (len < self.span.len()).then_some(&self.mask[..]);
-        simd::number_rows(self.span.start as u32, self.span.len(), mask, &mut self.entries);
+        simd::list_set_bits(&self.mask, self.span.start as u32, &mut self.entries);
         self.indexes.clear();
         self.indexes.extend((0..len).map(|index| index as u8));
         true
@@ -112,12 +111,6 @@ impl EntryChunk {
         self.len * SINGLE_VALUE_COST >= self.span.len()
     }
 
-    /// Sets `users` to the index in its block of the user of each entry.
-    pub fn read_users(&mut self, section: Section) -> Result<(), StorageError> {
-        let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
-        reader.read_numbers(&section.user_indexes()?, 0, &mut self.users);
-        Ok(())
-    }
 
     pub fn read_offsets(&mut self, section: Section) -> Result<(), StorageError> {
         let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
@@ -137,8 +130,14 @@ impl EntryChunk {
     /// Reads the rows and the times of the entries, and drops those that lie outside `times`.
     #[inline]
     pub fn read_rows(&mut self, bound: &BoundSource, times: &Range<Timestamp>) -> Result<(), StorageError> {
-        self.read_offsets(bound.source.section)?;
-        self.read_times(bound.source.section)?;
+        let section = bound.source.section;
+        if !self.is_dense() {
+            for column in [section.user_offsets()?, section.first_timestamps()?, section.last_timestamps()?] {
+                self.entries[..self.len].iter().for_each(|entry| simd::prefetch_row(&column, *entry as usize));
+            }
+        }
+        self.read_offsets(section)?;
+        self.read_times(section)?;
         if !bound.source.is_within(times) {
             let Self { indexes, first_times, last_times, .. } = self;
             indexes.update_and_retain(|&mut index| {

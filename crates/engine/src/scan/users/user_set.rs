@@ -105,9 +105,15 @@ impl<'a> UserSet<'a> {
         mut visit: impl FnMut(&'a BoundSource<'a>, &mut EntryChunk) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         for bound in self.sources.selections[selection_index].iter().rev() {
-            self.chunk.borrow_mut().visit_chunks(&self.select_entries(bound)?, |chunk| {
-                chunk.read_users(bound.source.section)?;
-                self.blocks[bound.block_index].replace_indexes(&mut chunk.users[..chunk.len]);
+            let entries = self.select_entries(bound)?;
+            if entries.is_empty() {
+                continue;
+            }
+            let mut numbers = entries.deposit(bound.source.section.user_bitmap()?).list_indexes();
+            self.blocks[bound.block_index].replace_indexes(&mut numbers);
+            let mut numbers = &numbers[..];
+            self.chunk.borrow_mut().visit_chunks(&entries, |chunk| {
+                chunk.users[..chunk.len].copy_from_slice(numbers.split_off(..chunk.len).expect("each entry has a user"));
                 visit(bound, chunk)
             })?;
         }
@@ -119,7 +125,7 @@ impl<'a> UserSet<'a> {
         let (mut users, ranks) = (vec![None; self.len()], self.members.build_ranks());
         for (unit_block, numbers) in self.sources.blocks.iter().zip(&*self.blocks) {
             let (hashes, ids) = (unit_block.block.user_hashes()?, unit_block.block.user_ids()?);
-            let indexes = Vec::from_iter(numbers.find_indexes(&self.members).iter().map(|index| index as u32));
+            let indexes = numbers.find_indexes(&self.members).list_indexes();
             let mut batch_numbers = indexes.clone();
             numbers.replace_indexes(&mut batch_numbers);
             ranks.replace_indexes(&mut batch_numbers);
