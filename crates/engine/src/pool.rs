@@ -4,8 +4,13 @@
 //! arrival time of its query, plus a delay that grows with the service that its scan has received. So a look-up overtakes
 //! a scan and a scan a long one, ordinary scans finish in arrival order, and none starves. All nodes get the same arrival
 //! times, and shares of similar duration, so they serve queries in the same order.
+//!
+//! Each thread that joins a job is woken, builds its own state and starts with cold caches. So a job starts on few
+//! threads, and gets more as its progress shows that they have enough to do (`journal/scan-pruning.md`).
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -27,6 +32,12 @@ const DELAY_RATES: [(Range<Duration>, u32); 3] = [
 /// On a busy core, heartbeats, the log and the merging of replies get three times the time of a scan thread.
 const NICENESS: i32 = 5;
 const LONG_JOB_SERVICE: Duration = Duration::from_secs(2);
+const FIRST_THREAD_LIMIT: usize = 2;
+/// The ages of a job at which its thread limit is raised. At the last one it is lifted.
+const THREAD_LIMIT_AGES: [Duration; 3] =
+    [Duration::from_millis(1), Duration::from_millis(6), Duration::from_millis(14)];
+/// A job gets enough threads for its remaining tasks to take this long.
+const TARGET_DURATION: Duration = Duration::from_millis(6);
 
 /// Runs the task with the given index on the thread with the given index.
 type Task = dyn Fn(usize, usize) + Send + Sync;
@@ -58,6 +69,10 @@ struct Job {
     control: ScanControl,
     /// Carries panics to the caller. It disconnects when the last task has ended.
     panics: mpsc::Sender<Error>,
+    /// The most tasks that may run at once.
+    thread_limit: AtomicUsize,
+    running_count: AtomicUsize,
+    finished_count: AtomicUsize,
 }
 
 impl Pool {
@@ -96,13 +111,38 @@ impl Pool {
             return catch_panic(|| (0..task_count).for_each(|task_index| task(task_index, 0)));
         }
         let (panics, panic_receiver) = mpsc::channel();
-        let job = Arc::new(Job { task: Box::new(task), control: control.clone(), panics });
+        let (start, max_limit) = (Instant::now(), task_count.min(self.thread_count));
+        let mut limit = FIRST_THREAD_LIMIT.min(max_limit);
+        let job = Arc::new(Job::new(Box::new(task), control, panics, limit));
+        let weak_job = Arc::downgrade(&job);
         self.shared.queue.lock().jobs.push(QueuedJob { job, remaining_tasks: 0..task_count });
-        for _ in 0..task_count.min(self.thread_count) {
-            self.shared.has_work.notify_one();
+        self.wake_threads(limit);
+        let mut ages = THREAD_LIMIT_AGES.iter();
+        while let Some(age) = ages.next().filter(|_| limit < max_limit) {
+            match panic_receiver.recv_timeout(age.saturating_sub(start.elapsed())) {
+                Err(RecvTimeoutError::Timeout) => {}
+                outcome => return outcome.map_or(Ok(()), Err),
+            }
+            let Some(job) = weak_job.upgrade() else { break };
+            let finished_count = if ages.len() == 0 { 0 } else { job.finished_count.load(Ordering::Relaxed) };
+            let new_limit = choose_thread_limit(limit, *age, finished_count, task_count).min(max_limit);
+            let queue = self.shared.queue.lock();
+            job.thread_limit.store(new_limit, Ordering::Relaxed);
+            drop(queue);
+            self.wake_threads(new_limit - std::mem::replace(&mut limit, new_limit));
         }
         panic_receiver.recv().map_or(Ok(()), Err)
     }
+
+    fn wake_threads(&self, count: usize) {
+        (0..count).for_each(|_| _ = self.shared.has_work.notify_one());
+    }
+}
+
+/// Returns the threads for a job that has finished `finished_count` tasks in the time `age`, on at most `limit` threads.
+fn choose_thread_limit(limit: usize, age: Duration, finished_count: usize, task_count: usize) -> usize {
+    let remaining_time = age.as_secs_f64() * (task_count - finished_count) as f64 / finished_count as f64;
+    limit.max((limit as f64 * remaining_time / TARGET_DURATION.as_secs_f64()) as usize)
 }
 
 impl Drop for Pool {
@@ -127,6 +167,8 @@ impl Shared {
                     // The caller stops listening after the first panic.
                     job.panics.send(error).ok();
                 }
+                job.finished_count.fetch_add(1, Ordering::Relaxed);
+                job.running_count.fetch_sub(1, Ordering::Relaxed);
                 let service_time = start.elapsed() / thread_count;
                 job.control.update_pool_usage(|usage| {
                     usage.service_time += service_time;
@@ -142,6 +184,22 @@ impl Shared {
 }
 
 impl Job {
+    fn new(task: Box<Task>, control: &ScanControl, panics: mpsc::Sender<Error>, thread_limit: usize) -> Self {
+        let (running_count, finished_count) = Default::default();
+        Self {
+            task,
+            control: control.clone(),
+            panics,
+            thread_limit: thread_limit.into(),
+            running_count,
+            finished_count,
+        }
+    }
+
+    fn accepts_thread(&self) -> bool {
+        self.running_count.load(Ordering::Relaxed) < self.thread_limit.load(Ordering::Relaxed)
+    }
+
     fn get_priority(&self) -> Duration {
         let service_time = self.control.get_pool_usage().service_time;
         let delays = DELAY_RATES.map(|(range, rate)| service_time.min(range.end).saturating_sub(range.start) * rate);
@@ -151,8 +209,10 @@ impl Job {
 
 impl Queue {
     fn take_task(&mut self) -> Option<(Arc<Job>, usize)> {
-        let (index, queued) = self.jobs.iter_mut().enumerate().min_by_key(|(_, queued)| queued.job.get_priority())?;
+        let open_jobs = self.jobs.iter_mut().enumerate().filter(|(_, queued)| queued.job.accepts_thread());
+        let (index, queued) = open_jobs.min_by_key(|(_, queued)| queued.job.get_priority())?;
         let task_index = queued.remaining_tasks.next()?;
+        queued.job.running_count.fetch_add(1, Ordering::Relaxed);
         let job = if queued.remaining_tasks.is_empty() { self.jobs.remove(index).job } else { queued.job.clone() };
         Some((job, task_index))
     }
@@ -160,7 +220,7 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+    use std::sync::atomic::AtomicBool;
 
     use super::*;
 
@@ -170,7 +230,7 @@ mod tests {
 
     fn add_job(queue: &mut Queue, arrival_time: Duration, task_count: usize) {
         let control = create_control().with_arrival_time(arrival_time);
-        let job = Arc::new(Job { task: Box::new(|_, _| ()), control, panics: mpsc::channel().0 });
+        let job = Arc::new(Job::new(Box::new(|_, _| ()), &control, mpsc::channel().0, usize::MAX));
         queue.jobs.push(QueuedJob { job, remaining_tasks: 0..task_count });
     }
 
@@ -205,6 +265,18 @@ mod tests {
                 .unwrap();
             assert_eq!(sum.load(Ordering::Relaxed), 4950);
         }
+    }
+
+    #[test]
+    fn a_job_gets_threads_in_proportion_to_its_remaining_time() {
+        let limits = [100, 50, 10, 1, 0].map(|finished| choose_thread_limit(2, TARGET_DURATION, finished, 100));
+        assert_eq!(limits, [2, 2, 18, 198, usize::MAX]);
+    }
+
+    #[test]
+    fn tasks_that_wait_for_each_other_get_all_threads() {
+        let barrier = std::sync::Barrier::new(5);
+        assert_eq!(Pool::new(5).run(&create_control(), 5, move |_, _| _ = barrier.wait()), Ok(()));
     }
 
     #[test]

@@ -13,7 +13,8 @@ pub(crate) use self::cache::{prefetch_address, prefetch_elements, prefetch_row, 
 pub(crate) use self::compare::{add_range_matches, interpolate_row, search_rows};
 pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};
 pub(crate) use self::unpack::{
-    OUTPUT_SLACK, compress_values, list_set_bits, number_rows, select_where_zero, unpack_codes, unpack_numbers, unpack_raw_values,
+    OUTPUT_SLACK, compress_values, list_set_bits, number_rows, select_where_zero, unpack_codes, unpack_numbers,
+    unpack_raw_values,
 };
 
 /// Adding it to a float below 2^51 in magnitude leaves no fraction bits.

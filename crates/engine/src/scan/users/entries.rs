@@ -111,7 +111,6 @@ impl EntryChunk {
         self.len * SINGLE_VALUE_COST >= self.span.len()
     }
 
-
     pub fn read_offsets(&mut self, section: Section) -> Result<(), StorageError> {
         let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
         let offsets = section.user_offsets()?;

@@ -113,7 +113,8 @@ impl<'a> UserSet<'a> {
             self.blocks[bound.block_index].replace_indexes(&mut numbers);
             let mut numbers = &numbers[..];
             self.chunk.borrow_mut().visit_chunks(&entries, |chunk| {
-                chunk.users[..chunk.len].copy_from_slice(numbers.split_off(..chunk.len).expect("each entry has a user"));
+                chunk.users[..chunk.len]
+                    .copy_from_slice(numbers.split_off(..chunk.len).expect("each entry has a user"));
                 visit(bound, chunk)
             })?;
         }
