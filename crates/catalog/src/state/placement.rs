@@ -18,6 +18,8 @@ use crate::Rejection;
 pub const REPLICA_COUNT: usize = 3;
 /// With this many base groups, groups overlap. With fewer, overlapping groups would be nearly all that can be formed.
 pub(crate) const MIN_CHAINED_GROUP_COUNT: usize = 3;
+/// 0.618 in units of 2^-32.
+const GOLDEN_RATIO_FRACTION: u32 = 0x9E37_79B9;
 
 /// The partitions of the hash space and their nodes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +78,16 @@ impl Placement {
             && remainder.is_empty()
             && chunks.iter().zip(chunks.iter().cycle().skip(1)).all(has_bridges);
         self.groups.iter().step_by(if is_chained { REPLICA_COUNT } else { 1 }).collect()
+    }
+
+    /// Returns the indexes of a ring of `group_count` groups, in an order in which any consecutive ones are spread evenly
+    /// over the ring. Roles that follow this order burden no stretch of the ring more than another.
+    pub fn list_spread_indexes(group_count: usize) -> Vec<usize> {
+        let mut ring = Vec::from_iter(0..group_count);
+        ring.sort_by_key(|rank| (*rank as u32).wrapping_mul(GOLDEN_RATIO_FRACTION));
+        let mut indexes = Vec::from_iter(0..group_count);
+        indexes.sort_by_key(|index| ring[*index]);
+        indexes
     }
 
     /// Returns the partitions that intersect `range`.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use userseq_catalog::{CatalogState, Epoch, REPLICA_COUNT};
+use userseq_catalog::{CatalogState, Epoch, Placement, REPLICA_COUNT};
 use userseq_runtime::NodeId;
 
 use super::{count_events, iter_segments};
@@ -76,14 +76,16 @@ fn measure_busiest_epoch(state: &CatalogState, is_counted: impl Fn(&NodeId) -> b
 }
 
 /// Returns the nodes that are up, in the order in which they become writers. It takes one of each replica group in turn,
-/// from alternating zones, because a writer's group holds its segments. The groups with a voter come last.
+/// from alternating zones, because a writer's group holds its segments. Successive groups are far apart on the ring, and
+/// those with a voter come last.
 fn list_candidates(state: &CatalogState) -> Vec<NodeId> {
     let sort_by_zone = |group: &Vec<NodeId>| {
         let mut group = group.clone();
         group.sort_by_key(|node_id| state.members.get(node_id).map(|member| &member.zone));
         group
     };
-    let groups = state.placement.list_base_groups().into_iter().rev().map(sort_by_zone);
+    let groups = state.placement.list_base_groups();
+    let groups = Placement::list_spread_indexes(groups.len()).into_iter().rev().map(|index| sort_by_zone(groups[index]));
     let (voter_groups, other_groups): (Vec<_>, Vec<_>) =
         groups.partition(|group| group.iter().any(|node_id| state.voters.contains(*node_id)));
     let candidates = [&other_groups, &voter_groups].into_iter().flat_map(|groups| {

@@ -112,6 +112,10 @@ fn plan_first_placement(state: &CatalogState, config: &CatalogConfig) -> Option<
     let members = Some(list_usable_members(state, config)).filter(|members| !members.is_empty())?;
     let mut groups = Vec::new();
     groups::arrange(&mut groups, &members);
+    // The first nodes to join vote and relay the catalog, and machines that start together are often equally slow.
+    let mut ring = Vec::from_iter(Placement::list_spread_indexes(groups.len()).into_iter().zip(groups));
+    ring.sort();
+    let groups = Vec::from_iter(ring.into_iter().map(|(_, group)| group));
     let count_per_group = config.initial_partition_count.div_ceil(groups.len()).max(config.partitions_per_group).max(1);
     let create_partition = |(index, range): (usize, HashRange)| Partition {
         range,

@@ -329,3 +329,33 @@ fn splitting_the_partitions_of_a_chain_copies_nothing() {
     fixture.settle(false);
     assert_eq!((fixture.state.placement.partitions.len(), fixture.list_moves().len()), (64, 0));
 }
+
+/// Returns the indexes of the base groups that have a voter.
+fn list_voter_groups(state: &CatalogState) -> Vec<usize> {
+    let groups = state.placement.list_base_groups();
+    (0..groups.len()).filter(|index| groups[*index].iter().any(|node_id| state.voters.contains(*node_id))).collect()
+}
+
+#[test]
+fn the_groups_of_the_voters_are_far_apart_on_the_ring() {
+    let mut fixture = Fixture::with_zones(60);
+    assert_eq!(list_voter_groups(&fixture.state), [0, 12]);
+
+    let groups = fixture.state.placement.list_base_groups();
+    let neighbours = BTreeSet::from_iter(groups[5].iter().chain(&groups[6][..2]).copied());
+    let voters = choose_voters(&fixture.state, &neighbours, &fixture.config);
+    assert!(groups[5].iter().all(|node_id| voters.contains(node_id)) && fixture.state.find_anchors(&voters).is_some());
+    assert_eq!(voters.iter().filter(|node_id| groups[0].contains(node_id)).count(), 2);
+    assert_eq!(choose_voters(&fixture.state, &voters, &fixture.config), voters);
+    move_voters(&mut fixture.state, &fixture.config);
+    assert_eq!(list_voter_groups(&fixture.state), [0, 12]);
+}
+
+#[test]
+fn a_quarter_of_the_groups_in_spread_order_has_no_neighbours() {
+    for group_count in 8..200 {
+        for indexes in Placement::list_spread_indexes(group_count).windows(group_count / 4) {
+            assert!(indexes.iter().all(|index| !indexes.contains(&((index + 1) % group_count))), "{indexes:?}");
+        }
+    }
+}

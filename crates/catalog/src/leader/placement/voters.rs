@@ -13,6 +13,8 @@ use super::plan_first_placement;
 use crate::{CatalogConfig, CatalogState, Lifecycle, Member, Placement, REPLICA_COUNT};
 
 const LARGE_VOTER_COUNT: usize = 5;
+/// The voters' two groups are at least this fraction of the ring apart, so that different nodes scan in their stead.
+const MIN_DISTANCE_DIVISOR: usize = 4;
 
 /// Returns the nodes that should vote, preferring `current`. A dead voter stays only while no live node can replace it.
 pub(in crate::leader) fn choose_voters(
@@ -23,7 +25,7 @@ pub(in crate::leader) fn choose_voters(
     let members: Vec<&Member> = state.members.values().filter(|member| member.lifecycle == Lifecycle::Active).collect();
     let first_placement = plan_first_placement(state, config);
     let is_large = members.len() >= config.five_voter_node_count;
-    let groups = choose_groups(first_placement.as_ref().unwrap_or(&state.placement), current, is_large);
+    let groups = choose_groups(state, first_placement.as_ref().unwrap_or(&state.placement), current, is_large);
     let voter_count = if groups.len() == 2 { LARGE_VOTER_COUNT } else { REPLICA_COUNT };
     let is_current = |member: &Member| current.contains(&member.peer.id);
     let mut chosen: Vec<&Member> = Vec::new();
@@ -54,15 +56,29 @@ pub(in crate::leader) fn choose_voters(
 
 /// Returns the base group with the most current voters and, in a large cluster, a second one that brings two more nodes.
 /// A group without partitions is unsuitable, because it may lose all of its nodes.
-fn choose_groups<'a>(placement: &'a Placement, current: &BTreeSet<NodeId>, is_large: bool) -> Vec<&'a Vec<NodeId>> {
+fn choose_groups<'a>(
+    state: &CatalogState,
+    placement: &'a Placement,
+    current: &BTreeSet<NodeId>,
+    is_large: bool,
+) -> Vec<&'a Vec<NodeId>> {
     let used_groups: BTreeSet<&Vec<NodeId>> =
         placement.partitions.iter().map(|partition| &placement.groups[partition.group_index]).collect();
-    let mut groups = placement.list_base_groups();
-    groups.retain(|group| used_groups.contains(group));
-    groups.sort_by_cached_key(|group| Reverse(group.iter().filter(|node_id| current.contains(node_id)).count()));
-    let Some(&first) = groups.first() else { return Vec::new() };
-    let has_enough_nodes = |group: &&Vec<NodeId>| {
+    let mut groups = Vec::from_iter(placement.list_base_groups().into_iter().enumerate());
+    let group_count = groups.len();
+    groups.retain(|(_, group)| used_groups.contains(group));
+    groups.sort_by_cached_key(|(_, group)| {
+        let join_orders = group.iter().filter_map(|node_id| Some(state.members.get(node_id)?.join_order));
+        (Reverse(group.iter().filter(|node_id| current.contains(node_id)).count()), join_orders.min())
+    });
+    let Some(&(first_index, first)) = groups.first() else { return Vec::new() };
+    let has_enough_nodes = |(_, group): &(usize, &Vec<NodeId>)| {
         first.len() + group.iter().filter(|node_id| !first.contains(node_id)).count() >= LARGE_VOTER_COUNT
     };
-    std::iter::once(first).chain(groups.into_iter().filter(|_| is_large).find(has_enough_nodes)).collect()
+    let is_near = |(index, _): &(usize, &Vec<NodeId>)| {
+        let distance = index.abs_diff(first_index);
+        distance.min(group_count - distance) < group_count / MIN_DISTANCE_DIVISOR
+    };
+    let second = groups.into_iter().filter(|_| is_large).filter(has_enough_nodes).min_by_key(is_near);
+    std::iter::once(first).chain(second.map(|(_, group)| group)).collect()
 }
