@@ -36,6 +36,9 @@ pub trait DiskReader: Debug + Send + Sync {
     /// Fills `buffer` with the bytes from `offset` on. Fails with [`ErrorKind::UnexpectedEof`] if there are too few.
     fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()>;
 
+    /// Starts to fetch the bytes of `range`, which are about to be read, and does not wait for them.
+    fn prefetch_range(&self, _range: Range<usize>) {}
+
     /// Returns the bytes of `range`.
     fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
         let mut buffer = vec![0; range.len()];

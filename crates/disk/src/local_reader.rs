@@ -16,6 +16,10 @@ use parking_lot::Mutex;
 
 use crate::DiskReader;
 
+/// Linux cuts advice off at the device's largest request, which is at least this size.
+#[cfg(target_os = "linux")]
+const PREFETCH_STEP_BYTES: usize = 128 << 10;
+
 type Descriptor = Arc<OnceLock<File>>;
 
 /// The readers of one disk.
@@ -103,6 +107,15 @@ impl DiskReader for LocalReader {
         match self.descriptor.get() {
             Some(file) => read_file(file, buffer),
             None => read_file(&reopened_file?, buffer),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: Range<usize>) {
+        let (Some(file), end) = (self.descriptor.get(), range.end.min(self.byte_count)) else { return };
+        for start in (range.start..end).step_by(PREFETCH_STEP_BYTES) {
+            let byte_count = std::num::NonZero::new((end - start).min(PREFETCH_STEP_BYTES) as u64);
+            let _ = rustix::fs::fadvise(file, start as u64, byte_count, rustix::fs::Advice::WillNeed);
         }
     }
 }

@@ -85,7 +85,8 @@ fn list_candidates(state: &CatalogState) -> Vec<NodeId> {
         group
     };
     let groups = state.placement.list_base_groups();
-    let groups = Placement::list_spread_indexes(groups.len()).into_iter().rev().map(|index| sort_by_zone(groups[index]));
+    let groups =
+        Placement::list_spread_indexes(groups.len()).into_iter().rev().map(|index| sort_by_zone(groups[index]));
     let (voter_groups, other_groups): (Vec<_>, Vec<_>) =
         groups.partition(|group| group.iter().any(|node_id| state.voters.contains(*node_id)));
     let candidates = [&other_groups, &voter_groups].into_iter().flat_map(|groups| {

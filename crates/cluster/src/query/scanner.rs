@@ -119,8 +119,8 @@ impl Scanner {
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
         tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
-        if share.successor.is_some() && !usage.disk_time.is_zero() {
-            self.replicas.request_warm_up(round.dataset_id, &share.ranges);
+        if share.successor.is_some() && round.priority == Priority::FirstRound {
+            self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, !usage.disk_time.is_zero());
         }
         let busy_seconds = match round.priority {
             Priority::FirstRound => critical_path.scan_seconds,

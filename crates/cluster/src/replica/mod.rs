@@ -53,6 +53,7 @@ use self::report::StoreTotals;
 pub(crate) use self::report::serve_progress;
 use self::state::{Replica, ReplicaKey};
 use self::supervisor::Supervisor;
+use self::warm_up::WarmUpRequests;
 use crate::context::{Context, wait_for};
 use crate::download::{FileServer, Throttle};
 use crate::load::StagedLoads;
@@ -97,9 +98,7 @@ pub(crate) struct Replicas {
     table: Mutex<Arc<Table>>,
     /// Notifies of every change of the table or of a replica's store, sequences or prepared loads.
     changes: Notify,
-    /// The newest request for a warm-up that has not started.
-    pending_warm_up: Mutex<Option<(DatasetId, Vec<HashRange>)>>,
-    warm_up_request: Notify,
+    pub warm_up_requests: WarmUpRequests,
     /// As of the last progress report.
     totals: Mutex<StoreTotals>,
     /// The snapshot and the expiry time of each pin, by dataset and pin id.
@@ -118,8 +117,7 @@ impl Replicas {
             context: context.clone(),
             table: Mutex::default(),
             changes: Notify::new(),
-            pending_warm_up: Mutex::default(),
-            warm_up_request: Notify::new(),
+            warm_up_requests: WarmUpRequests::default(),
             totals: Mutex::default(),
             pins: Mutex::default(),
         });
@@ -140,7 +138,7 @@ impl Replicas {
         context.environment().spawn(idle::record_idle_intervals(replicas.clone()));
         context.environment().spawn(report::report_progress(replicas.clone()));
         context.environment().spawn(maintenance::release_snapshots(replicas.clone()));
-        context.environment().spawn(replicas.clone().warm_up_margins());
+        context.environment().spawn(warm_up::warm_up_datasets(replicas.clone()));
         replicas
     }
 

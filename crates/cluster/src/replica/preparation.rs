@@ -139,6 +139,7 @@ impl LoadPreparer {
             return match preparation.await {
                 Ok(prepared_load) => {
                     drop(permit);
+                    self.replicas.warm_up_requests.add_dataset(load.dataset_id);
                     self.summarize_load(store, prepared_load, earlier_sequence).await
                 }
                 // The store is intact, and the next selection copies the damaged rows from a peer.

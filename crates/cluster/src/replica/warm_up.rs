@@ -1,52 +1,175 @@
-//! Caches the users beside this node's share in the background, before a takeover or a change of shares needs them.
-//! A scan that reads from disk blocks a scan thread, and with it every query.
+//! Keeps the columns that queries read in the cache: for this node's share, and then for ever more distant users, while
+//! there is room. A takeover or a change of shares thus finds them there. A scan that reads from disk would block a scan
+//! thread, and with it every query.
+//!
+//! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use userseq_catalog::DatasetId;
 use userseq_model::HashRange;
-use userseq_runtime::JobPriority;
-use userseq_storage::Store;
+use userseq_runtime::{JobPriority, frame};
+use userseq_storage::{ColumnId, StorageError};
 
 use super::Replicas;
-use crate::context::wait_for;
+use super::state::OpenStore;
+use crate::context::{Context, wait_for};
+use crate::query::predict_scanned_ranges;
 
-/// The margins on each side of a share grow to these multiples of half its width, so that the nearest users come first.
-const MARGIN_STEPS: [u64; 3] = [1, 2, 4];
+const PATH: &str = "used-columns";
+/// The margins on each side of a share grow to these multiples of a quarter of its width. Then all users follow.
+const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
+/// The time between two passes, unless a scan misses the cache.
+const PASS_INTERVAL: Duration = Duration::from_secs(5);
+/// A dataset gets this many passes after a request. They restore what a merge or a shortage of memory has evicted.
+const PASS_COUNT: usize = 24;
+/// The warm-up leaves one part in this many of the cache to the columns that scans add.
+const FREE_CACHE_DIVISOR: usize = 25;
+/// After a shortage of memory, each pass regains one part in this many of the capacity that was lost.
+const RECOVERY_DIVISOR: usize = 4;
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+/// A column is warmed up for this many days after a scan has read it.
+const RETENTION_DAY_COUNT: i64 = 7;
 
-impl Replicas {
-    /// Notes that a scan of this node's share, `ranges`, had to read from disk.
-    pub fn request_warm_up(&self, dataset_id: DatasetId, ranges: &[HashRange]) {
-        *self.pending_warm_up.lock() = Some((dataset_id, ranges.to_vec()));
-        self.warm_up_request.notify_waiters();
+/// The last day, counted from the Unix epoch, on which each column was known to be in use.
+type UsedColumns = BTreeMap<(DatasetId, ColumnId), i64>;
+
+#[derive(Clone, Default)]
+struct Request {
+    /// This node's latest share, if it has scanned one.
+    ranges: Option<Vec<HashRange>>,
+    remaining_pass_count: usize,
+}
+
+/// The datasets to warm up.
+#[derive(Default)]
+pub(crate) struct WarmUpRequests {
+    requests: Mutex<BTreeMap<DatasetId, Request>>,
+    urgent_request: Notify,
+}
+
+impl WarmUpRequests {
+    /// Notes that this node has scanned its share, `ranges`, of a dataset.
+    pub fn record_scan(&self, dataset_id: DatasetId, ranges: &[HashRange], has_missed_cache: bool) {
+        let request = Request { ranges: Some(ranges.to_vec()), remaining_pass_count: PASS_COUNT };
+        self.requests.lock().insert(dataset_id, request);
+        if has_missed_cache {
+            self.urgent_request.notify_one();
+        }
     }
 
-    pub(super) async fn warm_up_margins(self: Arc<Self>) {
-        loop {
-            let (dataset_id, ranges) = wait_for(&self.warm_up_request, || self.pending_warm_up.lock().take()).await;
-            let table = self.get_table();
-            let stores = Vec::from_iter(
-                table.iter_replicas(dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store()),
-            );
-            let warm_up = move || {
-                let stores: Vec<&Store> = stores.iter().map(|store| &***store).collect();
-                MARGIN_STEPS
-                    .into_iter()
-                    .try_for_each(|step| Store::warm_up_ranges(&stores, &list_margins(&ranges, step)))
-            };
-            drop(table);
-            // A scan or the scrub that meets the same damage has it repaired.
-            let outcome = self.context.environment().run_blocking_at(JobPriority::Low, warm_up).await;
-            outcome.unwrap_or_else(|error| tracing::warn!(%dataset_id, %error, "a warm-up could not read a replica"));
-            self.context.sleep_before_retry().await;
-        }
+    pub fn add_dataset(&self, dataset_id: DatasetId) {
+        self.requests.lock().entry(dataset_id).or_default().remaining_pass_count = PASS_COUNT;
+    }
+
+    /// Returns the datasets that need a pass, and counts it.
+    fn begin_pass(&self) -> Vec<(DatasetId, Option<Vec<HashRange>>)> {
+        let mut requests = self.requests.lock();
+        requests.retain(|_, request| request.remaining_pass_count > 0);
+        requests.values_mut().for_each(|request| request.remaining_pass_count -= 1);
+        requests.iter().map(|(dataset_id, request)| (*dataset_id, request.ranges.clone())).collect()
     }
 }
 
-fn list_margins(ranges: &[HashRange], step: u64) -> Vec<HashRange> {
-    let list_both_margins = |&HashRange { first, last }: &HashRange| {
-        let width = ((last - first) / 2).saturating_mul(step);
-        [HashRange::new(first.saturating_sub(width), first), HashRange::new(last, last.saturating_add(width))]
+/// The stores of one dataset.
+struct Target {
+    dataset_id: DatasetId,
+    stores: Vec<Arc<OpenStore>>,
+    share: Vec<HashRange>,
+}
+
+pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
+    wait_for(&replicas.changes, || replicas.is_started().then_some(())).await;
+    let (environment, cache) = (replicas.context.environment(), &replicas.context.settings().store.column_cache);
+    let context = replicas.context.clone();
+    let read_used_columns = move || frame::decode::<UsedColumns>(&context.disk.read(PATH).ok()?).ok();
+    let mut used_columns = environment.run_blocking(read_used_columns).await.unwrap_or_default();
+    used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
+    let mut capacity_bytes = usize::MAX;
+    loop {
+        let min_bytes = cache.take_min_capacity();
+        capacity_bytes =
+            min_bytes - min_bytes.saturating_sub(capacity_bytes) / RECOVERY_DIVISOR * (RECOVERY_DIVISOR - 1);
+        let (context, targets) = (replicas.context.clone(), list_targets(&replicas));
+        if !targets.is_empty() {
+            let run_pass = move || {
+                update_used_columns(&context, &targets, &mut used_columns);
+                // A scan or the scrub that meets the same damage has it repaired.
+                warm_up_targets(&targets, &used_columns, capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR)
+                    .unwrap_or_else(|error| tracing::warn!(%error, "a warm-up could not read a replica"));
+                used_columns
+            };
+            used_columns = environment.run_blocking_at(JobPriority::Low, run_pass).await;
+        }
+        replicas.context.sleep_before_retry().await;
+        let _ = tokio::time::timeout(PASS_INTERVAL, replicas.warm_up_requests.urgent_request.notified()).await;
+    }
+}
+
+fn list_targets(replicas: &Replicas) -> Vec<Target> {
+    let (table, mut predicted_share) = (replicas.get_table(), None);
+    let predict_share = || predict_scanned_ranges(&replicas.context.catalog.get_state(), replicas.context.node_id());
+    let create_target = |(dataset_id, share): (DatasetId, Option<Vec<HashRange>>)| Target {
+        dataset_id,
+        stores: table.iter_replicas(dataset_id, HashRange::FULL).filter_map(|replica| replica.get_store()).collect(),
+        share: share.unwrap_or_else(|| predicted_share.get_or_insert_with(predict_share).clone()),
     };
-    ranges.iter().flat_map(list_both_margins).collect()
+    replicas.warm_up_requests.begin_pass().into_iter().map(create_target).collect()
+}
+
+/// Adds the columns that scans of `targets` have read, drops the old ones, and stores the result. Blocks.
+fn update_used_columns(context: &Context, targets: &[Target], used_columns: &mut UsedColumns) {
+    let (today, state) = (context.environment().get_wall_time() / MICROSECONDS_PER_DAY, context.catalog.get_state());
+    let previous_columns = used_columns.clone();
+    for Target { dataset_id, stores, .. } in targets {
+        let columns = stores.iter().flat_map(|store| store.list_used_columns());
+        used_columns.extend(columns.map(|column| ((*dataset_id, column), today)));
+    }
+    used_columns.retain(|(dataset_id, _), day| {
+        today - *day <= RETENTION_DAY_COUNT && state.get_dataset_by_id(*dataset_id).is_ok()
+    });
+    if *used_columns != previous_columns
+        && let Err(error) = context.disk.write_atomic(PATH, &frame::encode(used_columns))
+    {
+        tracing::warn!("{PATH} was not written: {error}");
+    }
+}
+
+/// Caches the shares of all `targets`, and then their margins, until the cache holds `max_bytes`. Blocks.
+fn warm_up_targets(targets: &[Target], used_columns: &UsedColumns, max_bytes: usize) -> Result<(), StorageError> {
+    let list_columns = |target: &Target| {
+        let keys = used_columns.keys().filter(|(dataset_id, _)| *dataset_id == target.dataset_id);
+        let columns = BTreeSet::from_iter(keys.map(|(_, column)| *column));
+        // Until the first query, the load has chosen the columns.
+        if columns.is_empty() {
+            target.stores.iter().flat_map(|store| store.list_cached_columns()).collect()
+        } else {
+            columns
+        }
+    };
+    let columns = Vec::from_iter(targets.iter().map(list_columns));
+    for step in MARGIN_STEPS.map(Some).into_iter().chain([None]) {
+        for (target, columns) in targets.iter().zip(&columns) {
+            let ranges = step.map_or(vec![HashRange::FULL], |step| widen_ranges(&target.share, step));
+            for store in &target.stores {
+                if !store.warm_up_ranges(&ranges, columns, max_bytes)? {
+                    return Ok(());
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Adds `step` quarters of its width to each end of each range.
+fn widen_ranges(ranges: &[HashRange], step: u64) -> Vec<HashRange> {
+    let widen_range = |&HashRange { first, last }: &HashRange| {
+        let width = ((last - first) / 4).saturating_mul(step);
+        HashRange::new(first.saturating_sub(width), last.saturating_add(width))
+    };
+    ranges.iter().map(widen_range).collect()
 }

@@ -83,7 +83,7 @@ impl<'a> Source<'a> {
     pub fn open_container(&self) -> Container {
         match self {
             Self::Slice { slice, .. } => slice.container.reopen(),
-            Self::Run { view, .. } => view.run.open_transient_reader().container,
+            Self::Run { view, .. } => view.run.open_transient_reader().into_container(),
         }
     }
 

@@ -45,7 +45,7 @@ impl<'a> SourceReader<'a> {
             Source::Run { view, .. } => {
                 let reader = view.run.open_transient_reader();
                 reader.find_blocks(range).try_for_each(|block| self.read_block(view, block, range, table))?;
-                self.last_container = Some(reader.container);
+                self.last_container = Some(reader.into_container());
                 Ok(())
             }
         }

@@ -7,9 +7,10 @@ mod slot;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
@@ -19,6 +20,13 @@ pub(crate) use slot::Pins;
 const DEFAULT_CAPACITY_BYTES: usize = 1 << 30;
 /// The allocations and the bookkeeping of an entry, besides its value.
 const ENTRY_OVERHEAD_BYTES: usize = 96;
+/// The number of random entries among which an eviction chooses.
+const EVICTION_SAMPLE_SIZE: usize = 16;
+const REPEATED_USE_COUNT: u8 = 2;
+/// An entry is stale once readers have used this many times the capacity since its last use.
+const STALE_CAPACITY_FACTOR: u64 = 4;
+/// At this time of the clock, an entry that was never used is stale.
+const START_TIME: u64 = 1 << 62;
 
 /// A value that can be cached.
 pub trait CacheValue: Send + Sync + 'static {
@@ -37,11 +45,41 @@ impl<T: Copy + Send + Sync + 'static> CacheValue for Vec<T> {
     }
 }
 
+/// Why a reader wants a value in the cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Demand {
+    /// A scan may need it some time. It is evicted first.
+    Speculative,
+    /// It is about to replace a cached value.
+    Expected,
+    Actual,
+}
+
 struct Entry<T: ?Sized> {
     is_cached: AtomicBool,
-    /// Whether a reader has used the value since it was inserted or last spared from eviction.
-    is_referenced: AtomicBool,
+    /// The actual uses, up to [`REPEATED_USE_COUNT`].
+    use_count: AtomicU8,
+    /// The cache's clock at the last use that was not speculative, or 0.
+    last_use_time: AtomicU64,
     value: T,
+}
+
+impl<T> Entry<T> {
+    fn new(value: T) -> Self {
+        Self { is_cached: false.into(), use_count: 0.into(), last_use_time: 0.into(), value }
+    }
+}
+
+/// The order in which entries are evicted, with the time of their last use.
+///
+/// In a loop over more data than fits, LRU would evict each entry just before its next use. Evicting the newest instead
+/// keeps a fixed part of the loop, so the misses are proportional to the excess.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum EvictionRank {
+    Stale(u64),
+    UsedOnce(Reverse<u64>),
+    UsedRepeatedly(u64),
+    Summary,
 }
 
 type SharedEntry = Arc<Entry<dyn CacheValue>>;
@@ -75,6 +113,8 @@ struct State {
     /// The part of `byte_count` in [summaries](CacheValue::is_summary).
     summary_bytes: usize,
     capacity_bytes: usize,
+    /// The lowest capacity since [`ColumnCache::take_min_capacity`].
+    min_capacity_bytes: usize,
     /// The state of the generator that picks candidates for eviction.
     random_state: u64,
 }
@@ -85,17 +125,31 @@ impl State {
         self.summary_bytes -= cached.count_summary_bytes();
     }
 
-    /// Removes random entries that were not referenced recently. In a loop over more data than fits, LRU and CLOCK
-    /// would evict each entry just before its next use. Drop the result after releasing the lock.
+    fn get_eviction_rank(&self, entry: &SharedEntry, now: u64) -> EvictionRank {
+        let time = entry.last_use_time.load(Ordering::Relaxed);
+        if entry.value.is_summary() && self.summary_bytes <= self.capacity_bytes / 4 * 3 {
+            EvictionRank::Summary
+        } else if now.saturating_sub(time) / STALE_CAPACITY_FACTOR > self.capacity_bytes as u64 {
+            EvictionRank::Stale(time)
+        } else if entry.use_count.load(Ordering::Relaxed) < REPEATED_USE_COUNT {
+            EvictionRank::UsedOnce(Reverse(time))
+        } else {
+            EvictionRank::UsedRepeatedly(time)
+        }
+    }
+
+    /// Removes the entries of the lowest rank in random samples. Drop the result after releasing the lock.
     #[must_use]
-    fn evict_excess(&mut self) -> Vec<CachedEntry> {
+    fn evict_excess(&mut self, now: u64) -> Vec<CachedEntry> {
         let mut evicted_entries = Vec::new();
         while self.byte_count > self.capacity_bytes {
-            self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            let index = (self.random_state >> 32) as usize % self.entries.len();
-            let entry = &self.entries[index].entry;
-            let is_protected = entry.value.is_summary() && self.summary_bytes <= self.capacity_bytes / 4 * 3;
-            if !is_protected && !entry.is_referenced.swap(false, Ordering::Relaxed) {
+            let indexes = [(); EVICTION_SAMPLE_SIZE].map(|()| {
+                self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                (self.random_state >> 32) as usize % self.entries.len()
+            });
+            let ranks =
+                indexes.into_iter().map(|index| (self.get_eviction_rank(&self.entries[index].entry, now), index));
+            if let Some((_, index)) = ranks.min().filter(|(rank, _)| *rank != EvictionRank::Summary) {
                 let cached = self.entries.swap_remove(index);
                 cached.entry.is_cached.store(false, Ordering::Relaxed);
                 self.subtract_size(&cached);
@@ -111,21 +165,37 @@ pub struct ColumnCache {
     state: Mutex<State>,
     next_owner_id: AtomicU64,
     read_bytes: AtomicU64,
+    /// Advances by the size of each value that a reader uses.
+    clock: AtomicU64,
 }
 
 impl ColumnCache {
     /// Creates an empty cache.
     pub fn new(capacity_bytes: usize) -> Self {
-        let state = State { entries: Vec::new(), byte_count: 0, summary_bytes: 0, capacity_bytes, random_state: 0 };
-        Self { state: Mutex::new(state), next_owner_id: 0.into(), read_bytes: 0.into() }
+        let state = State {
+            entries: Vec::new(),
+            byte_count: 0,
+            summary_bytes: 0,
+            capacity_bytes,
+            min_capacity_bytes: capacity_bytes,
+            random_state: 0,
+        };
+        Self { state: Mutex::new(state), next_owner_id: 0.into(), read_bytes: 0.into(), clock: START_TIME.into() }
     }
 
     /// Sets the capacity, and evicts what exceeds it.
     pub fn set_capacity(&self, capacity_bytes: usize) {
         let mut state = self.state.lock();
         state.capacity_bytes = capacity_bytes;
-        let _evicted_entries = state.evict_excess();
+        state.min_capacity_bytes = state.min_capacity_bytes.min(capacity_bytes);
+        let _evicted_entries = state.evict_excess(self.clock.load(Ordering::Relaxed));
         drop(state);
+    }
+
+    /// Returns the lowest capacity since the previous call.
+    pub fn take_min_capacity(&self) -> usize {
+        let state = &mut *self.state.lock();
+        std::mem::replace(&mut state.min_capacity_bytes, state.capacity_bytes)
     }
 
     /// Returns the current counters.
@@ -165,19 +235,27 @@ impl CacheOwner {
         self.cache.read_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
     }
 
-    /// Inserts `entry`, or marks it as referenced if the cache has it.
-    fn record_use(&self, entry: &SharedEntry) {
+    /// Inserts `entry` unless the cache has it, and records the `demand` for it.
+    fn record_use(&self, entry: &SharedEntry, demand: Demand) {
+        let byte_count = entry.value.byte_count() + ENTRY_OVERHEAD_BYTES;
+        let used_bytes = if demand == Demand::Actual { byte_count as u64 } else { 0 };
+        let now = self.cache.clock.fetch_add(used_bytes, Ordering::Relaxed);
+        if demand != Demand::Speculative {
+            entry.last_use_time.store(now, Ordering::Relaxed);
+        }
+        if demand == Demand::Actual && entry.use_count.load(Ordering::Relaxed) < REPEATED_USE_COUNT {
+            entry.use_count.fetch_add(1, Ordering::Relaxed);
+        }
         if entry.is_cached.swap(true, Ordering::Relaxed) {
-            return entry.is_referenced.store(true, Ordering::Relaxed);
+            return;
         }
         self.has_inserted.store(true, Ordering::Relaxed);
-        let byte_count = entry.value.byte_count() + ENTRY_OVERHEAD_BYTES;
         let cached = CachedEntry { entry: entry.clone(), owner_id: self.id, byte_count };
         let mut state = self.cache.state.lock();
         state.summary_bytes += cached.count_summary_bytes();
         state.entries.push(cached);
         state.byte_count += byte_count;
-        let _evicted_entries = state.evict_excess();
+        let _evicted_entries = state.evict_excess(now);
         drop(state);
     }
 }

@@ -1,12 +1,13 @@
 //! Finds or loads a cached value, and keeps it alive for a reader.
 
 use std::fmt;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use super::{CacheOwner, CacheValue, Entry, SharedEntry};
+use super::{CacheOwner, CacheValue, Demand, Entry, SharedEntry};
 use crate::Result;
 
 /// Refers to one value while it is in memory. Use a slot with one run only.
@@ -16,6 +17,12 @@ impl<T> CacheSlot<T> {
     /// Returns whether the value is in memory, so that using it would read nothing.
     pub(crate) fn is_loaded(&self) -> bool {
         self.0.try_lock().is_some_and(|entry| entry.strong_count() > 0)
+    }
+
+    /// Returns whether the value is in memory and a reader has actually needed it.
+    pub(crate) fn was_used(&self) -> bool {
+        let entry = self.0.try_lock().and_then(|entry| entry.upgrade());
+        entry.is_some_and(|entry| entry.use_count.load(Ordering::Relaxed) > 0)
     }
 }
 
@@ -42,14 +49,14 @@ impl Pins {
     pub fn get_or_load<T: CacheValue>(
         &self,
         slot: &CacheSlot<T>,
-        owner: Option<&CacheOwner>,
+        owner: Option<(&CacheOwner, Demand)>,
         load: impl FnOnce() -> Result<T>,
     ) -> Result<&T> {
         let mut weak_entry = slot.0.lock();
         if !self.0.lock().contains_key(&weak_entry.as_ptr().addr()) {
             let entry = match weak_entry.upgrade() {
                 Some(entry) => entry,
-                None => Arc::new(Entry { is_cached: false.into(), is_referenced: false.into(), value: load()? }),
+                None => Arc::new(Entry::new(load()?)),
             };
             *weak_entry = Arc::downgrade(&entry);
             self.insert(entry, owner);
@@ -59,9 +66,14 @@ impl Pins {
         Ok(unsafe { &(*weak_entry.as_ptr()).value })
     }
 
-    fn insert(&self, entry: SharedEntry, owner: Option<&CacheOwner>) {
-        if let Some(owner) = owner {
-            owner.record_use(&entry);
+    /// Returns whether the value of `slot` is among these.
+    pub fn contains<T>(&self, slot: &CacheSlot<T>) -> bool {
+        slot.0.try_lock().is_some_and(|entry| self.0.lock().contains_key(&entry.as_ptr().addr()))
+    }
+
+    fn insert(&self, entry: SharedEntry, owner: Option<(&CacheOwner, Demand)>) {
+        if let Some((owner, demand)) = owner {
+            owner.record_use(&entry, demand);
         }
         self.0.lock().insert(Arc::as_ptr(&entry).addr(), entry);
     }

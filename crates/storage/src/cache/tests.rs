@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use super::{CacheOwner, CacheSlot, ColumnCache, ENTRY_OVERHEAD_BYTES, Pins};
+use super::{CacheOwner, CacheSlot, ColumnCache, Demand, ENTRY_OVERHEAD_BYTES, Pins};
 use crate::{Result, StorageError};
 
 const VALUE_BYTES: usize = 1000;
@@ -12,7 +12,7 @@ fn create_cache(value_count: usize) -> (Arc<ColumnCache>, CacheOwner) {
 }
 
 /// Reads each of `slots` with a reader of its own, and returns the number of loads.
-fn count_loads(slots: &[CacheSlot<Vec<u8>>], owner: Option<&CacheOwner>) -> usize {
+fn count_loads(slots: &[CacheSlot<Vec<u8>>], owner: Option<(&CacheOwner, Demand)>) -> usize {
     let mut load_count = 0;
     for slot in slots {
         let load = || Ok(vec![0; VALUE_BYTES]).inspect(|_| load_count += 1);
@@ -28,7 +28,7 @@ fn create_slots(count: usize) -> Vec<CacheSlot<Vec<u8>>> {
 #[test]
 fn a_pinned_value_outlives_its_eviction_and_is_shared() -> Result<()> {
     let ((cache, owner), slot, pins) = (create_cache(1), CacheSlot::default(), Pins::default());
-    let value = pins.get_or_load(&slot, Some(&owner), || Ok(vec![7u8; VALUE_BYTES]))?;
+    let value = pins.get_or_load(&slot, Some((&owner, Demand::Actual)), || Ok(vec![7u8; VALUE_BYTES]))?;
     cache.set_capacity(0);
     assert_eq!(cache.get_statistics().byte_count, 0);
     assert_eq!(Pins::default().get_or_load(&slot, None, || unreachable!())?, value);
@@ -47,23 +47,42 @@ fn a_failed_load_is_repeated() {
 #[test]
 fn reads_without_an_owner_evict_nothing() {
     let ((_, owner), cached_slots) = (create_cache(10), create_slots(10));
-    assert_eq!(count_loads(&cached_slots, Some(&owner)), 10);
+    assert_eq!(count_loads(&cached_slots, Some((&owner, Demand::Actual))), 10);
     assert_eq!(count_loads(&create_slots(100), None), 100);
-    assert_eq!(count_loads(&cached_slots, Some(&owner)), 0);
+    assert_eq!(count_loads(&cached_slots, Some((&owner, Demand::Actual))), 0);
 }
 
 #[test]
-fn a_loop_slightly_larger_than_the_cache_mostly_hits() {
-    let ((_, owner), slots) = (create_cache(1000), create_slots(1100));
-    let load_counts: Vec<usize> = (0..5).map(|_| count_loads(&slots, Some(&owner))).collect();
-    assert!(load_counts[4] < 400, "{load_counts:?}");
+fn a_loop_larger_than_the_cache_misses_little_more_than_the_excess() {
+    for (slot_count, max_load_count) in [(1100, 170), (1500, 650), (2000, 1200)] {
+        let ((_, owner), slots) = (create_cache(1000), create_slots(slot_count));
+        let load_counts: Vec<usize> = (0..12).map(|_| count_loads(&slots, Some((&owner, Demand::Actual)))).collect();
+        assert!(load_counts[11] < max_load_count, "{load_counts:?}");
+    }
+}
+
+#[test]
+fn speculative_values_are_evicted_before_those_in_use() {
+    let ((_, owner), used_slots) = (create_cache(1000), create_slots(500));
+    count_loads(&used_slots, Some((&owner, Demand::Actual)));
+    count_loads(&create_slots(2000), Some((&owner, Demand::Speculative)));
+    assert_eq!(count_loads(&used_slots, Some((&owner, Demand::Actual))), 0);
+}
+
+#[test]
+fn a_new_loop_replaces_an_old_one() {
+    let (_, owner) = create_cache(1000);
+    for slots in [create_slots(1000), create_slots(500)] {
+        let load_counts: Vec<usize> = (0..12).map(|_| count_loads(&slots, Some((&owner, Demand::Actual)))).collect();
+        assert!(load_counts[11] == 0 && load_counts.iter().sum::<usize>() < 3 * slots.len(), "{load_counts:?}");
+    }
 }
 
 #[test]
 fn dropping_an_owner_frees_only_its_entries() {
     let ((cache, owner), slots) = (create_cache(10), create_slots(4));
-    count_loads(&slots[..1], Some(&owner));
-    count_loads(&slots[1..], Some(&CacheOwner::new(&cache)));
+    count_loads(&slots[..1], Some((&owner, Demand::Actual)));
+    count_loads(&slots[1..], Some((&CacheOwner::new(&cache), Demand::Actual)));
     assert_eq!(cache.get_statistics().byte_count, VALUE_BYTES + ENTRY_OVERHEAD_BYTES);
     assert_eq!(Vec::from_iter(slots.iter().map(CacheSlot::is_loaded)), [true, false, false, false]);
 }
@@ -83,8 +102,8 @@ fn a_summary_outlasts_a_loop_over_many_columns() -> Result<()> {
     }
 
     let ((cache, owner), slot) = (create_cache(10), CacheSlot::default());
-    Pins::default().get_or_load(&slot, Some(&owner), || Ok(Summary))?;
-    count_loads(&create_slots(1000), Some(&owner));
+    Pins::default().get_or_load(&slot, Some((&owner, Demand::Actual)), || Ok(Summary))?;
+    count_loads(&create_slots(1000), Some((&owner, Demand::Actual)));
     assert!(slot.is_loaded());
     cache.set_capacity(VALUE_BYTES);
     assert!(!slot.is_loaded());

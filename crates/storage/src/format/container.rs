@@ -38,7 +38,7 @@ pub(crate) struct ColumnDescriptor {
     pub(super) checksum: u32,
     /// The verified and padded bytes, if the container is a file.
     #[serde(skip)]
-    pub(super) slot: CacheSlot<Vec<u8>>,
+    pub slot: CacheSlot<Vec<u8>>,
 }
 
 impl ColumnDescriptor {
@@ -50,6 +50,12 @@ impl ColumnDescriptor {
     /// Returns whether the column was read from a file and is still in memory.
     pub fn is_cached(&self) -> bool {
         self.slot.is_loaded()
+    }
+
+    /// Returns the offsets of the column's bytes, which a damaged descriptor may put beyond the container.
+    pub fn get_byte_range(&self) -> Range<usize> {
+        let byte_count = if self.packing.is_valid() { self.packing.byte_count() } else { 0 };
+        self.offset..self.offset.saturating_add(byte_count)
     }
 
     /// Describes `len` copies of `value`, which take no bytes.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crc32c::crc32c;
 
 use super::container::PAGE_BYTES;
-use crate::cache::{CacheOwner, Pins};
+use crate::cache::{CacheOwner, Demand, Pins};
 use crate::{CacheSlot, ColumnCache, DiskReader, PADDING_BYTES, Result, StorageError, WithPath};
 
 thread_local! {
@@ -72,7 +72,7 @@ impl ContainerFile {
         &self,
         range: Range<usize>,
         pins: &'a Pins,
-        owner: Option<&CacheOwner>,
+        owner: Option<(&CacheOwner, Demand)>,
         name: &str,
     ) -> Result<&'a [u8]> {
         let page_indexes = range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES);

@@ -5,6 +5,7 @@
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use crc32c::crc32c_append;
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::container::{ColumnDescriptor, Magic, TRAILER_BYTES, Trailer};
 use super::container_file::ContainerFile;
-use crate::cache::Pins;
+use crate::cache::{Demand, Pins};
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing};
 use crate::{CacheSlot, CacheValue, ColumnCache, DiskReader, Result, StorageError};
 
@@ -151,8 +152,20 @@ impl StoredContainer {
 pub(crate) enum Retention {
     /// They stay in the cache.
     Cached,
+    /// They stay in the cache, although the reader does not need them itself.
+    Preloaded(Demand),
     /// They are freed, unless another reader has them. A pass over all data thus evicts nothing.
     Transient,
+}
+
+impl Retention {
+    fn get_demand(self) -> Option<Demand> {
+        match self {
+            Self::Cached => Some(Demand::Actual),
+            Self::Preloaded(demand) => Some(demand),
+            Self::Transient => None,
+        }
+    }
 }
 
 /// One reader of a container. The columns that it has read stay in memory until it is dropped.
@@ -161,6 +174,7 @@ pub(crate) struct Container {
     stored: Arc<StoredContainer>,
     retention: Retention,
     pins: Pins,
+    has_missed: AtomicBool,
 }
 
 impl Deref for Container {
@@ -173,7 +187,18 @@ impl Deref for Container {
 
 impl Container {
     pub fn new(stored: Arc<StoredContainer>, retention: Retention) -> Self {
-        Self { stored, retention, pins: Pins::default() }
+        Self { stored, retention, pins: Pins::default(), has_missed: false.into() }
+    }
+
+    /// Returns the file, if this reader has added a value of it to the cache.
+    pub fn get_missed_file(&self) -> Option<&dyn DiskReader> {
+        let Content::File(file) = &self.stored.content else { return None };
+        (self.retention != Retention::Transient && self.has_missed.load(Ordering::Relaxed)).then_some(&*file.reader)
+    }
+
+    /// Returns whether this reader has used the value of `slot`.
+    pub fn has_used<T>(&self, slot: &CacheSlot<T>) -> bool {
+        self.pins.contains(slot)
     }
 
     /// Returns a transient reader of the same container that has read nothing yet.
@@ -212,7 +237,7 @@ impl Container {
         let first_index = indexes.start.min(end_index) / 8 * 8;
         let packing = Packing { len: end_index - first_index, ..column.packing };
         let start = range.start + first_index / 8 * packing.width as usize;
-        let owner = (self.retention == Retention::Cached).then_some(&file.cache);
+        let owner = self.retention.get_demand().map(|demand| (&file.cache, demand));
         let bytes = file.read_pages(start..start + packing.byte_count(), &self.pins, owner, &self.name)?;
         Ok((PackedColumn::new(bytes, packing), indexes.start - first_index))
     }
@@ -236,12 +261,15 @@ impl Container {
 
     #[inline]
     fn get_or_load<T: CacheValue>(&self, slot: &CacheSlot<T>, load: impl FnOnce() -> Result<T>) -> Result<&T> {
-        let (pins, owner) = match (&self.stored.content, self.retention) {
-            (_, Retention::Transient) => (&self.pins, None),
-            (Content::Memory { computed_values, .. }, Retention::Cached) => (computed_values, None),
-            (Content::File(file), Retention::Cached) => (&self.pins, Some(&file.cache)),
+        let (pins, owner) = match (&self.stored.content, self.retention.get_demand()) {
+            (_, None) => (&self.pins, None),
+            (Content::Memory { computed_values, .. }, Some(_)) => (computed_values, None),
+            (Content::File(file), Some(demand)) => (&self.pins, Some((&file.cache, demand))),
         };
-        pins.get_or_load(slot, owner, load)
+        pins.get_or_load(slot, owner, || {
+            self.has_missed.store(true, Ordering::Relaxed);
+            load()
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! Borrowed views of the blocks and sections of a run.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use userseq_model::HashRange;
 
@@ -21,6 +22,7 @@ pub struct Block<'a> {
 impl<'a> Block<'a> {
     #[inline]
     pub(super) fn new(run: &'a RunReader, index: usize) -> Self {
+        run.last_block.store(index, Ordering::Relaxed);
         Self { run, index, descriptor: &run.footer.blocks[index] }
     }
 

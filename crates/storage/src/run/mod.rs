@@ -4,6 +4,7 @@ mod block;
 mod dictionary;
 mod entry_dictionaries;
 mod index;
+mod read_ahead;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod values;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 pub use block::{Block, Section};
 use bytes::Bytes;
@@ -104,6 +106,8 @@ pub struct Run {
     entry_count: usize,
     /// By property. Empty unless the run is of format 1 or 2.
     legacy_orders: Vec<CacheSlot<LegacyOrder>>,
+    /// The index of the block that a reader last found uncached.
+    last_missed_block: AtomicUsize,
 }
 
 impl Run {
@@ -148,6 +152,7 @@ impl Run {
             entry_count,
             legacy_orders,
             recent_filters: RecentFilters::default(),
+            last_missed_block: usize::MAX.into(),
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use userseq_model::HashRange;
 
@@ -16,17 +17,24 @@ use crate::{CacheSlot, CacheValue, Result};
 pub struct RunReader {
     run: Arc<Run>,
     pub(crate) container: Container,
+    /// The index of the block that was opened last.
+    pub(super) last_block: AtomicUsize,
 }
 
 impl Run {
     /// Returns a reader whose columns stay in the node's cache.
     pub fn open_reader(self: &Arc<Self>) -> RunReader {
-        RunReader { run: self.clone(), container: Container::new(self.stored.clone(), Retention::Cached) }
+        self.open_reader_with(Retention::Cached)
     }
 
     /// Returns a reader that adds nothing to the node's cache, for data that will not be read again soon.
     pub fn open_transient_reader(self: &Arc<Self>) -> RunReader {
-        RunReader { run: self.clone(), container: Container::new(self.stored.clone(), Retention::Transient) }
+        self.open_reader_with(Retention::Transient)
+    }
+
+    pub(crate) fn open_reader_with(self: &Arc<Self>, retention: Retention) -> RunReader {
+        let container = Container::new(self.stored.clone(), retention);
+        RunReader { run: self.clone(), container, last_block: usize::MAX.into() }
     }
 }
 
@@ -39,6 +47,12 @@ impl Deref for RunReader {
 }
 
 impl RunReader {
+    /// Returns the container, which keeps the columns that were read.
+    pub(crate) fn into_container(mut self) -> Container {
+        let unused_container = self.container.reopen();
+        std::mem::replace(&mut self.container, unused_container)
+    }
+
     /// Returns the block at `index`, without reading any column.
     #[inline]
     pub fn read_block(&self, index: usize) -> Result<Block<'_>> {

@@ -35,6 +35,7 @@ use layer::Layer;
 use manifest::Manifest;
 use state::State;
 pub use transfer::{Export, Installer};
+pub use warm_up::ColumnId;
 
 use crate::error::WithPath;
 use crate::sync::{Condvar, Mutex};

@@ -55,7 +55,12 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
     store.compact()?;
     assert_eq!(scan_range(&store, &cache, FIRST_HALF)?, 0);
     assert!(scan_range(&store, &cache, last_hashes)? > 0);
-    Store::warm_up_ranges(&[&store], &[HashRange::FULL])?;
+    assert!(!store.warm_up_ranges(
+        &[HashRange::FULL],
+        &store.list_used_columns(),
+        cache.get_statistics().byte_count
+    )?);
+    assert!(store.warm_up_ranges(&[HashRange::FULL], &store.list_used_columns(), usize::MAX)?);
     assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
     Ok(())
 }
