@@ -10,7 +10,7 @@ use userseq_model::{Error, HashRange};
 use userseq_storage::{Snapshot, StorageError};
 
 use crate::memory::{Reservation, describe_exceeded_budget};
-use crate::tail::Tail;
+use crate::tail::{ScanProgress, Tail};
 
 /// Why a scan produced no partial aggregate.
 #[derive(Debug, thiserror::Error)]
@@ -90,7 +90,8 @@ impl ScanControl {
         self
     }
 
-    pub(crate) fn get_arrival_time(&self) -> Duration {
+    /// Returns the time that [`Self::with_arrival_time`] has set, or zero.
+    pub fn get_arrival_time(&self) -> Duration {
         self.0.arrival_time.get().copied().unwrap_or_default()
     }
 
@@ -108,10 +109,10 @@ impl ScanControl {
         self.0.is_cancelled.store(true, Ordering::Relaxed);
     }
 
-    /// Makes the scan skip some of the users from `min_hash` on that it has not reached, if enough remain. Returns the
-    /// last hash that it keeps then.
-    pub fn shorten(&self, min_hash: u64) -> Option<u64> {
-        self.lock_tail().release_units(min_hash)
+    /// Makes the scan skip its last units. `choose_count` returns how many at most, and the lowest hash at which they
+    /// may start. Returns the hashes that the scan no longer covers, if any.
+    pub fn shorten(&self, choose_count: impl FnOnce(ScanProgress) -> (usize, u64)) -> Option<HashRange> {
+        self.lock_tail().release_units(choose_count)
     }
 
     /// Returns the parts of the `inputs` of a finished scan that its result covers.

@@ -31,3 +31,4 @@ pub use engine::Engine;
 pub use memory::{MemoryPool, Reservation};
 pub use partial::Partial;
 pub use request::{Outcome, ScanRequest};
+pub use tail::ScanProgress;

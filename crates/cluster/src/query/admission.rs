@@ -118,7 +118,7 @@ impl Admission {
 
     /// Lets the shares of later queries follow the speeds that the first round of a query has shown.
     pub fn report_scans(&self, cost: &Cost) {
-        if let Some(sample) = SpeedSample::new(&cost.scans, &cost.hedged_nodes) {
+        if let Some(sample) = SpeedSample::new(&cost.scans, &cost.bypassed_nodes) {
             self.send_update(self.list_queue_nodes().first(), Update::AddSample(sample));
         }
     }

@@ -59,11 +59,14 @@ impl Tree {
             let reason = self.wait_until_failed(&call.peer, &node_error, FAILOVER_SILENCE).await;
             // The silence counts while the call is rerouted, so that the waits of nested failovers do not add up.
             let abandonment = pin!(self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE));
-            match select(pin!(self.reroute_call(round, call, exclusions, reason)), abandonment).await {
-                Either::Left((Err(error), abandonment)) => abandonment.map(|_| Err(error)).await,
-                Either::Left((outcome, _)) => outcome,
-                Either::Right((_, rerouted_call)) => rerouted_call.await,
-            }
+            let mut aggregate =
+                match select(pin!(self.reroute_call(round, call, exclusions, reason)), abandonment).await {
+                    Either::Left((Err(error), abandonment)) => abandonment.map(|_| Err(error)).await,
+                    Either::Left((outcome, _)) => outcome,
+                    Either::Right((_, rerouted_call)) => rerouted_call.await,
+                }?;
+            aggregate.cost.bypassed_nodes.extend((!call.is_delegation).then_some(call.peer.id));
+            Ok(aggregate)
         };
         let hedge = async {
             let extra_delay = HEAVY_USER_HEDGE_DELAY * call.has_heavy_user().into()
@@ -114,7 +117,7 @@ impl Tree {
         // A delegate is as slow as the slowest node below it, and a heavy user needs all of its replicas.
         if !call.is_delegation && !call.has_heavy_user() {
             self.health.record_slow_call(&call.peer);
-            aggregate.cost.hedged_nodes.push(call.peer.id);
+            aggregate.cost.bypassed_nodes.push(call.peer.id);
         }
         Some(aggregate)
     }

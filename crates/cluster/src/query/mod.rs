@@ -13,6 +13,7 @@ mod balancer;
 mod calls;
 mod executor;
 mod health;
+mod helping;
 mod plan;
 mod planner;
 mod protocol;

@@ -1,6 +1,6 @@
 //! Turns [shares](super::plan) into calls, by what this node knows of the catalog and of the health of its peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use userseq_model::{Error, ErrorCode, HashRange, Result};
 use userseq_runtime::{NodeId, Peer};
 
 use super::health::HealthMonitor;
-use super::plan::{FAN_OUT, Rank, Share, Successor, coalesce_ranges, cut_subtrees, divide_ranges, list_delegates};
+use super::plan::{FAN_OUT, Rank, Share, coalesce_ranges, cut_subtrees, divide_ranges, list_delegates};
 use super::protocol::{DatasetSize, Round};
 use super::scan_slots::Priority;
 use crate::context::Context;
@@ -79,18 +79,21 @@ impl Planner {
         calls.map_err(|range| describe_exhaustion(range, exclusions))
     }
 
-    /// Returns the end of `share` that its successor may take over, if that is healthy.
-    pub fn find_takeover_range(&self, share: &Share, exclusions: &Exclusions) -> Option<HashRange> {
+    /// Returns the other healthy replicas of any part of `share`.
+    pub fn list_helpers(&self, share: &Share, exclusions: &Exclusions) -> Vec<Peer> {
         let view = View { state: self.context.catalog.get_state(), health: &self.health, exclusions };
-        let Successor { node_id, max_width } =
-            share.successor.filter(|next| view.get_rank(next.node_id) == Rank::Healthy)?;
-        let last_range = *share.ranges.last()?;
-        let partitions = view.state.placement.find_partitions(last_range).iter().rev();
-        let first_partition = partitions.take_while(|partition| partition.replicas.contains(&node_id)).last()?;
-        Some(HashRange::new(
-            first_partition.range.first.max(last_range.first).max(last_range.last.saturating_sub(max_width)),
-            last_range.last,
-        ))
+        let partitions = share.ranges.iter().flat_map(|range| view.state.placement.find_partitions(*range));
+        let node_ids = BTreeSet::from_iter(partitions.flat_map(|partition| partition.replicas.iter().copied()));
+        let is_helper = |node_id: &NodeId| *node_id != share.node_id && view.get_rank(*node_id) == Rank::Healthy;
+        node_ids.into_iter().filter(is_helper).filter_map(|node_id| view.state.get_peer(node_id).cloned()).collect()
+    }
+
+    pub fn is_replica(&self, node_id: NodeId, hash: u64) -> bool {
+        let placement = &self.context.catalog.get_state().placement;
+        placement
+            .find_partitions(HashRange::new(hash, hash))
+            .iter()
+            .any(|partition| partition.replicas.contains(&node_id))
     }
 }
 

@@ -9,8 +9,9 @@ use tokio::time::Instant;
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Partial, Reservation, ScanRequest};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange, Result};
-use userseq_runtime::{NodeId, Request, frame};
+use userseq_runtime::{NodeId, Peer, Request, frame};
 
+use super::helping::Offer;
 use super::plan::{Share, coalesce_ranges};
 use super::scan_slots::Priority;
 
@@ -65,17 +66,31 @@ impl Request for Gather {
     type Response = std::result::Result<Aggregate<Bytes>, Failure>;
 }
 
-/// Asks a scan to give up some of the users from `min_hash` on that it has not reached.
+/// Asks a helper to shorten a scan of `ranges` on `straggler`, and to scan what that gives up.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TakeOver {
+    pub round: Round,
+    pub straggler: Peer,
+    pub scan_id: u64,
+    pub ranges: Vec<HashRange>,
+}
+
+impl Request for TakeOver {
+    const SERVICE: &'static str = "query.take_over";
+    type Response = std::result::Result<Option<Aggregate<Bytes>>, Failure>;
+}
+
+/// Asks a scan to give up some of the users that it has not reached.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ShortenScan {
     pub scan_id: u64,
-    pub min_hash: u64,
+    pub offer: Offer,
 }
 
 impl Request for ShortenScan {
     const SERVICE: &'static str = "query.shorten_scan";
-    /// The last hash that the scan keeps, if it gave up any.
-    type Response = Option<u64>;
+    /// The hashes that the scan gave up, if any.
+    type Response = Option<HashRange>;
 }
 
 /// Tests whether a node responds.
@@ -107,10 +122,9 @@ impl Failure {
 #[derive(Serialize, Deserialize)]
 pub(super) struct ScanRecord {
     pub share: Share,
-    /// The wall time without the waits for the snapshot, other scans and the disk, or 0 if it says nothing of the node's speed.
+    /// The wall time without the waits for the snapshot, for other scans and for a cache that is merely cold, or 0 if it
+    /// says nothing of the node's speed.
     pub busy_seconds: f64,
-    /// The wall time with those waits.
-    pub elapsed_seconds: f64,
 }
 
 /// What it took to compute an aggregate.
@@ -118,8 +132,8 @@ pub(super) struct ScanRecord {
 pub(super) struct Cost {
     pub cpu_seconds: f64,
     pub scans: Vec<ScanRecord>,
-    /// The nodes whose scans lost to a hedge, and so have no record.
-    pub hedged_nodes: Vec<NodeId>,
+    /// The nodes whose scans lost to a hedge or a failover, and so have no record.
+    pub bypassed_nodes: Vec<NodeId>,
     pub takeover_count: u64,
     pub bytes_sent: u64,
     pub largest_reply_bytes: u64,
@@ -132,7 +146,7 @@ impl Cost {
         self.critical_path = other.critical_path;
         self.cpu_seconds += other.cpu_seconds;
         self.scans.extend(other.scans);
-        self.hedged_nodes.extend(other.hedged_nodes);
+        self.bypassed_nodes.extend(other.bypassed_nodes);
         self.takeover_count += other.takeover_count;
         self.bytes_sent += other.bytes_sent;
         self.largest_reply_bytes = self.largest_reply_bytes.max(other.largest_reply_bytes);

@@ -51,7 +51,7 @@ impl ScanSlots {
     }
 
     /// Returns the number of running scans whose query arrived no later than `arrival_time`.
-    fn count_scans_until(&self, arrival_time: Duration) -> usize {
+    pub fn count_scans_until(&self, arrival_time: Duration) -> usize {
         self.arrival_times.lock().iter().filter_map(Weak::upgrade).filter(|time| **time <= arrival_time).count()
     }
 

@@ -12,9 +12,9 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ScanControl, ScanError};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange};
-use userseq_runtime::{Environment, NodeId};
 use userseq_storage::Snapshot;
 
+use super::helping::{FinishedScan, Offer, ScanHistory};
 use super::plan::{Share, coalesce_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots};
@@ -30,14 +30,13 @@ const OUTPUT_IDLE_PERIOD: Duration = Duration::from_secs(10);
 type Sources = Arc<[(Snapshot, HashRange)]>;
 
 pub(super) struct Scanner {
-    environment: Environment,
-    node_id: NodeId,
-    address: String,
+    context: Arc<Context>,
     replicas: Arc<Replicas>,
     engine: Arc<Engine>,
     slots: ScanSlots,
     /// The scans that may be shortened, by id.
     controls: Mutex<BTreeMap<u64, ScanControl>>,
+    history: Mutex<ScanHistory>,
     /// Half is divided among the scan slots. The other half goes to one scan at a time that outgrew its share.
     memory_bytes: usize,
     large_scan_slot: Arc<Semaphore>,
@@ -58,18 +57,17 @@ impl Drop for RunningScan<'_> {
 }
 
 impl Scanner {
-    pub fn new(context: &Context, replicas: Arc<Replicas>) -> Self {
+    pub fn new(context: &Arc<Context>, replicas: Arc<Replicas>) -> Self {
         let memory_bytes = context.config.get_scan_byte_limit() as usize;
         let engine = Arc::new(Engine::new(context.config.thread_count).with_memory_limit(memory_bytes));
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         Self {
-            environment: context.environment().clone(),
-            node_id: context.node_id(),
-            address: context.rpc.address().to_owned(),
+            context: Arc::clone(context),
             replicas,
             engine,
             slots: ScanSlots::new(),
             controls: Mutex::default(),
+            history: Mutex::default(),
             memory_bytes,
             large_scan_slot: Arc::new(Semaphore::new(1)),
         }
@@ -83,9 +81,31 @@ impl Scanner {
         self.slots.count_running_scans()
     }
 
-    /// Returns the last hash that the scan keeps, if it has given up some.
-    pub fn shorten_scan(&self, request: &ShortenScan) -> Option<u64> {
-        self.controls.lock().get(&request.scan_id)?.shorten(request.min_hash)
+    /// Returns what this node can take over for `round`, unless it has an older scan to do or its cache is too small.
+    pub fn offer_help(&self, round: &Round) -> Option<Offer> {
+        if self.slots.count_scans_until(round.arrival_time) > 0 || self.has_cache_pressure() {
+            return None;
+        }
+        let placement = &self.context.catalog.get_state().placement;
+        let partitions =
+            placement.partitions.iter().filter(|partition| partition.replicas.contains(&self.context.node_id()));
+        self.history
+            .lock()
+            .create_offer(round.arrival_time, coalesce_ranges(partitions.map(|partition| partition.range).collect()))
+    }
+
+    /// Returns the hashes that the scan has given up, if any.
+    pub fn shorten_scan(&self, ShortenScan { scan_id, offer }: &ShortenScan) -> Option<HashRange> {
+        let control = self.controls.lock().get(scan_id)?.clone();
+        let is_oldest = self.slots.count_scans_until(control.get_arrival_time()) <= 1;
+        let own_seconds =
+            Some(control.get_pool_usage().service_time.as_secs_f64()).filter(|seconds| is_oldest && *seconds > 0.0);
+        control.shorten(|progress| offer.choose_units(progress, own_seconds))
+    }
+
+    fn has_cache_pressure(&self) -> bool {
+        let statistics = self.context.settings().store.column_cache.get_statistics();
+        self.history.lock().has_cache_pressure(statistics.displaced_bytes)
     }
 
     /// Scans `share`, or refuses unless this node holds exactly the round's snapshot of all of it.
@@ -110,7 +130,7 @@ impl Scanner {
         }
         let (partial, cpu_seconds, usage) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
         let mut critical_path = CriticalPath {
-            node: self.address.clone(),
+            node: self.context.rpc.address().to_owned(),
             snapshot_seconds: snapshot_time.as_secs_f64(),
             queue_seconds: (slot_time + usage.queue_time).as_secs_f64(),
             disk_seconds: usage.disk_time.as_secs_f64(),
@@ -119,20 +139,25 @@ impl Scanner {
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
         tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
-        if share.successor.is_some() && round.priority == Priority::FirstRound {
-            self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, !usage.disk_time.is_zero());
+        let has_missed_cache = !usage.disk_time.is_zero();
+        // Moving a share away from a node that is merely cold would make its neighbours cold.
+        let lasting_disk_seconds = if self.has_cache_pressure() { critical_path.disk_seconds } else { 0.0 };
+        let is_first_round = round.priority == Priority::FirstRound;
+        let busy_seconds = if is_first_round { critical_path.scan_seconds + lasting_disk_seconds } else { 0.0 };
+        if is_first_round && share.is_divisible {
+            self.replicas.warm_up_requests.record_scan(round.dataset_id, &share.ranges, has_missed_cache);
         }
-        let busy_seconds = match round.priority {
-            Priority::FirstRound => critical_path.scan_seconds,
-            _ => 0.0,
-        };
-        let share = Share { node_id: self.node_id, ranges: Vec::clone(&ranges), successor: None, ..share };
-        let cost = Cost {
-            cpu_seconds,
-            scans: vec![ScanRecord { share, busy_seconds, elapsed_seconds: start.elapsed().as_secs_f64() }],
-            critical_path,
-            ..Cost::default()
-        };
+        let share = Share { node_id: self.context.node_id(), ranges: Vec::clone(&ranges), ..share };
+        if is_first_round && share.is_divisible {
+            let seconds = critical_path.scan_seconds + critical_path.disk_seconds;
+            self.history.lock().add_scan(FinishedScan {
+                arrival_time: round.arrival_time,
+                width: share.sum_widths(),
+                seconds,
+            });
+        }
+        let cost =
+            Cost { cpu_seconds, scans: vec![ScanRecord { share, busy_seconds }], critical_path, ..Cost::default() };
         Ok(Aggregate { partial, ranges, cost })
     }
 
@@ -165,7 +190,7 @@ impl Scanner {
                 .scan(&request, &inputs, &control)
                 .map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
         };
-        let outcome = self.environment.run_blocking(job).await;
+        let outcome = self.context.environment().run_blocking(job).await;
         *sources = running.control.list_kept_inputs(sources).into();
         outcome
     }

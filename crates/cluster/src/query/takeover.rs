@@ -1,31 +1,34 @@
-//! Lets a replica that has finished its share take over the end of its predecessor's (work stealing).
+//! Lets the replicas that have finished their shares take over the end of a straggler's (work stealing).
 //!
-//! The caller of both asks the straggler to shorten its scan, and sends the released range to the successor. Unlike a
-//! hedge this repeats no work, and it reads only data beside the successor's own share, which is usually cached.
+//! The caller of the straggler asks the other replicas of its last hashes to help. A *helper* that is free asks the
+//! straggler to shorten its scan, and scans what that [releases](super::helping). Unlike a hedge this repeats no work.
 //!
-//! Invariant: the straggler's reply says which ranges it has scanned, and the caller gathers the rest. So a lost or
-//! repeated request to shorten cannot lose or double a user.
+//! Invariant: every reply says which ranges it has scanned, and the caller gathers the rest. So a lost or repeated
+//! request to shorten cannot lose or double a user.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::stream::{FuturesUnordered, StreamExt};
+use futures::{FutureExt, future};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use userseq_model::HashRange;
 use userseq_runtime::{NodeId, Peer};
 
 use super::health::FAILOVER_SILENCE;
-use super::plan::Share;
+use super::plan::{Share, subtract_ranges};
 use super::planner::{Call, Exclusions};
-use super::protocol::{Aggregate, Failure, Round, ShortenScan, Task};
+use super::protocol::{Aggregate, Failure, Round, ShortenScan, TakeOver, Task};
 use super::scan_slots::Priority;
 use super::tree::Tree;
 
-/// A straggler is shortened once it is this far behind, and a fraction of the time so far. The second bound makes
+/// A helper is asked once it has been done for this long, and for a fraction of the time so far. The second bound makes
 /// takeovers rare while queries queue, when their fixed cost would lengthen the queue.
 const MIN_LAG: Duration = Duration::from_millis(15);
-const LAG_DIVISOR: u32 = 5;
+const LAG_DIVISOR: u32 = 10;
+/// A helper that took nothing is asked again after this many such lags.
+const RETRY_LAG_COUNT: u32 = 2;
 
 /// The progress of the calls that one node makes together.
 pub(super) struct Siblings {
@@ -46,17 +49,20 @@ impl Siblings {
         self.completions.get(&node_id).inspect(|completion| _ = completion.set(()));
     }
 
-    /// Waits until half of the calls have been completed, and that to `node_id` if there is one.
-    async fn wait_until_free(&self, node_id: NodeId) {
-        self.median_time.wait().await;
-        if let Some(completion) = self.completions.get(&node_id) {
-            completion.wait().await;
+    /// Waits until `node_id` is probably free, and then for `lag_count` lags.
+    async fn wait_for_helper(&self, node_id: NodeId, lag_count: u32) {
+        match self.completions.get(&node_id) {
+            Some(completion) => _ = completion.wait().await,
+            None => _ = self.median_time.wait().await,
+        }
+        if lag_count > 0 {
+            tokio::time::sleep(MIN_LAG.max(self.start.elapsed() / LAG_DIVISOR) * lag_count).await;
         }
     }
 }
 
 impl Tree {
-    /// Returns the aggregate of the share of `call`, from its node and from the successor.
+    /// Returns the aggregate of the share of `call`, from its node and from helpers.
     pub(super) async fn scan_with_takeovers(
         &self,
         round: &Round,
@@ -65,80 +71,76 @@ impl Tree {
         siblings: &Siblings,
     ) -> Result<Aggregate, Failure> {
         let (share, scan_id) = (&call.shares[0], self.context.environment().generate_random());
-        // In order of completion, since the last one gives the critical path.
-        let (aggregates, last_scanned_hash) = (Mutex::new(Vec::new()), SetOnce::new());
-        let scan = async {
-            let aggregate = self.send_request(&call.peer, round, Task::Scan { scan_id, share: share.clone() }).await?;
-            let _ = last_scanned_hash.set(aggregate.ranges.last().map_or(u64::MAX, |range| range.last));
-            aggregates.lock().push(aggregate);
-            Ok(())
+        let mut scan = self.send_request(&call.peer, round, Task::Scan { scan_id, share: share.clone() }).boxed();
+        if round.priority != Priority::FirstRound || !share.is_divisible {
+            return scan.await;
+        }
+        let wait_for_helper = async |helper: Peer, lag_count| {
+            siblings.wait_for_helper(helper.id, lag_count).await;
+            helper
         };
-        let takeovers = async {
-            let mut last_hash = share.ranges.last().map_or(0, |range| range.last);
-            loop {
-                let last_kept_hash = tokio::select! {
-                    biased;
-                    hash = last_scanned_hash.wait() => *hash,
-                    hash = self.shorten_when_late(call, scan_id, exclusions, siblings), if round.priority == Priority::FirstRound => hash,
-                };
-                if last_kept_hash < last_hash {
-                    let range = HashRange::new(last_kept_hash + 1, last_hash);
-                    let aggregate = self.take_over(round, share, range, exclusions).await?;
-                    aggregates.lock().extend(aggregate);
-                    last_hash = last_kept_hash;
-                }
-                if last_scanned_hash.get().is_some_and(|hash| *hash >= last_hash) {
-                    return Ok(());
-                }
-            }
+        let ask_helper = async |helper: Peer| {
+            let request =
+                TakeOver { round: round.clone(), straggler: call.peer.clone(), scan_id, ranges: share.ranges.clone() };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.send_takeover(&helper, request) => outcome.ok(),
+                () = self.health.wait_until_silent(&helper, FAILOVER_SILENCE) => None,
+            };
+            (helper, outcome)
         };
-        futures::future::try_join(scan, takeovers).await?;
-        let mut merged = None;
-        for aggregate in aggregates.into_inner() {
+        let helpers = self.planner.list_helpers(share, exclusions);
+        let mut waiting: FuturesUnordered<_> = helpers.into_iter().map(|helper| wait_for_helper(helper, 1)).collect();
+        let (mut takeovers, mut missing_ranges) = (FuturesUnordered::new(), share.ranges.clone());
+        let (mut merged, mut is_scanning) = (None, true);
+        while let Some(&HashRange { last: last_hash, .. }) = missing_ranges.last() {
+            let aggregate = tokio::select! {
+                biased;
+                outcome = &mut scan, if is_scanning => {
+                    is_scanning = false;
+                    outcome?
+                }
+                Some((helper, outcome)) = takeovers.next() => {
+                    // A helper that has failed is not asked again.
+                    let Some::<Option<Aggregate>>(aggregate) = outcome else { continue };
+                    waiting.push(wait_for_helper(helper, if aggregate.is_some() { 0 } else { RETRY_LAG_COUNT }));
+                    let Some(aggregate) = aggregate else { continue };
+                    aggregate
+                }
+                Some(helper) = waiting.next(), if is_scanning => {
+                    // A takeover in progress may have moved the end of the scan to any earlier hash.
+                    match !takeovers.is_empty() || self.planner.is_replica(helper.id, last_hash) {
+                        true => takeovers.push(ask_helper(helper)),
+                        false => waiting.push(wait_for_helper(helper, 1)),
+                    }
+                    continue;
+                }
+                () = future::ready(()), if !is_scanning && takeovers.is_empty() => {
+                    let share = Share { ranges: missing_ranges.clone(), is_divisible: false, ..share.clone() };
+                    let round = Round { priority: Priority::Takeover, ..round.clone() };
+                    self.gather_shares(&round, &[share], exclusions.clone()).await.map_err(Failure::Final)?
+                }
+            };
+            missing_ranges = subtract_ranges(&missing_ranges, &aggregate.ranges);
             merged = Some(self.merge_aggregates(merged, aggregate).await);
         }
-        Ok(merged.expect("the scan has succeeded"))
+        Ok(merged.expect("a share has a range"))
     }
 
-    /// Returns the last hash that the scan keeps, once it has given up some.
-    async fn shorten_when_late(&self, call: &Call, scan_id: u64, exclusions: &Exclusions, siblings: &Siblings) -> u64 {
-        let Some(successor) = call.shares[0].successor else { return std::future::pending().await };
-        siblings.wait_until_free(successor.node_id).await;
-        loop {
-            tokio::time::sleep(MIN_LAG.max(siblings.start.elapsed() / LAG_DIVISOR)).await;
-            if let Some(range) = self.planner.find_takeover_range(&call.shares[0], exclusions)
-                && let Some(hash) = self.shorten_scan(&call.peer, ShortenScan { scan_id, min_hash: range.first }).await
-            {
-                return hash;
-            }
-        }
-    }
-
-    async fn shorten_scan(&self, peer: &Peer, request: ShortenScan) -> Option<u64> {
-        if peer.id == self.context.node_id() {
-            return self.scanner.shorten_scan(&request);
-        }
-        self.context.rpc.call(peer, &request, FAILOVER_SILENCE).await.ok()?
-    }
-
-    /// Returns `None` if `range` is a gap between the ranges of `share`. If the successor fails, `range` goes to the other replicas, the straggler among them.
-    async fn take_over(
-        &self,
-        round: &Round,
-        share: &Share,
-        range: HashRange,
-        exclusions: &Exclusions,
-    ) -> Result<Option<Aggregate>, Failure> {
-        let (node_id, ranges) = (
-            share.successor.map_or(share.node_id, |successor| successor.node_id),
-            Vec::from_iter(share.ranges.iter().filter_map(|part| part.intersect(range))),
-        );
-        if ranges.is_empty() {
-            return Ok(None);
-        }
-        let share = Share { node_id, ranges, successor: None, has_heavy_user: false };
-        let round = Round { priority: Priority::Takeover, ..round.clone() };
-        let mut aggregate = self.gather_shares(&round, &[share], exclusions.clone()).await.map_err(Failure::Final)?;
+    /// Returns the aggregate of what the straggler releases to this node, or `None` if that is nothing.
+    pub(super) async fn take_over(&self, request: TakeOver) -> Result<Option<Aggregate>, Failure> {
+        let TakeOver { round, straggler, scan_id, ranges } = request;
+        let Some(offer) = self.scanner.offer_help(&round) else { return Ok(None) };
+        let request = ShortenScan { scan_id, offer };
+        let released = match straggler.id == self.context.node_id() {
+            true => self.scanner.shorten_scan(&request),
+            false => self.context.rpc.call(&straggler, &request, FAILOVER_SILENCE).await.ok().flatten(),
+        };
+        let Some(released) = released else { return Ok(None) };
+        let ranges = ranges.iter().filter_map(|range| range.intersect(released)).collect();
+        let share = Share { node_id: self.context.node_id(), ranges, is_divisible: false, has_heavy_user: false };
+        let round = Round { priority: Priority::Takeover, ..round };
+        let mut aggregate = self.scanner.scan(&round, self.context.environment().generate_random(), share).await?;
         aggregate.cost.takeover_count += 1;
         Ok(Some(aggregate))
     }

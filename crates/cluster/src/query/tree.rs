@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::Instant;
@@ -17,7 +18,7 @@ use super::health::{FAILOVER_SILENCE, HealthMonitor};
 use super::plan::Share;
 use super::planner::{Call, Exclusions, Planner, list_ranges};
 use super::protocol::{
-    Aggregate, CALL_TIMEOUT, Cost, CountRunningScans, DatasetSize, Failure, Gather, Round, ShortenScan, Task,
+    Aggregate, CALL_TIMEOUT, Cost, CountRunningScans, DatasetSize, Failure, Gather, Round, ShortenScan, TakeOver, Task,
 };
 use super::scanner::Scanner;
 use super::takeover::Siblings;
@@ -42,6 +43,7 @@ impl Tree {
         let planner = Planner::new(Arc::clone(&context), Arc::clone(&health));
         let tree = Arc::new(Self { context, scanner, planner, health });
         tree.context.register(&tree, Self::serve_request);
+        tree.context.register(&tree, Self::serve_takeover);
         tree.context.register(&tree, |tree, CountRunningScans| async move { tree.scanner.count_running_scans() });
         tree.context.register(&tree, |tree, request: ShortenScan| async move { tree.scanner.shorten_scan(&request) });
         tree
@@ -67,8 +69,19 @@ impl Tree {
         request.round.dataset_size.inspect(|size| self.planner.record_dataset_size(request.round.dataset_id, *size));
         let start = Instant::now();
         let aggregate = self.execute_request(request).await?;
+        Ok(self.encode_aggregate(aggregate, start).await)
+    }
+
+    async fn serve_takeover(self: Arc<Self>, request: TakeOver) -> <TakeOver as Request>::Response {
+        let start = Instant::now();
+        let Some(aggregate) = self.take_over(request).await? else { return Ok(None) };
+        Ok(Some(self.encode_aggregate(aggregate, start).await))
+    }
+
+    /// `start` is the time at which the request arrived.
+    async fn encode_aggregate(&self, aggregate: Aggregate, start: Instant) -> Aggregate<Bytes> {
         let encoded = self.run_sized_job(aggregate.partial.byte_count(), || aggregate.encode()).await;
-        Ok(encoded.charge_phase(start, |path| &mut path.merge_seconds))
+        encoded.charge_phase(start, |path| &mut path.merge_seconds)
     }
 
     /// Runs `job`, whose time is linear in `byte_count`, on the blocking pool unless it is short.
@@ -143,7 +156,22 @@ impl Tree {
         }
         let start = Instant::now();
         let reply = self.context.rpc.call(peer, &request, CALL_TIMEOUT).await;
-        let encoded = reply.map_err(Failure::from_unavailable_node)??;
+        self.decode_aggregate(reply.map_err(Failure::from_unavailable_node)??, start).await
+    }
+
+    /// Sends `request` to `helper`, which may be this node.
+    pub async fn send_takeover(&self, helper: &Peer, request: TakeOver) -> Result<Option<Aggregate>, Failure> {
+        if helper.id == self.context.catalog.node_id() {
+            return self.take_over(request).await;
+        }
+        let start = Instant::now();
+        let reply = self.context.rpc.call(helper, &request, CALL_TIMEOUT).await;
+        let Some(encoded) = reply.map_err(Failure::from_unavailable_node)?? else { return Ok(None) };
+        self.decode_aggregate(encoded, start).await.map(Some)
+    }
+
+    /// `start` is the time at which the request was sent.
+    async fn decode_aggregate(&self, encoded: Aggregate<Bytes>, start: Instant) -> Result<Aggregate, Failure> {
         let encoded = encoded.charge_phase(start, |path| &mut path.network_seconds);
         let memory =
             self.scanner.memory_pool().reserve(encoded.partial.len() * DECODING_GROWTH).map_err(Failure::Final)?;

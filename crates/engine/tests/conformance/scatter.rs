@@ -98,7 +98,7 @@ fn create_control(is_shortened: bool) -> ScanControl {
     let shared_control = Arc::new(OnceLock::<ScanControl>::new());
     let own_control = Arc::clone(&shared_control);
     let control = ScanControl::with_extension(0, move || {
-        own_control.get().map(|control| control.shorten(0));
+        own_control.get().map(|control| control.shorten(|progress| (progress.remaining_count * 3 / 5, 0)));
         Some((MEMORY_BUDGET_BYTES, ()))
     });
     shared_control.get_or_init(|| control).clone()

@@ -105,6 +105,8 @@ pub struct CacheStatistics {
     pub capacity_bytes: usize,
     /// The bytes that were read from run files, whether they were then cached or not.
     pub read_bytes: u64,
+    /// The bytes that were evicted although they were still in use. They grow while the cache is too small.
+    pub displaced_bytes: u64,
 }
 
 struct State {
@@ -115,6 +117,7 @@ struct State {
     capacity_bytes: usize,
     /// The lowest capacity since [`ColumnCache::take_min_capacity`].
     min_capacity_bytes: usize,
+    displaced_bytes: u64,
     /// The state of the generator that picks candidates for eviction.
     random_state: u64,
 }
@@ -149,10 +152,13 @@ impl State {
             });
             let ranks =
                 indexes.into_iter().map(|index| (self.get_eviction_rank(&self.entries[index].entry, now), index));
-            if let Some((_, index)) = ranks.min().filter(|(rank, _)| *rank != EvictionRank::Summary) {
+            if let Some((rank, index)) = ranks.min().filter(|(rank, _)| *rank != EvictionRank::Summary) {
                 let cached = self.entries.swap_remove(index);
                 cached.entry.is_cached.store(false, Ordering::Relaxed);
                 self.subtract_size(&cached);
+                if !matches!(rank, EvictionRank::Stale(_)) {
+                    self.displaced_bytes += cached.byte_count as u64;
+                }
                 evicted_entries.push(cached);
             }
         }
@@ -178,6 +184,7 @@ impl ColumnCache {
             summary_bytes: 0,
             capacity_bytes,
             min_capacity_bytes: capacity_bytes,
+            displaced_bytes: 0,
             random_state: 0,
         };
         Self { state: Mutex::new(state), next_owner_id: 0.into(), read_bytes: 0.into(), clock: START_TIME.into() }
@@ -200,8 +207,13 @@ impl ColumnCache {
 
     /// Returns the current counters.
     pub fn get_statistics(&self) -> CacheStatistics {
-        let State { byte_count, capacity_bytes, .. } = *self.state.lock();
-        CacheStatistics { byte_count, capacity_bytes, read_bytes: self.read_bytes.load(Ordering::Relaxed) }
+        let State { byte_count, capacity_bytes, displaced_bytes, .. } = *self.state.lock();
+        CacheStatistics {
+            byte_count,
+            capacity_bytes,
+            displaced_bytes,
+            read_bytes: self.read_bytes.load(Ordering::Relaxed),
+        }
     }
 }
 

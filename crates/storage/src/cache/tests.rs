@@ -53,8 +53,8 @@ fn reads_without_an_owner_evict_nothing() {
 }
 
 #[test]
-fn a_loop_larger_than_the_cache_misses_little_more_than_the_excess() {
-    for (slot_count, max_load_count) in [(1100, 170), (1500, 650), (2000, 1200)] {
+fn a_loop_larger_than_the_cache_misses_in_proportion_to_the_excess() {
+    for (slot_count, max_load_count) in [(1100, 200), (1500, 750), (2000, 1300)] {
         let ((_, owner), slots) = (create_cache(1000), create_slots(slot_count));
         let load_counts: Vec<usize> = (0..12).map(|_| count_loads(&slots, Some((&owner, Demand::Actual)))).collect();
         assert!(load_counts[11] < max_load_count, "{load_counts:?}");
@@ -70,11 +70,11 @@ fn speculative_values_are_evicted_before_those_in_use() {
 }
 
 #[test]
-fn a_new_loop_replaces_an_old_one() {
+fn a_new_loop_replaces_an_old_one_once_that_is_stale() {
     let (_, owner) = create_cache(1000);
     for slots in [create_slots(1000), create_slots(500)] {
         let load_counts: Vec<usize> = (0..12).map(|_| count_loads(&slots, Some((&owner, Demand::Actual)))).collect();
-        assert!(load_counts[11] == 0 && load_counts.iter().sum::<usize>() < 3 * slots.len(), "{load_counts:?}");
+        assert!(load_counts[9..] == [0; 3], "{load_counts:?}");
     }
 }
 

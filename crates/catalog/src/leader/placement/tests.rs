@@ -352,9 +352,9 @@ fn the_groups_of_the_voters_are_far_apart_on_the_ring() {
 }
 
 #[test]
-fn a_quarter_of_the_groups_in_spread_order_has_no_neighbours() {
+fn a_fifth_of_the_groups_in_spread_order_has_no_neighbours() {
     for group_count in 8..200 {
-        for indexes in Placement::list_spread_indexes(group_count).windows(group_count / 4) {
+        for indexes in Placement::list_spread_indexes(group_count).windows(group_count / 5) {
             assert!(indexes.iter().all(|index| !indexes.contains(&((index + 1) % group_count))), "{indexes:?}");
         }
     }

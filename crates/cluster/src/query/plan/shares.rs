@@ -42,7 +42,8 @@ pub struct Share {
     pub node_id: NodeId,
     /// Coalesced.
     pub ranges: Vec<HashRange>,
-    pub successor: Option<Successor>,
+    /// Whether other replicas scan beside it, and may take over its end.
+    pub is_divisible: bool,
     /// Whether the scan may take much longer than others on any replica, so that it goes to the least busy one.
     pub has_heavy_user: bool,
 }
@@ -52,14 +53,6 @@ impl Share {
     pub fn sum_widths(&self) -> u128 {
         self.ranges.iter().map(|range| range.width()).sum()
     }
-}
-
-/// The replica that takes over the end of a share if its node is slow. Usually its own share follows there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Successor {
-    pub node_id: NodeId,
-    /// The most hashes to take: half as many as its own share has. More would make a slow replica the next straggler.
-    pub max_width: u64,
 }
 
 /// Adjacent partitions that have the same replicas.
@@ -91,6 +84,16 @@ pub fn coalesce_ranges(mut ranges: Vec<HashRange>) -> Vec<HashRange> {
     ranges
 }
 
+/// Returns the parts of `ranges` outside `removed_ranges`.
+pub fn subtract_ranges(ranges: &[HashRange], removed_ranges: &[HashRange]) -> Vec<HashRange> {
+    removed_ranges.iter().fold(ranges.to_vec(), |ranges, removed| {
+        let before = removed.first.checked_sub(1).map(|last| HashRange::new(0, last));
+        let after = removed.last.checked_add(1).map(|first| HashRange::new(first, u64::MAX));
+        let cut_range = |range: HashRange| [before, after].into_iter().filter_map(move |side| side?.intersect(range));
+        ranges.into_iter().flat_map(cut_range).collect()
+    })
+}
+
 /// Gives the replicas of `ranges` shares in proportion to their speeds, as far as the placement allows. The error is a
 /// range whose replicas are all excluded.
 pub fn divide_ranges(
@@ -107,14 +110,13 @@ pub fn divide_ranges(
     heavy_segments.iter().for_each(|segment| shares.add_heavy_range(segment.replicas[0].node_id, segment.range));
     for Segment { range, replicas, .. } in &segments {
         let (mut start, mut fraction_sum) = (0, 0.0);
-        for (index, replica) in replicas.iter().enumerate() {
+        for replica in replicas {
             fraction_sum += replica.fraction;
             let step_count = (fraction_sum * SEGMENT_STEP_COUNT as f64).round() as u128;
             let end = range.width() * step_count / SEGMENT_STEP_COUNT;
             if start < end {
                 let part = HashRange::new(range.first + start as u64, range.first + (end - 1) as u64);
-                let successor = replicas[(index + 1) % replicas.len()].node_id;
-                shares.add_range(replica.node_id, part, Some(successor).filter(|node_id| *node_id != replica.node_id));
+                shares.add_range(replica.node_id, part, true);
             }
             start = end;
         }
@@ -145,7 +147,7 @@ pub fn assign_whole_partitions<Z: Ord>(
         if heavy_groups.contains(&node_ids) {
             shares.add_heavy_range(node_id, segment.range);
         } else {
-            shares.add_range(node_id, segment.range, None);
+            shares.add_range(node_id, segment.range, false);
         }
     }
     Ok(shares.into_shares())
@@ -265,25 +267,16 @@ struct ShareList {
 }
 
 impl ShareList {
-    /// Ranges must be added in hash order.
-    fn add_range(&mut self, node_id: NodeId, range: HashRange, successor: Option<NodeId>) {
-        let successor = successor.map(|node_id| Successor { node_id, max_width: 0 });
-        let empty_share = Share { node_id, ranges: Vec::new(), successor, has_heavy_user: false };
-        let share = self.ordinary_shares.entry(node_id).or_insert(empty_share);
-        share.ranges.push(range);
-        share.successor = successor;
+    fn add_range(&mut self, node_id: NodeId, range: HashRange, is_divisible: bool) {
+        let empty_share = Share { node_id, ranges: Vec::new(), is_divisible, has_heavy_user: false };
+        self.ordinary_shares.entry(node_id).or_insert(empty_share).ranges.push(range);
     }
 
     fn add_heavy_range(&mut self, node_id: NodeId, range: HashRange) {
-        self.heavy_shares.push(Share { node_id, ranges: vec![range], successor: None, has_heavy_user: true });
+        self.heavy_shares.push(Share { node_id, ranges: vec![range], is_divisible: false, has_heavy_user: true });
     }
 
-    fn into_shares(mut self) -> Vec<Share> {
-        let widths =
-            BTreeMap::from_iter(self.ordinary_shares.iter().map(|(node_id, share)| (*node_id, share.sum_widths())));
-        for successor in self.ordinary_shares.values_mut().filter_map(|share| share.successor.as_mut()) {
-            successor.max_width = widths.get(&successor.node_id).map_or(0, |width| (width / 2) as u64);
-        }
+    fn into_shares(self) -> Vec<Share> {
         let shares = self.heavy_shares.into_iter().chain(self.ordinary_shares.into_values());
         shares.map(|share| Share { ranges: coalesce_ranges(share.ranges), ..share }).collect()
     }

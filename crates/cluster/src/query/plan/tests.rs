@@ -68,13 +68,6 @@ fn equal_replicas_scan_a_third_each() {
     let shares = divide_by_speed(&create_groups(1), |_| 1.0);
     let ranges: Vec<HashRange> = shares.iter().flat_map(|share| share.ranges.clone()).collect();
     assert_eq!(ranges, HashRange::FULL.split(3).collect::<Vec<_>>());
-    assert_eq!(Vec::from_iter(shares.iter().map(|share| share.successor.unwrap().node_id.0)), [1, 2, 0]);
-}
-
-#[test]
-fn a_slow_successor_takes_over_little() {
-    let shares = divide_by_speed(&create_groups(1), |number| [4.0, 1.0, 3.0][number as usize]);
-    assert_eq!(shares[0].successor, Some(Successor { node_id: NodeId(1), max_width: 1 << 60 }));
 }
 
 #[test]
@@ -83,9 +76,6 @@ fn a_ring_gives_each_node_one_range_in_proportion_to_its_speed() {
     let shares = divide_by_speed(&create_ring(300), get_speed);
     assert!(measure_imbalance(&shares, get_speed) < 1.13, "{}", measure_imbalance(&shares, get_speed));
     assert!(shares.iter().map(|share| share.ranges.len()).sum::<usize>() <= 301);
-    let is_followed_by_successor =
-        |share: &&Share| share.successor.unwrap().node_id == NodeId((share.node_id.0 + 1) % 300);
-    assert!(shares.iter().filter(is_followed_by_successor).count() >= 295);
 }
 
 #[test]
@@ -110,7 +100,7 @@ fn a_replica_marked_down_is_chosen_last() {
     let shares = divide_ranges(&create_groups(1), &[HashRange::FULL], get_rank, |_| 1.0).unwrap();
     assert_eq!(
         shares,
-        [Share { node_id: NodeId(2), ranges: vec![HashRange::FULL], successor: None, has_heavy_user: false }]
+        [Share { node_id: NodeId(2), ranges: vec![HashRange::FULL], is_divisible: true, has_heavy_user: false }]
     );
 }
 
@@ -179,4 +169,13 @@ fn coalescing_preserves_overlaps_and_gaps() {
     assert_eq!(coalesce(&[(5, 9), (0, 4)]), [HashRange::new(0, 9)]);
     assert_eq!(coalesce(&[(0, 4), (6, 9)]).len(), 2);
     assert_eq!(coalesce(&[(0, 4), (5, 9), (5, 9)]).len(), 2);
+}
+
+#[test]
+fn subtracting_cuts_ranges_at_both_ends_and_in_the_middle() {
+    let create_ranges =
+        |bounds: &[(u64, u64)]| Vec::from_iter(bounds.iter().map(|&(first, last)| HashRange::new(first, last)));
+    let difference =
+        subtract_ranges(&create_ranges(&[(0, 9), (20, 29)]), &create_ranges(&[(0, 2), (5, 5), (25, u64::MAX)]));
+    assert_eq!(difference, create_ranges(&[(3, 4), (6, 9), (20, 24)]));
 }

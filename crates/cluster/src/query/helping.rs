@@ -1,0 +1,126 @@
+//! Decides whether this node can [take over](super::takeover) users from a straggler, and how many a straggler gives up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use userseq_engine::ScanProgress;
+use userseq_model::HashRange;
+
+/// Twice the queries that a cluster runs at a time.
+const MAX_SCAN_COUNT: usize = 64;
+/// A helper takes at most one part in this many of its own share at a time, so that it does not become the straggler.
+const MAX_WIDTH_DIVISOR: u128 = 2;
+/// What a takeover costs besides its scan: four messages, a plan and a merge.
+const FIXED_SECONDS: f64 = 0.008;
+/// A cache counts as too small for this long after it has evicted data that was in use.
+const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
+
+/// What a helper can take.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Offer {
+    /// The coalesced ranges that it stores.
+    stored_ranges: Vec<HashRange>,
+    max_width: u64,
+    /// Its time per hash for this query.
+    seconds_per_hash: f64,
+}
+
+/// This node's scan of its own share for one query.
+#[derive(Clone, Copy)]
+pub(super) struct FinishedScan {
+    /// Identifies the query.
+    pub arrival_time: Duration,
+    pub width: u128,
+    pub seconds: f64,
+}
+
+/// What this node's recent scans have shown.
+#[derive(Default)]
+pub(super) struct ScanHistory {
+    scans: VecDeque<FinishedScan>,
+    displaced_bytes: u64,
+    last_displacement: Option<Instant>,
+}
+
+impl ScanHistory {
+    pub fn add_scan(&mut self, scan: FinishedScan) {
+        self.scans.truncate(MAX_SCAN_COUNT);
+        self.scans.push_front(scan);
+    }
+
+    /// Returns whether the cache, which has by now displaced `displaced_bytes` in all, is too small for the scans.
+    pub fn has_cache_pressure(&mut self, displaced_bytes: u64) -> bool {
+        if std::mem::replace(&mut self.displaced_bytes, displaced_bytes) != displaced_bytes {
+            self.last_displacement = Some(Instant::now());
+        }
+        self.last_displacement.is_some_and(|time| time.elapsed() < CACHE_PRESSURE_PERIOD)
+    }
+
+    /// Returns `None` unless this node has finished its own share of the query that arrived at `arrival_time`.
+    pub fn create_offer(&self, arrival_time: Duration, stored_ranges: Vec<HashRange>) -> Option<Offer> {
+        let scan = self.scans.iter().filter(|scan| scan.arrival_time == arrival_time).max_by_key(|scan| scan.width)?;
+        let max_width = (scan.width / MAX_WIDTH_DIVISOR) as u64;
+        Some(Offer { stored_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
+    }
+}
+
+impl Offer {
+    /// Returns how many units a straggler gives up so that both nodes finish together, and the lowest hash that the
+    /// helper accepts. The straggler has scanned for `own_seconds`, or with `None` cannot tell when it will finish.
+    pub fn choose_units(&self, progress: ScanProgress, own_seconds: Option<f64>) -> (usize, u64) {
+        let ScanProgress { visited_count, remaining_count, last_hash, remaining_width } = progress;
+        let Some(stored_range) = self.stored_ranges.iter().find(|range| range.contains(last_hash)) else {
+            return (0, 0);
+        };
+        let count = match own_seconds.filter(|_| visited_count > 0) {
+            None => remaining_count,
+            Some(seconds) => {
+                let own_remaining_seconds = seconds / visited_count as f64 * remaining_count as f64;
+                let helper_seconds = self.seconds_per_hash * remaining_width as f64;
+                let fraction = (own_remaining_seconds - FIXED_SECONDS) / (own_remaining_seconds + helper_seconds);
+                let is_worthwhile = fraction * own_remaining_seconds >= FIXED_SECONDS && fraction > 0.0;
+                if is_worthwhile { (fraction * remaining_count as f64) as usize } else { 0 }
+            }
+        };
+        (count, stored_range.first.max(last_hash.saturating_sub(self.max_width)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HALF_DONE: ScanProgress =
+        ScanProgress { visited_count: 50, remaining_count: 50, last_hash: 1999, remaining_width: 500 };
+
+    /// Returns the offer of a node that stores `stored_range`, and has scanned 1,000 hashes in 0.1 s.
+    fn create_offer(stored_range: HashRange) -> Offer {
+        let mut history = ScanHistory::default();
+        history.add_scan(FinishedScan { arrival_time: Duration::ZERO, width: 1000, seconds: 0.1 });
+        assert!(history.create_offer(Duration::from_secs(1), Vec::new()).is_none(), "another query is not finished");
+        history.create_offer(Duration::ZERO, vec![stored_range]).unwrap()
+    }
+
+    #[test]
+    fn a_slower_straggler_gives_up_more() {
+        let counts = [Some(0.01), Some(0.05), Some(0.2), None]
+            .map(|seconds| create_offer(HashRange::FULL).choose_units(HALF_DONE, seconds));
+        assert_eq!(counts, [(0, 1499), (21, 1499), (38, 1499), (50, 1499)]);
+    }
+
+    #[test]
+    fn a_helper_gets_only_hashes_that_it_stores() {
+        assert_eq!(create_offer(HashRange::new(1800, 3000)).choose_units(HALF_DONE, None), (50, 1800));
+        assert_eq!(create_offer(HashRange::new(0, 1900)).choose_units(HALF_DONE, None).0, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cache_pressure_outlasts_its_cause() {
+        let mut history = ScanHistory::default();
+        assert_eq!([0, 10, 10].map(|byte_count| history.has_cache_pressure(byte_count)), [false, true, true]);
+        tokio::time::sleep(CACHE_PRESSURE_PERIOD).await;
+        assert!(!history.has_cache_pressure(10));
+    }
+}
