@@ -5,6 +5,7 @@ import functools
 import http.server
 import json
 import statistics
+import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
@@ -16,6 +17,7 @@ Counters = dict[str, float]
 USAGE_PATH = "/usage"
 TICKS_PER_SECOND = 100
 REQUEST_TIMEOUT_SECONDS = 10
+POLL_INTERVAL_SECONDS = 1
 CONCURRENT_REQUEST_COUNT = 64
 
 
@@ -86,6 +88,26 @@ def measure_usage(hosts: Sequence[str], read_host: Callable[[str], Counters]) ->
     yield rates
     after = collect_counters(hosts, read_host)
     rates.update({host: compute_rates(before[host], after[host]) for host in hosts if host in before and host in after})
+
+
+@contextlib.contextmanager
+def record_peaks(read_gauges: Callable[[], Counters]) -> Iterator[Counters]:
+    """Yield a dictionary that holds the highest value of each gauge once the block has ended."""
+    peaks: Counters = {}
+    has_ended = threading.Event()
+
+    def poll_gauges() -> None:
+        while not has_ended.wait(POLL_INTERVAL_SECONDS):
+            with contextlib.suppress(OSError):
+                peaks.update({name: max(value, peaks.get(name, value)) for name, value in read_gauges().items()})
+
+    poller = threading.Thread(target=poll_gauges)
+    poller.start()
+    try:
+        yield peaks
+    finally:
+        has_ended.set()
+        poller.join()
 
 
 def print_spread(rates: dict[str, Counters]) -> None:

@@ -25,9 +25,9 @@ from functools import cached_property
 from pathlib import Path
 
 from local_cluster import DATASET, Record, create_parser
-from machine_usage import USAGE_PATH, Counters, download_file, measure_usage, print_spread, serve_usage
+from machine_usage import USAGE_PATH, Counters, download_file, measure_usage, print_spread, record_peaks, serve_usage
 from measure_density import EVENTS_PER_CORE, HISTORY_TO_LIVE_RATE_RATIO
-from reports import print_run
+from reports import print_feed, print_run
 
 LOAD_NAME = "history"
 EVIDENCE_ARCHIVE_NAME = "evidence.zip"
@@ -45,6 +45,9 @@ NODE_COUNTERS = {
     "sent_bytes": ("userseq_rpc_sent_bytes", ""),
     "refusals": ("userseq_http_requests_total", 'status="429"'),
 }
+# A node that is declared down makes its partitions under-replicated. No fault kills the host that is asked.
+HEALTH_GAUGES = {"userseq_watermark_lag_seconds", "userseq_under_replicated_partitions"}
+HEALTH_HOST_INDEX = 1
 
 
 @dataclass
@@ -176,18 +179,24 @@ class ProductionTest:
                 )
         return counters
 
+    def read_health(self) -> Counters:
+        lines = [line.split() for line in self.read_metrics(self.hosts[HEALTH_HOST_INDEX])]
+        return {line[0].removeprefix("userseq_"): float(line[1]) for line in lines if line[0] in HEALTH_GAUGES}
+
     def run_bench(self) -> None:
         """Run `userseq bench` with the remaining arguments, and report the usage of the machines meanwhile."""
-        result_directory, options = self.get_path("results"), self.arguments.options
-        prefix = result_directory / f"{len(list(result_directory.glob('*.evidence'))):03}"
+        options = self.arguments.options
+        prefix = self.get_path("results") / f"{time.time():.0f}-{self.arguments.host}"
         files = [f"--evidence={prefix}.evidence", f"--timeline={prefix}.csv"]
         data_options = [f"--dataset={DATASET}", "--already-loaded", *self.list_data_options()]
         _ = self.token, self.tls_context
-        with measure_usage(self.hosts, self.read_host_counters) as rates:
+        with measure_usage(self.hosts, self.read_host_counters) as rates, record_peaks(self.read_health) as peaks:
             run = self.run_command("bench", *options, *files, *data_options)["run"]
-        prefix.with_suffix(".json").write_text(json.dumps({"options": options, "run": run, "machines": rates}))
+        record = {"options": options, "run": run, "machines": rates, "peaks": peaks}
+        Path(f"{prefix}.json").write_text(json.dumps(record))
         print_run(" ".join(options), run, has_shapes=True)
         print_spread(rates)
+        print("  highest " + ", ".join(f"{name} {value:.1f}" for name, value in peaks.items()))
 
     def is_leader(self) -> bool:
         host = self.arguments.host
@@ -216,21 +225,37 @@ class ProductionTest:
             for process in [subprocess.Popen(command) for _ in range(BUSY_LOOPS_PER_CORE * (os.cpu_count() or 1))]:
                 process.wait()
 
+    def list_evidence(self) -> list[Path]:
+        return sorted(self.get_path("results").glob("*.evidence"))
+
+    def download_evidence(self, driver: str) -> None:
+        archive = download_file(self.get_usage_address(driver), f"/{EVIDENCE_ARCHIVE_NAME}")
+        zipfile.ZipFile(io.BytesIO(archive)).extractall(self.get_path("results"))
+
     def pack_evidence(self) -> None:
-        """Make the evidence of all runs available to `verify`."""
+        """`pack [DRIVER...]`: publish the evidence of all runs, with what further drivers have packed."""
+        for driver in self.arguments.options:
+            self.download_evidence(driver)
         with zipfile.ZipFile(self.get_path("results") / EVIDENCE_ARCHIVE_NAME, "w", zipfile.ZIP_DEFLATED) as archive:
-            for path in self.get_path("results").glob("*.evidence"):
+            for path in self.list_evidence():
                 archive.write(path, path.name)
 
+    def report_feeds(self) -> None:
+        """After `pack`, print the feed of each run, over all of its drivers."""
+        for feed in self.run_command("bench-report", *self.list_evidence())["feeds"]:
+            print_feed(feed)
+
     def run_verifier(self, *options: object) -> Record:
-        paths = sorted(self.get_path("results").glob("*.evidence"))
-        return self.run_command("bench-verify", *paths, f"--answers={self.arguments.answers}", *options)
+        sample = [
+            f"--answers={self.arguments.answers}",
+            *(f"--skip-shape={name}" for name in self.arguments.skip_shape),
+        ]
+        return self.run_command("bench-verify", *self.list_evidence(), *sample, *options)
 
     def verify_share(self) -> None:
         """(all) `verify DRIVER`: stop the node, and run the reference on this machine's share of the users."""
         self.stop_process("node")
-        archive = download_file(self.get_usage_address(self.arguments.options[0]), f"/{EVIDENCE_ARCHIVE_NAME}")
-        zipfile.ZipFile(io.BytesIO(archive)).extractall(self.get_path("results"))
+        self.download_evidence(self.arguments.options[0])
         self.run_verifier(self.get_shard_option(), f"--save-partial={self.get_path('results') / PARTIAL_CHECK_NAME}")
 
     def merge_checks(self) -> None:
@@ -253,6 +278,7 @@ STEPS: dict[str, Callable[[ProductionTest], None]] = {
     "bench": ProductionTest.run_bench,
     "fault": ProductionTest.inject_fault,
     "pack": ProductionTest.pack_evidence,
+    "feeds": ProductionTest.report_feeds,
     "verify": ProductionTest.verify_share,
     "merge": ProductionTest.merge_checks,
     "stop": ProductionTest.stop_machine,
@@ -270,6 +296,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="for the data, the logs and the results")
     parser.add_argument("--events-per-host", type=float, default=EVENTS_PER_CORE, help="125e6 for each core")
     parser.add_argument("--answers", type=int, default=3, help="the answers of each run that are verified")
+    parser.add_argument("--skip-shape", action="append", default=[], help="a shape whose answers are not verified")
     parser.add_argument("step", choices=STEPS)
     parser.add_argument("options", nargs=argparse.REMAINDER)
     arguments = parser.parse_args()

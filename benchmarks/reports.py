@@ -17,6 +17,16 @@ def print_queries(report: Record) -> None:
     )
 
 
+def print_feed(feed: Record) -> None:
+    print(
+        f"  {feed['format']}: {feed['events_per_second']:.0f} events/s,"
+        f" acknowledged {format_percentiles(feed['acknowledgement_seconds'])} s,"
+        f" visible {format_percentiles(feed['visibility_seconds'])} s,"
+        f" longest gap {feed['longest_gap_seconds']:.2f} s,"
+        f" {feed.get('refusal_count', 0)} refusals, {feed.get('unsent_batch_count', 0)} batches unsent"
+    )
+
+
 def print_run(title: str, run: Record, has_shapes: bool) -> None:
     print(f"{title}: {run['elapsed_seconds']:.1f} s, driver CPU {run['driver_cpu_seconds']:.0f} s")
     for report in run["queries"] if has_shapes else run["queries"][-1:]:
@@ -28,12 +38,7 @@ def print_run(title: str, run: Record, has_shapes: bool) -> None:
     for message, error_count in list(run["query_errors"].items())[:2]:
         print(f"  {error_count} times: {message[:200]}")
     for feed in run["feeds"]:
-        print(
-            f"  {feed['format']}: {feed['events_per_second']:.0f} events/s,"
-            f" acknowledged {format_percentiles(feed['acknowledgement_seconds'])} s,"
-            f" visible {format_percentiles(feed['visibility_seconds'])} s,"
-            f" longest gap {feed['longest_gap_seconds']:.2f} s"
-        )
+        print_feed(feed)
     if load := run["nightly_load"]:
         print(
             "  " + ", ".join(f"{step} {load[f'{step}_seconds']:.1f} s" for step in ("staging", "commit", "compaction"))

@@ -29,6 +29,8 @@ pub struct Measurement {
 /// A query and its response, kept for the reference.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
+    #[serde(default)]
+    pub shape: String,
     pub query_json: String,
     pub response_json: String,
 }
@@ -71,7 +73,10 @@ impl QueryLog {
                 let ResponseSummary { snapshot, stats } = serde_json::from_str(&response_json)?;
                 self.event_counts.insert((snapshot, stats.event_count));
                 let samples = self.samples.entry(shape).or_default();
-                samples.insert(sample_rank, Answer { query_json: query_json.clone(), response_json });
+                samples.insert(
+                    sample_rank,
+                    Answer { shape: shape.to_owned(), query_json: query_json.clone(), response_json },
+                );
                 if samples.len() > SAMPLE_COUNT_PER_SHAPE {
                     samples.pop_last();
                 }

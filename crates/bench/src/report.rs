@@ -1,6 +1,6 @@
 //! The figures of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
@@ -127,6 +127,8 @@ pub struct LoadReport {
 pub struct Verification {
     /// The number of answers compared row by row.
     pub answer_count: u64,
+    /// Their shapes.
+    pub shapes: BTreeSet<String>,
     /// The number of snapshots whose event counts were compared.
     pub snapshot_count: u64,
     /// A description of each difference.

@@ -184,7 +184,8 @@ impl BenchDataset {
     /// Counts every event with a query of its own, which the reference checks like the sampled ones.
     async fn count_events(&self) -> Result<Answer> {
         let query_json = json!({"type": "count", "breakdown": ["event_type"], "sum": "revenue"}).to_string();
-        Ok(Answer { response_json: self.writers[0].query(&self.name, &query_json).await?, query_json })
+        let response_json = self.writers[0].query(&self.name, &query_json).await?;
+        Ok(Answer { shape: "final_count".to_owned(), query_json, response_json })
     }
 }
 

@@ -65,9 +65,17 @@ impl Evidence {
         FeedReport::summarize_feeds(&self.feeds)
     }
 
-    /// Keeps a seeded sample of at most `answer_count` answers. Every event count is still checked.
-    pub fn sample_answers(&mut self, answer_count: usize) {
-        self.answers.shuffle(&mut ChaCha8Rng::seed_from_u64(self.config.seed));
-        self.answers.truncate(answer_count);
+    /// Keeps a seeded sample of at most `answer_count` answers, none of `skipped_shapes`. It prefers the shapes of which
+    /// `earlier` has the fewest. Every event count is still checked.
+    pub fn sample_answers(&mut self, answer_count: usize, skipped_shapes: &[String], earlier: Option<&Self>) {
+        let mut candidates = std::mem::take(&mut self.answers);
+        candidates.retain(|answer| !skipped_shapes.contains(&answer.shape));
+        candidates.shuffle(&mut ChaCha8Rng::seed_from_u64(self.config.seed));
+        for _ in 0..answer_count.min(candidates.len()) {
+            let samples = earlier.iter().flat_map(|earlier| &earlier.answers).chain(&self.answers);
+            let count_samples = |shape: &str| samples.clone().filter(|answer| answer.shape == shape).count();
+            let index = (0..candidates.len()).min_by_key(|&index| count_samples(&candidates[index].shape));
+            self.answers.extend(index.map(|index| candidates.remove(index)));
+        }
     }
 }

@@ -117,6 +117,7 @@ impl<'a> Verifier<'a> {
         }
         Ok(Verification {
             answer_count: self.answers.len() as u64,
+            shapes: self.evidence.answers.iter().map(|answer| answer.shape.clone()).collect(),
             snapshot_count: self.snapshots.len() as u64,
             mismatches,
         })

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use userseq_reference::Counters;
 use userseq_runtime::frame;
@@ -42,7 +43,8 @@ impl PartialCheck {
         }
         self.shards.extend(other.shards);
         let mut other_counters = other.counters.into_iter();
-        self.counters.iter_mut().zip(&mut other_counters).for_each(|(left, right)| left.merge(right));
+        let pairs = Vec::from_iter(self.counters.iter_mut().zip(&mut other_counters));
+        pairs.into_par_iter().for_each(|(left, right)| left.merge(right));
         self.counters.extend(other_counters);
         for (sequence, event_count) in other.added_event_counts {
             *self.added_event_counts.entry(sequence).or_default() += event_count;

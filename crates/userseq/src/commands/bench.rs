@@ -205,6 +205,9 @@ pub struct BenchVerifyArguments {
     /// Compare only a sample of this many answers of each run. Every event count is checked in any case
     #[arg(long = "answers", value_name = "COUNT")]
     answer_count: Option<usize>,
+    /// Compare no answer of this shape. The reference holds every distinct path of all users in memory
+    #[arg(long = "skip-shape", value_name = "NAME")]
+    skipped_shapes: Vec<String>,
     /// Run the reference on only the Ith of N shares of the users (from 0), so that N machines can share the work
     #[arg(long, value_name = "I/N", value_parser = parse_shard, requires = "partial_output")]
     shard: Option<(usize, usize)>,
@@ -218,7 +221,7 @@ pub struct BenchVerifyArguments {
 
 impl BenchVerifyArguments {
     pub fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let evidence = read_evidence(&self.files, self.answer_count.unwrap_or(usize::MAX))?;
+        let evidence = read_evidence(&self.files, self.answer_count.unwrap_or(usize::MAX), &self.skipped_shapes)?;
         let verifier = Verifier::new(&evidence)?;
         let check = self.compute_or_merge_checks(&verifier)?;
         if let Some(path) = &self.partial_output {
@@ -253,7 +256,7 @@ pub struct BenchReportArguments {
 
 impl BenchReportArguments {
     pub fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let feeds = read_evidence(&self.files, 0)?.summarize_feeds();
+        let feeds = read_evidence(&self.files, 0, &[])?.summarize_feeds();
         match arguments.format {
             OutputFormat::Json => print_json(&json!({"feeds": feeds})),
             OutputFormat::Table => print_text(render_feeds(&feeds)),
@@ -262,15 +265,15 @@ impl BenchReportArguments {
 }
 
 /// Merges the evidence in `paths`, of which there is at least one, keeping `answer_count` answers of each.
-fn read_evidence(paths: &[PathBuf], answer_count: usize) -> Result<Evidence> {
-    let read_sample = |path| -> Result<Evidence> {
+fn read_evidence(paths: &[PathBuf], answer_count: usize, skipped_shapes: &[String]) -> Result<Evidence> {
+    let read_sample = |path, earlier: Option<&Evidence>| -> Result<Evidence> {
         let mut evidence: Evidence = read_file(path, |bytes| Ok(serde_json::from_slice(bytes)?))?;
-        evidence.sample_answers(answer_count);
+        evidence.sample_answers(answer_count, skipped_shapes, earlier);
         Ok(evidence)
     };
-    let mut evidence = read_sample(&paths[0])?;
+    let mut evidence = read_sample(&paths[0], None)?;
     for path in &paths[1..] {
-        evidence.append(read_sample(path)?).with_context(|| path.display().to_string())?;
+        evidence.append(read_sample(path, Some(&evidence))?).with_context(|| path.display().to_string())?;
     }
     Ok(evidence)
 }

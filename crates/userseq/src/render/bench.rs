@@ -114,7 +114,7 @@ fn format_milliseconds(seconds: f64) -> String {
 }
 
 /// Renders the outcome of the comparison with the reference engine.
-pub fn render_verification(Verification { answer_count, snapshot_count, mismatches }: &Verification) -> String {
+pub fn render_verification(Verification { answer_count, snapshot_count, mismatches, .. }: &Verification) -> String {
     if mismatches.is_empty() {
         return format!(
             "{answer_count} answers and the event counts of {snapshot_count} snapshots match the reference.\n"

@@ -115,6 +115,13 @@ fn saved_evidence_of_consecutive_runs_is_checked_offline() {
     shell.run("bench nightly --nightly-events 5000 --evidence second.json");
     shell.run("bench mix --queries 10 --rate 20 --evidence third.json");
     shell.url = None;
+    let list_shapes = |options: &str| {
+        let verification = shell.run_json(&format!("bench-verify first.json second.json {options}"));
+        verification["shapes"].as_array().unwrap().clone()
+    };
+    assert_eq!(list_shapes("--answers 2").len(), 4);
+    assert!(list_shapes("").contains(&json!("final_count")));
+    assert!(!list_shapes("--skip-shape final_count").contains(&json!("final_count")));
     let verification = shell.run_json("bench-verify first.json second.json third.json --answers 1");
     assert_eq!((&verification["answer_count"], &verification["mismatches"]), (&json!(3), &json!([])));
     assert_contains(
