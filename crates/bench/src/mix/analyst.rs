@@ -28,15 +28,15 @@ pub(super) const SHAPES: &[QueryShape] = &[
     }),
     ("retention_daily", |random| {
         json!({"type": "retention", "start": random.draw_ad_matcher("click"), "return": {"event": "page_view"},
-               "periods": random.0.random_range(7..=30), "breakdown": random.draw_optional_breakdown()})
+               "periods": random.random.random_range(7..=30), "breakdown": random.draw_optional_breakdown()})
     }),
     ("paths_after_click", |random| {
-        json!({"type": "paths", "anchor": random.draw_ad_matcher("click"), "depth": random.0.random_range(4..=6),
+        json!({"type": "paths", "anchor": random.draw_ad_matcher("click"), "depth": random.random.random_range(4..=6),
                "window": random.draw_days(7..31)})
     }),
     ("paths_before_purchase", |random| {
         json!({"type": "paths", "anchor": random.draw_purchase_matcher(), "direction": "backward",
-               "events": {"event": "page_view"}, "label": "page", "depth": random.0.random_range(2..=4),
+               "events": {"event": "page_view"}, "label": "page", "depth": random.random.random_range(2..=4),
                "window": random.draw_days(7..31)})
     }),
     ("attribution_last_touch", |random| {
@@ -64,21 +64,21 @@ pub(super) const SHAPES: &[QueryShape] = &[
 
 impl Variations {
     pub(super) fn draw_channel_filter(&mut self) -> Value {
-        let channel_count = self.0.random_range(1..=3);
-        let channels: Vec<_> = CHANNELS.choose_multiple(&mut self.0, channel_count).collect();
+        let channel_count = self.random.random_range(1..=3);
+        let channels: Vec<_> = CHANNELS.choose_multiple(&mut self.random, channel_count).collect();
         json!({"property": "channel", "op": "in", "value": channels})
     }
 
     pub(super) fn draw_device_filter(&mut self) -> Value {
-        json!({"property": "device", "op": "eq", "value": DEVICES.choose(&mut self.0)})
+        json!({"property": "device", "op": "eq", "value": DEVICES.choose(&mut self.random)})
     }
 
     fn draw_matcher(&mut self, event_type: &str, filter: Value) -> Value {
-        json!({"event": event_type, "where": Vec::from_iter(self.0.random_bool(VARIATION_SHARE).then_some(filter))})
+        json!({"event": event_type, "where": Vec::from_iter(self.random.random_bool(VARIATION_SHARE).then_some(filter))})
     }
 
     fn draw_ad_matcher(&mut self, event_type: &str) -> Value {
-        let filter = if self.0.random() { self.draw_channel_filter() } else { self.draw_device_filter() };
+        let filter = if self.random.random() { self.draw_channel_filter() } else { self.draw_device_filter() };
         self.draw_matcher(event_type, filter)
     }
 
@@ -88,12 +88,12 @@ impl Variations {
     }
 
     fn draw_optional_breakdown(&mut self) -> Vec<&'static str> {
-        let property = if self.0.random() { "channel" } else { "device" };
-        Vec::from_iter(self.0.random_bool(VARIATION_SHARE).then_some(property))
+        let property = if self.random.random() { "channel" } else { "device" };
+        Vec::from_iter(self.random.random_bool(VARIATION_SHARE).then_some(property))
     }
 
     /// Returns `property`, sometimes with a second one.
     fn draw_breakdown(&mut self, property: &'static str) -> Vec<&'static str> {
-        [property].into_iter().chain(self.0.random_bool(VARIATION_SHARE).then_some("device")).collect()
+        [property].into_iter().chain(self.random.random_bool(VARIATION_SHARE).then_some("device")).collect()
     }
 }

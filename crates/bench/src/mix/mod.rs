@@ -1,6 +1,7 @@
 //! Endless sequences of distinct queries, in which a few shapes have equal shares.
 
 mod analyst;
+mod matchers;
 mod random;
 
 use std::collections::HashSet;
@@ -11,7 +12,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use userseq_generator::{ADVERTISER_COUNT, Generator};
+use userseq_generator::{ADVERTISER_COUNT, Generator, Shape};
 use userseq_model::{MICROS_PER_DAY, MICROS_PER_SECOND, Query, Schema, Timestamp, format_timestamp};
 
 use crate::{BenchError, Result};
@@ -58,16 +59,20 @@ impl MixKind {
 
 /// Draws the parts in which queries of one shape differ.
 #[derive(Clone)]
-struct Variations(ChaCha8Rng);
+struct Variations {
+    random: ChaCha8Rng,
+    /// The shape of the data.
+    shape: Shape,
+}
 
 impl Variations {
     fn draw_days(&mut self, day_counts: Range<u32>) -> String {
-        format!("{}d", self.0.random_range(day_counts))
+        format!("{}d", self.random.random_range(day_counts))
     }
 
     /// Analysts ask about an advertiser about as often as it has events.
     fn draw_advertiser_filter(&mut self) -> Value {
-        let rank = f64::from(ADVERTISER_COUNT).powf(self.0.random()) as u32 - 1;
+        let rank = f64::from(ADVERTISER_COUNT).powf(self.random.random()) as u32 - 1;
         json!({"property": "advertiser", "op": "eq", "value": format!("a{rank}")})
     }
 }
@@ -75,7 +80,9 @@ impl Variations {
 /// One query of a mix.
 #[derive(Clone)]
 pub struct MixQuery {
+    /// The name of its shape.
     pub shape: &'static str,
+    /// The query.
     pub json: String,
     /// The answers of each shape with the lowest ranks are checked against the reference.
     pub sample_rank: u64,
@@ -102,7 +109,7 @@ impl Mix {
         }
         Ok(Self {
             kind,
-            variations: Variations(ChaCha8Rng::seed_from_u64(seed)),
+            variations: Variations { random: ChaCha8Rng::seed_from_u64(seed), shape: generator.config().shape },
             schema,
             data_range: history_range.start..history_range.end + MICROS_PER_DAY,
             is_cache_allowed,
@@ -113,10 +120,10 @@ impl Mix {
 
     fn draw_query(&mut self, (_, draw_fields): QueryShape) -> String {
         let mut query = draw_fields(&mut self.variations);
-        if self.kind == MixKind::Advertiser && self.variations.0.random() {
+        if self.kind == MixKind::Advertiser && self.variations.random.random() {
             add_condition(&mut query, &self.variations.draw_advertiser_filter());
         }
-        let random = &mut self.variations.0;
+        let random = &mut self.variations.random;
         let length = random.random_range(RANGE_DAY_COUNTS) * MICROS_PER_DAY;
         let slack = (self.data_range.end - self.data_range.start - length).max(MICROS_PER_DAY);
         let from = self.data_range.start + random.random_range(0..=slack / MICROS_PER_MINUTE) * MICROS_PER_MINUTE;
@@ -146,7 +153,7 @@ impl Iterator for Mix {
     fn next(&mut self) -> Option<MixQuery> {
         if self.pending_shapes.is_empty() {
             self.pending_shapes.extend(self.kind.get_shapes());
-            self.pending_shapes.shuffle(&mut self.variations.0);
+            self.pending_shapes.shuffle(&mut self.variations.random);
         }
         let shape = self.pending_shapes.pop()?;
         loop {
@@ -154,7 +161,7 @@ impl Iterator for Mix {
             // Options are drawn independently, and some do not combine.
             let is_supported = self.kind != MixKind::Random || Query::parse(&json, &self.schema).is_ok();
             if is_supported && self.drawn_queries.insert(json.clone()) {
-                return Some(MixQuery { shape: shape.0, json, sample_rank: self.variations.0.random() });
+                return Some(MixQuery { shape: shape.0, json, sample_rank: self.variations.random.random() });
             }
         }
     }
@@ -162,7 +169,7 @@ impl Iterator for Mix {
 
 #[cfg(test)]
 mod tests {
-    use userseq_generator::{Config, Shape};
+    use userseq_generator::Config;
 
     use super::*;
 
@@ -198,7 +205,8 @@ mod tests {
         let queries = draw_queries(MixKind::Random);
         let options = "within exclude hold_constant attempts breakdown_step adjacent any time_to_convert on_or_after \
             rolling backward collapse_repeats end idle_gap linear position_weights shapley markov priority \
-            reset_on_conversion match_property max_frequency sum user_filters timezone month regex";
+            reset_on_conversion match_property max_frequency sum user_filters timezone month flows rank_by \
+            event_type eq ne lt le gt ge in not_in contains starts_with regex is_null is_not_null advertiser";
         for option in options.split(' ') {
             assert!(queries.iter().any(|query| query.json.contains(&format!("\"{option}\""))), "{option}");
         }

@@ -10,11 +10,11 @@ use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_bench::{
-    BenchDataset, BodyEncoding, Evidence, FeedShard, MixKind, PartialCheck, Report, RunOptions, Target, Verification,
+    BenchDataset, BodyEncoding, Evidence, FeedShard, Mix, MixKind, PartialCheck, Report, RunOptions, Target, Verification,
     Verifier, Workload, verify_evidence,
 };
 use userseq_formats::Format;
-use userseq_generator::Config;
+use userseq_generator::{Config, Generator};
 use userseq_model::{Timestamp, parse_timestamp};
 
 use super::generate::{DataArguments, parse_count, parse_shard};
@@ -40,6 +40,8 @@ enum Mode {
     Nightly,
     /// Only load the dataset, as the other modes do if it is missing
     Load,
+    /// Only print the queries of the mix, one to a line. It needs no cluster
+    List,
 }
 
 #[derive(Args)]
@@ -122,6 +124,12 @@ fn parse_rate(text: &str) -> Result<f64> {
 
 impl BenchArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let seed = self.query_seed.unwrap_or_else(|| rand::random::<u32>().into());
+        if let Mode::List = self.mode {
+            let mix = Mix::new(self.mix, seed, &Generator::new(self.data.create_config())?, !self.no_cache)?;
+            let queries = mix.take(self.query_count.unwrap_or(MIX_QUERY_COUNT));
+            return print_text(String::from_iter(queries.map(|query| query.json + "\n")));
+        }
         ensure!(self.duration.is_none() || matches!(self.mode, Mode::Mix), "--duration applies only to mix mode");
         let urls = arguments.get_urls()?.to_vec();
         let target = Target { urls, token: read_token(), dataset: self.dataset.clone(), start_time: self.start_time };
@@ -130,7 +138,7 @@ impl BenchArguments {
         let history_load = dataset.prepare(&progress).await?;
         let config = dataset.get_config();
         let options = RunOptions {
-            seed: self.query_seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            seed,
             mix: self.mix,
             query_rate: self.query_rate,
             live_rate: self.feed_rate.unwrap_or(config.live_rate as f64),
@@ -192,7 +200,7 @@ impl BenchArguments {
                 event_count: self.nightly_event_count.unwrap_or(config.event_count / HISTORY_TO_NIGHTLY_RATIO),
                 has_expiry: self.has_expiry,
             },
-            Mode::Load => return None,
+            Mode::Load | Mode::List => return None,
         })
     }
 }
