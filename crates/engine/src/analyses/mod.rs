@@ -5,6 +5,7 @@ mod attribution;
 mod count;
 mod frequency;
 mod funnel;
+mod lists;
 pub(crate) mod paths;
 mod retention;
 

@@ -10,8 +10,8 @@ use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_bench::{
-    BenchDataset, BodyEncoding, Evidence, FeedShard, Mix, MixKind, PartialCheck, Report, RunOptions, Target, Verification,
-    Verifier, Workload, verify_evidence,
+    BenchDataset, BodyEncoding, Evidence, FeedShard, Mix, MixKind, PartialCheck, Report, RunOptions, Target,
+    Verification, Verifier, Workload, verify_evidence,
 };
 use userseq_formats::Format;
 use userseq_generator::{Config, Generator};

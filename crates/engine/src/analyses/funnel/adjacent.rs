@@ -5,14 +5,14 @@
 
 use super::Steps;
 use super::adjacent_pass::AdjacentPass;
-use super::costs::estimate_search_cost;
+use super::costs::{estimate_read_cost, estimate_search_cost};
 use super::counts::{Chain, FunnelCounts};
 use super::items::{Item, ItemReader};
 use super::slab::SlabReader;
 use super::steps::Roles;
 use crate::scan::{EventRef, Series, User};
 
-/// This many are searched for even if the steps are common. A small user has no more, and one of them is often final.
+/// This many are searched for before the slabs are read, since one of them is often final.
 const MIN_SEARCHED_CHAINS: usize = 4;
 
 /// Records the chains of `user`: all of them, or the one from `only_start`.
@@ -29,22 +29,23 @@ pub(super) fn add_chains<'a>(
     if let Some(start) = only_start {
         return search_chain(steps, user, start, &mut slabs.item_reader, counts);
     }
+    let rare_count = start_count.min(second_count);
+    let is_search_cheaper =
+        rare_count * steps.count * estimate_search_cost(events) <= estimate_read_cost(steps, user, events.count_rows());
+    if let Some(pass) = pass.filter(|_| !is_search_cheaper && rare_count > 1 && steps.fits_lists(user)) {
+        return pass.add_chains(steps, user, counts);
+    }
     // This leaves only the starts that an event of the second step follows.
     if steps.breakdown_step == 0 {
         starts.pieces.iter().for_each(|piece| counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0));
     }
-    let is_search_cheaper =
-        start_count.min(second_count) * steps.count * estimate_search_cost(events) <= events.count_rows();
     let (rare_step, times) = (usize::from(second_count < start_count), steps.find_chain_times(user));
     let (rare_series, max_depth) = (steps.get_series(user, rare_step), steps.find_max_depth(user));
     let matches =
         std::iter::successors(rare_series.find_first(times.clone()), |event| rare_series.find_following(event));
     for (index, event) in matches.take_while(|event| event.time < times.end).enumerate() {
         if index == MIN_SEARCHED_CHAINS && !is_search_cheaper {
-            if !pass.is_some_and(|pass| pass.add_chains(steps, user, counts)) {
-                read_all_chains(steps, user, slabs, counts);
-            }
-            return;
+            return read_all_chains(steps, user, slabs, counts);
         }
         let start = if rare_step == 0 {
             Some(event)

@@ -7,7 +7,7 @@
 use userseq_model::Timestamp;
 
 use super::Steps;
-use super::any_order_passes::AnyOrderPasses;
+use super::any_order_pass::AnyOrderPass;
 use super::costs::SearchBudget;
 use super::counts::{Chain, FunnelCounts};
 use super::items::{Item, merge_duplicates};
@@ -30,13 +30,14 @@ impl AnyOrderSearch {
         &mut self,
         steps: &Steps,
         user: User,
-        (passes, slabs): (Option<&mut AnyOrderPasses>, &mut SlabReader),
+        (pass, slabs): (Option<&mut AnyOrderPass>, &mut SlabReader),
         counts: &mut FunnelCounts,
     ) {
-        match counts.grouper.is_trivial().then(|| self.find_chain(steps, user)).flatten() {
-            Some(chain) => counts.add_chain(0, chain),
-            None if passes.is_some_and(|passes| passes.add_chains(steps, user, counts)) => {}
-            None => self.read_all_chains(steps, user, slabs, counts),
+        let chain = counts.grouper.is_trivial().then(|| self.find_chain(steps, user)).flatten();
+        match (chain, pass.filter(|_| steps.fits_lists(user))) {
+            (Some(chain), _) => counts.add_chain(0, chain),
+            (None, Some(pass)) => pass.add_chains(steps, user, counts),
+            (None, None) => self.read_all_chains(steps, user, slabs, counts),
         }
     }
 

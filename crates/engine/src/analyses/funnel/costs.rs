@@ -10,6 +10,8 @@ const MIN_SEARCHES: usize = 8;
 const MIN_SEARCHES_PER_STEP: usize = 3;
 /// A row costs one more for every so many steps that it matches.
 const STEPS_PER_COST: usize = 16;
+/// A flat pass takes this many rows for the cost of one in a slab.
+const LISTED_ROWS_PER_COST: usize = 12;
 /// The cost of searching one piece whose times include the time sought.
 const PIECE_SEARCH_COST: f32 = 3.0;
 /// The cost of passing over any other piece.
@@ -27,6 +29,12 @@ pub(super) fn estimate_search_cost(series: Series) -> usize {
     }
     let pieces_per_time = (total_length / (last_time - first_time + 1) as f32).max(1.0);
     (PIECE_SEARCH_COST * pieces_per_time + PIECE_SKIP_COST * series.pieces.len() as f32) as usize
+}
+
+/// Returns the cost of reading `row_count` rows of `user`.
+#[inline]
+pub(super) fn estimate_read_cost(steps: &Steps, user: User, row_count: usize) -> usize {
+    if steps.fits_lists(user) { row_count / LISTED_ROWS_PER_COST } else { row_count }
 }
 
 /// Stops the searches in a user's events when they have cost as much as reading the events would.
@@ -61,5 +69,5 @@ fn count_equivalent_searches(steps: &Steps, user: User) -> usize {
         read_cost += series.count_rows() * (1 + roles.steps.count_ones() as usize / STEPS_PER_COST);
         search_cost = search_cost.max(estimate_search_cost(series));
     }
-    read_cost / search_cost
+    estimate_read_cost(steps, user, read_cost) / search_cost
 }

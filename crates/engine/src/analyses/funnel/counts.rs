@@ -4,19 +4,20 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x16};
 use userseq_model::Timestamp;
 use userseq_model::query::Funnel;
 
+use super::super::lists::Column;
 use super::super::{grow_to, swap_states};
 use super::Steps;
 use super::durations::Durations;
 use super::steps::iter_steps;
 use crate::control::get_heap_bytes;
-use crate::scan::simd::vectorize;
 use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, Series, User};
 
-/// With few groups, one vector pass per depth costs less than an update per chain, from this many chains per pass on.
-const MIN_CHAINS_PER_PASS: usize = 8;
+const LANE_COUNT: usize = 16;
 
 /// Events that fill the first `depth` steps. The times matter only if they fill all.
 #[derive(Clone, Copy, Default)]
@@ -34,10 +35,11 @@ impl Chain {
     }
 }
 
-/// Many chains of one user. `finishes` matters only where the depth is complete.
+/// Chains of one user, by their start. `finishes` matters only where the depth is complete.
 pub(super) struct ChainColumns<'a> {
-    pub groups: Groups<'a>,
-    pub depths: &'a [u32],
+    /// It has the padding of a [`Column`].
+    pub groups: &'a [u32],
+    pub depths: &'a Column<u32>,
     pub starts: &'a [Timestamp],
     pub finishes: &'a [Timestamp],
 }
@@ -48,8 +50,12 @@ pub(super) struct FunnelCounts {
     step_count: usize,
     omits_first_step: bool,
     user_depths: UserDepths,
-    /// Per group: the users at each depth from 1.
+    /// Per group: the last user whom [`Self::add_user`] counted, and then the users at each depth from 1.
     user_counts: Vec<u32>,
+    /// Numbers the users of [`Self::add_user`] from 1.
+    user_number: u32,
+    /// The groups of the chains of one depth.
+    depth_groups: Column<u32>,
     /// The groups in which the current user may still get deeper, once [`Self::is_user_final`] has listed them.
     open_groups: Option<u64>,
     durations: Option<Durations>,
@@ -71,7 +77,7 @@ impl FunnelCounts {
         let step_count = funnel.steps.len();
         let durations = funnel.time_to_convert.clone().map(Durations::new);
         let duration_bytes = durations.as_ref().map_or(0, Durations::count_group_bytes);
-        let grouper = Grouper::for_breakdown(plan, (step_count + 1) * size_of::<u32>() + duration_bytes);
+        let grouper = Grouper::for_breakdown(plan, (step_count + 2) * size_of::<u32>() + duration_bytes);
         let (user_depths, user_counts, timestamps) = Default::default();
         Self {
             grouper,
@@ -79,6 +85,8 @@ impl FunnelCounts {
             omits_first_step,
             user_depths,
             user_counts,
+            user_number: 0,
+            depth_groups: Column::default(),
             open_groups: None,
             durations,
             timestamps,
@@ -93,7 +101,7 @@ impl FunnelCounts {
     #[inline]
     pub fn align_codes(&mut self, series: Series) {
         self.grouper.align_codes(series, |left, right| {
-            swap_rows(&mut self.user_counts, self.step_count, left, right);
+            swap_rows(&mut self.user_counts, self.step_count + 1, left, right);
             if let Some(durations) = &mut self.durations {
                 durations.swap_groups(left, right);
             }
@@ -111,13 +119,59 @@ impl FunnelCounts {
         }
     }
 
-    /// Records many chains of the current user.
-    pub fn add_chains(&mut self, ChainColumns { groups, depths, starts, finishes }: ChainColumns) {
-        self.user_depths.raise_each_depth(groups, depths, self.step_count);
-        if let Some(durations) = &mut self.durations {
-            let are_complete = depths.iter().map(|depth| *depth as usize == self.step_count);
-            durations.add_chains(groups, are_complete.zip(starts.iter().zip(finishes)));
+    /// Records all chains of the current user. The deepest go first, so a group counts where it first occurs.
+    pub fn add_user(&mut self, chains: ChainColumns) {
+        self.user_number += 1;
+        dispatch!(Level::new(), simd => {
+            let get_bit = |depth: &u32| u32::from(*depth > 0).wrapping_shl(depth.wrapping_sub(1));
+            let mut depths = chains.depths.iter().map(get_bit).fold(0, |set, bit| set | bit);
+            while let Some(depth) = depths.checked_ilog2().map(|step| step as usize + 1) {
+                depths ^= 1 << (depth - 1);
+                match depth == self.step_count && self.has_durations() {
+                    true => self.add_complete_chains(simd, &chains),
+                    false => self.count_groups(simd, &chains, depth),
+                }
+            }
+        });
+    }
+
+    /// Counts the current user at `depth` in the groups that have a chain of that depth, and no deeper one.
+    #[inline(always)]
+    fn count_groups<S: Simd>(&mut self, simd: S, chains: &ChainColumns, depth: usize) {
+        let (width, user_number, group_count) = (self.step_count + 1, self.user_number, self.grouper.group_count());
+        let load_groups = |index: usize| u32x16::from_slice(simd, &chains.groups[index..][..LANE_COUNT]);
+        select_by_depth(simd, chains.depths, depth, load_groups, &mut self.depth_groups);
+        let user_counts = grow_to(&mut self.user_counts, group_count * width);
+        Groups::new(&self.depth_groups, group_count).for_each_distinct(
+            #[inline(always)]
+            |group| {
+                let is_new = std::mem::replace(&mut user_counts[group * width], user_number) != user_number;
+                user_counts[group * width + depth] += u32::from(is_new);
+            },
+        );
+    }
+
+    /// Records the earliest complete chains of each group, for their durations.
+    #[inline(always)]
+    fn add_complete_chains<S: Simd>(&mut self, simd: S, chains: &ChainColumns) {
+        let (width, user_number) = (self.step_count + 1, self.user_number);
+        let (lanes, mut indexes) = (u32x16::from_fn(simd, |lane| lane as u32), std::mem::take(&mut self.depth_groups));
+        select_by_depth(simd, chains.depths, self.step_count, |index| lanes + index as u32, &mut indexes);
+        let user_counts = grow_to(&mut self.user_counts, self.grouper.group_count() * width);
+        let (slots, mut len, mut last_start) = (&mut *indexes, 0, Timestamp::MIN);
+        for slot in 0..slots.len() {
+            let index = slots[slot] as usize;
+            let last_user = std::mem::replace(&mut user_counts[chains.groups[index] as usize * width], user_number);
+            // A start of the same time can finish earlier.
+            let is_tied = std::mem::replace(&mut last_start, chains.starts[index]) == chains.starts[index];
+            slots[len] = index as u32;
+            len += usize::from((last_user != user_number) | is_tied);
         }
+        for index in slots[..len].iter().map(|index| *index as usize) {
+            let chain = Chain { depth: self.step_count, start: chains.starts[index], finish: chains.finishes[index] };
+            self.add_chain(chains.groups[index] as usize, chain);
+        }
+        self.depth_groups = indexes;
     }
 
     /// Records a chain of `depth` that ends at `finish` for every match among `rows`.
@@ -160,7 +214,7 @@ impl FunnelCounts {
     pub fn end_user(&mut self) {
         self.open_groups = None;
         let UserDepths { depths, groups, group_count } = &mut self.user_depths;
-        let user_counts = grow_to(&mut self.user_counts, depths.len() * self.step_count);
+        let user_counts = grow_to(&mut self.user_counts, depths.len() * (self.step_count + 1));
         let groups = &groups[..std::mem::take(group_count)];
         if let Some(durations) = &mut self.durations {
             durations.end_user(
@@ -172,7 +226,7 @@ impl FunnelCounts {
         }
         for &group in groups {
             let depth = std::mem::take(&mut depths[group as usize]);
-            user_counts[group as usize * self.step_count + usize::from(depth) - 1] += 1;
+            user_counts[group as usize * (self.step_count + 1) + usize::from(depth)] += 1;
         }
     }
 
@@ -181,13 +235,14 @@ impl FunnelCounts {
             + get_heap_bytes(&self.user_depths.depths)
             + get_heap_bytes(&self.user_depths.groups)
             + get_heap_bytes(&self.user_counts)
+            + self.depth_groups.memory_bytes()
             + self.durations.as_ref().map_or(0, Durations::memory_bytes)
     }
 
     /// Adds, per group, the users at each depth and then the counters of the durations.
     pub fn finish(self, output: &mut GroupSums) {
         let mut counters = Vec::new();
-        for (group, row) in self.user_counts.chunks(self.step_count).enumerate() {
+        for (group, row) in self.user_counts.chunks(self.step_count + 1).map(|row| &row[1..]).enumerate() {
             let Some(last_index) = row.iter().rposition(|count| *count > 0) else { continue };
             counters.splice(.., row[..=last_index].iter().map(|count| i128::from(*count)));
             if self.omits_first_step {
@@ -200,6 +255,25 @@ impl FunnelCounts {
             self.grouper.add_to_sums(group, &counters, output);
         }
     }
+}
+
+/// Sets `outputs` to a value for each of `depths` that equals `depth`. `load_values` gives those from an index on.
+#[inline(always)]
+fn select_by_depth<S: Simd>(
+    simd: S,
+    depths: &Column<u32>,
+    depth: usize,
+    load_values: impl Fn(usize) -> u32x16<S>,
+    outputs: &mut Column<u32>,
+) {
+    let (slots, lanes, mut len) = (outputs.reset(depths.len()), u32x16::from_fn(simd, |lane| lane as u32), 0);
+    for index in (0..depths.len()).step_by(LANE_COUNT) {
+        let is_selected = u32x16::from_slice(simd, &depths.get_padded()[index..][..LANE_COUNT]).simd_eq(depth as u32)
+            & lanes.simd_lt((depths.len() - index) as u32);
+        load_values(index).compress(is_selected).store_slice(&mut slots[len..][..LANE_COUNT]);
+        len += is_selected.to_bitmask().count_ones() as usize;
+    }
+    outputs.truncate(len);
 }
 
 pub(super) fn swap_rows<T: Clone + Default>(counters: &mut Vec<T>, width: usize, left: usize, right: usize) {
@@ -222,74 +296,16 @@ fn list_user_groups(steps: &Steps, user: User, grouper: &mut Grouper) -> u64 {
 }
 
 impl UserDepths {
-    #[inline(always)]
-    fn raise_depths(&mut self, groups: Groups, depth: usize) {
-        self.update_depths(groups.group_count, |raiser| {
-            groups.for_each_distinct(|group| raiser.raise_depth(group, depth as u8))
-        });
-    }
-
-    /// Raises each of `groups` to its element of `depths`, which are at most `max_depth`.
-    fn raise_each_depth(&mut self, groups: Groups, depths: &[u32], max_depth: usize) {
-        if groups.group_count > u32::BITS as usize || depths.len() < MIN_CHAINS_PER_PASS * max_depth {
-            return self.update_depths(groups.group_count, |raiser| {
-                let blocks = groups.as_slice().chunks(u64::BITS as usize).zip(depths.chunks(u64::BITS as usize));
-                blocks.for_each(|(groups, depths)| raiser.raise_block(groups, depths));
-            });
-        }
-        for depth in 1..=max_depth as u32 {
-            let pairs = groups.as_slice().iter().zip(depths);
-            let deep_groups = vectorize(
-                #[inline(always)]
-                || pairs.fold(0, |set, (group, other)| set | u32::from(*other == depth).wrapping_shl(*group)),
-            );
-            self.update_depths(groups.group_count, |raiser| {
-                iter_steps(deep_groups).for_each(|group| raiser.raise_depth(group, depth as u8));
-            });
-        }
-    }
-
-    /// Passes to `update` a view that has room for groups below `group_bound`.
-    #[inline(always)]
-    fn update_depths(&mut self, group_bound: usize, update: impl FnOnce(&mut DepthRaiser)) {
-        let depths = grow_to(&mut self.depths, group_bound);
-        let groups = grow_to(&mut self.groups, depths.len() + 1);
-        let mut raiser = DepthRaiser { depths, groups, group_count: self.group_count };
-        update(&mut raiser);
-        self.group_count = raiser.group_count;
-    }
-}
-
-/// The fields of [`UserDepths`], in a form that stays in registers.
-struct DepthRaiser<'a> {
-    depths: &'a mut [u8],
-    groups: &'a mut [u32],
-    group_count: usize,
-}
-
-impl DepthRaiser<'_> {
-    /// Raises up to 64 groups. Listing the new ones afterwards keeps each store's address independent of earlier loads.
-    #[inline(always)]
-    fn raise_block(&mut self, groups: &[u32], depths: &[u32]) {
-        let (user_depths, mut new_groups) = (&mut *self.depths, 0u64);
-        for (&group, &depth) in groups.iter().zip(depths).rev() {
-            let old_depth = user_depths[group as usize];
-            user_depths[group as usize] = old_depth.max(depth as u8);
-            new_groups = new_groups << 1 | u64::from((old_depth == 0) & (depth > 0));
-        }
-        let slots = &mut self.groups[self.group_count..][..new_groups.count_ones() as usize];
-        self.group_count += slots.len();
-        for slot in slots {
-            *slot = groups[new_groups.trailing_zeros() as usize];
-            new_groups &= new_groups - 1;
-        }
-    }
-
     /// Whether a group is new is unpredictable, so both cases take the same instructions.
     #[inline(always)]
-    fn raise_depth(&mut self, group: usize, depth: u8) {
-        self.groups[self.group_count] = group as u32;
-        self.group_count += usize::from((self.depths[group] == 0) & (depth > 0));
-        self.depths[group] = self.depths[group].max(depth);
+    fn raise_depths(&mut self, groups: Groups, depth: usize) {
+        let depths = grow_to(&mut self.depths, groups.group_count);
+        let (user_groups, mut group_count) = (grow_to(&mut self.groups, depths.len() + 1), self.group_count);
+        groups.for_each_distinct(|group| {
+            user_groups[group_count] = group as u32;
+            group_count += usize::from((depths[group] == 0) & (depth > 0));
+            depths[group] = depths[group].max(depth as u8);
+        });
+        self.group_count = group_count;
     }
 }

@@ -1,13 +1,10 @@
 //! Counts the times to convert of each group.
 
-use std::hint::select_unpredictable;
-
 use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
 
 use super::super::{grow_to, swap_states};
 use super::counts::swap_rows;
 use crate::control::get_heap_bytes;
-use crate::scan::Groups;
 
 #[derive(Clone)]
 pub(super) struct Durations {
@@ -30,15 +27,6 @@ impl Default for ChainTimes {
     }
 }
 
-impl ChainTimes {
-    /// Becomes `other` if that `is_complete` and earlier, without a branch.
-    #[inline(always)]
-    fn keep_earlier(&mut self, other: Self, is_complete: bool) {
-        let is_taken = is_complete & ((other.0 < self.0) | ((other.0 == self.0) & (other.1 < self.1)));
-        *self = Self(select_unpredictable(is_taken, other.0, self.0), select_unpredictable(is_taken, other.1, self.1));
-    }
-}
-
 impl Durations {
     pub fn new(bounds: Vec<i64>) -> Self {
         Self { bounds, chains: Vec::new(), sums: Vec::new(), user_counts: Vec::new() }
@@ -55,16 +43,8 @@ impl Durations {
     /// Records a complete chain of the current user.
     #[inline]
     pub fn add_chain(&mut self, group: usize, start: Timestamp, finish: Timestamp) {
-        grow_to(&mut self.chains, group + 1)[group].keep_earlier(ChainTimes(start, finish), true);
-    }
-
-    /// Records chains of the current user, each given by whether it is complete, its start and its finish.
-    #[inline]
-    pub fn add_chains<'a>(&mut self, groups: Groups, chains: impl Iterator<Item = (bool, (&'a i64, &'a i64))>) {
-        let best_chains = grow_to(&mut self.chains, groups.group_count);
-        groups.for_each_with(chains, |group, (is_complete, (start, finish))| {
-            best_chains[group].keep_earlier(ChainTimes(*start, *finish), is_complete);
-        });
+        let chain = &mut grow_to(&mut self.chains, group + 1)[group];
+        *chain = ChainTimes(start, finish).min(*chain);
     }
 
     /// Counts the current user in `groups`, which must be all those that have a complete chain.

@@ -3,28 +3,31 @@
 //! [`first_step`] counts the users who cannot get past the first step, and a [`strategy`] takes the others.
 //!
 //! The general [`scanner`] takes every funnel. If one chain decides a user's depth, [`search`] jumps from step to step
-//! and reads few events. Otherwise, or where that turns out to cost more, [`step_passes`] or the [`sweep`] find all
-//! chains. [`adjacent`] and [`any_order`] do both for the other orders of steps, with [`adjacent_pass`] and
-//! [`any_order_passes`] as their flat passes.
+//! and reads few events. Otherwise, or where that turns out to cost more, the user's steps are decoded as
+//! [`step_lists`], in which [`list_search`] finds the chains of a few groups, or [`step_passes`] all chains. The
+//! [`sweep`] takes the users who are too large for that, or whose tied events compete for steps. [`adjacent`] and
+//! [`any_order`] search and sweep for the other orders, with [`adjacent_pass`] and [`any_order_pass`] as their flat passes.
 //!
 //! Two scanners are faster for the most common options: [`batch_search`] and [`forward_join`].
 
 mod adjacent;
 mod adjacent_pass;
 mod any_order;
-mod any_order_passes;
+mod any_order_automaton;
+mod any_order_pass;
 mod batch_search;
 mod costs;
 mod counts;
 mod durations;
-mod event_lists;
 mod finish_times;
 mod first_step;
 mod forward_join;
 mod held_starts;
 mod items;
 mod latest_starts;
+mod list_search;
 mod matching;
+mod merged_steps;
 mod neighbors;
 mod scanner;
 mod search;
@@ -32,9 +35,11 @@ mod slab;
 mod start_stamps;
 mod starts;
 mod step_join;
+mod step_lists;
 mod step_passes;
 mod steps;
 mod strategy;
+mod successors;
 mod sweep;
 #[cfg(test)]
 mod tests;

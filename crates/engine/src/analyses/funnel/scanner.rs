@@ -6,16 +6,17 @@ use userseq_model::query::{Attempts, Funnel, StepOrder};
 
 use super::adjacent_pass::AdjacentPass;
 use super::any_order::AnyOrderSearch;
-use super::any_order_passes::AnyOrderPasses;
+use super::any_order_pass::AnyOrderPass;
 use super::counts::FunnelCounts;
-use super::event_lists::ListReader;
+use super::list_search::ListSearch;
 use super::search::ChainSearch;
 use super::slab::SlabReader;
+use super::step_lists::StepLists;
 use super::step_passes::StepPasses;
 use super::strategy::Strategy;
 use super::sweep::Sweep;
 use super::{Steps, adjacent};
-use crate::scan::{Batch, GroupSums, Plan, Scanner, User};
+use crate::scan::{Batch, EventRef, GroupSums, Plan, Scanner, User};
 
 /// With more starts for each event that searches among them, most of their cache lines are never read.
 const MAX_PREFETCHED_STARTS_PER_SEARCH: usize = 128;
@@ -30,10 +31,12 @@ pub(crate) struct FunnelScanner<const N: usize> {
     counts: FunnelCounts,
     slabs: SlabReader,
     search: ChainSearch,
-    /// At most one of these three is present.
+    lists: StepLists,
+    /// Each of these is present if the strategy and the options allow it.
+    list_search: Option<ListSearch>,
     passes: Option<StepPasses<N>>,
     adjacent_pass: Option<AdjacentPass>,
-    any_order_passes: Option<AnyOrderPasses>,
+    any_order_pass: Option<AnyOrderPass>,
     sweep: Sweep<N>,
     any_order: AnyOrderSearch,
 }
@@ -41,20 +44,22 @@ pub(crate) struct FunnelScanner<const N: usize> {
 impl<const N: usize> FunnelScanner<N> {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, strategy: Strategy) -> Self {
         let omits_first_step = strategy == Strategy::HeldStarts;
-        let steps = Arc::new(Steps { omits_first_step, ..Steps::new(plan, funnel) });
-        let (counts, has_durations) =
-            (FunnelCounts::new(plan, funnel, omits_first_step), funnel.time_to_convert.is_some());
-        let create_reader =
-            |order| (strategy != Strategy::General && funnel.order == order).then(|| ListReader::new(plan));
+        let (uses_lists, counts) = (strategy != Strategy::General, FunnelCounts::new(plan, funnel, omits_first_step));
+        let steps = Arc::new(Steps { omits_first_step, uses_lists, ..Steps::new(plan, funnel) });
+        let has_lists = |order| uses_lists && funnel.order == order;
+        // Before the first held step a later event can beat an earlier one, so an exclusion needs both.
+        let has_passes = !(1..=steps.held.start).any(|step| steps.restricts_entry(step));
         Self {
             attempts: funnel.attempts,
             is_searchable: steps.held.is_empty() && (counts.grouper.is_trivial() || funnel.attempts == Attempts::First),
             counts,
             slabs: SlabReader::new(plan, &steps),
             search: ChainSearch::default(),
-            passes: create_reader(StepOrder::Sequential).map(|reader| StepPasses::new(reader, &steps, has_durations)),
-            adjacent_pass: create_reader(StepOrder::Adjacent).map(AdjacentPass::new),
-            any_order_passes: create_reader(StepOrder::Any).map(|reader| AnyOrderPasses::new(reader, &steps)),
+            lists: StepLists::new(plan, funnel, &steps),
+            list_search: (strategy == Strategy::ListSearch).then(ListSearch::default),
+            passes: has_passes.then(StepPasses::default),
+            adjacent_pass: has_lists(StepOrder::Adjacent).then(|| AdjacentPass::new(plan)),
+            any_order_pass: has_lists(StepOrder::Any).then(|| AnyOrderPass::new(plan, &steps)),
             sweep: Sweep::new(plan, funnel, &steps),
             any_order: AnyOrderSearch::default(),
             steps,
@@ -71,7 +76,7 @@ impl<const N: usize> FunnelScanner<N> {
             },
         };
         match steps.order {
-            StepOrder::Any => self.any_order.add_chains(steps, user, (self.any_order_passes.as_mut(), slabs), counts),
+            StepOrder::Any => self.any_order.add_chains(steps, user, (self.any_order_pass.as_mut(), slabs), counts),
             StepOrder::Adjacent => {
                 adjacent::add_chains(steps, user, only_start, (self.adjacent_pass.as_mut(), slabs), counts)
             }
@@ -82,12 +87,23 @@ impl<const N: usize> FunnelScanner<N> {
                 {
                     let group = only_start.map_or(0, |start| counts.grouper.get_group(&start));
                     counts.add_chain(group, chain);
-                } else if !self.passes.as_mut().is_some_and(|passes| passes.add_chains(steps, user, only_start, counts))
-                {
-                    self.sweep.add_chains(steps, user, only_start, slabs, counts);
+                } else if self.add_listed_chains(user, only_start).is_none() {
+                    self.sweep.add_chains(&self.steps, user, only_start, &mut self.slabs, &mut self.counts);
                 }
             }
         }
+    }
+
+    /// Returns `None`, having recorded nothing, if `user` needs the sweep.
+    fn add_listed_chains(&mut self, user: User, only_start: Option<EventRef>) -> Option<()> {
+        let Self { steps, counts, lists, .. } = self;
+        steps.fits_lists(user).then(|| lists.read_user(steps, user, only_start, &mut counts.grouper))?;
+        if lists.max_depth <= steps.breakdown_step
+            || self.list_search.as_mut().is_some_and(|search| search.add_chains(steps, user, lists, counts))
+        {
+            return Some(());
+        }
+        self.passes.as_mut()?.add_chains(steps, user, lists, counts)
     }
 }
 
@@ -101,19 +117,21 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
     }
 
     fn prefetch(&self, user: User) {
-        let Steps { start_times, roles, breakdown_step, .. } = &*self.steps;
+        let Steps { start_times, roles, .. } = &*self.steps;
         if self.is_searchable {
             let series = (0..roles.len()).map(|selection| user.get_series(selection));
             series
                 .take_while(|series| !series.has_no_rows())
                 .for_each(|series| series.prefetch_search(start_times.start));
         } else {
-            let series = self.steps.get_series(user, *breakdown_step);
+            let (starts, times) = (user.get_series(0), start_times.start..start_times.end + self.steps.window);
             if !self.steps.omits_first_step
-                || series.count_rows() <= MAX_PREFETCHED_STARTS_PER_SEARCH * self.steps.get_series(user, 1).count_rows()
+                || starts.count_rows() <= MAX_PREFETCHED_STARTS_PER_SEARCH * self.steps.get_series(user, 1).count_rows()
             {
-                series.prefetch_times(start_times);
+                starts.prefetch_times(if roles[0].steps == 1 { start_times } else { &times });
             }
+            let later_selections = (1..roles.len()).filter(|selection| roles[*selection].exclusions == 0);
+            later_selections.for_each(|selection| user.get_series(selection).prefetch_times(&times));
         }
     }
 
@@ -128,9 +146,11 @@ impl<const N: usize> Scanner for FunnelScanner<N> {
     fn memory_bytes(&self) -> usize {
         self.counts.memory_bytes()
             + self.slabs.memory_bytes()
+            + self.lists.memory_bytes()
+            + self.list_search.as_ref().map_or(0, ListSearch::memory_bytes)
             + self.passes.as_ref().map_or(0, StepPasses::memory_bytes)
             + self.adjacent_pass.as_ref().map_or(0, AdjacentPass::memory_bytes)
-            + self.any_order_passes.as_ref().map_or(0, AnyOrderPasses::memory_bytes)
+            + self.any_order_pass.as_ref().map_or(0, AnyOrderPass::memory_bytes)
             + self.sweep.memory_bytes()
     }
 

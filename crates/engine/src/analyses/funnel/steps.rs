@@ -104,6 +104,8 @@ pub(super) struct Steps {
     pub breakdown_step: usize,
     /// Whether only the chains that reach the second step are needed, since all starts are counted separately.
     pub omits_first_step: bool,
+    /// Whether the events of a user may be decoded at once, unless they are too many.
+    pub uses_lists: bool,
     /// The selection of each step. If no steps overlap, it equals the step.
     pub selections: Vec<usize>,
     /// The selections of the exclusions that follow each step.
@@ -136,6 +138,7 @@ impl Steps {
             limits: funnel.step_limits.clone(),
             breakdown_step: funnel.breakdown_step_index,
             omits_first_step: false,
+            uses_lists: false,
             exclusions: (0..count).map(|step| find_selections(Roles::for_exclusion(step))).collect(),
             overlaps_other: (0..count)
                 .map(|step| (0..count).any(|other| other != step && may_overlap(selections[other], selections[step])))
@@ -166,6 +169,15 @@ impl Steps {
     #[inline]
     pub fn get_all_events<'a>(&self, user: User<'a>) -> Series<'a> {
         user.get_series(self.roles.len() - 1)
+    }
+
+    /// Returns whether all events of `user` are to be decoded at once, rather than read in slabs.
+    #[inline]
+    pub fn fits_lists(&self, user: User) -> bool {
+        /// The limit on the size of the user's rows, at one time per step each.
+        const MAX_USER_BYTES: usize = 16 << 20;
+        let row_bytes = self.count.next_power_of_two().max(4) * size_of::<Timestamp>();
+        self.uses_lists && user.get_union(0..self.roles.len()).count_rows() * row_bytes <= MAX_USER_BYTES
     }
 
     /// Returns the steps whose events can give a chain its group.

@@ -6,6 +6,7 @@ use super::Steps;
 use super::batch_search::BatchFunnelScanner;
 use super::first_step::FirstStepScanner;
 use super::forward_join::{self, ForwardJoinScanner};
+use super::list_search::MAX_GROUPS;
 use super::scanner::FunnelScanner;
 use crate::ScanError;
 use crate::analysis::Scan;
@@ -20,6 +21,8 @@ pub(super) enum Strategy {
     ForwardJoin,
     /// [`Self::FlatPasses`] over only the [`held_starts`](super::held_starts).
     HeldStarts,
+    /// A [`list_search`](super::list_search), and [`Self::FlatPasses`] for the users that it gives up.
+    ListSearch,
     /// Flat passes over decoded events, and [`Self::General`] for the users that those cannot take.
     FlatPasses,
     /// Takes every funnel and every user.
@@ -63,17 +66,15 @@ impl Strategy {
             && steps.count <= forward_join::MAX_STEPS
             && step_limits.iter().all(Option::is_none)
             && has_few_held_values;
-        let is_flat_passes = match order {
-            // Before the first held step a later event can beat an earlier one, so an exclusion needs both.
-            StepOrder::Sequential => !(1..=steps.held.start).any(|step| steps.restricts_entry(step)),
-            StepOrder::Adjacent => true,
-            StepOrder::Any => (0..steps.roles.len()).all(|left| !(0..left).any(|right| plan.may_overlap(left, right))),
-        };
+        // The join reads every start, which pays only if each counts in a group of its own.
+        let has_many_groups =
+            plan.breakdown.iter().any(|field| field.id_count().is_none_or(|count| count > MAX_GROUPS));
         let strategies = [
             (Self::BatchSearch, is_batch_search),
-            (Self::ForwardJoin, is_forward_join),
+            (Self::ForwardJoin, is_forward_join && has_many_groups),
             (Self::HeldStarts, is_held_starts && !has_few_held_values),
-            (Self::FlatPasses, is_flat_passes),
+            (Self::ListSearch, true),
+            (Self::FlatPasses, true),
             (Self::HeldStarts, is_held_starts && has_few_held_values),
             (Self::General, true),
         ];

@@ -166,6 +166,11 @@ impl<'a> Source<'a> {
         Self { test, long_gaps: LongGaps::default(), fields: self.fields.clone(), ..*self }
     }
 
+    /// Returns the source with all its rows, even the hidden ones.
+    pub fn without_test(&self) -> Self {
+        self.with_test(RowTest::Constant(true))
+    }
+
     /// Returns the source without the rows in which `is_hidden` has a 1.
     pub fn without_rows(&self, is_hidden: PackedColumn<'a>) -> Self {
         self.with_test(RowTest::all([self.test.clone(), RowTest::from_ranges(is_hidden, &[0..=0])]))

@@ -1,0 +1,119 @@
+//! Decodes the events of each step of a sequential funnel, once for all steps that have the same matcher.
+
+use std::sync::Arc;
+
+use userseq_model::query::{Attempts, Funnel};
+
+use super::super::lists::{Columns, EventList, ListReader};
+use super::Steps;
+use super::held_starts::find_held_starts;
+use crate::scan::{EventRef, Grouper, NEVER, Plan, User};
+
+#[derive(Clone)]
+pub(super) struct StepLists {
+    pub reader: ListReader,
+    /// Indexed by step. A step that has the list of an earlier one leaves its own empty.
+    lists: Vec<EventList>,
+    /// Per step: the index of its list.
+    list_indexes: Vec<usize>,
+    /// Per step: whether its list can share an event with another list.
+    needs_ids: Vec<bool>,
+    /// The number of events in the first list that are starts.
+    start_count: usize,
+    /// The number of steps before the first that has no events.
+    pub max_depth: usize,
+}
+
+impl StepLists {
+    pub fn new(plan: &Arc<Plan>, funnel: &Funnel, steps: &Steps) -> Self {
+        let find_list = |step: usize| {
+            let first_shared_step = usize::from(funnel.attempts == Attempts::First);
+            (first_shared_step..step).find(|other| steps.selections[*other] == steps.selections[step]).unwrap_or(step)
+        };
+        let list_indexes = Vec::from_iter((0..steps.count).map(find_list));
+        let may_share_event = |step: usize, other: usize| {
+            list_indexes[step] != list_indexes[other]
+                && plan.may_overlap(steps.selections[step], steps.selections[other])
+        };
+        Self {
+            reader: ListReader::new(plan),
+            lists: vec![EventList::default(); steps.count],
+            needs_ids: (0..steps.count)
+                .map(|step| (0..steps.count).any(|other| may_share_event(step, other)))
+                .collect(),
+            list_indexes,
+            start_count: 0,
+            max_depth: 0,
+        }
+    }
+
+    /// Reads the events of `user` that can be in a chain: any, or one from `only_start`.
+    pub fn read_user(&mut self, steps: &Steps, user: User, only_start: Option<EventRef>, grouper: &mut Grouper) {
+        let mut held_starts = Vec::new();
+        let has_held_starts = steps.omits_first_step && find_held_starts(steps, user, &mut held_starts).is_some();
+        if !steps.held.is_empty() && !has_held_starts {
+            // No state outlives a user, so the held values can be renumbered freely.
+            self.reader.key_grouper.align_codes(steps.get_series(user, steps.held.start), |_, _| {});
+        }
+        let mut times = steps.start_times.clone();
+        times.end += if self.list_indexes[1..].contains(&0) { steps.window } else { 0 };
+        for step in 0..steps.count {
+            self.max_depth = step;
+            if self.list_indexes[step] < step {
+                continue;
+            }
+            let columns = Columns {
+                has_ids: self.needs_ids[step],
+                has_values: steps.held.contains(&step),
+                grouper: (step == self.list_indexes[steps.breakdown_step]).then_some(&mut *grouper),
+                grouped_until: if step + steps.breakdown_step == 0 { steps.start_times.end } else { NEVER },
+            };
+            let list = &mut self.lists[step];
+            match only_start.filter(|_| step == 0) {
+                Some(start) => self.reader.read_events(std::iter::once(start), columns, list),
+                None if step == 0 && has_held_starts => {
+                    // The event of the second step has the start's value, and so its group.
+                    let starts = held_starts.iter().map(|&(time, event)| EventRef { time, ..event });
+                    self.reader.read_events(starts, columns, list)
+                }
+                None => self.reader.read_list(steps.get_series(user, step), &times, columns, list),
+            }
+            if step == 0 {
+                self.start_count = list.count_before(steps.start_times.end);
+                let Some(last_start) = list.times[..self.start_count].last() else { return };
+                times.end = last_start + steps.window + 1;
+            }
+            let Some(first_time) = list.times.first() else { return };
+            times.start = *first_time;
+        }
+        self.max_depth = steps.count;
+    }
+
+    #[inline(always)]
+    pub fn get_list(&self, step: usize) -> &EventList {
+        &self.lists[self.list_indexes[step]]
+    }
+
+    /// Returns how many events from the start of its list can fill `step`.
+    #[inline(always)]
+    pub fn count_events(&self, step: usize) -> usize {
+        if step == 0 { self.start_count } else { self.get_list(step).len() }
+    }
+
+    /// Returns whether `step` has the list of the step before it.
+    #[inline]
+    pub fn repeats_list(&self, step: usize) -> bool {
+        self.list_indexes[step] == self.list_indexes[step - 1]
+    }
+
+    /// Returns a function from an index in the list of `step` to a number that identifies the event in all lists.
+    #[inline(always)]
+    pub fn build_identifier(&self, step: usize) -> impl Fn(usize) -> i64 {
+        let (ids, first_id) = (&*self.get_list(step).ids, !((self.list_indexes[step] as i64) << u32::BITS));
+        move |index| ids.get(index).copied().unwrap_or(first_id - index as i64)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.reader.memory_bytes() + self.lists.iter().map(EventList::memory_bytes).sum::<usize>()
+    }
+}
