@@ -14,13 +14,14 @@ pub(crate) struct StringBuilder {
     /// Replaces `dictionary` once each string gets an entry of its own.
     copies: Option<TextColumn>,
     string_count: usize,
-    /// The number and the total length of the strings that `copies` will get, as far as is known.
-    capacity: (usize, usize),
 }
 
 impl StringBuilder {
-    pub(crate) fn with_capacity(capacity: (usize, usize)) -> Self {
-        Self { capacity, ..Self::default() }
+    /// Returns whether a builder would stop looking for repeats among `texts`.
+    pub(crate) fn are_mostly_distinct<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
+        let mut builder = Self::default();
+        texts.take(SAMPLED_STRING_COUNT).for_each(|text| _ = builder.add(text));
+        builder.copies.is_some()
     }
 
     /// Returns the code of `text`.
@@ -33,8 +34,7 @@ impl StringBuilder {
         let code = self.dictionary.intern(text);
         self.string_count += 1;
         if self.string_count == SAMPLED_STRING_COUNT && 2 * self.dictionary.entries().len() > SAMPLED_STRING_COUNT {
-            let copies = self.copies.insert(std::mem::take(&mut self.dictionary).into_entries());
-            copies.reserve(self.capacity.0, self.capacity.1);
+            self.copies = Some(std::mem::take(&mut self.dictionary).into_entries());
         }
         code
     }

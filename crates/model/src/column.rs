@@ -15,6 +15,11 @@ pub struct TextColumn {
 }
 
 impl TextColumn {
+    /// Returns the strings of `text` that end at `end_offsets`, which must ascend and be at character boundaries.
+    pub fn from_parts(text: String, end_offsets: Vec<usize>) -> Self {
+        Self { text, end_offsets }
+    }
+
     /// Returns the number of strings.
     pub fn len(&self) -> usize {
         self.end_offsets.len()

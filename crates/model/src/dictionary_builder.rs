@@ -1,11 +1,13 @@
 //! Interns strings.
 
 use std::hash::BuildHasher;
-use std::hint::black_box;
+use std::hint::select_unpredictable;
 
 use crate::TextColumn;
 
 const MIN_SLOT_COUNT: usize = 64;
+/// A table grows fourfold up to this size, which saves moves and collisions, and then twofold.
+const MAX_QUADRUPLED_SLOT_COUNT: usize = 1 << 19;
 /// The look-ups whose cache misses [`DictionaryBuilder::intern_column`] overlaps.
 const BATCH_LEN: usize = 32;
 /// A table with no more entries stays in the cache.
@@ -47,9 +49,7 @@ impl DictionaryBuilder {
             batch.iter_mut().zip(start..).for_each(|(slot, index)| slot.hash = self.hash_text(texts.get(index)));
             if !self.fits_cache() {
                 // No load in these loops depends on another iteration, so their misses overlap.
-                let mask = self.slots.len() - 1;
-                black_box(batch.iter().fold(0, |bits, slot| bits ^ self.slots[slot.hash as usize & mask].code));
-                batch.iter_mut().for_each(|slot| slot.code = self.find_likely_code(slot.hash));
+                batch.iter_mut().for_each(|slot| slot.code = self.guess_code(slot.hash));
                 self.entries.load_into_cache(batch.iter().map(|slot| slot.code.saturating_sub(1) as usize));
             }
             batch
@@ -91,10 +91,11 @@ impl DictionaryBuilder {
         index
     }
 
-    /// Returns the code of an entry that has `hash`, or 0.
+    /// Returns the code in one of the first two slots of `hash` if it has that hash, and otherwise 0, without a branch.
     #[inline]
-    fn find_likely_code(&self, hash: u32) -> u32 {
-        self.slots[self.find_slot(hash, |slot| slot.hash == hash)].code
+    fn guess_code(&self, hash: u32) -> u32 {
+        let slots = [0, 1].map(|offset| self.slots[(hash as usize + offset) & (self.slots.len() - 1)]);
+        slots.iter().fold(0, |code, slot| select_unpredictable(slot.hash == hash, slot.code, code))
     }
 
     #[inline]
@@ -117,7 +118,8 @@ impl DictionaryBuilder {
 
     #[cold]
     fn grow(&mut self, min_slot_count: usize) {
-        let slots = vec![Slot::default(); min_slot_count.next_power_of_two().max(MIN_SLOT_COUNT)];
+        let slot_count = min_slot_count.next_power_of_two().max(MIN_SLOT_COUNT);
+        let slots = vec![Slot::default(); slot_count.max((2 * slot_count).min(MAX_QUADRUPLED_SLOT_COUNT))];
         for slot in std::mem::replace(&mut self.slots, slots).into_iter().filter(|slot| slot.code != 0) {
             let index = self.find_slot(slot.hash, |_| false);
             self.slots[index] = slot;

@@ -13,16 +13,15 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rustix::time::{ClockId, clock_gettime};
-use userseq_formats::{Input, ReadOptions, infer_schema};
+use userseq_formats::{Input, ReadOptions, infer_schema, take_slice_batches};
 use userseq_generator::{Config, Generator};
-use userseq_model::{EventBatch, HashRange, Sequence};
+use userseq_model::{HashRange, Sequence};
 use userseq_storage::{Disk, LocalDisk, Slice, Store, StoreOptions};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PARTITION_COUNT: usize = 16;
-const BULK_SLICE_ROWS: usize = 1_000_000;
 const BATCHES_PER_SEGMENT: usize = 2;
 const FLUSH_INTERVAL_EPOCHS: u64 = 60;
 
@@ -57,14 +56,10 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
         paths.iter().map(|path| Input::open(path, &ReadOptions::default())).collect::<Result<_, _>>()?;
     let (schema, mut stages) = (infer_schema(&inputs)?, Stages::default());
     let mut staged_slices = vec![Vec::new(); PARTITION_COUNT];
-    let mut batches =
-        inputs.iter().map(|input| input.read_batches(&schema)).collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+    let batches = inputs.iter().map(|input| input.read_batches(&schema)).collect::<Result<Vec<_>, _>>()?;
+    let mut batches = batches.into_iter().flatten().peekable();
     loop {
-        let mut part: Vec<EventBatch> = Vec::new();
-        while part.iter().map(EventBatch::len).sum::<usize>() < BULK_SLICE_ROWS {
-            let Some(batch) = stages.measure("read", || batches.next()) else { break };
-            part.push(batch?);
-        }
+        let part = stages.measure("read", || take_slice_batches(&mut batches))?;
         if part.is_empty() {
             break;
         }

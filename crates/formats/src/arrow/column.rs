@@ -6,7 +6,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Decimal128Array, DictionaryArray, Float32Array, Float64Array, Int64Array,
-    StringArray,
+    StringArray, StringViewArray,
 };
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_cast::{CastOptions, cast_with_options};
@@ -28,7 +28,7 @@ pub(crate) enum ArrowColumn {
     Timestamp(Int64Array),
     LocalTimestamp(Int64Array),
     Date(Int64Array),
-    String(StringArray),
+    String(StringViewArray),
     /// Strings whose dictionary has no nulls.
     Dictionary(DictionaryArray<Int32Type>),
     Number(StringArray),
@@ -74,11 +74,18 @@ impl ArrowColumn {
             DataType::FixedSizeBinary(16)
                 if field.metadata().get(EXTENSION_TYPE_NAME_KEY).is_some_and(|name| name == "arrow.uuid") =>
             {
-                Self::String(format_uuids(array)?)
+                Self::String((&format_uuids(array)?).into())
             }
-            DataType::FixedSizeBinary(_) => Self::String(format_values(array)?),
+            DataType::FixedSizeBinary(_) => Self::String((&format_values(array)?).into()),
             data_type if data_type.is_nested() => Self::Nested(format_values(array)?),
-            _ => Self::String(get_strings()?),
+            // Views may repeat one long string, which each row would copy.
+            DataType::Utf8View => match array.as_string_view().lengths().map(|length| length as usize).sum() {
+                byte_count if byte_count > i32::MAX as usize => {
+                    return Err(ArrowError::OffsetOverflowError(byte_count));
+                }
+                _ => Self::String(array.as_string_view().clone()),
+            },
+            _ => Self::String((&get_strings()?).into()),
         })
     }
 
@@ -163,8 +170,7 @@ impl ArrowColumn {
     /// Returns the number and the total length of the values of a plain string column, and zeros for any other.
     pub(crate) fn measure_strings(&self) -> (usize, usize) {
         let Self::String(array) = self else { return (0, 0) };
-        let offsets = array.value_offsets();
-        (array.len() - array.null_count(), (offsets[array.len()] - offsets[0]) as usize)
+        (array.len() - array.null_count(), array.lengths().map(|length| length as usize).sum())
     }
 
     pub(crate) fn get_cell(&self, row: usize) -> Cell<'_> {

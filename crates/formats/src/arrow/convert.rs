@@ -2,11 +2,10 @@
 
 use std::cell::RefCell;
 
-use arrow_array::cast::AsArray;
-use arrow_array::types::Int32Type;
-use arrow_array::{Array, DictionaryArray, RecordBatch};
-use userseq_model::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, TextColumn, Timestamp};
+use arrow_array::{Array, RecordBatch};
+use userseq_model::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Timestamp};
 
+use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
 use super::{ArrowColumn, get_header};
 use crate::binding::{Binding, Target};
 use crate::builder::BatchBuilder;
@@ -122,6 +121,10 @@ impl Converter<'_> {
         {
             let words = array.values().iter().map(|&value| value as u64).collect();
             return Ok(IdColumn { words, ..IdColumn::default() });
+        } else if let ArrowColumn::String(array) = self.get_column(reserved)
+            && let Some(ids) = copy_text_ids(array)
+        {
+            return Ok(ids);
         }
         let mut ids = IdColumn { words: Vec::with_capacity(self.row_count), ..IdColumn::default() };
         let (string_count, byte_count) = self.get_column(reserved).measure_strings();
@@ -212,14 +215,13 @@ impl Converter<'_> {
 
     fn convert_strings(&self, target: Target, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {
         if let ArrowColumn::Dictionary(array) = column {
-            return if array.values().len() <= self.row_count {
-                copy_dictionary(array)
-            } else {
-                copy_used_entries(array)
-            };
+            return copy_dictionary(array);
+        } else if let ArrowColumn::String(array) = column
+            && let Some(strings) = copy_distinct_strings(array)
+        {
+            return Ok(strings);
         }
-        let (mut strings, mut codes) =
-            (StringBuilder::with_capacity(column.measure_strings()), Vec::with_capacity(self.row_count));
+        let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(self.row_count));
         column.visit_cells(
             0..self.row_count,
             #[inline(always)]
@@ -231,32 +233,4 @@ impl Converter<'_> {
         )?;
         Ok(DictionaryColumn { codes, dictionary: strings.into_entries() })
     }
-}
-
-fn copy_dictionary(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColumn, Problem> {
-    let entries = array.values().as_string::<i32>().iter().flatten();
-    let dictionary =
-        entries.map(|entry| Cell::String(entry).to_text().map(Option::unwrap_or_default)).collect::<Result<_, _>>()?;
-    let mut codes: Vec<u32> = array.keys().values().iter().map(|&key| (key as u32).wrapping_add(1)).collect();
-    if let Some(validity) = array.keys().nulls() {
-        for (codes, bits) in codes.chunks_mut(64).zip(validity.inner().bit_chunks().iter_padded()) {
-            codes.iter_mut().enumerate().for_each(|(index, code)| *code &= ((bits >> index) as u32 & 1).wrapping_neg());
-        }
-    }
-    Ok(DictionaryColumn { codes, dictionary })
-}
-
-/// Copies only the entries that the rows use, of a dictionary that is larger than the batch.
-fn copy_used_entries(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColumn, Problem> {
-    let (entries, mut dictionary) = (array.values().as_string::<i32>(), TextColumn::default());
-    let mut codes_by_key = vec![0; entries.len()];
-    let mut find_code = |key: usize| {
-        if codes_by_key[key] == 0 {
-            dictionary.push(&Cell::String(entries.value(key)).to_text()?.unwrap_or_default());
-            codes_by_key[key] = dictionary.len() as u32;
-        }
-        Ok(codes_by_key[key])
-    };
-    let codes = array.keys_iter().map(|key| key.map_or(Ok(0), &mut find_code)).collect::<Result<_, _>>()?;
-    Ok(DictionaryColumn { codes, dictionary })
 }

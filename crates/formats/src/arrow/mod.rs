@@ -7,6 +7,7 @@ mod ipc;
 mod page_limit;
 mod panic_guard;
 mod parquet;
+mod strings;
 
 pub(crate) use column::{ArrowColumn, get_dictionary_type, infer_property_type};
 pub(crate) use convert::convert_record_batch;

@@ -144,10 +144,10 @@ fn choose_type(field: &Field, path: &str, metadata: &ParquetMetaData) -> Field {
 }
 
 /// Reads a string column as a dictionary only if all its pages are dictionary-encoded. The decoder would otherwise
-/// build one by hashing every value, which is wasted on ids.
+/// build one by hashing every value, which is wasted on ids. Other strings are views of their pages.
 fn choose_string_type(chunk: &ColumnChunkMetaData) -> DataType {
     use parquet::basic::Encoding::{PLAIN, PLAIN_DICTIONARY, RLE_DICTIONARY};
     let is_dictionary = chunk.encodings().any(|encoding| matches!(encoding, PLAIN_DICTIONARY | RLE_DICTIONARY))
         && chunk.page_encoding_stats_mask().is_none_or(|encodings| !encodings.is_set(PLAIN));
-    if is_dictionary { get_dictionary_type() } else { DataType::Utf8 }
+    if is_dictionary { get_dictionary_type() } else { DataType::Utf8View }
 }

@@ -176,13 +176,14 @@ impl BlockBuilder {
     /// [`DuplicatePolicy::RenumberDerived`], derived ids must have occurrence 0.
     pub fn add_user(&mut self, table: &mut Table, user: User, rows: &[u32], policy: DuplicatePolicy) {
         self.sections.resize_with(table.event_types.entries().len(), SectionBuilder::default);
-        for &row in rows {
-            let type_code = table.type_codes[row as usize];
+        let (type_codes, timestamps) = (&table.type_codes[..], &table.timestamps[..]);
+        for rows in rows.chunk_by(|&left, &right| type_codes[left as usize] == type_codes[right as usize]) {
+            let type_code = type_codes[rows[0] as usize];
             let section = &mut self.sections[type_code as usize];
             if section.keys.len() == section.finished_len() {
                 self.user_types.push(type_code);
             }
-            section.keys.push((table.timestamps[row as usize], row));
+            section.keys.extend(rows.iter().map(|&row| (timestamps[row as usize], row)));
         }
         for type_code in self.user_types.drain(..) {
             self.sections[type_code as usize].finish_user(

@@ -20,6 +20,8 @@ const MIN_KEY_COUNT: usize = 64;
 const MIN_ROWS_PER_KEY: usize = 8;
 /// Fewer rows say too little about the size of an index.
 const MIN_SAMPLE_ROWS: usize = 1 << 16;
+/// With more possible keys, a counter for each costs more than a distribution sort.
+const MAX_COUNTED_KEYS_PER_PAIR: usize = 4;
 const PAGE_LEN: usize = 1 << 14;
 /// Pairs are collected without a branch in a buffer of this length.
 const PAIR_BATCH_LEN: usize = 256;
@@ -118,8 +120,8 @@ impl IndexBuilder {
         self.drop_costly_indexes(block_bytes);
         let (entry_count, mut scratch) = (self.entry_count as u64, Vec::new());
         let write_index = |(property_index, index): (usize, Option<PropertyIndex>)| {
-            let PropertyIndex { key_map, mut pairs, value_count, .. } = index?;
-            sort_by_spread_key(&mut pairs, &mut scratch, |pair| pair >> 32);
+            let PropertyIndex { key_map, mut pairs, key_bounds, value_count } = index?;
+            sort_pairs(&mut pairs, key_bounds, &mut scratch);
             pairs.dedup();
             let key_count = pairs.chunk_by(|left, right| left >> 32 == right >> 32).count();
             let key_map = key_map.filter(|_| self.is_forced || is_selective(key_count, value_count))?;
@@ -130,6 +132,24 @@ impl IndexBuilder {
         };
         self.indexes.into_iter().enumerate().filter_map(write_index).collect()
     }
+}
+
+/// Sorts `pairs` stably by their keys, which are within the bounds. Dense keys take one pass, however skewed they are.
+fn sort_pairs(pairs: &mut Vec<u64>, (min_key, max_key): (u32, u32), scratch: &mut Vec<u64>) {
+    let key_count = max_key.saturating_sub(min_key) as usize + 1;
+    if key_count > pairs.len() * MAX_COUNTED_KEYS_PER_PAIR {
+        return sort_by_spread_key(pairs, scratch, |pair| pair >> 32);
+    }
+    let (mut cursors, get_bucket) = (vec![0u32; key_count], |pair: u64| (pair >> 32) as usize - min_key as usize);
+    pairs.iter().for_each(|&pair| cursors[get_bucket(pair)] += 1);
+    cursors.iter_mut().fold(0, |start, cursor| start + std::mem::replace(cursor, start));
+    scratch.resize(pairs.len(), 0);
+    for &pair in &*pairs {
+        let cursor = &mut cursors[get_bucket(pair)];
+        scratch[*cursor as usize] = pair;
+        *cursor += 1;
+    }
+    std::mem::swap(pairs, scratch);
 }
 
 fn is_selective(key_count: usize, value_count: usize) -> bool {

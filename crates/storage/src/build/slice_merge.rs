@@ -84,7 +84,7 @@ impl BuildPlan<'_> {
         let may_compress = self.estimate_rows(span_ranges(ranges))? >= MIN_COMPRESSED_ROWS;
         let (mut writer, mut dictionaries) = (ContainerWriter::default(), Vec::new());
         let (mut table, mut readers) = self.open_readers(ranges, TextOrder::Arbitrary, |texts| {
-            dictionaries.push(TextsDescriptor::write(&mut writer, &texts, may_compress));
+            dictionaries.push(TextsDescriptor::write(&mut writer, &texts, may_compress && texts.has_long_texts()));
             Ok(())
         })?;
         if table.total_row_count > MAX_SLICE_ROWS {

@@ -105,11 +105,10 @@ impl Survey {
                     if stored.property.property_type == PropertyType::String {
                         let used =
                             code_sets[descriptor.index].get_or_insert_with(|| CodeSet::new(stored.dictionary.len()));
-                        descriptor.read(group.container, group.entry_offsets)?.collect_codes(
-                            rows.clone(),
-                            hidden,
-                            used,
-                        );
+                        if !used.is_full() {
+                            let stored = descriptor.read(group.container, group.entry_offsets)?;
+                            stored.collect_codes(rows.clone(), hidden, used);
+                        }
                     }
                 }
                 Ok(())

@@ -38,6 +38,12 @@ impl CodeSet {
         self.words[code / 64] >> (code % 64) & 1 == 1
     }
 
+    /// Returns whether every code of the dictionary is in the set.
+    pub fn is_full(&self) -> bool {
+        let (last_word, words) = self.words.split_last().expect("there is a word for null");
+        words.iter().all(|&word| word == u64::MAX) && last_word.count_ones() as usize == self.max_code % 64 + 1
+    }
+
     /// Counts the codes other than null.
     pub fn count_entries(&self) -> usize {
         self.words.iter().map(|word| word.count_ones() as usize).sum::<usize>() - 1
@@ -90,7 +96,7 @@ pub(crate) struct CodeMap {
 }
 
 impl CodeMap {
-    #[inline]
+    #[inline(always)]
     pub fn translate(&self, code: usize) -> u32 {
         let index = match self.ranked_words.get(code / 64) {
             Some(&(word, rank)) => (rank + (word & !(u64::MAX << (code % 64))).count_ones()) as usize,

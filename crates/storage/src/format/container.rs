@@ -13,7 +13,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use crc32c::{crc32c, crc32c_append};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing, copy_bits, pack_values};
@@ -170,7 +170,7 @@ impl ContainerWriter {
 
     fn describe_column(&mut self, start: usize, packing: Packing) -> ColumnDescriptor {
         let bytes = &self.buffer[start..];
-        self.columns_checksum = crc32c_append(self.columns_checksum, bytes);
+        self.columns_checksum = extend_checksum(self.columns_checksum, bytes);
         let offset = self.drained_bytes + start;
         ColumnDescriptor { offset, packing, checksum: crc32c(bytes), slot: CacheSlot::default() }
     }
@@ -202,6 +202,13 @@ impl ContainerWriter {
         buffer.extend(crc32c(&buffer[start..]).to_le_bytes());
         buffer.into_boxed_slice().into()
     }
+}
+
+/// Returns the CRC-32C of some bytes whose CRC-32C is `checksum`, followed by `bytes`.
+pub(super) fn extend_checksum(checksum: u32, bytes: &[u8]) -> u32 {
+    let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!checksum).into());
+    digest.update(bytes);
+    digest.finalize() as u32
 }
 
 fn compute_page_checksums(bytes: &[u8]) -> impl Iterator<Item = u8> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crc32c::crc32c;
+use crc_fast::crc32_iscsi as crc32c;
 
 use super::container::PAGE_BYTES;
 use crate::cache::{CacheOwner, Demand, Pins};

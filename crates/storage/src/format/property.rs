@@ -106,6 +106,14 @@ impl StoredValues<'_> {
             None => codes.visit_chunks(self.layout.find_slots(rows), |codes| {
                 codes.iter().for_each(|&code| used.insert(code as usize));
             }),
+            Some(hidden) if matches!(self.layout, Layout::PerRow) => {
+                let mut rows_left = rows.clone();
+                codes.visit_chunks(rows, |codes| {
+                    let pairs = codes.iter().zip(&mut rows_left);
+                    pairs
+                        .for_each(|(&code, row)| used.insert(if hidden.get_raw(row) == 0 { code as usize } else { 0 }));
+                });
+            }
             Some(hidden) => self.layout.visit_spans(rows, |slot, mut span| {
                 if span.any(|row| hidden.get_raw(row) == 0) {
                     used.insert(codes.get(slot) as usize);

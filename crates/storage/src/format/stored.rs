@@ -8,10 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use crc32c::crc32c_append;
 use serde::de::DeserializeOwned;
 
-use super::container::{ColumnDescriptor, Magic, TRAILER_BYTES, Trailer};
+use super::container::{ColumnDescriptor, Magic, TRAILER_BYTES, Trailer, extend_checksum};
 use super::container_file::ContainerFile;
 use crate::cache::{Demand, Pins};
 use crate::packed::{PADDING_BYTES, PackedColumn, Packing};
@@ -127,7 +126,7 @@ impl StoredContainer {
         let mut checksum = 0;
         for start in (0..column_bytes).step_by(CHUNK_BYTES) {
             let chunk = self.content.read_range(start..column_bytes.min(start + CHUNK_BYTES), &self.name)?;
-            checksum = crc32c_append(checksum, &chunk);
+            checksum = extend_checksum(checksum, &chunk);
         }
         self.require(checksum == columns_checksum, "the data checksum does not match")
     }

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i64x8, u8x64, u64x8};
+
 use super::PackedColumn;
 
 /// The values that are decoded before they are consumed. They stay in the first-level cache.
@@ -53,7 +56,10 @@ impl Rows for Range<usize> {
     }
 
     fn append_values<T>(&self, column: PackedColumn, output: &mut Vec<T>, mut convert: impl FnMut(i64) -> T) {
-        column.visit_chunks(self.clone(), |values| output.extend(values.iter().map(|&value| convert(value))));
+        column.visit_chunks(self.clone(), |values| {
+            // The dispatch lets the compiler vectorize `convert`, or count bits in it, with the instructions of this CPU.
+            dispatch!(Level::new(), _ => output.extend(values.iter().map(|&value| convert(value))));
+        });
     }
 }
 
@@ -71,26 +77,44 @@ impl PackedColumn<'_> {
 
     /// Fills `output`, whose length is a multiple of 8, with the values from `start` on.
     fn unpack(self, start: usize, output: &mut [i64]) {
-        match (self.width, self.scale) {
-            (0, _) => output.fill(self.base),
-            (1..=7, 1) => self.unpack_groups::<8>(start, 1, output),
-            (8..=14, 1) => self.unpack_groups::<4>(start, 1, output),
-            (..=28, scale) => self.unpack_groups::<2>(start, scale, output),
-            (..=56, scale) => self.unpack_groups::<1>(start, scale, output),
+        dispatch!(Level::new(), simd => match self.width {
+            0 => output.fill(self.base),
+            1..=56 if has_wide_vectors(simd) && start + output.len() < self.len + 8 => self.unpack_vectors(simd, start, output),
+            1..=14 => self.unpack_groups::<4>(start, output),
+            15..=28 => self.unpack_groups::<2>(start, output),
             _ => output.iter_mut().zip(start..).for_each(|(value, index)| *value = self.get(index)),
+        })
+    }
+
+    /// Reads 8 values with each load. They span `width` bytes, so each vector has the same permutation and shifts.
+    #[inline(always)]
+    fn unpack_vectors<S: Simd>(self, simd: S, start: usize, output: &mut [i64]) {
+        let (width, first_bit) = (self.width as usize, start * self.width as usize);
+        let bit_offsets = u64x8::from_fn(simd, |lane| lane as u64) * width as u64 + first_bit as u64 % 8;
+        let byte_indexes: u8x64<S> = ((bit_offsets >> 3) * 0x0101_0101_0101_0101 + 0x0706_0504_0302_0100).bitcast();
+        for (values, index) in output.as_chunks_mut::<8>().0.iter_mut().zip(0..) {
+            let bytes = u8x64::from_slice(simd, &self.bytes[first_bit / 8 + index * width..][..64]);
+            let raw_values = (bytes.swizzle_dyn(byte_indexes).bitcast::<u64x8<S>>() >> (bit_offsets & 7)) & self.mask;
+            (raw_values * self.scale + self.base as u64).bitcast::<i64x8<S>>().store_slice(values);
         }
     }
 
     /// Reads `GROUP_LEN` values, at most 56 bits, with each load.
     #[inline(always)]
-    fn unpack_groups<const GROUP_LEN: usize>(self, start: usize, scale: u64, output: &mut [i64]) {
+    fn unpack_groups<const GROUP_LEN: usize>(self, start: usize, output: &mut [i64]) {
         let unmasked = Self { mask: u64::MAX, ..self };
         for (group, index) in output.as_chunks_mut::<GROUP_LEN>().0.iter_mut().zip(0..) {
             let mut bits = unmasked.get_raw(start + index * GROUP_LEN);
             for value in group {
-                *value = self.base.wrapping_add(scale.wrapping_mul(bits & self.mask) as i64);
+                *value = self.base.wrapping_add(self.scale.wrapping_mul(bits & self.mask) as i64);
                 bits >>= self.width;
             }
         }
     }
+}
+
+/// Returns whether one instruction permutes or compresses 64 bytes. Otherwise that is cheap only for parts of them.
+#[inline(always)]
+fn has_wide_vectors<S: Simd>(_: S) -> bool {
+    size_of::<S::u8s>() == 64
 }

@@ -1,5 +1,6 @@
 //! Chooses a column's base, scale and width, and packs its values.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
@@ -77,14 +78,15 @@ pub(crate) fn pack_raw_values(raw_values: &[i64], width: u32, output: &mut Vec<u
     let (start, byte_count) = (output.len(), (raw_values.len() * width as usize).div_ceil(8));
     output.resize(start + byte_count + 16, 0);
     let bits = &mut output[start..];
-    match width {
+    // The dispatch gives the compiler this CPU's shifts by a variable.
+    dispatch!(Level::new(), _ => match width {
         0 => {}
         1..=7 => write_narrow_bits::<8>(raw_values, width, bits),
         8..=14 => write_narrow_bits::<4>(raw_values, width, bits),
         15..=28 => write_narrow_bits::<2>(raw_values, width, bits),
         29..=56 => write_narrow_bits::<1>(raw_values, width, bits),
         _ => write_wide_bits(raw_values, width, bits),
-    }
+    });
     output.truncate(start + byte_count);
 }
 
@@ -100,6 +102,7 @@ fn convert_to_raw(values: &mut [i64]) -> Packing {
 
 /// Writes `GROUP_LEN` values, at most 56 bits, per step. Storing a whole word each time avoids a branch on whether
 /// the word is full.
+#[inline(always)]
 fn write_narrow_bits<const GROUP_LEN: usize>(raw_values: &[i64], width: u32, output: &mut [u8]) {
     let (mut word, mut bit_count, mut position) = (0u64, 0, 0);
     let mut write_group = |group: &[i64]| {
@@ -115,16 +118,18 @@ fn write_narrow_bits<const GROUP_LEN: usize>(raw_values: &[i64], width: u32, out
     write_group(remainder);
 }
 
+#[inline(always)]
 fn write_wide_bits(raw_values: &[i64], width: u32, output: &mut [u8]) {
-    let (mut word, mut bit_count, mut position) = (0u128, 0, 0);
+    let (mut word, mut bit_count, mut position) = (0u64, 0, 0);
     for &raw in raw_values {
-        word |= u128::from(raw as u64) << bit_count;
-        output[position..position + 16].copy_from_slice(&word.to_le_bytes());
-        bit_count += width;
-        position += bit_count as usize / 8;
-        word >>= bit_count & !7;
-        bit_count %= 8;
+        word |= (raw as u64) << bit_count;
+        output[position..position + 8].copy_from_slice(&word.to_le_bytes());
+        let is_full = bit_count + width >= u64::BITS;
+        word = select_unpredictable(is_full, raw as u64 >> 1 >> (63 - bit_count), word);
+        position += 8 * usize::from(is_full);
+        bit_count = (bit_count + width) % u64::BITS;
     }
+    output[position..position + 8].copy_from_slice(&word.to_le_bytes());
 }
 
 /// Appends the bits of the values of `column` in `range` to `output`, without padding.

@@ -154,8 +154,9 @@ impl<'a> Encoder<'a> {
                 }
             }
             let (mut cells, dictionary) = if property.property_type == PropertyType::String {
-                let (cells, texts) = scatter_strings(&strings, self.row_count);
-                (cells, TextsDescriptor::write(&mut self.writer, &texts, true))
+                let (mut cells, mut texts) = scatter_strings(&strings, self.row_count);
+                texts.order_by_first_use(&mut cells.codes);
+                (cells, TextsDescriptor::write(&mut self.writer, &texts, texts.has_long_texts()))
             } else {
                 (scatter_numbers(&numbers, self.row_count), TextsDescriptor::EMPTY)
             };

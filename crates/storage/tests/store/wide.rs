@@ -104,7 +104,39 @@ fn encodings_and_indexes_are_chosen_from_the_data() -> Result<()> {
 
 #[test]
 fn malformed_wide_slice_with_valid_checksums_is_rejected_or_harmless() -> Result<()> {
-    let (bytes, rng) = (create_slice(&generate_events(4, MIN_USER_COUNT))?.as_bytes().clone(), &mut create_rng(4));
+    check_malformed_slices(&generate_events(4, MIN_USER_COUNT))
+}
+
+/// Returns events whose only property has so many unique UUIDs that a slice leaves them unsorted.
+fn generate_unique_auctions() -> Vec<Event> {
+    let mut events = generate_events(6, 2 * MIN_USER_COUNT);
+    for event in &mut events {
+        event.properties.retain(|name, value| name == "auction" && *value != "none".into());
+    }
+    events
+}
+
+#[test]
+fn unsorted_uuids_survive_cuts_merges_and_loads() -> Result<()> {
+    let mut events = generate_unique_auctions();
+    events[0].properties = events[5000].properties.clone();
+    let slice = create_slice(&events)?;
+    let cut_input = |range| Ok(MergeInput::new(slice.cut(range)?, Origins::Stored));
+    let merged =
+        Slice::merge(&HashRange::FULL.split(3).map(cut_input).collect::<Result<Vec<_>>>()?, &[HashRange::FULL])?;
+    merged.validate(&create_schema())?;
+    let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+    store.apply_load(Sequence(1), store.prepare_load(&create_schema(), &[merged])?)?;
+    check_events(&store.snapshot(Sequence(1))?, events)
+}
+
+#[test]
+fn malformed_slice_of_unsorted_uuids_is_rejected_or_harmless() -> Result<()> {
+    check_malformed_slices(&generate_unique_auctions())
+}
+
+fn check_malformed_slices(events: &[Event]) -> Result<()> {
+    let (bytes, rng) = (create_slice(events)?.as_bytes().clone(), &mut create_rng(4));
     let mut outcome_counts = [0; 2];
     for _ in 0..400 {
         let mut malformed = bytes.to_vec();

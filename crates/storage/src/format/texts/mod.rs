@@ -3,6 +3,7 @@
 mod automaton;
 mod plain;
 mod search;
+mod short;
 mod sorter;
 mod symbols;
 #[cfg(test)]
@@ -23,7 +24,7 @@ use text::TextForm;
 pub use text::{StoredText, TextBuffer};
 
 use super::ascending::AscendingCursor;
-use super::uuids::UuidStyle;
+use super::uuids::{UuidStyle, Uuids, UuidsDescriptor};
 use super::{AscendingDescriptor, ColumnDescriptor, Container, Pages, StyledUuid};
 use crate::{PackedColumn, Result, StorageError};
 
@@ -55,6 +56,7 @@ enum PageDescriptor {
         lows: ColumnDescriptor,
         style: UuidStyle,
     },
+    UnsortedUuids(UuidsDescriptor),
 }
 
 impl Default for TextsDescriptor {
@@ -90,7 +92,7 @@ impl TextsDescriptor {
             PageDescriptor::Compressed { codes, .. } => {
                 codes.packing.len.min(u32::MAX as usize) * TYPICAL_COMPRESSION_RATIO
             }
-            PageDescriptor::Uuids { .. } => indexes.len() * SORTED_UUID_BYTES,
+            PageDescriptor::Uuids { .. } | PageDescriptor::UnsortedUuids(_) => indexes.len() * SORTED_UUID_BYTES,
         });
         page_sizes.sum()
     }
@@ -172,6 +174,7 @@ impl<'a> Texts<'a> {
                 lows: container.read_column(lows)?,
                 style: *style,
             },
+            PageDescriptor::UnsortedUuids(uuids) => Page::UnsortedUuids(uuids.read(container, true)?),
         })
     }
 }
@@ -180,6 +183,7 @@ enum Page<'a> {
     Plain(PlainTexts<'a>),
     Compressed(CompressedPage<'a>),
     Uuids { prefixes: AscendingCursor<'a>, middles: PackedColumn<'a>, lows: PackedColumn<'a>, style: UuidStyle },
+    UnsortedUuids(Uuids<'a>),
 }
 
 struct CompressedPage<'a> {
@@ -199,6 +203,7 @@ impl<'a> Page<'a> {
                 let high = prefixes.seek(index)? << UUID_MIDDLE_BITS | u64::from(middles.get(index) as u16);
                 TextForm::Uuid(StyledUuid { halves: [high, lows.get(index) as u64], style: *style })
             }
+            Self::UnsortedUuids(uuids) => TextForm::Uuid((index < uuids.halves[0].len()).then(|| uuids.get(index))?),
         }))
     }
 }

@@ -82,9 +82,10 @@ impl Texts<'_> {
         indexes: impl Iterator<Item = usize>,
         mut visit: impl FnMut(StoredText),
     ) -> Result<()> {
+        let Some(symbols) = self.descriptor.symbols.as_deref() else { return self.visit(indexes, visit) };
         let (mut decoder, mut is_valid) = (ChunkDecoder::default(), true);
         let mut flush = |codes: &mut Vec<u8>, count: &mut usize, next_text: Option<StoredText>| {
-            if let Some(symbols) = self.descriptor.symbols.as_deref().filter(|_| *count > 0) {
+            if *count > 0 {
                 is_valid &= decoder.visit_texts(symbols, codes, std::mem::take(count), &mut visit).is_some();
                 codes.clear();
             }

@@ -3,8 +3,11 @@
 //! Text is interned, so only its distinct strings are sorted. UUIDs are mostly distinct, so they are sorted as numbers
 //! and never hashed.
 
+use std::hint::select_unpredictable;
+
 use userseq_model::{DictionaryBuilder, TextColumn};
 
+use super::short::{ShortKey, ShortTexts};
 use super::text::TextForm;
 use super::{StoredText, TextBuffer};
 use crate::build::sort_by_spread_key;
@@ -15,19 +18,28 @@ const PENDING_CODE: u32 = u32::MAX;
 const MAX_PENDING_TEXT_COUNT: usize = 256;
 /// Shorter lists are sorted by comparing their strings.
 const MIN_RADIX_SORT_LEN: usize = 8;
+const UUID_SAMPLE_INTERVAL: u64 = 64;
+const MIN_UUID_SAMPLE_LEN: usize = 64;
+/// Compressing a shorter string costs nearly as much as a long one, and saves a few bytes.
+const MIN_LONG_TEXT_BYTES: usize = 16;
+/// A smaller dictionary stays in the cache, so its order does not matter.
+const MIN_REORDERED_LEN: usize = 4096;
 
 /// The order of the distinct strings.
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum TextOrder {
     /// Ascending bytewise.
     Sorted,
-    /// Only the UUIDs are sorted, which is faster.
+    /// Any, which is faster. UUIDs that are mostly distinct keep their few repeats.
     Arbitrary,
 }
 
 /// Collects strings, to each of which [`Self::finish`] gives a code.
 #[derive(Default)]
 pub(crate) struct TextSorter {
+    /// Holds the strings, unless one was not short.
+    short_texts: ShortTexts,
+    has_long_text: bool,
     texts: DictionaryBuilder,
     /// Text that is not interned yet.
     pending_texts: TextColumn,
@@ -41,7 +53,7 @@ pub(crate) struct TextSorter {
     buffer: TextBuffer,
 }
 
-/// Distinct strings in a [`TextOrder`].
+/// The strings of a dictionary, in a [`TextOrder`].
 pub(crate) struct SortedTexts {
     /// In no particular order.
     pub(super) texts: TextColumn,
@@ -59,12 +71,35 @@ impl TextSorter {
         self.uuids.reserve(count);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, text: StoredText) {
-        let text = match text.0 {
-            TextForm::Uuid(uuid) if Some(uuid.style) == self.style && uuid.has_letters() => return self.add_uuid(uuid),
-            _ => text.spell(&mut self.buffer),
-        };
+        match text.0 {
+            TextForm::Plain(text) if !self.has_long_text => self.add_short(text),
+            TextForm::Uuid(uuid) if Some(uuid.style) == self.style && uuid.has_letters() => self.add_uuid(uuid),
+            _ => self.add_long(text),
+        }
+    }
+
+    #[inline(always)]
+    fn add_short(&mut self, text: &str) {
+        match ShortKey::new(text) {
+            Some(key) => self.short_texts.add(key, &mut self.codes),
+            None => self.add_long(text.into()),
+        }
+    }
+
+    #[cold]
+    fn move_short_texts(&mut self) {
+        let texts = std::mem::take(&mut self.short_texts).finish(TextOrder::Arbitrary, &mut self.codes);
+        self.texts.intern_column(&texts, drop);
+        (self.has_long_text, self.first_pending_index) = (true, self.codes.len());
+    }
+
+    fn add_long(&mut self, text: StoredText) {
+        if !self.has_long_text {
+            self.move_short_texts();
+        }
+        let text = text.spell(&mut self.buffer);
         match StyledUuid::parse(text) {
             Some(uuid) if uuid.has_letters() && *self.style.get_or_insert(uuid.style) == uuid.style => {
                 self.add_uuid(uuid)
@@ -99,9 +134,18 @@ impl TextSorter {
 
     /// Returns the distinct strings, and the code of each string that was added: 1 plus its index among them.
     pub fn finish(mut self, order: TextOrder) -> (SortedTexts, Vec<u32>) {
+        if !self.has_long_text {
+            let texts = self.short_texts.finish(order, &mut self.codes);
+            let text_order = (0..texts.len() as u32).map(|index| (index, 0)).collect();
+            return (SortedTexts { texts, text_order, uuids: Vec::new(), style: UuidStyle::Lowercase }, self.codes);
+        }
         self.intern_pending_texts();
         let Self { texts, mut codes, style, mut uuids, .. } = self;
         let (texts, style) = (texts.into_entries(), style.unwrap_or(UuidStyle::Lowercase));
+        if order == TextOrder::Arbitrary && texts.is_empty() && are_mostly_distinct(&uuids) {
+            let codes = (1..=uuids.len() as u32).collect();
+            return (SortedTexts { texts, text_order: Vec::new(), uuids, style }, codes);
+        }
         sort_by_spread_key(&mut uuids, &mut Vec::new(), |(halves, _)| halves[0]);
         uuids.chunk_by_mut(|left, right| left.0[0] == right.0[0]).for_each(<[_]>::sort_unstable);
 
@@ -137,23 +181,84 @@ impl TextSorter {
     }
 }
 
+/// Judges from all copies of a sample of the values. Short lists never pass, since sorting them is cheap.
+fn are_mostly_distinct(uuids: &[([u64; 2], u32)]) -> bool {
+    let hashes = uuids.iter().map(|([high, low], _)| (high ^ low.rotate_left(32)).wrapping_mul(0x9E37_79B9_7F4A_7C15));
+    let mut sample = Vec::from_iter(hashes.filter(|&hash| hash <= u64::MAX / UUID_SAMPLE_INTERVAL));
+    sample.sort_unstable();
+    sample.dedup();
+    sample.len() >= MIN_UUID_SAMPLE_LEN && sample.len() * UUID_SAMPLE_INTERVAL as usize * 4 >= uuids.len() * 3
+}
+
 impl SortedTexts {
+    /// Returns whether compressing the text is worth its time in a slice, which is read only once or twice.
+    pub fn has_long_texts(&self) -> bool {
+        self.texts.byte_count() >= self.texts.len() * MIN_LONG_TEXT_BYTES
+    }
+
+    /// Orders a large dictionary by the first use of each string in `codes`, which must use them all, and translates
+    /// `codes`. The rare strings of a range of rows are then adjacent. Sorted UUIDs stay, since they are smaller so.
+    pub fn order_by_first_use(&mut self, codes: &mut [u32]) {
+        let is_uniform = self.uuids.is_empty() || (self.texts.is_empty() && !self.uuids.is_sorted());
+        if !is_uniform || self.len() < MIN_REORDERED_LEN {
+            return;
+        }
+        // Null has the code 0 in either order, so the other new codes are stored plus 1.
+        let (mut new_codes, mut old_codes, mut count) = (vec![0; self.len() + 1], vec![0; self.len() + 2], 1);
+        new_codes[0] = 1;
+        for code in codes {
+            let new_code = &mut new_codes[*code as usize];
+            let is_new = *new_code == 0;
+            old_codes[count as usize] = *code as usize;
+            count += u32::from(is_new);
+            *new_code = select_unpredictable(is_new, count, *new_code);
+            *code = *new_code - 1;
+        }
+        let indexes = old_codes[1..count as usize].iter().map(|code| code - 1);
+        if self.uuids.is_empty() {
+            self.text_order = indexes.map(|index| self.text_order[index]).collect();
+        } else {
+            self.uuids = indexes.map(|index| self.uuids[index]).collect();
+        }
+    }
+
+    /// Returns the strings, if all are UUIDs.
+    pub(super) fn iter_uuids(&self) -> Option<impl Iterator<Item = StyledUuid>> {
+        let uuids = self.uuids.iter().map(|&(halves, _)| StyledUuid { halves, style: self.style });
+        self.texts.is_empty().then_some(uuids)
+    }
+
     pub fn len(&self) -> usize {
         self.text_order.len() + self.uuids.len()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = StoredText<'_>> {
-        let (mut text_count, mut uuid_count) = (0, 0);
-        (0..self.len()).map(move |_| match self.text_order.get(text_count) {
-            Some(&(index, preceding_count)) if preceding_count as usize == uuid_count => {
-                text_count += 1;
-                self.texts.get(index as usize).into()
+    /// Calls `visit` with the strings in order, `page_len` at a time.
+    pub(super) fn visit_pages<'a>(&'a self, page_len: usize, mut visit: impl FnMut(&[StoredText<'a>])) {
+        let (mut text_count, mut uuid_count, mut page) = (0, 0, Vec::new());
+        for start in (0..self.len()).step_by(page_len) {
+            let (indexes, get_text) = (start..self.len().min(start + page_len), |index| self.texts.get(index as usize));
+            page.clear();
+            if self.uuids.is_empty() {
+                let order = &self.text_order[indexes];
+                self.texts.load_into_cache(order.iter().map(|&(index, _)| index as usize));
+                page.extend(order.iter().map(|&(index, _)| StoredText::from(get_text(index))));
+            } else {
+                page.extend(indexes.map(|_| match self.text_order.get(text_count) {
+                    Some(&(index, preceding_count)) if preceding_count as usize == uuid_count => {
+                        text_count += 1;
+                        get_text(index).into()
+                    }
+                    _ => {
+                        uuid_count += 1;
+                        StoredText(TextForm::Uuid(StyledUuid {
+                            halves: self.uuids[uuid_count - 1].0,
+                            style: self.style,
+                        }))
+                    }
+                }));
             }
-            _ => {
-                uuid_count += 1;
-                StoredText(TextForm::Uuid(StyledUuid { halves: self.uuids[uuid_count - 1].0, style: self.style }))
-            }
-        })
+            visit(&page);
+        }
     }
 
     /// Returns the strings, if they are already a column in this order.
@@ -163,7 +268,7 @@ impl SortedTexts {
 
     pub fn to_column(&self) -> TextColumn {
         let (mut column, buffer) = (TextColumn::default(), &mut TextBuffer::default());
-        self.iter().for_each(|text| column.push(text.spell(buffer)));
+        self.visit_pages(MAX_PENDING_TEXT_COUNT, |page| page.iter().for_each(|text| column.push(text.spell(buffer))));
         column
     }
 }

@@ -14,6 +14,8 @@ fn generate_text(rng: &mut ChaCha8Rng, kind: usize) -> String {
         1 => uuid.simple().to_string().to_uppercase(),
         2 => format!("https://shop-{}.example/größe/{}", rng.random::<u8>(), rng.random::<u16>()),
         3 => format!("00000000-0000-0000-0000-{:012x}", rng.random::<u16>()),
+        5 => String::from_iter((0..rng.random_range(0..14)).map(|_| ['\0', 'a', 'b'].choose(rng).unwrap())) + "ö",
+        6 => "\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"[..rng.random_range(0..16)].into(),
         _ => String::from_iter((0..rng.random_range(0..20)).map(|_| ['\0', 'a', 'a', 'a'].choose(rng).unwrap())),
     }
 }
@@ -75,7 +77,7 @@ fn an_automaton_over_codes_agrees_with_its_regex() -> Result<()> {
 fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Result<()> {
     let (rng, buffer) = (&mut ChaCha8Rng::seed_from_u64(1), &mut TextBuffer::default());
     let mut page_kinds = [false; 3];
-    for kinds in [&[0][..], &[1], &[2], &[3], &[4], &[0, 2], &[0, 1, 2, 3, 4]] {
+    for kinds in [&[0][..], &[1], &[2], &[3], &[4], &[5, 6], &[5, 5, 6, 0], &[0, 2], &[0, 1, 2, 3, 4]] {
         let inputs = Vec::from_iter((0..12_000).map(|index| generate_text(rng, kinds[index % kinds.len()])));
         let mut sorter = TextSorter::default();
         let repeated_inputs = || inputs.iter().chain(&inputs[..100]);
@@ -91,6 +93,7 @@ fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Resu
                 PageDescriptor::Plain(_) => 0,
                 PageDescriptor::Compressed { .. } => 1,
                 PageDescriptor::Uuids { .. } => 2,
+                PageDescriptor::UnsortedUuids(_) => unreachable!("the strings are sorted"),
             }] = true;
         }
         let container = open_columns(writer)?;
@@ -113,5 +116,27 @@ fn strings_of_every_form_are_sorted_stored_searched_and_copied_exactly() -> Resu
         }
     }
     assert_eq!(page_kinds, [true; 3]);
+    Ok(())
+}
+
+#[test]
+fn a_slice_orders_its_strings_by_first_use_unless_they_are_repeated_uuids() -> Result<()> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(3);
+    for (kind, copy_count) in [(0, 1), (0, 2), (2, 2), (5, 1)] {
+        let distinct_inputs = Vec::from_iter((0..40_000).map(|_| generate_text(rng, kind)));
+        let (inputs, mut sorter) = (vec![distinct_inputs; copy_count].concat(), TextSorter::default());
+        inputs.iter().for_each(|text| sorter.add(text.as_str().into()));
+        let ((mut sorted, mut codes), mut writer) = (sorter.finish(TextOrder::Arbitrary), ContainerWriter::default());
+        codes.push(0);
+        codes.reverse();
+        sorted.order_by_first_use(&mut codes);
+        let descriptor = TextsDescriptor::write(&mut writer, &sorted, true);
+        let has_unsorted_page =
+            descriptor.pages.iter().any(|(page, _)| matches!(page, PageDescriptor::UnsortedUuids(_)));
+        assert_eq!(has_unsorted_page, (kind, copy_count) == (0, 1));
+        assert_eq!(codes[..2] == [0, 1], (kind, copy_count) != (0, 2));
+        let texts = list_texts(descriptor.bind(&open_columns(writer)?))?;
+        assert!(codes[1..].iter().map(|&code| &texts[code as usize - 1]).eq(inputs.iter().rev()));
+    }
     Ok(())
 }

@@ -25,7 +25,7 @@ pub(super) enum TextForm<'a> {
 
 impl<'a> StoredText<'a> {
     /// Returns the text, which may be in `buffer`.
-    #[inline]
+    #[inline(always)]
     pub fn spell(self, buffer: &'a mut TextBuffer) -> &'a str {
         match self.0 {
             TextForm::Plain(text) => text,

@@ -1,6 +1,6 @@
 //! Writes lists of strings, choosing the encoding of each page.
 
-use std::mem::{replace, take};
+use std::mem::replace;
 
 use memchr::memchr_iter;
 use userseq_model::TextColumn;
@@ -11,6 +11,7 @@ use super::{
     PageDescriptor, PlainTextsDescriptor, SortedTexts, StoredText, TextBuffer, Texts, TextsDescriptor, UUID_MIDDLE_BITS,
 };
 use crate::Result;
+use crate::format::uuids::UuidsDescriptor;
 use crate::format::{AscendingDescriptor, ContainerWriter, Pages, StyledUuid};
 
 const PAGE_LEN: usize = 4096;
@@ -45,8 +46,7 @@ impl<'a> PageWriter<'a> {
 
     #[inline]
     fn push_uuid(&mut self, uuid: StyledUuid) {
-        let follows = |last: &StyledUuid| last.style == uuid.style && last.halves[0] <= uuid.halves[0];
-        if self.uuids.len() == PAGE_LEN || !self.uuids.last().is_some_and(follows) {
+        if self.uuids.len() == PAGE_LEN || self.uuids.last().is_none_or(|last| last.style != uuid.style) {
             self.finish_page();
         }
         self.uuids.push(uuid);
@@ -85,7 +85,12 @@ impl<'a> PageWriter<'a> {
         let Self { writer, pages, texts, uuids, codes, code_offsets } = self;
         if !texts.is_empty() {
             let len = texts.len();
-            pages.push(PageDescriptor::Plain(PlainTextsDescriptor::write(writer, &take(texts))), len);
+            pages.push(PageDescriptor::Plain(PlainTextsDescriptor::write(writer, texts)), len);
+            texts.clear();
+        } else if !uuids.is_sorted_by_key(|uuid| uuid.halves[0]) {
+            let page = UuidsDescriptor::write(writer, uuids).expect("the UUIDs have one style");
+            pages.push(PageDescriptor::UnsortedUuids(page), uuids.len());
+            uuids.clear();
         } else if let Some(&StyledUuid { style, .. }) = uuids.first() {
             let prefixes = Vec::from_iter(uuids.iter().map(|uuid| uuid.halves[0] >> UUID_MIDDLE_BITS));
             let prefixes = AscendingDescriptor::write(writer, &prefixes);
@@ -118,27 +123,23 @@ impl TextsDescriptor {
         }
         let compressor = is_compressed.then(|| TextCompressor::train(&sorted.texts));
         let (mut pages, buffer) = (PageWriter::new(writer), &mut TextBuffer::default());
-        let (mut texts, mut page) = (sorted.iter(), Vec::new());
-        loop {
-            page.clear();
-            page.extend(texts.by_ref().take(PAGE_LEN));
-            if page.is_empty() {
-                let symbols = compressor.map(|compressor| Box::new(compressor.create_symbol_table()));
-                return Self { pages: pages.finish(), symbols };
-            }
+        if let Some(uuids) = sorted.iter_uuids() {
+            uuids.for_each(|uuid| pages.push_uuid(uuid));
+            return Self { pages: pages.finish(), symbols: None };
+        }
+        sorted.visit_pages(PAGE_LEN, |page| {
             let are_uuids = page.iter().all(|text| matches!(text.0, TextForm::Uuid(_)));
-            if !are_uuids
-                && compressor.as_ref().is_some_and(|compressor| pages.write_compressed_page(&page, compressor))
+            if are_uuids || !compressor.as_ref().is_some_and(|compressor| pages.write_compressed_page(page, compressor))
             {
-                continue;
-            }
-            for text in &page {
-                match text.0 {
-                    TextForm::Uuid(uuid) if are_uuids => pages.push_uuid(uuid),
-                    _ => pages.push_plain(text.spell(buffer)),
+                for text in page {
+                    match text.0 {
+                        TextForm::Uuid(uuid) if are_uuids => pages.push_uuid(uuid),
+                        _ => pages.push_plain(text.spell(buffer)),
+                    }
                 }
             }
-        }
+        });
+        Self { pages: pages.finish(), symbols: compressor.map(|compressor| Box::new(compressor.create_symbol_table())) }
     }
 
     /// Writes the `len` strings at the ascending `indexes` of `texts`, without decoding them.
