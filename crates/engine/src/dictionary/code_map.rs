@@ -1,32 +1,41 @@
 //! Maps the dictionary codes of one run to the ids of the node.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
+use hashbrown::HashTable;
 use userseq_model::TextColumn;
 use userseq_storage::{Run, StorageError};
 
 use super::{SharedDictionary, Strings};
 use crate::memory::{abort_scan, charge_shared_growth};
-use crate::scan::simd::prefetch_elements;
 
 /// Consecutive codes cost several times less each than scattered ones. So once one code in this many has been asked
 /// for, a code is translated with its whole block.
 const BLOCK_TRANSLATION_DIVISOR: usize = 16;
 const BLOCK_CODE_COUNT: usize = 1024;
 
-pub(crate) enum CodeMap {
+pub(crate) struct CodeMap {
+    ids: Ids,
+    /// The codes other than that of null, by the hash of their id. It is built on its first use.
+    codes: OnceLock<HashTable<u32>>,
+}
+
+enum Ids {
     /// The id of each code.
     Eager(Box<[u32]>),
     Lazy(LazyCodeMap),
 }
 
 /// Translates the codes that scans meet, on their threads, so a query pays only for the strings that it touches.
-pub(crate) struct LazyCodeMap {
+struct LazyCodeMap {
     /// Per code: its id plus one, or 0 if it is not translated yet.
     entries: Box<[AtomicU32]>,
     translated_count: AtomicUsize,
+    /// The first block that [`Self::translate_all`] has not begun, and whether a call of it has ended.
+    next_block: AtomicUsize,
+    is_complete: AtomicBool,
     run: Weak<Run>,
     property_index: usize,
     strings: SharedDictionary,
@@ -44,43 +53,76 @@ impl CodeMap {
         if code_count <= max_eager_code_count {
             let ids =
                 Strings::intern_all(strings, &read_texts(run, property_index, &Codes::Consecutive(1..code_count))?);
-            return Ok(Self::Eager(std::iter::once(0).chain(ids).collect()));
+            return Ok(Self { ids: Ids::Eager(std::iter::once(0).chain(ids).collect()), codes: OnceLock::new() });
         }
         // SAFETY: zero bytes are a valid `AtomicU32`. Unlike written zeros, they leave fresh pages untouched.
         let entries: Box<[AtomicU32]> = unsafe { Box::new_zeroed_slice(code_count).assume_init() };
         entries[0].store(1, Ordering::Relaxed);
         let (run, strings) = (Arc::downgrade(run), strings.clone());
-        Ok(Self::Lazy(LazyCodeMap { entries, translated_count: 0.into(), run, property_index, strings }))
+        let (translated_count, next_block, is_complete) = Default::default();
+        let map = LazyCodeMap { entries, translated_count, next_block, is_complete, run, property_index, strings };
+        Ok(Self { ids: Ids::Lazy(map), codes: OnceLock::new() })
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.code_count() * size_of::<u32>() + self.codes.get().map_or(0, HashTable::allocation_size)
+    }
+
+    /// Translates every code. Threads that call this at the same time divide the work.
+    pub fn translate_all(&self) {
+        if let Ids::Lazy(map) = &self.ids {
+            map.translate_all();
+        }
+    }
+
+    /// Returns the code of `id`, if the run has its string.
+    #[inline]
+    pub fn find_code(&self, id: u32) -> Option<u32> {
+        if id == 0 {
+            return Some(0);
+        }
+        let codes = self.codes.get_or_init(|| self.index_codes());
+        codes.find(hash_id(id), |code| self.get_id(*code as usize) == id).copied()
+    }
+
+    #[cold]
+    fn index_codes(&self) -> HashTable<u32> {
+        self.translate_all();
+        charge_shared_growth(2 * self.code_count() * size_of::<u32>());
+        let mut codes = HashTable::with_capacity(self.code_count());
+        let hash_code = |code: &u32| hash_id(self.get_id(*code as usize));
+        (1..self.code_count() as u32).for_each(|code| _ = codes.insert_unique(hash_code(&code), code, hash_code));
+        codes
     }
 
     /// Counts the code of null too.
     pub fn code_count(&self) -> usize {
-        match self {
-            Self::Eager(ids) => ids.len(),
-            Self::Lazy(map) => map.entries.len(),
+        match &self.ids {
+            Ids::Eager(ids) => ids.len(),
+            Ids::Lazy(map) => map.entries.len(),
         }
     }
 
     /// Returns the id of each code, unless they are translated on demand.
     #[inline]
     pub fn get_ids(&self) -> Option<&[u32]> {
-        if let Self::Eager(ids) = self { Some(ids) } else { None }
+        if let Ids::Eager(ids) = &self.ids { Some(ids) } else { None }
     }
 
     /// Returns the id of `code` if it has been translated.
     #[inline]
     pub fn find_id(&self, code: usize) -> Option<u32> {
-        match self {
-            Self::Eager(ids) => Some(ids[code]),
-            Self::Lazy(map) => map.find_id(code),
+        match &self.ids {
+            Ids::Eager(ids) => Some(ids[code]),
+            Ids::Lazy(map) => map.find_id(code),
         }
     }
 
     #[inline(always)]
     pub fn get_id(&self, code: usize) -> u32 {
-        match self {
-            Self::Eager(ids) => ids[code],
-            Self::Lazy(map) => map.find_id(code).unwrap_or_else(|| {
+        match &self.ids {
+            Ids::Eager(ids) => ids[code],
+            Ids::Lazy(map) => map.find_id(code).unwrap_or_else(|| {
                 let mut codes = [code as u32];
                 map.translate_new_codes(&mut codes);
                 codes[0]
@@ -91,11 +133,10 @@ impl CodeMap {
     /// Replaces each of `codes` by its id.
     #[inline]
     pub fn translate_codes(&self, codes: &mut [u32]) {
-        match self {
-            Self::Eager(ids) => codes.iter_mut().for_each(|code| *code = ids[*code as usize]),
-            Self::Lazy(map) => {
+        match &self.ids {
+            Ids::Eager(ids) => codes.iter_mut().for_each(|code| *code = ids[*code as usize]),
+            Ids::Lazy(map) => {
                 let entries = &map.entries[..];
-                prefetch_elements(entries, codes.iter().map(|code| *code as usize));
                 for index in 0..codes.len() {
                     let Some(id) = entries[codes[index] as usize].load(Ordering::Acquire).checked_sub(1) else {
                         return map.translate_new_codes(&mut codes[index..]);
@@ -123,13 +164,34 @@ impl LazyCodeMap {
             new_codes.dedup();
             self.add_entries(Codes::Scattered(new_codes));
         } else {
-            for start in new_codes.into_iter().filter(is_new).map(|code| code - code % BLOCK_CODE_COUNT) {
-                self.add_entries(Codes::Consecutive(start.max(1)..self.entries.len().min(start + BLOCK_CODE_COUNT)));
-            }
+            new_codes.into_iter().for_each(|code| self.translate_block_of(code));
         }
         codes.iter_mut().for_each(|code| *code = self.find_id(*code as usize).expect("the code was translated above"));
     }
 
+    fn translate_all(&self) {
+        if !self.is_complete.load(Ordering::Acquire) {
+            let claim_block = || self.next_block.fetch_add(1, Ordering::Relaxed) * BLOCK_CODE_COUNT;
+            for start in std::iter::repeat_with(claim_block).take_while(|start| *start < self.entries.len()) {
+                (start..self.entries.len().min(start + BLOCK_CODE_COUNT))
+                    .for_each(|code| self.translate_block_of(code));
+            }
+            // Other threads may be late with their blocks, or their scans may have failed.
+            (0..self.entries.len()).for_each(|code| self.translate_block_of(code));
+            self.is_complete.store(true, Ordering::Release);
+        }
+    }
+
+    /// Does nothing if `code` has been translated.
+    #[inline]
+    fn translate_block_of(&self, code: usize) {
+        if self.find_id(code).is_none() {
+            let start = code - code % BLOCK_CODE_COUNT;
+            self.add_entries(Codes::Consecutive(start.max(1)..self.entries.len().min(start + BLOCK_CODE_COUNT)));
+        }
+    }
+
+    #[inline(never)]
     fn add_entries(&self, codes: Codes) {
         let run = self.run.upgrade().expect("a scan holds the runs that it reads");
         let texts = read_texts(&run, self.property_index, &codes).unwrap_or_else(|error| abort_scan(error.into()));
@@ -141,6 +203,11 @@ impl LazyCodeMap {
             Codes::Scattered(codes) => codes.into_iter().zip(ids).for_each(store_id),
         }
     }
+}
+
+#[inline]
+fn hash_id(id: u32) -> u64 {
+    std::hash::BuildHasher::hash_one(&foldhash::fast::FixedState::default(), id)
 }
 
 /// Ascending codes other than that of null.

@@ -81,7 +81,8 @@ impl PropertyDictionary {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.strings.read_recursive().memory_bytes() + self.count_codes() * size_of::<u32>()
+        let map_bytes: usize = self.code_maps.values().map(|(_, code_map)| code_map.memory_bytes()).sum();
+        self.strings.read_recursive().memory_bytes() + map_bytes
     }
 
     fn collect_garbage(&mut self) {

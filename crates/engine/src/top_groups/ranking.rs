@@ -35,6 +35,12 @@ impl Ranking {
     /// Returns whether a group of at most `size` certainly comes after one of at least `other_size`, which has a row.
     #[inline]
     pub fn is_outranked(&self, size: i128, other_size: i128) -> bool {
-        other_size > self.tolerance && size < other_size.saturating_sub(2 * self.tolerance)
+        size < self.find_min_kept_size(other_size)
+    }
+
+    /// Returns the least size that `other_size` does not [outrank](Self::is_outranked).
+    #[inline]
+    pub fn find_min_kept_size(&self, other_size: i128) -> i128 {
+        if other_size > self.tolerance { other_size.saturating_sub(2 * self.tolerance) } else { i128::MIN }
     }
 }

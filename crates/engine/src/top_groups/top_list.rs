@@ -55,6 +55,11 @@ impl<V: AsRef<[u32]> + Copy> TopList<V> {
         Self { len, ranking, groups: Vec::new(), cutoff: None, pruned_len: len }
     }
 
+    /// Returns a size below which a group certainly comes after the cutoff.
+    pub fn get_min_kept_size(&self) -> i128 {
+        self.cutoff.map_or(i128::MIN, |cutoff| self.ranking.find_min_kept_size(cutoff.size))
+    }
+
     pub fn add_groups(&mut self, groups: &[SizedGroup<V>], reader: &KeyReader) {
         let len = self.groups.len() + groups.len();
         reserve_charged(&mut self.groups, len);

@@ -3,6 +3,7 @@
 use std::convert::identity;
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
 use userseq_model::{DECIMAL_SCALE, StoredDecimal};
@@ -25,14 +26,17 @@ pub(crate) struct PropertyDescriptor {
     /// Whether the values repeat enough within entries for `entry_dictionaries`, once a reader has asked.
     #[serde(skip)]
     pub has_repeats: OnceLock<bool>,
+    /// Whether the last optional request for `entry_dictionaries` found them absent, and left them so.
+    #[serde(skip)]
+    pub has_refused_request: AtomicBool,
     #[serde(skip)]
     pub entry_dictionaries: CacheSlot<OwnedEntryDictionaries>,
 }
 
 impl PropertyDescriptor {
     pub fn new(index: usize, layout: LayoutDescriptor, values: ColumnDescriptor, validity: ColumnDescriptor) -> Self {
-        let (expanded, has_repeats, entry_dictionaries) = Default::default();
-        Self { index, layout, values, validity, expanded, has_repeats, entry_dictionaries }
+        let (expanded, has_repeats, has_refused_request, entry_dictionaries) = Default::default();
+        Self { index, layout, values, validity, expanded, has_repeats, has_refused_request, entry_dictionaries }
     }
 
     /// Returns whether a reader has used the property recently.

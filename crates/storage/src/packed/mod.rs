@@ -208,7 +208,7 @@ impl<'a> PackedColumn<'a> {
 
     /// Reads the column as offsets, and returns the items that belong to the entries in `entries`.
     #[inline]
-    pub(crate) fn get_offset_range(&self, entries: Range<usize>) -> Range<usize> {
+    pub fn get_offset_range(&self, entries: Range<usize>) -> Range<usize> {
         self.get(entries.start) as usize..self.get(entries.end) as usize
     }
 }

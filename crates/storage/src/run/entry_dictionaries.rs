@@ -5,6 +5,7 @@
 use std::hint::select_unpredictable;
 use std::iter;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use userseq_model::PropertyType;
 
@@ -57,6 +58,19 @@ impl CacheValue for OwnedEntryDictionaries {
 }
 
 impl<'a> Section<'a> {
+    /// Like [`Self::read_entry_dictionaries`], for a reader that can use the rows instead. Computing the values costs
+    /// several passes over the rows, so unless they are cached, only every second request gets them.
+    pub fn request_entry_dictionaries(
+        &self,
+        property_index: usize,
+        property_type: PropertyType,
+    ) -> Result<Option<EntryDictionaries<'a>>> {
+        let is_granted = self.find_descriptor(property_index).is_some_and(|descriptor| {
+            descriptor.entry_dictionaries.is_loaded() || descriptor.has_refused_request.fetch_not(Ordering::Relaxed)
+        });
+        if is_granted { self.read_entry_dictionaries(property_index, property_type) } else { Ok(None) }
+    }
+
     /// Returns the distinct values of a property in each entry, unless the section lacks the property or its values
     /// repeat too rarely. `property_type` is that of [`Self::property_as`].
     ///

@@ -1,4 +1,7 @@
 //! Counts the events and the distinct users of one selection by group and period, and may sum their operand.
+//!
+//! If the breakdown is one text field with many values, and the events are numerous enough, the groups are the codes of
+//! the run being scanned. Their counts move to a table by id, which the threads share, whenever the run changes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,126 +9,179 @@ use std::sync::Arc;
 use userseq_model::Timestamp;
 
 use super::super::{grow_to, swap_states};
-use super::group_counts::GroupCounts;
+use super::group_counts::{GroupCounts, split_counts};
+use crate::ScanError;
 use crate::control::get_heap_bytes;
-use crate::scan::{Batch, Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, Groups, Plan, Series};
+use crate::scan::{
+    Batch, Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, Groups, IdTable, MAX_SMALL_USER_ROWS, Plan, RowUsers,
+    Series, SharedIdTables, SlotBuffers, Slots, Source, UserSet,
+};
 use crate::top_groups::GroupFilter;
 
 const BYTES_PER_GROUP: usize = 24;
-/// The counts of this many groups are summed over the threads at a time.
-const SUMMED_GROUP_COUNT: usize = 512;
 /// The first rows of a large user are loaded this many users ahead.
 const PREFETCH_DISTANCE: usize = 4;
 const PREFETCHED_ROWS: usize = 128;
+/// The slots of a section are computed only for a query that may count one of its rows in this many.
+const MAX_SECTION_ROWS_PER_EVENT: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct EventCounter {
+    plan: Arc<Plan>,
     grouper: Grouper,
     selector: Option<GroupSelector>,
     counts: GroupCounts,
     sums: Option<Sums>,
+    /// Whether a row of the output has only the users, instead of the events, the users and any sum.
+    has_only_users: bool,
+    /// All clones share them.
+    id_tables: Arc<SharedIdTables>,
     users: ChunkBuffer<u32>,
-    /// After [`Self::share_work`]: the counts of several threads, and the groups that this one sums.
-    share: Option<(Arc<[Tally]>, Range<usize>)>,
+    slot_buffers: SlotBuffers,
 }
 
-/// The counts and the sums of one thread.
-type Tally = (GroupCounts, Vec<i128>);
-
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Sums {
     by_group: Vec<i128>,
+    /// Converts an element of `by_group` to the unit of the output.
+    factor: i128,
     operands: [ChunkBuffer<i64>; 2],
 }
 
-/// What was counted in one group and period.
-pub(crate) struct Counts {
-    pub event_count: u64,
-    pub user_count: u64,
-    pub sum: Option<i128>,
-}
-
 impl EventCounter {
+    /// Its rows are the events, the users, and the sum of the operand of `plan` if it has one.
     pub fn new(plan: &Arc<Plan>) -> Self {
-        Self::with_grouper(Grouper::for_breakdown(plan, BYTES_PER_GROUP))
+        let sums = plan.operand.as_ref().map(|field| Sums {
+            by_group: Vec::new(),
+            factor: field.numbers.get_sum_factor().into(),
+            operands: Default::default(),
+        });
+        Self { sums, ..Self::with_grouper(plan, Grouper::for_breakdown(plan, BYTES_PER_GROUP)) }
     }
 
-    /// Counts all periods together.
+    /// Its rows are the users alone.
+    pub fn for_users(plan: &Arc<Plan>) -> Self {
+        Self { has_only_users: true, ..Self::with_grouper(plan, Grouper::for_breakdown(plan, BYTES_PER_GROUP)) }
+    }
+
+    /// Its rows are the events and the users of all periods together.
     pub fn without_periods(plan: &Arc<Plan>) -> Self {
-        Self::with_grouper(Grouper::for_values(plan, BYTES_PER_GROUP))
+        Self::with_grouper(plan, Grouper::for_values(plan, BYTES_PER_GROUP))
     }
 
-    fn with_grouper(grouper: Grouper) -> Self {
-        Self {
-            grouper,
-            selector: None,
-            counts: GroupCounts::default(),
-            sums: None,
-            users: ChunkBuffer::default(),
-            share: None,
-        }
-    }
-
-    /// Also sums the operand of `plan`, if it has one.
-    pub fn with_sums(self, plan: &Plan) -> Self {
-        Self { sums: plan.operand.as_ref().map(|_| Sums::default()), ..self }
+    fn with_grouper(plan: &Arc<Plan>, grouper: Grouper) -> Self {
+        let (selector, counts, sums, has_only_users, id_tables, users, slot_buffers) = Default::default();
+        Self { plan: plan.clone(), grouper, selector, counts, sums, has_only_users, id_tables, users, slot_buffers }
     }
 
     /// Counts only the groups that pass `filter`.
-    pub fn with_filter(self, plan: &Arc<Plan>, filter: Option<Arc<GroupFilter>>) -> Self {
-        Self { selector: filter.map(|filter| GroupSelector::new(plan, filter)), ..self }
+    pub fn with_filter(self, filter: Option<Arc<GroupFilter>>) -> Self {
+        Self { selector: filter.map(|filter| GroupSelector::new(&self.plan, filter)), ..self }
     }
 
     pub fn grouper(&self) -> &Grouper {
         &self.grouper
     }
 
-    /// Counts the events in `times` that the users of `batch` have in the selection `selection_index`. It may
-    /// [narrow](Batch::narrow_to) the batch to them.
-    pub fn add_batch(&mut self, batch: &mut Batch, selection_index: usize, times: &Range<Timestamp>) {
-        if !batch.selections[selection_index].is_within(times) {
-            batch.narrow_to(selection_index, times);
+    /// Counts the events in `times` that `users` have in the first selection. Clones that call this share counts, so
+    /// the outputs of all must be added up.
+    pub fn add_set(&mut self, mut users: UserSet, times: &Range<Timestamp>) -> Result<(), ScanError> {
+        let Some((source, event_count)) = users.find_main_source(0, times) else { return Ok(()) };
+        self.enter_run(source, event_count);
+        let (section, is_unfiltered) = (source.section, source.test.accepts_all());
+        let counts_values = self.selector.is_none() && self.sums.is_none() && !self.grouper.has_period();
+        let needs_slots = counts_values && event_count * MAX_SECTION_ROWS_PER_EVENT >= section.row_count();
+        let slots = if needs_slots { Slots::read(&self.plan, source)? } else { None };
+        if let Some(slots) = slots.as_ref().filter(|_| is_unfiltered) {
+            let Self { grouper, counts, slot_buffers, .. } = self;
+            users.take_single_entries(0, source, (times, usize::MAX), |entries| {
+                slots.visit_entries(entries, slot_buffers, |chunk, event_counts| {
+                    counts.add_distinct_users(grouper.read_groups(chunk), event_counts);
+                });
+            })?;
+        } else if section.row_count() <= MAX_SMALL_USER_ROWS * section.entry_count() {
+            let takes_all = is_unfiltered && !GroupCounts::separates_large_users(self.grouper.group_count());
+            self.counts.begin_batch(section.entry_count());
+            let max_row_count = if takes_all { usize::MAX } else { MAX_SMALL_USER_ROWS };
+            users.take_single_entries(0, source, (times, max_row_count), |entries| {
+                entries.visit_rows(|chunk, row_users| self.add_rows(chunk, row_users));
+            })?;
+        }
+        for part in users.split() {
+            self.add_users(&mut part.read_selections(0..1)?, times, slots.as_ref());
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::add_set`], but shares nothing. It may [narrow](Batch::narrow_to) the batch to the events.
+    pub fn add_batch(&mut self, batch: &mut Batch, times: &Range<Timestamp>) {
+        self.add_users(batch, times, None);
+    }
+
+    /// Numbers the groups by the codes of the run of `source`, if that pays for about `event_count` events.
+    fn enter_run(&mut self, source: &Source, event_count: usize) {
+        if let Some(code_map) = self.grouper.choose_run_codes(source, event_count) {
+            self.share_counts();
+            self.grouper.number_by_codes(code_map);
+        }
+    }
+
+    fn needs_values(&self) -> bool {
+        !self.grouper.is_trivial() || self.sums.is_some()
+    }
+
+    /// Counts events of several users.
+    #[inline]
+    fn add_rows(&mut self, chunk: &Chunk, row_users: &RowUsers) {
+        if !self.needs_values() {
+            return self.counts.add_ungrouped_events(chunk.select_values(row_users, &mut self.users));
         }
         let Self { grouper, selector, counts, sums, users, .. } = self;
-        grouper.renumber_dense_groups(|left, right| swap_groups(counts, sums, left, right));
-        let needs_values = !grouper.is_trivial() || sums.is_some();
-        counts.begin_batch(batch.user_count);
-        let other_users = batch.visit_small_users(selection_index, times, |chunk, row_users| {
-            if !needs_values {
-                return counts.add_ungrouped_events(chunk.select_values(row_users, users));
-            }
-            group_events(chunk, grouper, selector, sums, |chunk, groups| {
-                counts.add_small_users(groups, chunk.select_values(row_users, users));
-            });
+        group_events(chunk, grouper, selector, sums, |chunk, groups| {
+            counts.add_small_users(groups, chunk.select_values(row_users, users));
         });
+    }
+
+    fn add_users(&mut self, batch: &mut Batch, times: &Range<Timestamp>, slots: Option<&Slots>) {
+        if !batch.selections[0].is_within(times) {
+            batch.narrow_to(0, times);
+        }
+        self.counts.begin_batch(batch.user_count);
+        let other_users = batch.visit_small_users(0, times, |chunk, row_users| self.add_rows(chunk, row_users));
+        let needs_values = self.needs_values();
+        let Self { grouper, selector, counts, sums, slot_buffers, .. } = self;
         let mut pieces = Vec::new();
         for (index, &user) in other_users.iter().enumerate() {
-            if let Some(&later_user) = other_users.get(index + PREFETCH_DISTANCE).filter(|_| needs_values) {
-                for cursor in batch.selections[selection_index].iter_user(later_user) {
+            if let Some(&later_user) =
+                other_users.get(index + PREFETCH_DISTANCE).filter(|_| needs_values && slots.is_none())
+            {
+                for cursor in batch.selections[0].iter_user(later_user) {
                     cursor.source.prefetch_values(cursor.rows().start..cursor.rows().start + PREFETCHED_ROWS);
                 }
             }
             pieces.clear();
-            pieces.extend(batch.selections[selection_index].iter_pieces(user));
+            pieces.extend(batch.selections[0].iter_pieces(user));
             let series = Series { pieces: &pieces };
             if !needs_values {
                 counts.add_ungrouped_user(series.count_events(times));
                 continue;
             }
-            grouper.align_codes(series, |left, right| swap_groups(counts, sums, left, right));
-            counts.begin_user(user, series.estimate_events());
-            let needs_only_counts = selector.is_none() && sums.is_none() && counts.accepts_counted_events();
+            grouper.align_direct_codes(series, |left, right| swap_groups(counts, sums, left, right));
+            let event_count = series.estimate_events();
+            let slots = slots.filter(|_| event_count >= Slots::MIN_PIECE_ROWS);
+            counts.begin_user(user, slots.is_none().then_some(event_count), grouper.group_count());
             for piece in series.pieces {
                 let rows = piece.find_rows(times);
-                let add_counted_events =
-                    |groups: Groups, event_counts: &[u32]| counts.add_counted_events(groups, event_counts);
-                if !(needs_only_counts && grouper.visit_counted_groups(piece, rows.clone(), add_counted_events)) {
+                let add_slots = |chunk: &Chunk, event_counts: &[u32]| {
+                    counts.add_counted_events(grouper.read_groups(chunk), event_counts);
+                };
+                let slots = slots.filter(|slots| slots.belong_to(piece.source) && !rows.is_empty());
+                if !slots.is_some_and(|slots| slots.visit_piece(piece, rows.clone(), slot_buffers, add_slots)) {
                     piece.for_each_chunk(rows, |chunk| {
                         group_events(chunk, grouper, selector, sums, |_, groups| counts.add_events(groups));
                     });
                 }
             }
-            counts.end_user();
         }
     }
 
@@ -136,44 +192,62 @@ impl EventCounter {
             + self.sums.as_ref().map_or(0, |sums| get_heap_bytes(&sums.by_group))
     }
 
-    fn take_tally(&mut self) -> Tally {
-        self.counts.finish();
-        let sums = self.sums.as_mut().map(|sums| std::mem::take(&mut sums.by_group));
-        (std::mem::take(&mut self.counts), sums.unwrap_or_default())
+    /// Returns the indexes, among the events and the users, of the counts with which a row starts.
+    fn get_row_counts(&self) -> Range<usize> {
+        usize::from(self.has_only_users)..2
     }
 
-    /// Divides the groups among those of the finished `counters` that number them alike, so that a group yields one
-    /// row instead of one per thread.
-    pub fn share_work<'a>(counters: impl Iterator<Item = &'a mut Self>) {
-        let mut counters = Vec::from_iter(counters.filter(|counter| counter.grouper.has_shared_numbers()));
-        let tallies: Arc<[Tally]> = counters.iter_mut().map(|counter| counter.take_tally()).collect();
-        let group_count = tallies.iter().map(|(counts, _)| counts.group_count()).max().unwrap_or(0);
-        for (index, counter) in counters.into_iter().enumerate() {
-            let [start, end] = [index, index + 1].map(|index| group_count * index / tallies.len());
-            counter.share = Some((tallies.clone(), start..end));
+    /// Moves all counts to the shared tables. The groups must be the values of one text field.
+    fn share_counts(&mut self) {
+        if self.grouper.group_count() == 0 {
+            return;
         }
-    }
-
-    /// Adds to `output` the counters that `write_row` makes of each group that has events.
-    pub fn finish(mut self, output: &mut GroupSums, write_row: impl Fn(Counts, &mut Vec<i128>)) {
-        let (tallies, groups) = self.share.take().unwrap_or_else(|| {
-            let groups = 0..self.counts.group_count();
-            ([self.take_tally()].into(), groups)
-        });
-        output.expect_rows(groups.len());
-        let mut row = Vec::new();
-        for first_group in groups.clone().step_by(SUMMED_GROUP_COUNT) {
-            let counts = &mut [[0; 2]; SUMMED_GROUP_COUNT][..SUMMED_GROUP_COUNT.min(groups.end - first_group)];
-            tallies.iter().for_each(|(thread_counts, _)| thread_counts.add_to(first_group, counts));
-            for (group, &mut [event_count, user_count]) in
-                (first_group..).zip(counts).filter(|(_, counts)| counts[0] > 0)
-            {
-                row.clear();
-                let sum = self.sums.as_ref().map(|_| tallies.iter().filter_map(|(_, sums)| sums.get(group)).sum());
-                write_row(Counts { event_count, user_count, sum }, &mut row);
-                self.grouper.add_to_sums(group, &row, output);
+        let (row_counts, id_count) = (self.get_row_counts(), self.grouper.prepare_ids());
+        let Self { grouper, counts, sums, has_only_users, .. } = self;
+        let width = row_counts.len() + usize::from(sums.is_some());
+        let mut table = self.id_tables.lock_table(width, id_count);
+        let mut groups = Vec::new();
+        let mut add_sums = |table: &mut IdTable, groups: &[u32], ids: &[u32]| {
+            let Some(Sums { by_group, factor, .. }) = sums else { return };
+            for (group, id) in groups.iter().zip(ids) {
+                table.add_counter(*id, width - 1, std::mem::take(&mut by_group[*group as usize]) * *factor);
             }
+        };
+        counts.drain_cells(|ids, counts| {
+            groups.clear();
+            groups.extend_from_slice(ids);
+            grouper.translate_groups(ids);
+            let counts = counts.iter().map(|counts| split_counts(*counts));
+            match has_only_users {
+                true => table.add_rows(ids, counts.map(|[_, user_count]| [user_count])),
+                false => table.add_rows(ids, counts),
+            }
+            add_sums(&mut table, &groups, ids);
+        });
+        let other_counts = counts.take_other_counts();
+        let groups = Vec::from_iter(other_counts.iter().map(|(group, _)| *group as u32));
+        let mut ids = groups.clone();
+        grouper.translate_groups(&mut ids);
+        for (id, (_, counts)) in ids.iter().zip(other_counts) {
+            (counts[row_counts.clone()].iter().zip(0..))
+                .for_each(|(count, offset)| table.add_counter(*id, offset, (*count).into()));
         }
+        add_sums(&mut table, &groups, &ids);
+    }
+
+    /// Adds to `output` the row of each group that has events.
+    pub fn finish(mut self, output: &mut GroupSums) {
+        if self.grouper.has_run_codes() {
+            self.share_counts();
+            return output.add_id_tables(self.id_tables);
+        }
+        let (row_counts, mut row) = (self.get_row_counts(), Vec::new());
+        self.counts.finish(|group, counts| {
+            row.clear();
+            row.extend(counts[row_counts.clone()].iter().map(|count| i128::from(*count)));
+            row.extend(self.sums.as_ref().map(|sums| sums.by_group.get(group).unwrap_or(&0) * sums.factor));
+            self.grouper.add_to_sums(group, &row, output);
+        });
     }
 }
 
@@ -195,11 +269,10 @@ fn group_events(
     let Some(chunk) = selected_events.as_ref().map_or(Some(chunk), Option::as_ref) else { return };
     let groups = grouper.read_groups(chunk);
     count(chunk, groups);
-    if let Some(Sums { by_group, operands: [buffer, scratch] }) = sums {
+    if let Some(Sums { by_group, operands: [buffer, scratch], .. }) = sums {
         let by_group = grow_to(by_group, groups.group_count);
-        groups.prefetch_states(by_group);
         match chunk.read_operands(buffer, scratch) {
-            Some(operands) => groups.for_each_with(operands, |group, operand| by_group[group] += i128::from(*operand)),
+            Some(operands) => groups.update_states(by_group, operands, |sum, _, operand| *sum += i128::from(operand)),
             None => {
                 let mut addends = chunk.iter_rows().map(|row| chunk.source.get_operand().get_addend(row));
                 groups.for_each(|group| by_group[group] += addends.next().unwrap_or(0));

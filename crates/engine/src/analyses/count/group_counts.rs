@@ -1,23 +1,24 @@
 //! Counts the events and the distinct users of each group.
 //!
-//! A user's events arrive together, so the last user of a group replaces a set of users. That takes two updates per
-//! event, in one [`Cell`]. A user who has many events for the number of groups takes one, in a [`Histogram`].
+//! A user's events arrive together, so the last user of a group replaces a set of users. A [`Cell`] holds that user and
+//! both counts. While there are few groups, large users are counted in [`SmallCells`], which take one store per event.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
 
 use super::super::{grow_to, swap_states};
+use super::small_cells::SmallCells;
 use crate::control::get_heap_bytes;
-use crate::scan::Groups;
-use crate::scan::simd::vectorize;
+use crate::scan::simd::{self, OUTPUT_SLACK, vectorize};
+use crate::scan::{Groups, MASK_ROWS};
 
-/// The second update of an event costs as much as comparing this many counters of the histogram.
-const GROUPS_PER_UPDATE: usize = 16;
-/// With more groups, emptying the histogram would cost more than it saves.
-const MAX_HISTOGRAM_GROUPS: usize = 1 << 15;
-/// Differs from every count of the histogram.
-const NO_COUNT: u16 = u16::MAX;
+/// A user who has one event for this many groups pays for their share of sweeping the small cells.
+const MAX_GROUPS_PER_EVENT: usize = 128;
+/// With more groups, sweeping the small cells would cost more than they save.
+const MAX_SMALL_CELL_COUNT: usize = 1 << 15;
 const ONE_EVENT: u32 = 1 << 16;
+/// The number of cells that are drained at a time.
+const BLOCK_LEN: usize = 2048;
 
 #[derive(Clone, Default)]
 pub(super) struct GroupCounts {
@@ -25,13 +26,15 @@ pub(super) struct GroupCounts {
     user_number: u32,
     batch_user_numbers: std::ops::Range<u32>,
     cells: Vec<Cell>,
-    /// Per group: the events and users that were moved out of the histogram.
+    /// Like [`Cell::counts`], for users whose groups are known to be distinct.
+    distinct_counts: Vec<u32>,
+    /// Per group: the events and users that were moved out of the small cells.
     moved_counts: Vec<[u64; 2]>,
     /// The same for cells that overflowed, which are few.
     overflows: Overflows,
-    histogram: Histogram,
-    /// Whether the current user's events go to `histogram`.
-    uses_histogram: bool,
+    small_cells: SmallCells,
+    /// Whether the current user's events go to `small_cells`.
+    uses_small_cells: bool,
 }
 
 type Overflows = BTreeMap<usize, [u64; 2]>;
@@ -45,19 +48,12 @@ struct Cell {
     counts: u32,
 }
 
-/// Counters that are small enough to be compared in a few vector operations after each user.
-#[derive(Clone, Default)]
-struct Histogram {
-    event_counts: Vec<u16>,
-    /// Equal to `event_counts` except in the groups of the current user.
-    previous_event_counts: Vec<u16>,
-    user_counts: Vec<u16>,
-    /// The sum of `event_counts`.
-    event_count: usize,
-}
-
 impl GroupCounts {
     pub fn begin_batch(&mut self, user_count: usize) {
+        if self.batch_user_numbers.end.checked_add(user_count as u32 + 1).is_none() {
+            self.cells.iter_mut().for_each(|cell| cell.last_user_number = 0);
+            self.batch_user_numbers = 0..0;
+        }
         let first_number = self.batch_user_numbers.end.max(1);
         self.batch_user_numbers = first_number..first_number + user_count as u32;
     }
@@ -66,68 +62,67 @@ impl GroupCounts {
     #[inline(never)]
     pub fn add_small_users(&mut self, groups: Groups, users: &[u32]) {
         let (cells, first_number) = (grow_to(&mut self.cells, groups.group_count), self.batch_user_numbers.start);
-        groups.prefetch_states(cells);
         // Knowing the constant, the compiler would choose between two increments with an unpredictable branch.
-        let one_event = black_box(ONE_EVENT);
-        groups.for_each_with(users, |group, user| {
-            cells[group].add_events(one_event, first_number + user, group, &mut self.overflows);
+        let (one_event, overflows) = (black_box(ONE_EVENT), &mut self.overflows);
+        groups.update_states(cells, users, |cell, group, user| {
+            let is_new = cell.set_user(first_number + user);
+            add_packed_counts(&mut cell.counts, u64::from(one_event) + is_new, group, overflows);
         });
     }
 
-    /// Begins the batch's `user`, who has about `event_count` events.
+    /// Begins the batch's `user`. With an estimate of their events, only [`Self::add_events`] may count those.
     #[inline]
-    pub fn begin_user(&mut self, user: u32, event_count: usize) {
+    pub fn begin_user(&mut self, user: u32, event_count: Option<usize>, group_count: usize) {
         self.user_number = self.batch_user_numbers.start + user;
-        self.uses_histogram = self.cells.len() < MAX_HISTOGRAM_GROUPS.min(event_count * GROUPS_PER_UPDATE);
+        self.uses_small_cells =
+            event_count.is_some_and(|count| group_count < MAX_SMALL_CELL_COUNT.min(count * MAX_GROUPS_PER_EVENT));
+        if self.uses_small_cells {
+            self.small_cells.begin_user();
+        }
     }
 
     /// Counts a chunk of the current user's events.
     #[inline(never)]
     pub fn add_events(&mut self, groups: Groups) {
-        let (cells, user_number) = (grow_to(&mut self.cells, groups.group_count), self.user_number);
-        if self.uses_histogram {
-            if self.histogram.event_count + groups.as_slice().len() >= NO_COUNT.into() {
-                self.empty_histogram();
-            }
-            return self.histogram.add_events(groups);
+        if self.uses_small_cells {
+            return self.small_cells.add_events(groups, &mut self.moved_counts);
         }
-        groups.prefetch_states(cells);
-        let one_event = black_box(ONE_EVENT);
-        groups.for_each_counted(|group, event_count| {
-            cells[group].add_events(event_count as u32 * one_event, user_number, group, &mut self.overflows);
+        let (cells, user_number) = (grow_to(&mut self.cells, groups.group_count), self.user_number);
+        let (one_event, overflows) = (black_box(ONE_EVENT), &mut self.overflows);
+        groups.update_states(cells, groups.as_slice(), |cell, group, _| {
+            let is_new = cell.set_user(user_number);
+            add_packed_counts(&mut cell.counts, u64::from(one_event) + is_new, group, overflows);
         });
     }
 
     /// Counts `event_counts` events of the current user in `groups`.
     #[inline(never)]
     pub fn add_counted_events(&mut self, groups: Groups, event_counts: &[u32]) {
-        let cells = grow_to(&mut self.cells, groups.group_count);
-        groups.prefetch_states(cells);
-        groups.for_each_with(event_counts, |group, event_count| {
-            cells[group].add_events(event_count * ONE_EVENT, self.user_number, group, &mut self.overflows);
+        let (cells, user_number) = (grow_to(&mut self.cells, groups.group_count), self.user_number);
+        let overflows = &mut self.overflows;
+        groups.update_states(cells, event_counts, |cell, group, event_count| {
+            let is_new = cell.set_user(user_number);
+            add_packed_counts(
+                &mut cell.counts,
+                u64::from(event_count) * u64::from(ONE_EVENT) + is_new,
+                group,
+                overflows,
+            );
         });
     }
 
-    /// Returns whether [`Self::add_counted_events`] may take some of the current user's events.
-    #[inline]
-    pub fn accepts_counted_events(&self) -> bool {
-        !self.uses_histogram
+    /// Counts, in each of `groups`, one user and their element of `event_counts`.
+    #[inline(never)]
+    pub fn add_distinct_users(&mut self, groups: Groups, event_counts: &[u32]) {
+        let (counts, overflows) = (grow_to(&mut self.distinct_counts, groups.group_count), &mut self.overflows);
+        groups.update_states(counts, event_counts, |counts, group, event_count| {
+            add_packed_counts(counts, u64::from(event_count) * u64::from(ONE_EVENT) + 1, group, overflows);
+        });
     }
 
-    #[inline]
-    pub fn end_user(&mut self) {
-        if self.uses_histogram {
-            let Histogram { event_counts, previous_event_counts, user_counts, .. } = &mut self.histogram;
-            let counters = event_counts.iter().zip(previous_event_counts).zip(user_counts);
-            vectorize(
-                #[inline(always)]
-                || {
-                    counters.for_each(|((count, previous), users)| {
-                        *users += u16::from(std::mem::replace(previous, *count) != *count)
-                    })
-                },
-            );
-        }
+    /// Returns whether large users are counted faster on their own than among small users.
+    pub fn separates_large_users(group_count: usize) -> bool {
+        group_count < MAX_SMALL_CELL_COUNT
     }
 
     /// Counts a whole user, whose `event_count` events are all in group 0.
@@ -149,51 +144,46 @@ impl GroupCounts {
         add_counts(&mut grow_to(&mut self.moved_counts, 1)[0], [users.len() as u64, u64::from(change_count) + 1]);
     }
 
-    fn empty_histogram(&mut self) {
-        let Histogram { event_counts, previous_event_counts, user_counts, event_count } = &mut self.histogram;
-        let moved_counts = grow_to(&mut self.moved_counts, event_counts.len());
-        let counters = event_counts.iter_mut().zip(previous_event_counts).zip(user_counts).zip(moved_counts);
-        vectorize(
-            #[inline(always)]
-            || {
-                for (((count, previous_count), user_count), moved) in counters {
-                    *previous_count = if previous_count == count { 0 } else { NO_COUNT };
-                    moved[0] += u64::from(std::mem::take(count));
-                    moved[1] += u64::from(std::mem::take(user_count));
-                }
-            },
-        );
-        *event_count = 0;
+    /// Removes the counts of the cells between two users, and passes them to `visit` in blocks of ascending groups.
+    /// [`split_counts`] turns each count that it passes into events and users.
+    pub fn drain_cells(&mut self, mut visit: impl FnMut(&mut [u32], &[u32])) {
+        drain_blocks(&mut self.cells, |cell| cell.counts, &mut visit);
+        drain_blocks(&mut self.distinct_counts, |counts| counts, &mut visit);
     }
 
-    /// Must precede [`Self::add_to`].
-    pub fn finish(&mut self) {
-        self.empty_histogram();
+    /// Removes and returns, by ascending group, the events and users that [`Self::drain_cells`] leaves.
+    pub fn take_other_counts(&mut self) -> Vec<(usize, [u64; 2])> {
+        self.small_cells.empty_cells(&mut self.moved_counts);
+        let moved_counts = self.moved_counts.iter_mut().map(std::mem::take).enumerate();
+        let mut counts = Vec::from_iter(moved_counts.filter(|(_, counts)| counts[0] > 0));
+        counts.extend(std::mem::take(&mut self.overflows));
+        counts.sort_by_key(|(group, _)| *group);
+        counts
     }
 
-    /// Returns a bound on the groups that have events.
-    pub fn group_count(&self) -> usize {
-        self.cells.len().max(self.moved_counts.len())
-    }
-
-    /// Adds the events and the users of the groups from `first_group` on to `sums`.
-    #[inline]
-    pub fn add_to(&self, first_group: usize, sums: &mut [[u64; 2]]) {
-        let add = |(sum, counts): (&mut [u64; 2], [u64; 2])| add_counts(sum, counts);
-        let cells = self.cells.get(first_group..).unwrap_or_default();
-        sums.iter_mut().zip(cells.iter().map(|cell| split_counts(cell.counts))).for_each(add);
-        sums.iter_mut().zip(self.moved_counts.get(first_group..).unwrap_or_default().iter().copied()).for_each(add);
-        for (group, counts) in self.overflows.range(first_group..first_group + sums.len()) {
-            add((&mut sums[group - first_group], *counts));
+    /// Passes the events and the users of each group that has any to `visit`.
+    pub fn finish(mut self, mut visit: impl FnMut(usize, [u64; 2])) {
+        self.small_cells.empty_cells(&mut self.moved_counts);
+        let mut overflows = self.overflows.into_iter().peekable();
+        for group in 0..self.cells.len().max(self.distinct_counts.len()).max(self.moved_counts.len()) {
+            let mut counts = self.moved_counts.get(group).copied().unwrap_or_default();
+            for packed_counts in [self.cells.get(group).map(|cell| &cell.counts), self.distinct_counts.get(group)] {
+                add_counts(&mut counts, split_counts(*packed_counts.unwrap_or(&0)).map(u64::from));
+            }
+            if let Some((_, overflow)) = overflows.next_if(|(other_group, _)| *other_group == group) {
+                add_counts(&mut counts, overflow);
+            }
+            if counts[0] > 0 {
+                visit(group, counts);
+            }
         }
     }
 
     /// Exchanges the counts of two groups between two users.
     pub fn swap_groups(&mut self, left: usize, right: usize) {
-        if self.histogram.event_count > 0 {
-            self.empty_histogram();
-        }
+        self.small_cells.empty_cells(&mut self.moved_counts);
         swap_states(&mut self.cells, left, right);
+        swap_states(&mut self.distinct_counts, left, right);
         swap_states(&mut self.moved_counts, left, right);
         if !self.overflows.is_empty() {
             let overflows = [(left, right), (right, left)].map(|(old, new)| Some((new, self.overflows.remove(&old)?)));
@@ -203,32 +193,68 @@ impl GroupCounts {
 
     pub fn memory_bytes(&self) -> usize {
         get_heap_bytes(&self.cells)
+            + get_heap_bytes(&self.distinct_counts)
             + get_heap_bytes(&self.moved_counts)
-            + 3 * get_heap_bytes(&self.histogram.event_counts)
+            + self.small_cells.memory_bytes()
     }
 }
 
 impl Cell {
-    /// `events` is a multiple of [`ONE_EVENT`]. The users never exceed the events, so those overflow first.
+    /// Returns 1 if the last user was another.
     #[inline(always)]
-    fn add_events(&mut self, events: u32, user_number: u32, group: usize, overflows: &mut Overflows) {
-        let addend = events + u32::from(std::mem::replace(&mut self.last_user_number, user_number) != user_number);
-        self.counts = self.counts.checked_add(addend).unwrap_or_else(|| {
-            std::hint::cold_path();
-            record_overflow(overflows, group, self.counts);
-            addend
-        });
+    fn set_user(&mut self, user_number: u32) -> u64 {
+        (std::mem::replace(&mut self.last_user_number, user_number) != user_number).into()
     }
 }
 
+/// Both have the form of [`Cell::counts`], and at least as many events as users. So the events overflow first.
+#[inline(always)]
+fn add_packed_counts(counts: &mut u32, addend: u64, group: usize, overflows: &mut Overflows) {
+    *counts = u32::try_from(u64::from(*counts) + addend).unwrap_or_else(|_| {
+        std::hint::cold_path();
+        record_overflow(overflows, group, [(*counts).into(), addend]);
+        0
+    });
+}
+
+/// Clears `cells`, and passes the groups and the counts of those that had any to `visit`, in blocks.
 #[inline]
-fn split_counts(counts: u32) -> [u64; 2] {
-    [counts / ONE_EVENT, counts % ONE_EVENT].map(u64::from)
+fn drain_blocks<T: Default>(
+    cells: &mut [T],
+    get_counts: impl Fn(T) -> u32,
+    visit: &mut impl FnMut(&mut [u32], &[u32]),
+) {
+    let [mut all_counts, mut counts, mut groups] = [[0; BLOCK_LEN + OUTPUT_SLACK]; 3];
+    for (cells, first_group) in cells.chunks_mut(BLOCK_LEN).zip((0..).step_by(BLOCK_LEN)) {
+        let (len, mut mask) = (cells.len(), [0; BLOCK_LEN / MASK_ROWS]);
+        vectorize(
+            #[inline(always)]
+            || {
+                cells
+                    .iter_mut()
+                    .zip(&mut all_counts)
+                    .for_each(|(cell, count)| *count = get_counts(std::mem::take(cell)))
+            },
+        );
+        let group_count = simd::mark_nonzero(&all_counts, len, &mut mask);
+        if group_count > 0 {
+            simd::compress_values(&all_counts, len, &mask, &mut counts);
+            simd::number_rows(first_group, len, Some(&mask), &mut groups);
+            visit(&mut groups[..group_count], &counts[..group_count]);
+        }
+    }
+}
+
+/// Returns the events and the users of a count that [`GroupCounts::drain_cells`] has passed on.
+#[inline(always)]
+pub(super) fn split_counts(counts: u32) -> [u32; 2] {
+    [counts / ONE_EVENT, counts % ONE_EVENT]
 }
 
 #[inline(never)]
-fn record_overflow(overflows: &mut Overflows, group: usize, counts: u32) {
-    add_counts(overflows.entry(group).or_default(), split_counts(counts));
+fn record_overflow(overflows: &mut Overflows, group: usize, addends: [u64; 2]) {
+    let (sum, one_event) = (overflows.entry(group).or_default(), u64::from(ONE_EVENT));
+    addends.into_iter().for_each(|counts| add_counts(sum, [counts / one_event, counts % one_event]));
 }
 
 #[inline(always)]
@@ -236,49 +262,60 @@ fn add_counts(sum: &mut [u64; 2], counts: [u64; 2]) {
     *sum = [sum[0] + counts[0], sum[1] + counts[1]];
 }
 
-impl Histogram {
-    #[inline]
-    fn add_events(&mut self, groups: Groups) {
-        self.event_count += groups.as_slice().len();
-        grow_to(&mut self.previous_event_counts, groups.group_count);
-        grow_to(&mut self.user_counts, groups.group_count);
-        let event_counts = grow_to(&mut self.event_counts, groups.group_count);
-        groups.for_each_counted(|group, event_count| event_counts[group] += event_count as u16);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn list_counts(mut counts: GroupCounts) -> Vec<[u64; 2]> {
-        counts.finish();
-        let mut sums = vec![[0; 2]; counts.group_count()];
-        counts.add_to(0, &mut sums);
-        sums
+    /// Also checks that draining gives the same counts.
+    fn list_counts(mut counts: GroupCounts) -> BTreeMap<usize, [u64; 2]> {
+        let (mut finished, mut drained) = (BTreeMap::new(), Overflows::new());
+        counts.clone().finish(|group, counts| _ = finished.insert(group, counts));
+        let mut add_drained = |(group, counts)| add_counts(drained.entry(group).or_default(), counts);
+        counts.drain_cells(|groups, counts| {
+            let counts = counts.iter().map(|counts| split_counts(*counts).map(u64::from));
+            groups.iter().map(|group| *group as usize).zip(counts).for_each(&mut add_drained);
+        });
+        counts.take_other_counts().into_iter().for_each(add_drained);
+        counts.finish(|group, _| panic!("group {group} has counts after draining"));
+        assert_eq!(drained, finished);
+        finished
     }
 
     #[test]
     fn counts_exceed_the_bits_of_a_cell() {
         let (mut counts, users) = (GroupCounts::default(), Vec::from_iter(0..1000));
         let user_pairs = Vec::from_iter(users.iter().map(|user| user / 2));
-        for (groups, users) in [([0; 1000], &users), ([1; 1000], &user_pairs)].repeat(200) {
+        for (groups, users) in [([0; 1000], &users), ([5000; 1000], &user_pairs)].repeat(200) {
             counts.begin_batch(1000);
-            counts.add_small_users(Groups::new(&groups, 2), users);
+            counts.add_small_users(Groups::new(&groups, 100_000), users);
         }
-        assert_eq!(list_counts(counts), [[200_000, 200_000], [200_000, 100_000]]);
+        counts.begin_batch(1);
+        counts.begin_user(0, None, 100_000);
+        counts.add_counted_events(Groups::new(&[7, 7], 100_000), &[u32::MAX, 3]);
+        let expected = [(0, [200_000, 200_000]), (7, [u64::from(u32::MAX) + 3, 1]), (5000, [200_000, 100_000])];
+        assert_eq!(list_counts(counts), expected.into());
     }
 
     #[test]
-    fn a_user_who_overflows_the_histogram_counts_once() {
+    fn users_stay_distinct_when_their_numbers_are_reused() {
         let mut counts = GroupCounts::default();
-        for _ in 0..2 {
-            counts.begin_batch(1);
-            counts.begin_user(0, 200_000);
-            counts.add_events(Groups::new(&[2], 3));
-            (0..200).for_each(|_| counts.add_events(Groups::new(&[0; 1000], 3)));
-            counts.end_user();
+        for _ in 0..5 {
+            counts.begin_batch(1 << 31);
+            counts.add_small_users(Groups::new(&[0, 0], 1), &[0, 0]);
         }
-        assert_eq!(list_counts(counts), [[400_000, 2], [0, 0], [2, 2]]);
+        assert_eq!(list_counts(counts), [(0, [10, 5])].into());
+    }
+
+    #[test]
+    fn users_count_once_when_the_small_cells_overflow() {
+        let mut counts = GroupCounts::default();
+        for chunk_count in [200, 200].into_iter().chain([0; 600]) {
+            counts.begin_batch(1);
+            counts.begin_user(0, Some(200_000), 100);
+            counts.add_events(Groups::new(&[2], 100));
+            (0..chunk_count).for_each(|_| counts.add_events(Groups::new(&[0; 1000], 100)));
+            counts.add_events(Groups::new(&[2], 100));
+        }
+        assert_eq!(list_counts(counts), [(0, [400_000, 2]), (2, [1204, 602])].into());
     }
 }

@@ -2,17 +2,19 @@
 
 mod event_counter;
 mod group_counts;
+mod small_cells;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use userseq_model::query::Count;
 use userseq_model::{CountRow, Query, QueryResult, Result, Timestamp};
 
-pub(super) use self::event_counter::{Counts, EventCounter};
+pub(super) use self::event_counter::EventCounter;
 use super::{name_period, to_amount};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
-use crate::scan::{Batch, BatchScanner, GroupSums, MemoryCheck, Plan, Reads, Selection};
+use crate::scan::{Batch, BatchScanner, GroupSums, MemoryCheck, Plan, Reads, Selection, Source, UserSet};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupFilter, GroupPartial, GroupRows, Ranking};
 
@@ -24,48 +26,59 @@ const SUM: usize = 2;
 struct CountScanner {
     plan: Arc<Plan>,
     counter: EventCounter,
-    /// With more rows than this, the scanner stops dividing groups into periods, and its output only ranks them.
-    single_pass_limit: Option<usize>,
-    /// The counter that it had until then.
-    abandoned_counter: Option<Box<EventCounter>>,
+    fallback: Option<Fallback>,
+}
+
+/// Once a thread has too many rows, all stop dividing groups into periods, and their output only ranks the groups.
+#[derive(Clone)]
+struct Fallback {
+    max_row_count: usize,
+    is_active: Arc<AtomicBool>,
+    counter: Box<EventCounter>,
 }
 
 impl CountScanner {
     fn new(plan: &Arc<Plan>, filter: Option<Arc<GroupFilter>>) -> Self {
-        let counter = EventCounter::new(plan).with_sums(plan).with_filter(plan, filter);
-        Self { plan: plan.clone(), counter, single_pass_limit: None, abandoned_counter: None }
+        Self { plan: plan.clone(), counter: EventCounter::new(plan).with_filter(filter), fallback: None }
     }
 }
 
 impl BatchScanner for CountScanner {
     type Output = GroupSums;
 
-    fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
-        self.counter.add_batch(&mut batch, 0, &self.plan.range);
-        if self.single_pass_limit.take_if(|limit| self.counter.grouper().count_hashed_groups() > *limit).is_some() {
-            let counter = std::mem::replace(&mut self.counter, EventCounter::without_periods(&self.plan));
-            self.abandoned_counter = Some(counter.into());
+    fn scan_set(&mut self, users: UserSet, _: MemoryCheck) -> Result<(), ScanError> {
+        let Some(fallback) = &mut self.fallback else { return self.counter.add_set(users, &self.plan.range) };
+        let (times, Fallback { max_row_count, is_active, counter }) = (&self.plan.range, fallback);
+        let has_many_groups = |(source, event_count): (&Source, usize)| {
+            source.test.accepts_all() && event_count.min(self.counter.grouper().count_codes(source)) > *max_row_count
+        };
+        if is_active.load(Ordering::Relaxed) || users.find_main_source(0, times).is_some_and(has_many_groups) {
+            is_active.store(true, Ordering::Relaxed);
+            return counter.add_set(users, times);
         }
+        if self.counter.grouper().is_numbered_in_advance() {
+            return self.counter.add_set(users, times);
+        }
+        users.split().try_for_each(|part| {
+            let has_many_rows = self.counter.grouper().count_hashed_groups() > *max_row_count;
+            let is_active = is_active.fetch_or(has_many_rows, Ordering::Relaxed) || has_many_rows;
+            if is_active { counter.add_set(part, times) } else { self.counter.add_set(part, times) }
+        })
+    }
+
+    fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+        self.counter.add_batch(&mut batch, &self.plan.range);
         Ok(())
     }
 
     fn memory_bytes(&self) -> usize {
-        self.counter.memory_bytes() + self.abandoned_counter.as_ref().map_or(0, |counter| counter.memory_bytes())
-    }
-
-    fn share_work(scanners: &mut [Self]) {
-        EventCounter::share_work(scanners.iter_mut().map(|scanner| &mut scanner.counter));
+        self.counter.memory_bytes() + self.fallback.as_ref().map_or(0, |fallback| fallback.counter.memory_bytes())
     }
 
     fn finish(self, output: &mut GroupSums) {
-        let sum_factor = self.plan.operand.as_ref().map_or(1, |field| field.numbers.get_sum_factor());
-        let write_row = |counts: Counts, row: &mut Vec<i128>| {
-            row.extend([counts.event_count, counts.user_count].map(i128::from));
-            row.extend(counts.sum.map(|sum| sum * i128::from(sum_factor)));
-        };
-        self.counter.finish(output, write_row);
-        if let Some(counter) = self.abandoned_counter {
-            counter.finish(output, write_row);
+        self.counter.finish(output);
+        if let Some(fallback) = self.fallback.filter(|fallback| fallback.is_active.load(Ordering::Relaxed)) {
+            fallback.counter.finish(output);
             output.has_only_sizes = true;
         }
     }
@@ -83,7 +96,12 @@ impl GroupedAnalysis for Count {
             return scan.scan_groups(scanner);
         }
         let (plan, single_pass_limit) = (scan.plan.clone(), scan.request.create_group_search().get_single_pass_limit());
-        let output = scan.collect_groups(CountScanner { single_pass_limit, ..scanner })?;
+        let fallback = single_pass_limit.map(|max_row_count| Fallback {
+            max_row_count,
+            is_active: Arc::default(),
+            counter: EventCounter::without_periods(&plan).into(),
+        });
+        let output = scan.collect_groups(CountScanner { fallback, ..scanner })?;
         let output = output
             .with_second_pass(move |tasks, filter| GroupRows::scan(tasks, &plan, CountScanner::new(&plan, filter)));
         Ok(ScanOutput::Groups(output))

@@ -38,7 +38,7 @@ impl<S> FirstStepScanner<S> {
         let is_applicable = steps.order != StepOrder::Any && steps.breakdown_step == 0 && steps.selections[1] != 0;
         let counter = is_applicable.then(|| match grouper.is_trivial() || funnel.attempts == Attempts::First {
             true => StartCounter::First { grouper: grouper.into(), user_counts: Vec::new() },
-            false => StartCounter::Each(EventCounter::new(plan).into()),
+            false => StartCounter::Each(EventCounter::for_users(plan).into()),
         });
         Self { steps, counter, chains, counts_all_starts }
     }
@@ -58,6 +58,7 @@ impl StartCounter {
                 users.retain_by_count(0, &(1..=u64::MAX))?;
                 grow_to(user_counts, 1)[0] += users.len() as u64;
             }
+            Self::Each(counter) => counter.add_set(users, &steps.start_times)?,
             _ => {
                 for part in users.split() {
                     self.add_batch(steps, &mut part.read_selections(0..1)?);
@@ -76,7 +77,7 @@ impl StartCounter {
                 let user_counts = grow_to(user_counts, grouper.group_count());
                 groups.iter().for_each(|group| user_counts[*group as usize] += 1);
             }
-            Self::Each(counter) => counter.add_batch(batch, 0, &steps.start_times),
+            Self::Each(counter) => counter.add_batch(batch, &steps.start_times),
         }
     }
 }
@@ -122,20 +123,11 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
         self.chains.memory_bytes() + self.counter.as_ref().map_or(0, StartCounter::memory_bytes)
     }
 
-    fn share_work(scanners: &mut [Self]) {
-        EventCounter::share_work(scanners.iter_mut().filter_map(|scanner| match &mut scanner.counter {
-            Some(StartCounter::Each(counter)) => Some(&mut **counter),
-            _ => None,
-        }));
-    }
-
     fn finish(self, output: &mut GroupSums) {
         self.chains.finish(output);
         match self.counter {
             Some(StartCounter::First { grouper, user_counts }) => grouper.add_rows_to_sums(&user_counts, 1, output),
-            Some(StartCounter::Each(counter)) => {
-                counter.finish(output, |counts, row| row.push(counts.user_count.into()))
-            }
+            Some(StartCounter::Each(counter)) => counter.finish(output),
             None => {}
         }
     }

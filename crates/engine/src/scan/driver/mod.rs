@@ -2,6 +2,7 @@
 
 pub(super) mod scanner;
 pub(super) mod unit;
+mod unit_queue;
 
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use userseq_storage::StoredId;
 use userseq_storage::sync::yield_before_scan;
 
 use self::unit::{Unit, plan_units};
+use self::unit_queue::UnitQueue;
 use crate::memory::MemoryAccount;
 use crate::pool::Pool;
 use crate::scan::users::batch::UserList;
@@ -94,8 +96,13 @@ fn run_units(
     });
     let shared_scan = scan.clone();
     control.lock_tail().start_pass(scan.units.iter().map(|unit| unit.hash_range));
-    let outcome = pool.run(control, scan.units.len(), move |unit_index, thread_index| {
-        let unit = &shared_scan.units[unit_index];
+    // A search by hash needs the units in their order.
+    let get_run =
+        |unit: &Unit| Some(unit.blocks.first().filter(|_| matches!(division, UnitDivision::Whole))?.run_index);
+    let run_indexes = Vec::from_iter(scan.units.iter().map(get_run));
+    let queue = Mutex::new(UnitQueue::new(&run_indexes, pool.worker_count(), !plan.has_all_users()));
+    let outcome = pool.run(control, scan.units.len(), move |_, thread_index| {
+        let unit = &shared_scan.units[queue.lock().claim_unit(thread_index)];
         yield_before_scan();
         let is_kept = shared_scan.control.lock_tail().claim_unit(unit.hash_range);
         if is_kept && is_needed(unit.hash_range) {

@@ -30,9 +30,6 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
     /// Returns the size of the state and of the buffers that grow with a user's events.
     fn memory_bytes(&self) -> usize;
 
-    /// May move state among the `scanners` of all threads after the scan, so that they [finish](Self::finish) sooner.
-    fn share_work(_scanners: &mut [Self]) {}
-
     /// Adds the state to `output`.
     fn finish(self, output: &mut Self::Output);
 }

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x64};
 use userseq_model::Timestamp;
 use userseq_storage::PackedColumn;
 
@@ -32,12 +33,6 @@ impl<T: Copy + Default> Default for ChunkBuffer<T> {
 }
 
 impl<T> ChunkBuffer<T> {
-    /// Returns all elements, including the [slack](simd::OUTPUT_SLACK) after those of any chunk.
-    #[inline]
-    pub fn get_all(&self) -> &[T] {
-        &self.0.0
-    }
-
     /// Returns one element for each event of `chunk`.
     #[inline]
     pub fn get_slice(&mut self, chunk: &Chunk) -> &mut [T] {
@@ -117,22 +112,29 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         (len > 0).then_some(Self { source, rows, mask, listed_rows: &[], len, has_one_user })
     }
 
-    /// Returns the events whose element of `values` passes `is_kept`. The chunk must not list its rows.
-    #[inline]
+    /// Returns the events at whose element of `indexes` `is_kept` is true. The chunk must not list its rows.
     pub fn retain_events<'b>(
         &self,
-        values: &[u32],
-        is_kept: impl Fn(u32) -> bool,
+        indexes: &[u32],
+        is_kept: &[bool],
         mask: &'b mut ChunkMask,
     ) -> Option<Chunk<'a, 'b>> {
-        let mut values = values;
-        for (index, word) in mask.iter_mut().enumerate().take(self.rows.len().div_ceil(MASK_ROWS)) {
-            let matches = self.mask.map_or(u64::MAX, |mask| mask[index]);
-            let word_values;
-            (word_values, values) = values.split_at(values.len().min(matches.count_ones() as usize));
-            let kept_bits = word_values.iter().rev().fold(0, |bits, value| bits << 1 | u64::from(is_kept(*value)));
-            *word = dispatch!(Level::new(), simd => simd::deposit_bits(simd, kept_bits, matches));
+        let mut flags = [0; CHUNK_ROWS + MASK_ROWS];
+        let (blocks, other_indexes) = indexes.as_chunks::<8>();
+        for (flags, indexes) in flags.as_chunks_mut::<8>().0.iter_mut().zip(blocks) {
+            *flags = indexes.map(|index| is_kept[index as usize].into());
         }
+        let other_flags = flags[8 * blocks.len()..].iter_mut();
+        other_flags.zip(other_indexes).for_each(|(flag, index)| *flag = is_kept[*index as usize].into());
+        dispatch!(Level::new(), simd => {
+            let mut event_count = 0;
+            for (index, word) in mask.iter_mut().enumerate().take(self.rows.len().div_ceil(MASK_ROWS)) {
+                let matches = self.mask.map_or(u64::MAX, |mask| mask[index]);
+                let kept_bits = u8x64::from_slice(simd, &flags[event_count..][..MASK_ROWS]).simd_eq(1).to_bitmask();
+                *word = simd::deposit_bits(simd, kept_bits, matches);
+                event_count += matches.count_ones() as usize;
+            }
+        });
         Chunk::from_mask(self.source, self.rows.clone(), mask, self.has_one_user)
     }
 

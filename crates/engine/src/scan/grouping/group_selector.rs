@@ -18,8 +18,10 @@ const BYTES_PER_TEST: usize = 256;
 pub(crate) struct GroupSelector {
     plan: Arc<Plan>,
     filter: Arc<GroupFilter>,
-    /// For a single text field: per run, one bit per code. The threads share them.
-    selected_codes: Arc<[OnceLock<Box<[u64]>>]>,
+    /// For a single text field: per run, whether each code is selected. The threads share them.
+    selected_codes: Arc<[OnceLock<Box<[bool]>>]>,
+    /// The same for the ids that the node had at the first of those.
+    selected_ids: Arc<OnceLock<Vec<bool>>>,
     /// A run with the code map of the latest chunk.
     run_index: usize,
     codes: ChunkBuffer<u32>,
@@ -33,8 +35,18 @@ impl GroupSelector {
     pub fn new(plan: &Arc<Plan>, filter: Arc<GroupFilter>) -> Self {
         let grouper = Grouper::for_values(plan, BYTES_PER_TEST);
         let selected_codes = plan.runs.iter().map(|_| OnceLock::new()).collect();
-        let (codes, is_selected, mask) = Default::default();
-        Self { plan: plan.clone(), filter, selected_codes, run_index: 0, codes, grouper, is_selected, mask }
+        let (selected_ids, codes, is_selected, mask) = Default::default();
+        Self {
+            plan: plan.clone(),
+            filter,
+            selected_codes,
+            selected_ids,
+            run_index: 0,
+            codes,
+            grouper,
+            is_selected,
+            mask,
+        }
     }
 
     /// Returns the selected events of `chunk`, if there are any.
@@ -45,8 +57,7 @@ impl GroupSelector {
             if !is_own_map(&code_maps[self.run_index]) {
                 self.run_index = code_maps.iter().position(is_own_map).expect("the plan has every code map");
             }
-            let bits = self.selected_codes[self.run_index].get_or_init(|| self.select_codes(ids));
-            let is_selected = |code: u32| bits[code as usize / 64] >> (code % 64) & 1 != 0;
+            let is_selected = self.selected_codes[self.run_index].get_or_init(|| self.select_codes(ids));
             return chunk.retain_events(chunk.read_codes(codes, &mut self.codes), is_selected, &mut self.mask);
         }
         let group_count = self.grouper.read_groups(chunk).group_count;
@@ -58,19 +69,20 @@ impl GroupSelector {
                 self.filter.contains(reader.hash_values(&words))
             }));
         }
-        let is_selected = &self.is_selected[..];
-        chunk.retain_events(self.grouper.get_last_groups(chunk), |group| is_selected[group as usize], &mut self.mask)
+        chunk.retain_events(self.grouper.get_last_groups(chunk), &self.is_selected, &mut self.mask)
     }
 
     /// A code that no scan has translated is selected, rather than translated for the test.
-    fn select_codes(&self, code_map: &CodeMap) -> Box<[u64]> {
-        charge_shared_growth(code_map.code_count() / 8);
-        let (mut bits, reader) = (vec![0; code_map.code_count().div_ceil(64)], KeyReader::new(&self.plan));
-        for code in 0..code_map.code_count() {
-            let is_selected = code_map.find_id(code).is_none_or(|id| self.filter.contains(reader.hash_values(&[id])));
-            bits[code / 64] |= u64::from(is_selected) << (code % 64);
-        }
-        bits.into()
+    fn select_codes(&self, code_map: &CodeMap) -> Box<[bool]> {
+        charge_shared_growth(code_map.code_count());
+        let selected_ids = self.selected_ids.get_or_init(|| {
+            let (mut is_selected, reader) = (Vec::new(), KeyReader::new(&self.plan));
+            charge_shared_growth(reader.count_ids());
+            reader.visit_id_hashes(0..reader.count_ids(), |_, hash| is_selected.push(self.filter.contains(hash)));
+            is_selected
+        });
+        let is_selected = |code| code_map.find_id(code).and_then(|id| selected_ids.get(id as usize)) != Some(&false);
+        (0..code_map.code_count()).map(is_selected).collect()
     }
 
     pub fn memory_bytes(&self) -> usize {

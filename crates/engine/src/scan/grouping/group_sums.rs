@@ -4,6 +4,7 @@
 //! partition at a time, so that the hash tables fit the cache and threads share nothing.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 
@@ -11,7 +12,7 @@ use super::local_key::{KeyReader, LocalKey, count_value_words};
 use crate::control::get_heap_bytes;
 use crate::group_table::{GroupTable, GroupTableBuilder};
 use crate::memory::{charge_growth, reserve_charged};
-use crate::scan::Plan;
+use crate::scan::{IdTable, Plan, SharedIdTables};
 
 const PARTITION_BITS: u32 = 6;
 pub(crate) const PARTITION_COUNT: usize = 1 << PARTITION_BITS;
@@ -31,7 +32,7 @@ pub(crate) struct GroupSums {
     partitions: Vec<Vec<u32>>,
     value_word_count: usize,
     pub row_count: usize,
-    expected_row_count: Option<usize>,
+    pub id_tables: Option<Arc<SharedIdTables>>,
     group_pairs: HashMap<[LocalKey; 2], i128>,
     pub totals: Vec<i128>,
     /// Whether the rows are good only for ranking the groups.
@@ -52,9 +53,17 @@ pub(crate) fn find_partitions(hashes: &Range<u64>) -> Range<usize> {
 }
 
 impl GroupSums {
-    /// Says that about `row_count` rows will be added, rather than one per group of the grouper.
-    pub fn expect_rows(&mut self, row_count: usize) {
-        self.expected_row_count = Some(row_count);
+    /// Adds the rows that `tables` will have once all threads have finished.
+    pub fn add_id_tables(&mut self, tables: Arc<SharedIdTables>) {
+        assert!(self.id_tables.replace(tables).is_none(), "an analysis has one set of tables by id");
+    }
+
+    /// Moves the row of `id` in `table`, if it has one, to these sums.
+    pub fn take_id_row(&mut self, plan: &Plan, table: &mut IdTable, id: u32, row: &mut Vec<i128>) {
+        if table.read_row(id as usize, row) {
+            table.remove_row(id as usize);
+            self.add_row(plan, &LocalKey::from_id(id), 0, row);
+        }
     }
 
     /// Adds `counters` to those of `key`, which is one of `group_count` groups that are being added.
@@ -72,7 +81,7 @@ impl GroupSums {
         words[start] = ((words.len() - start) as u32) << 1 | if is_wide { WIDE_COUNTERS_BIT } else { 0 };
         self.row_count += 1;
         if words.len() >= PENDING_WORD_COUNT {
-            self.flush_rows(plan, self.expected_row_count.unwrap_or(group_count));
+            self.flush_rows(plan, group_count);
         }
     }
 

@@ -1,11 +1,13 @@
 //! The groups of a batch of events.
 
-use crate::scan::simd::{prefetch_elements, vectorize};
+use crate::scan::simd::{MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_elements, vectorize};
 
 /// Below this many events, visiting each one costs less than first finding the distinct groups.
 const MIN_SUMMARIZED_LEN: usize = 24;
 /// Up to this many distinct groups, one vector pass per group costs less than one update per event.
 const MAX_COUNTED_GROUPS: u32 = 10;
+/// How many events ahead the state of a group is prefetched.
+const PREFETCH_DISTANCE: usize = 32;
 
 /// One group per event.
 #[derive(Clone, Copy)]
@@ -30,6 +32,26 @@ impl<'a> Groups<'a> {
     #[inline(always)]
     pub fn prefetch_states<T>(self, states: &[T]) {
         prefetch_elements(states, self.groups.iter().map(|group| *group as usize));
+    }
+
+    /// Passes to `update` the state of each event's group, the group, and the event's element of `items`.
+    #[inline(always)]
+    pub fn update_states<S, T: Copy>(self, states: &mut [S], items: &[T], mut update: impl FnMut(&mut S, usize, T)) {
+        let mut prefetched_count = 0;
+        if size_of_val(states) > MAX_CACHED_TABLE_BYTES {
+            let first_state = states.as_ptr();
+            let prefetch_state = |group: &u32| prefetch_address(first_state.wrapping_add(*group as usize).cast());
+            let (first_groups, later_groups) = self.groups.split_at(self.groups.len().min(PREFETCH_DISTANCE));
+            first_groups.iter().for_each(prefetch_state);
+            for ((&group, item), later_group) in self.groups.iter().zip(items).zip(later_groups) {
+                prefetch_state(later_group);
+                update(&mut states[group as usize], group as usize, *item);
+            }
+            prefetched_count = later_groups.len();
+        }
+        for (&group, item) in self.groups[prefetched_count..].iter().zip(&items[prefetched_count..]) {
+            update(&mut states[group as usize], group as usize, *item);
+        }
     }
 
     #[inline(always)]

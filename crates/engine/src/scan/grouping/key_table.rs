@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_charged;
-use crate::scan::simd::{prefetch_address, prefetch_elements, vectorize};
+use crate::scan::simd::{MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_elements, vectorize};
 
 /// How many keys ahead a slot is prefetched.
 const PREFETCH_DISTANCE: usize = 32;
@@ -58,6 +58,9 @@ impl KeyTable {
     /// Sets each of `indexes` to the index of its element of `keys`.
     #[inline]
     pub fn intern_keys<T: Copy>(&mut self, keys: &[T], to_key: impl Fn(T) -> u64, indexes: &mut [u32]) {
+        if self.array.is_empty() && size_of_val(&self.slots[..]) <= MAX_CACHED_TABLE_BYTES {
+            return indexes.iter_mut().zip(keys).for_each(|(index, key)| *index = self.intern_key(to_key(*key)));
+        }
         if self.array.is_empty() {
             keys.iter().take(PREFETCH_DISTANCE).for_each(|key| self.prefetch_slot(to_key(*key)));
             for (position, index) in indexes.iter_mut().enumerate() {

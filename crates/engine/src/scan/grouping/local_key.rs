@@ -1,6 +1,7 @@
 //! A group in the terms of one node's scan, and its translation to values that every node understands.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use parking_lot::RwLockReadGuard;
 use userseq_model::Value;
@@ -126,6 +127,20 @@ impl<'a> KeyReader<'a> {
             Some(strings) if words[0] != 0 => strings.get_value_hash(*words.split_off_first().expect("it was read")),
             _ => hash_value(self.read_value(index, &mut words)),
         }))
+    }
+
+    /// Returns a bound on the ids of the only field, which must be text.
+    pub fn count_ids(&self) -> usize {
+        self.dictionaries[0].as_deref().expect("the only field is text").entries().len() + 1
+    }
+
+    /// Passes each of `ids` of the only field, which must be text, to `visit` with the hash of its group.
+    #[inline]
+    pub fn visit_id_hashes(&self, ids: Range<usize>, mut visit: impl FnMut(usize, u32)) {
+        let strings = self.dictionaries[0].as_deref().expect("the only field is text");
+        ids.for_each(|id| {
+            visit(id, if id == 0 { hash_value(GroupValue::Null) } else { strings.get_value_hash(id as u32) })
+        });
     }
 
     pub fn encode_values(&self, words: &[u32], key: &mut Vec<u8>) {

@@ -6,7 +6,7 @@ use userseq_storage::PackedColumn;
 
 const CACHE_LINE_BYTES: usize = 64;
 /// A part of a second-level cache, which a table shares with others and with the columns.
-const MAX_CACHED_TABLE_BYTES: usize = 192 << 10;
+pub(crate) const MAX_CACHED_TABLE_BYTES: usize = 192 << 10;
 
 /// Starts loading `rows` into the cache.
 #[inline]

@@ -9,11 +9,13 @@ mod unpack;
 use fearless_simd::{Level, dispatch};
 
 pub(crate) use self::bits::{deposit_bits, extract_bits};
-pub(crate) use self::cache::{prefetch_address, prefetch_elements, prefetch_row, prefetch_rows};
+pub(crate) use self::cache::{
+    MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_elements, prefetch_row, prefetch_rows,
+};
 pub(crate) use self::compare::{add_range_matches, interpolate_row, search_rows};
 pub(crate) use self::periods::{MAX_EQUAL_PERIODS, build_period_finder, find_occupied_periods, find_packed_periods};
 pub(crate) use self::unpack::{
-    OUTPUT_SLACK, compress_values, list_set_bits, number_rows, select_where_zero, unpack_codes, unpack_numbers,
+    OUTPUT_SLACK, compress_values, list_set_bits, mark_nonzero, number_rows, unpack_codes, unpack_numbers,
     unpack_raw_values,
 };
 

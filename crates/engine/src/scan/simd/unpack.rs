@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{
-    Level, dispatch, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u16x32, u32x16, u64x8,
-};
+use fearless_simd::{Level, dispatch, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u32x16, u64x8};
 use userseq_storage::PackedColumn;
 
 use super::prefetch_address;
@@ -218,20 +216,16 @@ pub(crate) fn compress_values(values: &[u32], len: usize, mask: &[u64], output: 
     });
 }
 
-/// Writes those of the first `len` of `values` whose element of `tests` is 0, and returns their number. Both must have
-/// whole vectors.
+/// Sets the bit in `mask`, which must be clear, of each of the first `len` of `values` that is not 0, and returns their
+/// number. [`OUTPUT_SLACK`] more must follow them.
 #[inline]
-pub(crate) fn select_where_zero(values: &[u32], len: usize, tests: &[u16], output: &mut [u32]) -> usize {
+pub(crate) fn mark_nonzero(values: &[u32], len: usize, mask: &mut [u64]) -> usize {
     dispatch!(Level::new(), simd => {
-        let (zeros, mut count) = (u16x32::splat(simd, 0), 0);
-        for (start, tests) in (0..len).step_by(u64::BITS as usize).zip(tests.as_chunks::<64>().0) {
-            let low = u16x32::from_slice(simd, &tests[..32]).simd_eq(zeros).to_bitmask();
-            let high = u16x32::from_slice(simd, &tests[32..]).simd_eq(zeros).to_bitmask();
-            let (word_len, mut vectors) = ((len - start).min(64), values[start..].as_chunks().0.iter());
-            let mask = [(low | high << 32) & u64::MAX >> (64 - word_len)];
-            count += store_narrow(simd, word_len, Some(&mask), &mut output[count..], #[inline(always)] || {
-                u32x16::load_array_ref(simd, vectors.next().expect("the values have slack"))
-            });
+        let mut count = 0;
+        for (start, values) in (0..len).step_by(16).zip(values.as_chunks().0) {
+            let bits = !u32x16::load_array_ref(simd, values).simd_eq(0).to_bitmask() & ((1 << (len - start).min(16)) - 1);
+            mask[start / 64] |= bits << (start % 64);
+            count += bits.count_ones() as usize;
         }
         count
     })

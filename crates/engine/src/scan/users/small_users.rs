@@ -5,11 +5,11 @@ use std::ops::Range;
 use userseq_model::Timestamp;
 
 use crate::scan::conditions::filter::MASK_ROWS;
-use crate::scan::events::chunk::{CHUNK_ROWS, ChunkMask};
-use crate::scan::{Batch, Chunk, Cursor, NEVER, Source, simd};
+use crate::scan::events::chunk::{CHUNK_ROWS, ChunkMask, split_rows};
+use crate::scan::{Batch, Chunk, NEVER, SingleEntries, Source, simd};
 
 /// A user with more rows is worth a chunk of their own.
-const MAX_USER_ROWS: usize = 128;
+pub(crate) const MAX_SMALL_USER_ROWS: usize = 128;
 /// Decoding more rows between two users costs more than another chunk.
 const MAX_GAP_ROWS: usize = 256;
 /// The user of this many rows is written at once.
@@ -30,32 +30,45 @@ impl<'a> Batch<'a> {
     ) -> Vec<u32> {
         let (cursors, mut other_users) = (&self.selections[selection_index], Vec::new());
         // Where large users have most rows, a separate pass for the few small ones would only add cache misses.
-        if cursors.count_rows() > MAX_USER_ROWS * cursors.as_slice().len() {
+        if cursors.count_rows() > MAX_SMALL_USER_ROWS * cursors.as_slice().len() {
             return self.users.iter().copied().filter(|user| cursors.has_user(*user)).collect();
         }
         let mut is_member = vec![self.users.len() == self.user_count; self.user_count];
         if self.users.len() < self.user_count {
             self.users.iter().for_each(|user| is_member[*user as usize] = true);
         }
-        let mut window = Window { source: None, rows: 0..0, flips: [0; _], users: [0; _] };
+        let mut window = Window::new();
         for (cursor, index) in cursors.as_slice().iter().zip(0..).skip(1) {
             if !is_member[cursor.user as usize] || cursors.find_first_index(cursor.user) != Some(index) {
                 continue;
             }
             let is_only_cursor = cursor.find_next_index(NEVER).is_none();
             let is_in_times = times.contains(&cursor.first_time) & (cursor.last_time < times.end);
-            if is_only_cursor & is_in_times & (cursor.rows().len() <= MAX_USER_ROWS) {
-                if !window.can_take(cursor) {
-                    window.flush(&mut visit);
-                    window.begin(cursor);
-                }
-                window.add_cursor(cursor);
+            if is_only_cursor & is_in_times & (cursor.rows().len() <= MAX_SMALL_USER_ROWS) {
+                window.add_rows(cursor.source, cursor.rows(), cursor.user, &mut visit);
             } else {
                 other_users.push(cursor.user);
             }
         }
         window.flush(&mut visit);
         other_users
+    }
+}
+
+impl<'a> SingleEntries<'a, '_> {
+    /// Like [`Batch::visit_small_users`], with an entry's index as its user. Only a user who is not small may be divided.
+    #[inline]
+    pub fn visit_rows(self, mut visit: impl FnMut(&Chunk<'a, '_>, &RowUsers)) {
+        let mut window = Window::new();
+        for (entry, rows) in self.iter() {
+            if rows.len() <= MAX_SMALL_USER_ROWS {
+                window.add_rows(self.source, rows, entry, &mut visit);
+            } else {
+                split_rows(rows, MAX_SMALL_USER_ROWS)
+                    .for_each(|rows| window.add_rows(self.source, rows, entry, &mut visit));
+            }
+        }
+        window.flush(&mut visit);
     }
 }
 
@@ -69,16 +82,8 @@ struct Window<'a> {
 }
 
 impl<'a> Window<'a> {
-    #[inline(always)]
-    fn can_take(&self, cursor: &Cursor<'a>) -> bool {
-        self.source.is_some_and(|source| std::ptr::eq(source, cursor.source))
-            & (cursor.rows().start.wrapping_sub(self.rows.end) <= MAX_GAP_ROWS)
-            & (cursor.rows().end <= self.rows.start + CHUNK_ROWS)
-    }
-
-    fn begin(&mut self, cursor: &Cursor<'a>) {
-        (self.source, self.rows, self.flips) = (Some(cursor.source), cursor.rows().start..cursor.rows().start, [0; _]);
-        self.flip_row(self.rows.start);
+    fn new() -> Self {
+        Self { source: None, rows: 0..0, flips: [0; _], users: [0; _] }
     }
 
     #[inline(always)]
@@ -86,14 +91,26 @@ impl<'a> Window<'a> {
         self.flips[(row - self.rows.start) / MASK_ROWS] ^= 1 << ((row - self.rows.start) % MASK_ROWS);
     }
 
+    /// Passes the earlier rows to `visit` first, unless they can share a chunk with these.
     #[inline(always)]
-    fn add_cursor(&mut self, cursor: &Cursor) {
-        let Range { mut start, end } = cursor.rows();
+    fn add_rows(
+        &mut self,
+        source: &'a Source<'a>,
+        Range { mut start, end }: Range<usize>,
+        user: u32,
+        visit: &mut impl FnMut(&Chunk<'a, '_>, &RowUsers),
+    ) {
+        let is_near = (start.wrapping_sub(self.rows.end) <= MAX_GAP_ROWS) & (end <= self.rows.start + CHUNK_ROWS);
+        if !(is_near & self.source.is_some_and(|own_source| std::ptr::eq(own_source, source))) {
+            self.flush(visit);
+            (self.source, self.rows, self.flips) = (Some(source), start..start, [0; _]);
+            self.flip_row(start);
+        }
         if start != self.rows.end {
             [self.rows.end, start].into_iter().for_each(|row| self.flip_row(row));
         }
         while start < end {
-            self.users[start - self.rows.start..][..BLOCK_LEN].fill(cursor.user);
+            self.users[start - self.rows.start..][..BLOCK_LEN].fill(user);
             start += BLOCK_LEN;
         }
         self.rows.end = end;

@@ -8,20 +8,19 @@ use std::sync::Arc;
 use userseq_model::Timestamp;
 
 use self::renumbering::FIRST_DENSITY_CHECK;
-use super::code_histogram::{CodeHistogram, MAX_CODE_BOUND};
 use super::code_order::CodeOrder;
 use super::hashed_groups::HashedGroups;
 use super::local_key::LocalKey;
+use super::run_codes::RunCodes;
 use crate::calendar::Calendar;
+use crate::memory::abort_scan;
 use crate::scan::events::source::{FieldColumn, Source};
-use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, simd};
+use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, SlotBuffers, Slots, simd};
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 4 << 20;
 /// Counters for more groups than this are not allocated in advance unless the data has as many rows.
 const MIN_DIRECT_GROUPS: usize = 4096;
-/// Fewer rows repeat their codes too rarely to be counted by code.
-const MIN_HISTOGRAM_ROWS: usize = 64;
 
 #[derive(Clone)]
 pub(crate) struct Grouper {
@@ -35,7 +34,7 @@ pub(crate) struct Grouper {
     bytes_per_group: usize,
     /// The number of hashed groups at which they are next compared with the number of ids.
     next_density_check: usize,
-    histogram: CodeHistogram,
+    slot_buffers: Option<SlotBuffers>,
     groups: ChunkBuffer<u32>,
     ids: ChunkBuffer<u32>,
     timestamps: ChunkBuffer<Timestamp>,
@@ -50,6 +49,8 @@ enum Numbering {
     Hashed(HashedGroups),
     /// The group is the id of the only field, whose dictionary may grow. It replaces `Hashed` once many ids occur.
     Ids { group_count: usize },
+    /// The group is the code of the only field in one run. It replaces `Hashed` on request.
+    Codes(RunCodes),
 }
 
 impl Grouper {
@@ -87,7 +88,7 @@ impl Grouper {
                 period_count,
             )),
         };
-        let (histogram, groups, ids, timestamps) = Default::default();
+        let (groups, ids, timestamps) = Default::default();
         let next_density_check = if fields.len() == 1 && !has_period { FIRST_DENSITY_CHECK } else { usize::MAX };
         Self {
             plan: plan.clone(),
@@ -97,7 +98,7 @@ impl Grouper {
             has_period,
             fixed_period: None,
             numbering,
-            histogram,
+            slot_buffers: None,
             groups,
             ids,
             timestamps,
@@ -122,12 +123,22 @@ impl Grouper {
         match &self.numbering {
             Numbering::Direct { group_count, .. } | Numbering::Ids { group_count } => *group_count,
             Numbering::Hashed(groups) => groups.group_count(),
+            Numbering::Codes(codes) => codes.group_count(),
         }
     }
 
-    /// Returns whether every grouper of the plan and fields that returns true gives a group the same number.
-    pub fn has_shared_numbers(&self) -> bool {
-        matches!(self.numbering, Numbering::Ids { .. })
+    pub fn is_numbered_in_advance(&self) -> bool {
+        matches!(self.numbering, Numbering::Direct { .. })
+    }
+
+    /// Returns the most codes that a text field has in the run of `source`, or 0 without such a field.
+    pub fn count_codes(&self, source: &Source) -> usize {
+        let count_codes = |field: &_| if let FieldColumn::Text { ids, .. } = field { ids.code_count() } else { 0 };
+        source.fields[self.fields.clone()].iter().map(count_codes).max().unwrap_or(0)
+    }
+
+    pub fn has_period(&self) -> bool {
+        self.has_period
     }
 
     /// Returns the number of groups so far, or 0 if so few are possible that they were numbered in advance.
@@ -183,6 +194,7 @@ impl Grouper {
             (Numbering::Ids { group_count }, [field]) => {
                 cover_ids(group_count, chunk.read_ids(field, &mut self.groups));
             }
+            (Numbering::Codes(codes), [field]) => codes.read_groups(field, chunk, &mut self.groups),
             _ => self.combine_fields(chunk),
         }
         let group_count = self.group_count();
@@ -191,35 +203,25 @@ impl Grouper {
 
     /// Passes to `visit` the groups of the matches among `rows` of `piece`, with numbers of events that for each group
     /// add up to its own. Returns false instead if [reading all groups](Self::read_groups) is as fast.
-    #[inline]
     pub fn visit_counted_groups(
         &mut self,
         piece: &Piece,
         rows: Range<usize>,
         mut visit: impl FnMut(Groups, &[u32]),
     ) -> bool {
-        let (Numbering::Ids { group_count }, [FieldColumn::Text { codes, ids }]) =
-            (&mut self.numbering, &piece.source.fields[self.fields.clone()])
-        else {
-            return false;
-        };
-        if rows.len() < MIN_HISTOGRAM_ROWS || ids.code_count() > MAX_CODE_BOUND {
+        if !matches!(self.numbering, Numbering::Ids { .. })
+            || self.fields.start > 0
+            || rows.len() < Slots::MIN_PIECE_ROWS
+        {
             return false;
         }
-        let mut empty_histogram = |histogram: &mut CodeHistogram| {
-            let (groups, counts) = histogram.take_counts();
-            ids.translate_codes(groups);
-            cover_ids(group_count, groups);
-            visit(Groups::new(groups, *group_count), counts);
-        };
-        piece.for_each_chunk(rows, |chunk| {
-            chunk.read_codes(codes, &mut self.ids);
-            if self.histogram.add_codes(self.ids.get_all(), chunk.len(), ids.code_count()) {
-                empty_histogram(&mut self.histogram);
-            }
-        });
-        empty_histogram(&mut self.histogram);
-        true
+        let slots = Slots::read(&self.plan, piece.source).unwrap_or_else(|error| abort_scan(error.into()));
+        let Some(slots) = slots else { return false };
+        let mut buffers = self.slot_buffers.take().unwrap_or_default();
+        let visit_slots = |chunk: &Chunk, event_counts: &[u32]| visit(self.read_groups(chunk), event_counts);
+        let is_visited = slots.visit_piece(piece, rows, &mut buffers, visit_slots);
+        self.slot_buffers = Some(buffers);
+        is_visited
     }
 
     /// Returns again what [`Self::read_groups`] returned last, for `chunk`.
@@ -292,6 +294,11 @@ impl Grouper {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
             Numbering::Ids { .. } => LocalKey::from_id(group as u32),
+            Numbering::Codes(codes) => {
+                let mut ids = [group as u32];
+                codes.translate_groups(&mut ids);
+                LocalKey::from_id(ids[0])
+            }
             Numbering::Direct { radixes, .. } => {
                 LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
             }
@@ -302,7 +309,8 @@ impl Grouper {
         match &self.numbering {
             Numbering::Direct { order, .. } => order.memory_bytes(),
             Numbering::Hashed(groups) => groups.memory_bytes(),
-            Numbering::Ids { .. } => self.histogram.memory_bytes(),
+            Numbering::Ids { .. } => 0,
+            Numbering::Codes(codes) => codes.memory_bytes(),
         }
     }
 }
@@ -330,6 +338,7 @@ impl Numbering {
                 radixes.get(fields.len()).map_or(group, |radix| group * radix + period)
             }
             Self::Hashed(groups) => groups.get_group(fields, row, period),
+            Self::Codes(codes) => codes.get_group(fields[0].get_id(row)),
             Self::Ids { group_count } => {
                 let id = fields[0].get_id(row);
                 *group_count = (*group_count).max(id as usize + 1);

@@ -1,8 +1,11 @@
 //! Renumbers the groups during a scan, once the data has shown that other numbers are cheaper to read.
 
-use super::{Grouper, Numbering};
-use crate::scan::Series;
+use std::sync::Arc;
+
+use super::{Grouper, Numbering, RunCodes};
+use crate::dictionary::CodeMap;
 use crate::scan::events::source::FieldColumn;
+use crate::scan::{Series, Source};
 
 /// Groups are renumbered to ids once one id in this many has occurred, if their counters then take at most so many bytes.
 const MAX_IDS_PER_GROUP: usize = 32;
@@ -10,6 +13,8 @@ const MAX_ID_NUMBERING_BYTES: usize = 128 << 20;
 pub(super) const FIRST_DENSITY_CHECK: usize = 64;
 /// Translating this many codes costs about as much as moving the state of one group.
 const ROWS_PER_SWAP: usize = 4;
+/// Groups are numbered by code once a unit has one event, or a thread one group, for this many codes of a run.
+const MAX_CODES_PER_EVENT: usize = 32;
 
 impl Grouper {
     /// May renumber the groups, so that reading those of most events of `series` and of the following users needs no
@@ -17,6 +22,12 @@ impl Grouper {
     #[inline]
     pub fn align_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
         self.renumber_dense_groups(&mut swap_groups);
+        self.align_direct_codes(series, swap_groups);
+    }
+
+    /// Like [`Self::align_codes`], only for groups that were numbered in advance.
+    #[inline]
+    pub fn align_direct_codes(&mut self, series: Series, mut swap_groups: impl FnMut(usize, usize)) {
         let Numbering::Direct { radixes, group_count, order } = &mut self.numbering else { return };
         let Some(piece) = series.pieces.iter().max_by_key(|piece| piece.rows().len()) else { return };
         let Some(FieldColumn::Text { ids, .. }) = piece.source.fields[self.fields.clone()].first() else { return };
@@ -44,10 +55,8 @@ impl Grouper {
     fn try_numbering_by_id(&mut self, mut swap_groups: impl FnMut(usize, usize)) {
         let group_count = self.group_count();
         self.next_density_check = 2 * group_count;
-        let dictionary = self.plan.iter_fields().nth(self.fields.start).and_then(|field| field.dictionary());
         let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
-        let id_count = dictionary.map(|strings| strings.read().entries().len() + 1);
-        let Some(id_count) = id_count.filter(|id_count| *id_count <= max_id_count) else { return };
+        let Some(id_count) = self.count_ids().filter(|id_count| *id_count <= max_id_count) else { return };
         // This gives the states their final size at once.
         swap_groups(id_count - 1, id_count - 1);
         // The id whose state is at each of the old numbers, if any.
@@ -59,6 +68,52 @@ impl Grouper {
                 ids[group] = ids.get_mut(id).and_then(|displaced_id| displaced_id.replace(id));
             }
         }
+    }
+
+    /// Returns the code map for [`Self::number_by_codes`], if about `event_count` events of `source` are next, and
+    /// numbering the groups by its codes is cheaper than the current numbering.
+    pub fn choose_run_codes(&self, source: &Source, event_count: usize) -> Option<Arc<CodeMap>> {
+        let [FieldColumn::Text { ids, .. }] = &source.fields[self.fields.clone()] else { return None };
+        let code_maps = &self.plan.iter_fields().nth(self.fields.start)?.code_maps;
+        let is_cheaper = match &self.numbering {
+            Numbering::Codes(codes) => !std::ptr::eq(&*codes.code_map, *ids),
+            Numbering::Hashed(groups) if !self.has_period => {
+                let max_code_count = code_maps.iter().map(|code_map| code_map.code_count()).max()?;
+                event_count.max(groups.group_count()) * MAX_CODES_PER_EVENT >= max_code_count
+            }
+            _ => false,
+        };
+        code_maps.iter().find(|code_map| is_cheaper && std::ptr::eq(&***code_map, *ids)).cloned()
+    }
+
+    /// Forgets all groups, and numbers the following ones by the codes of `code_map`.
+    pub fn number_by_codes(&mut self, code_map: Arc<CodeMap>) {
+        self.numbering = Numbering::Codes(RunCodes::new(code_map));
+    }
+
+    pub fn has_run_codes(&self) -> bool {
+        matches!(self.numbering, Numbering::Codes(_))
+    }
+
+    /// Must precede [`Self::translate_groups`]. Returns a bound on the ids that it gives.
+    pub fn prepare_ids(&self) -> usize {
+        if let Numbering::Codes(codes) = &self.numbering {
+            codes.code_map.translate_all();
+        }
+        self.count_ids().expect("the only field is text")
+    }
+
+    /// Replaces each of the ascending `groups` by the id of its only field, which must be text.
+    pub fn translate_groups(&self, groups: &mut [u32]) {
+        match &self.numbering {
+            Numbering::Codes(codes) => codes.translate_groups(groups),
+            _ => groups.iter_mut().for_each(|group| *group = self.get_key(*group as usize).values[0] as u32),
+        }
+    }
+
+    /// Returns a bound on the ids so far of the first field, if it is text.
+    fn count_ids(&self) -> Option<usize> {
+        Some(self.plan.iter_fields().nth(self.fields.start)?.dictionary()?.read().entries().len() + 1)
     }
 
     /// Returns the number that `group` had before any [`Self::align_codes`].

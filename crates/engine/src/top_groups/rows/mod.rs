@@ -1,5 +1,7 @@
 //! The rows of all threads of one scan. They are ranked and summed on the scan threads, one partition at a time.
 
+mod id_rows;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,7 +15,8 @@ use crate::ScanError;
 use crate::group_table::{GroupTable, GroupTableBuilder, add_counters};
 use crate::memory::{TemporaryCharge, reserve_charged, write_charged};
 use crate::scan::{
-    BatchScanner, GroupSums, KeyReader, MAX_VALUE_WORD_COUNT, PARTITION_COUNT, Plan, Row, find_partitions, run_scanners,
+    BatchScanner, GroupSums, IdTable, KeyReader, MAX_VALUE_WORD_COUNT, PARTITION_COUNT, Plan, Row, find_partitions,
+    run_scanners,
 };
 use crate::tasks::Tasks;
 
@@ -28,6 +31,8 @@ type ValueWords = [u32; MAX_VALUE_WORD_COUNT];
 pub(crate) struct GroupRows {
     plan: Arc<Plan>,
     threads: Vec<GroupSums>,
+    /// Has none of the groups of `threads`.
+    id_table: IdTable,
 }
 
 /// The largest groups under one ranking.
@@ -54,9 +59,8 @@ impl GroupRows {
         plan: &Arc<Plan>,
         empty_scanner: S,
     ) -> Result<Arc<Self>, ScanError> {
-        let mut scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
+        let scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
         let state_bytes = scanners.iter().map(S::memory_bytes).sum();
-        tasks.run_charged(|| S::share_work(&mut scanners))?;
         let (indexes, scanners) = (0..scanners.len(), Mutex::new(scanners));
         let shared_plan = plan.clone();
         let finish_scanner = move |_| {
@@ -67,16 +71,34 @@ impl GroupRows {
         };
         let threads = tasks.map_indexes(indexes, state_bytes >= MIN_PARALLEL_STATE_BYTES, finish_scanner)?;
         tasks.control.release_memory(state_bytes);
-        Ok(Arc::new(Self { plan: plan.clone(), threads }))
+        tasks.run_charged(|| Arc::new(Self::new(plan, threads)))
     }
 
     pub fn from_sums(plan: &Arc<Plan>, mut sums: GroupSums) -> Self {
         sums.flush(plan);
-        Self { plan: plan.clone(), threads: vec![sums] }
+        Self::new(plan, vec![sums])
     }
 
-    /// Counts a group and period once per thread.
+    fn new(plan: &Arc<Plan>, threads: Vec<GroupSums>) -> Self {
+        let id_tables = threads.iter().find_map(|sums| sums.id_tables.as_ref());
+        let mut id_table = id_tables.map(|tables| tables.take_sum()).unwrap_or_default();
+        let mut rows = Self { plan: plan.clone(), threads, id_table: IdTable::default() };
+        if id_table.id_count() > 0 {
+            let (mut moved_sums, mut counters) = (GroupSums::default(), Vec::new());
+            let mut move_row = |row: Row| moved_sums.take_id_row(plan, &mut id_table, row.values()[0], &mut counters);
+            (0..PARTITION_COUNT).for_each(|index| rows.visit_partition(index, &mut move_row));
+            moved_sums.flush(plan);
+            rows.threads.push(moved_sums);
+        }
+        Self { id_table, ..rows }
+    }
+
+    /// Returns a bound that counts a group and period once per thread.
     pub(super) fn row_count(&self) -> usize {
+        self.count_thread_rows() + self.id_table.id_count()
+    }
+
+    fn count_thread_rows(&self) -> usize {
         self.threads.iter().map(|sums| sums.row_count).sum()
     }
 
@@ -88,7 +110,8 @@ impl GroupRows {
 
     /// Assumes that the threads have the same groups, so it may be several times too low.
     pub(super) fn estimate_table_bytes(&self) -> usize {
-        self.threads.iter().map(|sums| sums.memory_bytes().max(sums.row_count * ROW_BYTES)).max().unwrap_or(0)
+        let thread_bytes = self.threads.iter().map(|sums| sums.memory_bytes().max(sums.row_count * ROW_BYTES));
+        thread_bytes.max().unwrap_or(0) + self.id_table.count_rows() * ROW_BYTES
     }
 
     pub(super) fn count_periods(&self) -> usize {
@@ -100,7 +123,7 @@ impl GroupRows {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.threads.iter().map(GroupSums::memory_bytes).sum()
+        self.threads.iter().map(GroupSums::memory_bytes).sum::<usize>() + self.id_table.memory_bytes()
     }
 
     #[inline]
@@ -112,9 +135,10 @@ impl GroupRows {
         self: &Arc<Self>,
         tasks: Tasks,
         partitions: Range<usize>,
+        row_count: usize,
         task: impl Fn(&Self, usize) -> T + Send + Sync + 'static,
     ) -> Result<Vec<T>, ScanError> {
-        let (rows, is_parallel) = (self.clone(), self.row_count() >= MIN_PARALLEL_ROW_COUNT);
+        let (rows, is_parallel) = (self.clone(), row_count >= MIN_PARALLEL_ROW_COUNT);
         tasks.map_indexes(partitions, is_parallel, move |index| task(&rows, index))
     }
 
@@ -126,6 +150,7 @@ impl GroupRows {
         len: usize,
     ) -> Result<TopGroups, ScanError> {
         let list = Arc::new(Mutex::new(TopList::<ValueWords>::new(len, ranking.clone())));
+        let mut outcomes = self.rank_id_table(tasks, &list, ranking)?;
         let (shared_list, ranking) = (list.clone(), ranking.clone());
         let rank_partition = move |rows: &Self, index: usize| {
             let charge = TemporaryCharge::begin();
@@ -142,7 +167,7 @@ impl GroupRows {
             shared_list.lock().add_groups(&kept_groups, &reader);
             (groups.len(), groups.iter().fold(0, |min_size, group| group.size.min(min_size)))
         };
-        let outcomes = self.map_partitions(tasks, 0..PARTITION_COUNT, rank_partition)?;
+        outcomes.extend(self.map_partitions(tasks, 0..PARTITION_COUNT, self.count_thread_rows(), rank_partition)?);
         let mut list = list.lock();
         list.prune(&KeyReader::new(&self.plan));
         Ok(TopGroups {
@@ -153,7 +178,7 @@ impl GroupRows {
     }
 
     fn sum_sizes(&self, partition_index: usize, ranking: &Ranking) -> Vec<SizedGroup<&[u32]>> {
-        let capacity = self.row_count() / PARTITION_COUNT;
+        let capacity = self.count_thread_rows() / PARTITION_COUNT;
         let (mut groups, mut indexes) = (Vec::<SizedGroup<&[u32]>>::new(), KeyIndex::with_capacity(capacity));
         reserve_charged(&mut groups, capacity);
         self.visit_partition(partition_index, |row| {
@@ -187,10 +212,10 @@ impl GroupRows {
         is_selected: impl Fn(u32) -> bool + Send + Sync + 'static,
     ) -> Result<GroupTable, ScanError> {
         let partitions = find_partitions(&hashes);
-        let sum_partition = move |rows: &Self, index: usize| {
-            rows.sum_rows(index, |row| hashes.contains(&row.hash().into()) && is_selected(row.hash()))
-        };
-        let parts = self.map_partitions(tasks, partitions, sum_partition)?;
+        let is_selected = Arc::new(move |hash: u32| hashes.contains(&hash.into()) && is_selected(hash));
+        let mut parts = self.select_id_rows(tasks, is_selected.clone())?;
+        let sum_partition = move |rows: &Self, index: usize| rows.sum_rows(index, |row| is_selected(row.hash()));
+        parts.extend(self.map_partitions(tasks, partitions, self.count_thread_rows(), sum_partition)?);
         tasks.run_charged(|| build_table(&parts))
     }
 

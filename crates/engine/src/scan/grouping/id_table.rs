@@ -1,0 +1,197 @@
+//! The node's counters for a breakdown by one text field with many values, in an array by id.
+//!
+//! Threads add to a few shared tables, so neither the memory nor the cost of merging grows with their number.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::control::get_heap_bytes;
+use crate::memory::charge_shared_growth;
+use crate::scan::simd::{prefetch_address, vectorize};
+
+/// A thread adds to a table for about a quarter of its time.
+const MAX_TABLE_COUNT: usize = 4;
+/// Threads wait for a table rather than clear another, once the tables have this many ids together.
+const MAX_TOTAL_ID_COUNT: usize = 4 << 20;
+/// How many ids ahead their counters are prefetched.
+const PREFETCH_DISTANCE: usize = 24;
+
+#[derive(Default)]
+pub(crate) struct SharedIdTables {
+    tables: [Mutex<IdTable>; MAX_TABLE_COUNT],
+    wait_count: AtomicUsize,
+}
+
+/// A row of counters per id. A row of zeros is absent.
+#[derive(Default)]
+pub(crate) struct IdTable {
+    /// The number of counters in a row.
+    width: usize,
+    narrow: Vec<u32>,
+    /// What does not fit in `narrow`, at the same indexes. It is empty or as long.
+    wide: Vec<i128>,
+}
+
+impl SharedIdTables {
+    /// Returns a table with rows of `width` counters for at least `id_count` ids.
+    pub fn lock_table(&self, width: usize, id_count: usize) -> MutexGuard<'_, IdTable> {
+        let tables = &self.tables[..(MAX_TOTAL_ID_COUNT / id_count.max(1)).clamp(1, MAX_TABLE_COUNT)];
+        let wait_for_table = || tables[self.wait_count.fetch_add(1, Ordering::Relaxed) % tables.len()].lock();
+        let mut table = tables.iter().find_map(Mutex::try_lock).unwrap_or_else(wait_for_table);
+        table.grow(width, id_count);
+        table
+    }
+
+    /// Removes the tables and returns their sum.
+    pub fn take_sum(&self) -> IdTable {
+        let mut tables = Vec::from_iter(self.tables.iter().map(|table| std::mem::take(&mut *table.lock())));
+        tables.sort_by_key(|table| table.narrow.len());
+        let mut sum = tables.pop().expect("there are tables");
+        tables.iter().for_each(|table| sum.add_table(table));
+        sum
+    }
+}
+
+fn grow_counters<T: Copy + Default>(counters: &mut Vec<T>, len: usize) {
+    if len > counters.capacity() {
+        let capacity = len.max(counters.capacity() / 2 * 3);
+        charge_shared_growth((capacity - counters.capacity()) * size_of::<T>());
+        counters.reserve_exact(capacity - counters.len());
+    }
+    counters.resize(len.max(counters.len()), T::default());
+}
+
+impl IdTable {
+    fn grow(&mut self, width: usize, id_count: usize) {
+        assert!(self.width == width || self.narrow.is_empty(), "a row has {width} counters, expected {}", self.width);
+        self.width = width;
+        grow_counters(&mut self.narrow, width * id_count);
+        if !self.wide.is_empty() {
+            grow_counters(&mut self.wide, self.narrow.len());
+        }
+    }
+
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// Returns a bound on the ids that have a row.
+    pub fn id_count(&self) -> usize {
+        self.narrow.len() / self.width.max(1)
+    }
+
+    pub fn count_rows(&self) -> usize {
+        (0..self.id_count()).filter(|id| (0..self.width).any(|offset| self.get_counter(*id, offset) != 0)).count()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        get_heap_bytes(&self.narrow) + get_heap_bytes(&self.wide)
+    }
+
+    /// Adds each of `rows` to the first counters of its element of `ids`.
+    #[inline]
+    pub fn add_rows<const LEN: usize>(&mut self, ids: &[u32], rows: impl Iterator<Item = [u32; LEN]>) {
+        let (width, mut carry_indexes, narrow) = (self.width, Vec::new(), &mut self.narrow[..]);
+        for (position, (id, row)) in ids.iter().zip(rows).enumerate() {
+            let later_id = *ids.get(position + PREFETCH_DISTANCE).unwrap_or(id);
+            prefetch_address(narrow.as_ptr().wrapping_add(later_id as usize * width).cast());
+            let start = *id as usize * width;
+            for (offset, (counter, addend)) in narrow[start..start + LEN].iter_mut().zip(row).enumerate() {
+                let has_carry;
+                (*counter, has_carry) = counter.overflowing_add(addend);
+                if has_carry {
+                    std::hint::cold_path();
+                    carry_indexes.push(start + offset);
+                }
+            }
+        }
+        carry_indexes.into_iter().for_each(|index| self.add_wide(index, 1 << u32::BITS));
+    }
+
+    /// Adds `addend` to the counter at `offset` in the row of `id`.
+    #[inline]
+    pub fn add_counter(&mut self, id: u32, offset: usize, addend: i128) {
+        self.add_at(id as usize * self.width + offset, addend);
+    }
+
+    #[inline]
+    fn add_at(&mut self, index: usize, addend: i128) {
+        match u32::try_from(addend).ok().and_then(|addend| self.narrow[index].checked_add(addend)) {
+            Some(sum) => self.narrow[index] = sum,
+            None => self.add_wide(index, addend),
+        }
+    }
+
+    fn add_wide(&mut self, index: usize, addend: i128) {
+        if self.wide.is_empty() {
+            grow_counters(&mut self.wide, self.narrow.len());
+        }
+        self.wide[index] = self.wide[index].wrapping_add(addend);
+    }
+
+    /// `other` must not be longer.
+    fn add_table(&mut self, other: &Self) {
+        const BLOCK_LEN: usize = 2048;
+        for (addends, start) in other.narrow.chunks(BLOCK_LEN).zip((0..).step_by(BLOCK_LEN)) {
+            let counters = &mut self.narrow[start..][..addends.len()];
+            let has_carry = vectorize(
+                #[inline(always)]
+                || {
+                    counters.iter_mut().zip(addends).fold(false, |has_carry, (counter, addend)| {
+                        *counter = counter.wrapping_add(*addend);
+                        has_carry | (*counter < *addend)
+                    })
+                },
+            );
+            for (index, addend) in (start..).zip(if has_carry { addends } else { &[] }) {
+                if self.narrow[index] < *addend {
+                    self.add_wide(index, 1 << u32::BITS);
+                }
+            }
+        }
+        let wide_addends = other.wide.iter().enumerate().filter(|(_, addend)| **addend != 0);
+        wide_addends.for_each(|(index, addend)| self.add_wide(index, *addend));
+    }
+
+    #[inline(always)]
+    pub fn get_counter(&self, id: usize, offset: usize) -> i128 {
+        let index = id * self.width + offset;
+        self.wide.get(index).unwrap_or(&0).wrapping_add(self.narrow[index].into())
+    }
+
+    /// Sets `row` to the counters of `id`, and returns whether it has any.
+    #[inline]
+    pub fn read_row(&self, id: usize, row: &mut Vec<i128>) -> bool {
+        row.clear();
+        if id < self.id_count() {
+            row.extend((0..self.width).map(|offset| self.get_counter(id, offset)));
+        }
+        row.iter().any(|counter| *counter != 0)
+    }
+
+    pub fn remove_row(&mut self, id: usize) {
+        let indexes = id * self.width..(id + 1) * self.width;
+        self.narrow[indexes.clone()].fill(0);
+        self.wide.get_mut(indexes).unwrap_or_default().fill(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counters_carry_beyond_32_bits_within_and_between_tables() {
+        let (shared_tables, max) = (SharedIdTables::default(), i128::from(u32::MAX));
+        let mut tables = [3, 4].map(|id_count| shared_tables.lock_table(2, id_count));
+        for table in &mut tables {
+            table.add_rows(&[2, 1, 2], [[u32::MAX, 1], [5, 0], [u32::MAX, 1]].into_iter());
+            table.add_counter(1, 1, -7);
+        }
+        drop(tables);
+        let (sum, mut row) = (shared_tables.take_sum(), Vec::new());
+        let rows = [0, 1, 2, 3, 4].map(|id| sum.read_row(id, &mut row).then(|| row.clone()));
+        assert_eq!(rows, [None, Some(vec![10, -14]), Some(vec![4 * max, 4]), None, None]);
+    }
+}
