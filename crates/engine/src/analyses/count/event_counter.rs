@@ -90,7 +90,11 @@ impl EventCounter {
         self.enter_run(source, event_count);
         let (section, is_unfiltered) = (source.section, source.test.accepts_all());
         let counts_values = self.selector.is_none() && self.sums.is_none() && !self.grouper.has_period();
-        let needs_slots = counts_values && event_count * MAX_SECTION_ROWS_PER_EVENT >= section.row_count();
+        let has_few_groups = GroupCounts::has_few_groups(self.grouper.group_count());
+        let needs_slots = counts_values
+            && event_count * MAX_SECTION_ROWS_PER_EVENT >= section.row_count()
+            // The slots of a part of an entry are counted no faster than few groups.
+            && (!has_few_groups || (is_unfiltered && source.is_within(times)));
         let slots = if needs_slots { Slots::read(&self.plan, source)? } else { None };
         if let Some(slots) = slots.as_ref().filter(|_| is_unfiltered) {
             let Self { grouper, counts, slot_buffers, .. } = self;
@@ -100,7 +104,7 @@ impl EventCounter {
                 });
             })?;
         } else if section.row_count() <= MAX_SMALL_USER_ROWS * section.entry_count() {
-            let takes_all = is_unfiltered && !GroupCounts::separates_large_users(self.grouper.group_count());
+            let takes_all = is_unfiltered && !has_few_groups;
             self.counts.begin_batch(section.entry_count());
             let max_row_count = if takes_all { usize::MAX } else { MAX_SMALL_USER_ROWS };
             users.take_single_entries(0, source, (times, max_row_count), |entries| {

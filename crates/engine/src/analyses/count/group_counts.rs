@@ -121,7 +121,7 @@ impl GroupCounts {
     }
 
     /// Returns whether large users are counted faster on their own than among small users.
-    pub fn separates_large_users(group_count: usize) -> bool {
+    pub fn has_few_groups(group_count: usize) -> bool {
         group_count < MAX_SMALL_CELL_COUNT
     }
 

@@ -122,7 +122,7 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         let mut flags = [0; CHUNK_ROWS + MASK_ROWS];
         let (blocks, other_indexes) = indexes.as_chunks::<8>();
         for (flags, indexes) in flags.as_chunks_mut::<8>().0.iter_mut().zip(blocks) {
-            *flags = indexes.map(|index| is_kept[index as usize].into());
+            (0..8).for_each(|lane| flags[lane] = is_kept[indexes[lane] as usize].into());
         }
         let other_flags = flags[8 * blocks.len()..].iter_mut();
         other_flags.zip(other_indexes).for_each(|(flag, index)| *flag = is_kept[*index as usize].into());
