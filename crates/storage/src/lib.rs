@@ -33,5 +33,5 @@ pub use packed::{PADDING_BYTES, PackedColumn};
 pub use run::{Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, Run, RunReader, Section, StoredValue};
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};
-pub use store::{ColumnId, Export, Installer, PreparedLoad, Store, StoreStatistics};
+pub use store::{ColumnId, Export, Installer, PreparedLoad, Store, StoreStatistics, WarmUpBudget};
 pub use userseq_disk::{Disk, DiskFile, DiskReader, LocalDisk, MemoryDisk};

@@ -56,6 +56,12 @@ impl Tree {
             }
         };
         let failover = async {
+            tokio::select! {
+                biased;
+                _ = node_error.wait() => {}
+                _ = siblings.median_time.wait() => {}
+                () = tokio::time::sleep_until(siblings.start + self.health.get_probe_delay()) => {}
+            }
             let reason = self.wait_until_failed(&call.peer, &node_error, FAILOVER_SILENCE).await;
             // The silence counts while the call is rerouted, so that the waits of nested failovers do not add up.
             let abandonment = pin!(self.wait_until_failed(&call.peer, &node_error, ABANDON_SILENCE));

@@ -26,6 +26,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const FAILOVER_SILENCE: Duration = Duration::from_millis(300);
 /// After this long, a call is abandoned even though no other replica can take over.
 pub(super) const ABANDON_SILENCE: Duration = Duration::from_secs(3);
+/// A call is not probed until it has taken this many times as long as recent ones, unless half of its siblings have ended.
+const USUAL_DURATION_FACTOR: u32 = 2;
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(2);
+/// The duration of a call says nothing of calls that start this much later.
+const USUAL_DURATION_LIFETIME: Duration = Duration::from_secs(10);
 const REFUSAL_PENALTY: Duration = Duration::from_secs(1);
 const SLOWNESS_PENALTY: Duration = Duration::from_secs(5);
 /// The number of consecutive calls lost to a hedge that makes a peer slow rather than unlucky.
@@ -87,11 +92,18 @@ pub(super) struct HealthMonitor {
     peers: Arc<Mutex<BTreeMap<NodeId, PeerHealth>>>,
     /// A hedge costs `CALLS_PER_HEDGE` credits, and every completed call earns one.
     hedge_credits: Mutex<u32>,
+    /// The median duration of the latest calls that this node made together, and when it was known.
+    usual_duration: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl HealthMonitor {
     pub fn new(rpc: Rpc) -> Self {
-        Self { rpc, peers: Arc::default(), hedge_credits: Mutex::new(MAX_HEDGE_BURST * CALLS_PER_HEDGE) }
+        Self {
+            rpc,
+            peers: Arc::default(),
+            hedge_credits: Mutex::new(MAX_HEDGE_BURST * CALLS_PER_HEDGE),
+            usual_duration: Mutex::default(),
+        }
     }
 
     /// Ranks `peer` by recent observations. A peer that is believed to be down is probed, to notice its return.
@@ -105,6 +117,16 @@ impl HealthMonitor {
             self.start_probe(peer);
         }
         rank
+    }
+
+    pub fn record_median_duration(&self, duration: Duration) {
+        *self.usual_duration.lock() = Some((duration, Instant::now()));
+    }
+
+    /// Returns how long a call may go unprobed. While queries queue, probing every call would double the messages.
+    pub fn get_probe_delay(&self) -> Duration {
+        let usual_duration = self.usual_duration.lock().filter(|(_, time)| time.elapsed() < USUAL_DURATION_LIFETIME);
+        usual_duration.map_or(Duration::ZERO, |(duration, _)| (duration * USUAL_DURATION_FACTOR).min(MAX_PROBE_DELAY))
     }
 
     /// Returns once `peer` has left its probes unanswered for `duration`.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_engine::ScanProgress;
 use userseq_model::HashRange;
+use userseq_storage::CacheStatistics;
 
 /// Twice the queries that a cluster runs at a time.
 const MAX_SCAN_COUNT: usize = 64;
@@ -14,7 +15,8 @@ const MAX_SCAN_COUNT: usize = 64;
 const MAX_WIDTH_DIVISOR: u128 = 2;
 /// What a takeover costs besides its scan: four messages, a plan and a merge.
 const FIXED_SECONDS: f64 = 0.008;
-/// A cache counts as too small for this long after it has evicted data that was in use.
+/// A cache is too small if it has evicted one part in this many of its capacity, still in use, within the period.
+const MAX_DISPLACED_DIVISOR: usize = 8;
 const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
 
 /// What a helper can take.
@@ -40,8 +42,9 @@ pub(super) struct FinishedScan {
 #[derive(Default)]
 pub(super) struct ScanHistory {
     scans: VecDeque<FinishedScan>,
-    displaced_bytes: u64,
-    last_displacement: Option<Instant>,
+    /// The cache's count of displaced bytes at each change within the last period, and before the first of those.
+    displacements: VecDeque<(Instant, u64)>,
+    earlier_displaced_bytes: u64,
 }
 
 impl ScanHistory {
@@ -50,12 +53,22 @@ impl ScanHistory {
         self.scans.push_front(scan);
     }
 
-    /// Returns whether the cache, which has by now displaced `displaced_bytes` in all, is too small for the scans.
-    pub fn has_cache_pressure(&mut self, displaced_bytes: u64) -> bool {
-        if std::mem::replace(&mut self.displaced_bytes, displaced_bytes) != displaced_bytes {
-            self.last_displacement = Some(Instant::now());
+    /// Returns whether the cache is too small for the scans.
+    pub fn has_cache_pressure(
+        &mut self,
+        CacheStatistics { displaced_bytes, capacity_bytes, .. }: CacheStatistics,
+    ) -> bool {
+        if self.displacements.back().map_or(self.earlier_displaced_bytes, |(_, byte_count)| *byte_count)
+            != displaced_bytes
+        {
+            self.displacements.push_back((Instant::now(), displaced_bytes));
         }
-        self.last_displacement.is_some_and(|time| time.elapsed() < CACHE_PRESSURE_PERIOD)
+        while let Some((_, byte_count)) =
+            self.displacements.pop_front_if(|(time, _)| time.elapsed() >= CACHE_PRESSURE_PERIOD)
+        {
+            self.earlier_displaced_bytes = byte_count;
+        }
+        displaced_bytes.saturating_sub(self.earlier_displaced_bytes) > (capacity_bytes / MAX_DISPLACED_DIVISOR) as u64
     }
 
     /// Returns `None` unless this node has finished its own share of the query that arrived at `arrival_time`.
@@ -119,8 +132,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn cache_pressure_outlasts_its_cause() {
         let mut history = ScanHistory::default();
-        assert_eq!([0, 10, 10].map(|byte_count| history.has_cache_pressure(byte_count)), [false, true, true]);
+        let mut has_pressure = |displaced_bytes| {
+            history.has_cache_pressure(CacheStatistics { displaced_bytes, capacity_bytes: 80, ..Default::default() })
+        };
+        assert_eq!([0, 6, 12, 12].map(&mut has_pressure), [false, false, true, true]);
         tokio::time::sleep(CACHE_PRESSURE_PERIOD).await;
-        assert!(!history.has_cache_pressure(10));
+        assert!(!has_pressure(18));
     }
 }

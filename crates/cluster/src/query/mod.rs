@@ -38,6 +38,7 @@ use userseq_model::{Error, ErrorCode, Query, Result, get_lag_seconds};
 pub use self::answer::Answer;
 pub(crate) use self::balancer::predict_scanned_ranges;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
+pub(crate) use self::plan::subtract_ranges;
 use self::retention::SnapshotRetainer;
 use self::scanner::Scanner;
 use self::sharing::SharedExecutions;

@@ -81,9 +81,9 @@ impl Scanner {
         self.slots.count_running_scans()
     }
 
-    /// Returns what this node can take over for `round`, unless it has an older scan to do or its cache is too small.
+    /// Returns what this node can take over for `round`, unless it has an older scan to do.
     pub fn offer_help(&self, round: &Round) -> Option<Offer> {
-        if self.slots.count_scans_until(round.arrival_time) > 0 || self.has_cache_pressure() {
+        if self.slots.count_scans_until(round.arrival_time) > 0 {
             return None;
         }
         let placement = &self.context.catalog.get_state().placement;
@@ -103,9 +103,10 @@ impl Scanner {
         control.shorten(|progress| offer.choose_units(progress, own_seconds))
     }
 
-    fn has_cache_pressure(&self) -> bool {
+    /// Returns whether the cache is too small for the data that scans use.
+    pub fn has_cache_pressure(&self) -> bool {
         let statistics = self.context.settings().store.column_cache.get_statistics();
-        self.history.lock().has_cache_pressure(statistics.displaced_bytes)
+        self.history.lock().has_cache_pressure(statistics)
     }
 
     /// Scans `share`, or refuses unless this node holds exactly the round's snapshot of all of it.

@@ -27,8 +27,6 @@ use super::tree::Tree;
 /// takeovers rare while queries queue, when their fixed cost would lengthen the queue.
 const MIN_LAG: Duration = Duration::from_millis(15);
 const LAG_DIVISOR: u32 = 10;
-/// A helper that took nothing is asked again after this many such lags.
-const RETRY_LAG_COUNT: u32 = 2;
 
 /// The progress of the calls that one node makes together.
 pub(super) struct Siblings {
@@ -77,9 +75,9 @@ impl Tree {
         }
         let wait_for_helper = async |helper: Peer, lag_count| {
             siblings.wait_for_helper(helper.id, lag_count).await;
-            helper
+            (helper, lag_count)
         };
-        let ask_helper = async |helper: Peer| {
+        let ask_helper = async |helper: Peer, lag_count: u32| {
             let request =
                 TakeOver { round: round.clone(), straggler: call.peer.clone(), scan_id, ranges: share.ranges.clone() };
             let outcome = tokio::select! {
@@ -87,7 +85,7 @@ impl Tree {
                 outcome = self.send_takeover(&helper, request) => outcome.ok(),
                 () = self.health.wait_until_silent(&helper, FAILOVER_SILENCE) => None,
             };
-            (helper, outcome)
+            (helper, lag_count, outcome)
         };
         let helpers = self.planner.list_helpers(share, exclusions);
         let mut waiting: FuturesUnordered<_> = helpers.into_iter().map(|helper| wait_for_helper(helper, 1)).collect();
@@ -100,17 +98,17 @@ impl Tree {
                     is_scanning = false;
                     outcome?
                 }
-                Some((helper, outcome)) = takeovers.next() => {
-                    // A helper that has failed is not asked again.
+                Some((helper, lag_count, outcome)) = takeovers.next() => {
+                    // A helper that has failed is not asked again, and one that took nothing ever later.
                     let Some::<Option<Aggregate>>(aggregate) = outcome else { continue };
-                    waiting.push(wait_for_helper(helper, if aggregate.is_some() { 0 } else { RETRY_LAG_COUNT }));
+                    waiting.push(wait_for_helper(helper, if aggregate.is_some() { 0 } else { 2 * lag_count + 1 }));
                     let Some(aggregate) = aggregate else { continue };
                     aggregate
                 }
-                Some(helper) = waiting.next(), if is_scanning => {
+                Some((helper, lag_count)) = waiting.next(), if is_scanning => {
                     // A takeover in progress may have moved the end of the scan to any earlier hash.
                     match !takeovers.is_empty() || self.planner.is_replica(helper.id, last_hash) {
-                        true => takeovers.push(ask_helper(helper)),
+                        true => takeovers.push(ask_helper(helper, lag_count)),
                         false => waiting.push(wait_for_helper(helper, 1)),
                     }
                     continue;
@@ -130,6 +128,9 @@ impl Tree {
     /// Returns the aggregate of what the straggler releases to this node, or `None` if that is nothing.
     pub(super) async fn take_over(&self, request: TakeOver) -> Result<Option<Aggregate>, Failure> {
         let TakeOver { round, straggler, scan_id, ranges } = request;
+        if self.scanner.has_cache_pressure() {
+            return Err(Failure::from_unavailable_node("the node's cache is too small for a takeover"));
+        }
         let Some(offer) = self.scanner.offer_help(&round) else { return Ok(None) };
         let request = ShortenScan { scan_id, offer };
         let released = match straggler.id == self.context.node_id() {

@@ -20,6 +20,7 @@ use super::planner::{Call, Exclusions, Planner, list_ranges};
 use super::protocol::{
     Aggregate, CALL_TIMEOUT, Cost, CountRunningScans, DatasetSize, Failure, Gather, Round, ShortenScan, TakeOver, Task,
 };
+use super::scan_slots::Priority;
 use super::scanner::Scanner;
 use super::takeover::Siblings;
 use crate::context::Context;
@@ -132,8 +133,12 @@ impl Tree {
             while let Some((node_id, reply)) = replies.next().await {
                 let reply = reply?.charge_phase(siblings.start, |path| &mut path.failover_seconds);
                 siblings.record_completion(node_id);
-                if replies.len() <= call_count / 2 {
-                    let _ = siblings.median_time.set(Instant::now());
+                if replies.len() <= call_count / 2
+                    && siblings.median_time.set(Instant::now()).is_ok()
+                    && call_count > 2
+                    && round.priority == Priority::FirstRound
+                {
+                    self.health.record_median_duration(siblings.start.elapsed());
                 }
                 merged = Some(self.merge_aggregates(merged, reply).await);
             }

@@ -4,33 +4,35 @@
 //!
 //! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_model::HashRange;
 use userseq_runtime::{JobPriority, frame};
-use userseq_storage::{ColumnId, StorageError};
+use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 
 use super::Replicas;
 use super::state::OpenStore;
 use crate::context::{Context, wait_for};
-use crate::query::predict_scanned_ranges;
+use crate::query::{predict_scanned_ranges, subtract_ranges};
 
 const PATH: &str = "used-columns";
 /// The margins on each side of a share grow to these multiples of a quarter of its width. Then all users follow.
 const MARGIN_STEPS: [u64; 6] = [0, 1, 2, 3, 4, 6];
-/// The time between two passes, unless a scan misses the cache.
-const PASS_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between two passes after a scan has missed the cache, and otherwise.
+const MIN_PASS_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
 /// A dataset gets this many passes after a request. They restore what a merge or a shortage of memory has evicted.
 const PASS_COUNT: usize = 24;
 /// The warm-up leaves one part in this many of the cache to the columns that scans add.
 const FREE_CACHE_DIVISOR: usize = 25;
-/// After a shortage of memory, each pass regains one part in this many of the capacity that was lost.
-const RECOVERY_DIVISOR: usize = 4;
+/// The warm-up fills only the lowest capacity of this period, or each peak of the heap would evict what it has read.
+const CAPACITY_PERIOD: Duration = Duration::from_secs(60);
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A column is warmed up for this many days after a scan has read it.
 const RETENTION_DAY_COUNT: i64 = 7;
@@ -89,24 +91,31 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
     let read_used_columns = move || frame::decode::<UsedColumns>(&context.disk.read(PATH).ok()?).ok();
     let mut used_columns = environment.run_blocking(read_used_columns).await.unwrap_or_default();
     used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
-    let mut capacity_bytes = usize::MAX;
-    loop {
-        let min_bytes = cache.take_min_capacity();
-        capacity_bytes =
-            min_bytes - min_bytes.saturating_sub(capacity_bytes) / RECOVERY_DIVISOR * (RECOVERY_DIVISOR - 1);
+    let mut capacities = VecDeque::new();
+    for pass_number in 1.. {
+        capacities.retain(|(time, _): &(Instant, usize)| time.elapsed() < CAPACITY_PERIOD);
+        capacities.push_back((Instant::now(), cache.take_min_capacity()));
+        let capacity_bytes =
+            capacities.iter().fold(usize::MAX, |min_bytes, (_, byte_count)| min_bytes.min(*byte_count));
         let (context, targets) = (replicas.context.clone(), list_targets(&replicas));
         if !targets.is_empty() {
             let run_pass = move || {
                 update_used_columns(&context, &targets, &mut used_columns);
                 // A scan or the scrub that meets the same damage has it repaired.
-                warm_up_targets(&targets, &used_columns, capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR)
-                    .unwrap_or_else(|error| tracing::warn!(%error, "a warm-up could not read a replica"));
+                warm_up_targets(
+                    &targets,
+                    &used_columns,
+                    pass_number,
+                    capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR,
+                )
+                .unwrap_or_else(|error| tracing::warn!(%error, "a warm-up could not read a replica"));
                 used_columns
             };
             used_columns = environment.run_blocking_at(JobPriority::Low, run_pass).await;
         }
-        replicas.context.sleep_before_retry().await;
-        let _ = tokio::time::timeout(PASS_INTERVAL, replicas.warm_up_requests.urgent_request.notified()).await;
+        tokio::time::sleep(MIN_PASS_INTERVAL).await;
+        let urgent_request = replicas.warm_up_requests.urgent_request.notified();
+        let _ = tokio::time::timeout(MAX_PASS_INTERVAL - MIN_PASS_INTERVAL, urgent_request).await;
     }
 }
 
@@ -139,8 +148,14 @@ fn update_used_columns(context: &Context, targets: &[Target], used_columns: &mut
     }
 }
 
-/// Caches the shares of all `targets`, and then their margins, until the cache holds `max_bytes`. Blocks.
-fn warm_up_targets(targets: &[Target], used_columns: &UsedColumns, max_bytes: usize) -> Result<(), StorageError> {
+/// Caches the shares of all `targets`, and then their margins, while they fit in `max_cache_bytes`. Nearer users
+/// displace more distant ones, and those of earlier passes. Blocks.
+fn warm_up_targets(
+    targets: &[Target],
+    used_columns: &UsedColumns,
+    pass_number: u64,
+    max_cache_bytes: usize,
+) -> Result<(), StorageError> {
     let list_columns = |target: &Target| {
         let keys = used_columns.keys().filter(|(dataset_id, _)| *dataset_id == target.dataset_id);
         let columns = BTreeSet::from_iter(keys.map(|(_, column)| *column));
@@ -152,11 +167,20 @@ fn warm_up_targets(targets: &[Target], used_columns: &UsedColumns, max_bytes: us
         }
     };
     let columns = Vec::from_iter(targets.iter().map(list_columns));
-    for step in MARGIN_STEPS.map(Some).into_iter().chain([None]) {
+    let step_count = MARGIN_STEPS.len() + 1;
+    for step_index in 0..step_count {
+        let budget =
+            WarmUpBudget { priority: (pass_number + 1) * step_count as u64 - 1 - step_index as u64, max_cache_bytes };
         for (target, columns) in targets.iter().zip(&columns) {
-            let ranges = step.map_or(vec![HashRange::FULL], |step| widen_ranges(&target.share, step));
+            let list_ranges = |index| {
+                MARGIN_STEPS.get(index).map_or(vec![HashRange::FULL], |step| widen_ranges(&target.share, *step))
+            };
+            let ranges = subtract_ranges(
+                &list_ranges(step_index),
+                &step_index.checked_sub(1).map(list_ranges).unwrap_or_default(),
+            );
             for store in &target.stores {
-                if !store.warm_up_ranges(&ranges, columns, max_bytes)? {
+                if !store.warm_up_ranges(&ranges, columns, budget)? {
                     return Ok(());
                 }
             }

@@ -25,6 +25,8 @@ const EVICTION_SAMPLE_SIZE: usize = 16;
 const REPEATED_USE_COUNT: u8 = 2;
 /// An entry is stale once readers have used this many times the capacity since its last use.
 const STALE_CAPACITY_FACTOR: u64 = 4;
+/// An [expected](Demand::Expected) entry lasts this many times the capacity longer, until its run is published.
+const EXPECTED_CAPACITY_FACTOR: u64 = 16;
 /// At this time of the clock, an entry that was never used is stale.
 const START_TIME: u64 = 1 << 62;
 
@@ -48,9 +50,9 @@ impl<T: Copy + Send + Sync + 'static> CacheValue for Vec<T> {
 /// Why a reader wants a value in the cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Demand {
-    /// A scan may need it some time. It is evicted first.
-    Speculative,
-    /// It is about to replace a cached value.
+    /// A scan may need it some time. Among values that are not in use, those of the lowest such priority are evicted first.
+    Speculative(u64),
+    /// It is about to replace a value that is in use.
     Expected,
     Actual,
 }
@@ -61,12 +63,14 @@ struct Entry<T: ?Sized> {
     use_count: AtomicU8,
     /// The cache's clock at the last use that was not speculative, or 0.
     last_use_time: AtomicU64,
+    /// The highest priority of a speculative demand.
+    priority: AtomicU64,
     value: T,
 }
 
 impl<T> Entry<T> {
     fn new(value: T) -> Self {
-        Self { is_cached: false.into(), use_count: 0.into(), last_use_time: 0.into(), value }
+        Self { is_cached: false.into(), use_count: 0.into(), last_use_time: 0.into(), priority: 0.into(), value }
     }
 }
 
@@ -76,7 +80,7 @@ impl<T> Entry<T> {
 /// keeps a fixed part of the loop, so the misses are proportional to the excess.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum EvictionRank {
-    Stale(u64),
+    Stale { priority: u64, time: u64 },
     UsedOnce(Reverse<u64>),
     UsedRepeatedly(u64),
     Summary,
@@ -128,12 +132,17 @@ impl State {
         self.summary_bytes -= cached.count_summary_bytes();
     }
 
+    /// Returns the time before which a last use leaves an entry stale.
+    fn get_stale_time(&self, now: u64) -> u64 {
+        now.saturating_sub(STALE_CAPACITY_FACTOR.saturating_mul(self.capacity_bytes as u64)).max(1)
+    }
+
     fn get_eviction_rank(&self, entry: &SharedEntry, now: u64) -> EvictionRank {
         let time = entry.last_use_time.load(Ordering::Relaxed);
         if entry.value.is_summary() && self.summary_bytes <= self.capacity_bytes / 4 * 3 {
             EvictionRank::Summary
-        } else if now.saturating_sub(time) / STALE_CAPACITY_FACTOR > self.capacity_bytes as u64 {
-            EvictionRank::Stale(time)
+        } else if time < self.get_stale_time(now) {
+            EvictionRank::Stale { priority: entry.priority.load(Ordering::Relaxed), time }
         } else if entry.use_count.load(Ordering::Relaxed) < REPEATED_USE_COUNT {
             EvictionRank::UsedOnce(Reverse(time))
         } else {
@@ -141,26 +150,29 @@ impl State {
         }
     }
 
-    /// Removes the entries of the lowest rank in random samples. Drop the result after releasing the lock.
+    /// Removes the entry of the lowest rank in a random sample, if that is below `rank_limit`.
+    fn evict_entry(&mut self, now: u64, rank_limit: &EvictionRank) -> Option<CachedEntry> {
+        let indexes = [(); EVICTION_SAMPLE_SIZE].map(|()| {
+            self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (self.random_state >> 32) as usize % self.entries.len()
+        });
+        let ranks = indexes.into_iter().map(|index| (self.get_eviction_rank(&self.entries[index].entry, now), index));
+        let (rank, index) = ranks.min().filter(|(rank, _)| rank < rank_limit)?;
+        let cached = self.entries.swap_remove(index);
+        cached.entry.is_cached.store(false, Ordering::Relaxed);
+        self.subtract_size(&cached);
+        if !matches!(rank, EvictionRank::Stale { .. }) {
+            self.displaced_bytes += cached.byte_count as u64;
+        }
+        Some(cached)
+    }
+
+    /// Drop the result after releasing the lock.
     #[must_use]
     fn evict_excess(&mut self, now: u64) -> Vec<CachedEntry> {
         let mut evicted_entries = Vec::new();
         while self.byte_count > self.capacity_bytes {
-            let indexes = [(); EVICTION_SAMPLE_SIZE].map(|()| {
-                self.random_state = self.random_state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-                (self.random_state >> 32) as usize % self.entries.len()
-            });
-            let ranks =
-                indexes.into_iter().map(|index| (self.get_eviction_rank(&self.entries[index].entry, now), index));
-            if let Some((rank, index)) = ranks.min().filter(|(rank, _)| *rank != EvictionRank::Summary) {
-                let cached = self.entries.swap_remove(index);
-                cached.entry.is_cached.store(false, Ordering::Relaxed);
-                self.subtract_size(&cached);
-                if !matches!(rank, EvictionRank::Stale(_)) {
-                    self.displaced_bytes += cached.byte_count as u64;
-                }
-                evicted_entries.push(cached);
-            }
+            evicted_entries.extend(self.evict_entry(now, &EvictionRank::Summary));
         }
         evicted_entries
     }
@@ -197,6 +209,27 @@ impl ColumnCache {
         state.min_capacity_bytes = state.min_capacity_bytes.min(capacity_bytes);
         let _evicted_entries = state.evict_excess(self.clock.load(Ordering::Relaxed));
         drop(state);
+    }
+
+    /// Evicts stale entries of less than `priority` until the cache holds under `max_bytes`, and returns whether it does.
+    pub(crate) fn make_room(&self, max_bytes: usize, priority: u64) -> bool {
+        let (rank_limit, now) = (EvictionRank::Stale { priority, time: 0 }, self.clock.load(Ordering::Relaxed));
+        loop {
+            let mut state = self.state.lock();
+            if state.byte_count < max_bytes || state.entries.is_empty() {
+                return state.byte_count < max_bytes;
+            }
+            let evicted_entry = state.evict_entry(now, &rank_limit);
+            drop(state);
+            if evicted_entry.is_none() {
+                return false;
+            }
+        }
+    }
+
+    /// Returns the time from which a use keeps an entry from being stale.
+    pub(crate) fn get_stale_time(&self) -> u64 {
+        self.state.lock().get_stale_time(self.clock.load(Ordering::Relaxed))
     }
 
     /// Returns the lowest capacity since the previous call.
@@ -252,11 +285,19 @@ impl CacheOwner {
         let byte_count = entry.value.byte_count() + ENTRY_OVERHEAD_BYTES;
         let used_bytes = if demand == Demand::Actual { byte_count as u64 } else { 0 };
         let now = self.cache.clock.fetch_add(used_bytes, Ordering::Relaxed);
-        if demand != Demand::Speculative {
-            entry.last_use_time.store(now, Ordering::Relaxed);
-        }
-        if demand == Demand::Actual && entry.use_count.load(Ordering::Relaxed) < REPEATED_USE_COUNT {
-            entry.use_count.fetch_add(1, Ordering::Relaxed);
+        match demand {
+            Demand::Speculative(priority) => _ = entry.priority.fetch_max(priority, Ordering::Relaxed),
+            Demand::Expected => {
+                let lifetime =
+                    EXPECTED_CAPACITY_FACTOR.saturating_mul(self.cache.get_statistics().capacity_bytes as u64);
+                entry.last_use_time.store(now.saturating_add(lifetime), Ordering::Relaxed);
+                entry.use_count.store(REPEATED_USE_COUNT, Ordering::Relaxed);
+            }
+            Demand::Actual => {
+                entry.last_use_time.store(now, Ordering::Relaxed);
+                let use_count = entry.use_count.load(Ordering::Relaxed) + 1;
+                entry.use_count.store(use_count.min(REPEATED_USE_COUNT), Ordering::Relaxed);
+            }
         }
         if entry.is_cached.swap(true, Ordering::Relaxed) {
             return;

@@ -19,10 +19,10 @@ impl<T> CacheSlot<T> {
         self.0.try_lock().is_some_and(|entry| entry.strong_count() > 0)
     }
 
-    /// Returns whether the value is in memory and a reader has actually needed it.
-    pub(crate) fn was_used(&self) -> bool {
+    /// Returns whether the value is in memory, and was last used at `time` of its cache's clock or later.
+    pub(crate) fn was_used_since(&self, time: u64) -> bool {
         let entry = self.0.try_lock().and_then(|entry| entry.upgrade());
-        entry.is_some_and(|entry| entry.use_count.load(Ordering::Relaxed) > 0)
+        entry.is_some_and(|entry| entry.last_use_time.load(Ordering::Relaxed) >= time)
     }
 }
 

@@ -65,8 +65,32 @@ fn a_loop_larger_than_the_cache_misses_in_proportion_to_the_excess() {
 fn speculative_values_are_evicted_before_those_in_use() {
     let ((_, owner), used_slots) = (create_cache(1000), create_slots(500));
     count_loads(&used_slots, Some((&owner, Demand::Actual)));
-    count_loads(&create_slots(2000), Some((&owner, Demand::Speculative)));
+    count_loads(&create_slots(2000), Some((&owner, Demand::Speculative(0))));
     assert_eq!(count_loads(&used_slots, Some((&owner, Demand::Actual))), 0);
+}
+
+#[test]
+fn room_is_made_only_at_the_cost_of_lower_priorities() {
+    let ((cache, owner), [near_slots, far_slots]) = (create_cache(1000), [500, 500].map(create_slots));
+    count_loads(&near_slots, Some((&owner, Demand::Speculative(2))));
+    count_loads(&far_slots, Some((&owner, Demand::Speculative(1))));
+    let byte_count = cache.get_statistics().byte_count;
+    assert!(
+        !cache.make_room(byte_count, 1)
+            && cache.make_room(byte_count / 10 * 9, 2)
+            && !cache.make_room(byte_count / 3, 2)
+    );
+    assert!(near_slots.iter().all(CacheSlot::is_loaded));
+}
+
+#[test]
+fn expected_values_outlast_the_stale_ones_that_they_replace() {
+    let ((_, owner), [old_slots, new_slots, other_slots]) = (create_cache(1000), [500, 300, 200].map(create_slots));
+    count_loads(&old_slots, Some((&owner, Demand::Actual)));
+    count_loads(&new_slots, Some((&owner, Demand::Expected)));
+    (0..30).for_each(|_| _ = count_loads(&other_slots, Some((&owner, Demand::Actual))));
+    count_loads(&create_slots(1000), Some((&owner, Demand::Speculative(1))));
+    assert!(new_slots.iter().all(CacheSlot::is_loaded));
 }
 
 #[test]

@@ -47,11 +47,6 @@ impl ColumnDescriptor {
         self.slot.is_loaded()
     }
 
-    /// Returns whether the column was read from a file and is still in memory.
-    pub fn is_cached(&self) -> bool {
-        self.slot.is_loaded()
-    }
-
     /// Returns the offsets of the column's bytes, which a damaged descriptor may put beyond the container.
     pub fn get_byte_range(&self) -> Range<usize> {
         let byte_count = if self.packing.is_valid() { self.packing.byte_count() } else { 0 };

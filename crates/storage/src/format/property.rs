@@ -39,9 +39,11 @@ impl PropertyDescriptor {
         Self { index, layout, values, validity, expanded, has_repeats, has_refused_request, entry_dictionaries }
     }
 
-    /// Returns whether a reader has used the property recently.
-    pub fn is_cached(&self) -> bool {
-        self.values.is_cached() || self.expanded.is_loaded() || self.entry_dictionaries.is_loaded()
+    /// Returns whether a reader has used the property at `time` of the cache's clock or later.
+    pub fn was_used_since(&self, time: u64) -> bool {
+        self.values.slot.was_used_since(time)
+            || self.expanded.was_used_since(time)
+            || self.entry_dictionaries.was_used_since(time)
     }
 
     #[inline]

@@ -35,7 +35,7 @@ use layer::Layer;
 use manifest::Manifest;
 use state::State;
 pub use transfer::{Export, Installer};
-pub use warm_up::ColumnId;
+pub use warm_up::{ColumnId, WarmUpBudget};
 
 use crate::error::WithPath;
 use crate::sync::{Condvar, Mutex};

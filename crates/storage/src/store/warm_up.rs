@@ -13,8 +13,8 @@ use crate::format::{PropertyDescriptor, Retention};
 use crate::run::SectionDescriptor;
 use crate::{Result, Run};
 
-/// A first load fills at most this percentage of the cache.
-const MAX_FIRST_LOAD_PERCENTAGE: usize = 85;
+/// The columns of new runs that no scan is waiting for fill at most this percentage of the cache.
+const MAX_SPARE_PERCENTAGE: usize = 85;
 
 /// Identifies a property of an event type, or its users and timestamps, in all runs of a dataset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,21 +30,16 @@ impl ColumnId {
     }
 }
 
-/// Tests the cache for a property of a section or, without one, for its users.
-type CacheTest = fn(&SectionDescriptor, Option<&PropertyDescriptor>) -> bool;
-
-fn is_cached(section: &SectionDescriptor, property: Option<&PropertyDescriptor>) -> bool {
-    property.map_or_else(|| section.user_offsets.is_cached(), PropertyDescriptor::is_cached)
+/// Bounds a warm-up of columns that scans may need.
+#[derive(Clone, Copy, Debug)]
+pub struct WarmUpBudget {
+    /// The columns may displace unused ones that were warmed up with a lower priority, and no others.
+    pub priority: u64,
+    /// The size to which the cache may be filled.
+    pub max_cache_bytes: usize,
 }
 
-fn was_used(section: &SectionDescriptor, property: Option<&PropertyDescriptor>) -> bool {
-    match property {
-        Some(property) => property.values.slot.was_used() || property.expanded.was_used(),
-        None => section.user_offsets.slot.was_used(),
-    }
-}
-
-/// The parts of a store's largest layer that pass a [`CacheTest`].
+/// The cached parts of a store's largest layer.
 #[derive(Default)]
 struct CacheProfile {
     ranges: Vec<HashRange>,
@@ -52,19 +47,20 @@ struct CacheProfile {
 }
 
 impl CacheProfile {
-    fn new(store: &Store, passes: CacheTest) -> Self {
+    /// Includes the columns that were used at `min_use_time` of the cache's clock or later; with 0, all cached ones.
+    fn new(store: &Store, min_use_time: u64) -> Self {
         let mut profile = Self::default();
         let layer = store.list_stored_layers().into_iter().max_by_key(|layer| layer.estimate_visible_rows());
         for LayerRun { run, .. } in layer.iter().flat_map(|layer| &layer.runs) {
             for (info, block) in run.blocks().iter().zip(&run.footer.blocks) {
-                let sections = Vec::from_iter(block.sections.iter().filter(|section| passes(section, None)));
+                let is_used = |section: &&SectionDescriptor| section.user_offsets.slot.was_used_since(min_use_time);
+                let sections = Vec::from_iter(block.sections.iter().filter(is_used));
                 profile.ranges.extend(sections.first().map(|_| info.hash_range()));
                 for section in sections {
                     let properties =
-                        section.rows.properties.iter().map(Some).filter(|property| passes(section, *property));
-                    profile
-                        .columns
-                        .extend(properties.chain([None]).map(|property| ColumnId::new(run, section, property)));
+                        section.rows.properties.iter().filter(|property| property.was_used_since(min_use_time));
+                    let properties = properties.map(Some).chain([None]);
+                    profile.columns.extend(properties.map(|property| ColumnId::new(run, section, property)));
                 }
             }
         }
@@ -75,12 +71,12 @@ impl CacheProfile {
 impl Store {
     /// Returns the cached columns that a scan has read.
     pub fn list_used_columns(&self) -> BTreeSet<ColumnId> {
-        CacheProfile::new(self, was_used).columns
+        CacheProfile::new(self, 1).columns
     }
 
     /// Returns the columns that are cached for some users.
     pub fn list_cached_columns(&self) -> BTreeSet<ColumnId> {
-        CacheProfile::new(self, is_cached).columns
+        CacheProfile::new(self, 0).columns
     }
 
     /// Caches the parts of `load` that are cached of the store. If none is, it caches the users in `expected_ranges`,
@@ -89,23 +85,35 @@ impl Store {
         if self.warm_up_runs(&load.runs)? {
             return Ok(());
         }
-        let max_bytes = self.options.column_cache.get_statistics().capacity_bytes / 100 * MAX_FIRST_LOAD_PERCENTAGE;
-        self.read_columns(&load.runs, expected_ranges, Demand::Speculative, max_bytes, |_| true).map(drop)
+        self.read_columns(&load.runs, expected_ranges, Some(self.get_spare_budget()), |_| true).map(drop)
     }
 
-    /// Caches `columns` of the users in `ranges`. Returns `false` if it stopped because the cache held `max_bytes`.
-    pub fn warm_up_ranges(&self, ranges: &[HashRange], columns: &BTreeSet<ColumnId>, max_bytes: usize) -> Result<bool> {
+    /// Caches `columns` of the users in `ranges`. Returns `false` if it stopped at the limits of `budget`.
+    pub fn warm_up_ranges(
+        &self,
+        ranges: &[HashRange],
+        columns: &BTreeSet<ColumnId>,
+        budget: WarmUpBudget,
+    ) -> Result<bool> {
         let runs = Vec::from_iter(self.list_stored_layers().into_iter().flat_map(|layer| layer.runs));
-        self.read_columns(&runs, ranges, Demand::Speculative, max_bytes, |column| columns.contains(&column))
+        self.read_columns(&runs, ranges, Some(budget), |column| columns.contains(&column))
     }
 
-    /// Caches the parts of `runs` that are cached of the store, and returns whether there are any such. Once scans have
-    /// read the store, it caches only their users and columns.
+    /// Caches the parts of `runs` that scans are using of the store or, if they use none, those that are cached, while
+    /// there is room. Returns whether there are any such parts.
     pub(super) fn warm_up_runs(&self, runs: &[LayerRun]) -> Result<bool> {
-        let used = Some(CacheProfile::new(self, was_used)).filter(|profile| !profile.ranges.is_empty());
-        let CacheProfile { ranges, columns } = used.unwrap_or_else(|| CacheProfile::new(self, is_cached));
-        self.read_columns(runs, &ranges, Demand::Expected, usize::MAX, |column| columns.contains(&column))?;
+        let (CacheProfile { ranges, columns }, budget) =
+            match CacheProfile::new(self, self.options.column_cache.get_stale_time()) {
+                used if used.ranges.is_empty() => (CacheProfile::new(self, 0), Some(self.get_spare_budget())),
+                used => (used, None),
+            };
+        self.read_columns(runs, &ranges, budget, |column| columns.contains(&column))?;
         Ok(!ranges.is_empty())
+    }
+
+    fn get_spare_budget(&self) -> WarmUpBudget {
+        let capacity_bytes = self.options.column_cache.get_statistics().capacity_bytes;
+        WarmUpBudget { priority: 0, max_cache_bytes: capacity_bytes / 100 * MAX_SPARE_PERCENTAGE }
     }
 
     fn list_stored_layers(&self) -> Vec<Layer> {
@@ -113,42 +121,47 @@ impl Store {
         state.iter_current_layers().filter(|layer| layer.is_flushed() && !layer.is_cached()).cloned().collect()
     }
 
-    /// Reads the columns that pass `is_needed` in the blocks that intersect `ranges`. Returns `false` if it stopped
-    /// because the cache held `max_bytes`.
+    /// Reads the columns that pass `is_needed` in the blocks that intersect `ranges`. Without a `budget`, they displace
+    /// others as a scan's would. Returns `false` if it stopped at the limits of the budget.
     fn read_columns(
         &self,
         runs: &[LayerRun],
         ranges: &[HashRange],
-        demand: Demand,
-        max_bytes: usize,
+        budget: Option<WarmUpBudget>,
         is_needed: impl Fn(ColumnId) -> bool,
     ) -> Result<bool> {
+        let demand = budget.map_or(Demand::Expected, |budget| Demand::Speculative(budget.priority));
+        let make_room =
+            |budget: WarmUpBudget| self.options.column_cache.make_room(budget.max_cache_bytes, budget.priority);
         for LayerRun { run, .. } in runs {
             let block_indexes: BTreeSet<usize> =
                 ranges.iter().flat_map(|range| run.find_block_indexes(*range)).collect();
             let mut read_properties = BTreeSet::new();
             for block_index in block_indexes {
-                if self.options.column_cache.get_statistics().byte_count >= max_bytes {
-                    return Ok(false);
-                }
                 let reader = run.open_reader_with(Retention::Preloaded(demand));
                 let block = reader.read_block(block_index)?;
                 for section in
                     block.sections().filter(|section| is_needed(ColumnId::new(run, section.descriptor, None)))
                 {
+                    let SectionDescriptor { rows, user_offsets, .. } = section.descriptor;
+                    let properties = rows.properties.iter();
+                    let properties =
+                        properties.filter(|property| is_needed(ColumnId::new(run, section.descriptor, Some(property))));
+                    let mut columns = properties.clone().map(|property| &property.values).chain([&rows.timestamps]);
+                    let is_missing = columns.any(|column| !column.is_loaded() && !column.get_byte_range().is_empty());
+                    if is_missing && !budget.is_none_or(make_room) {
+                        return Ok(false);
+                    }
                     block.user_hashes()?;
                     section.user_indexes()?;
                     section.user_offsets()?;
                     section.first_timestamps()?;
                     section.last_timestamps()?;
                     section.timestamps()?;
-                    let descriptor = section.descriptor;
-                    for property in descriptor.rows.properties.iter().filter(|property| !property.is_cached()) {
-                        if is_needed(ColumnId::new(run, descriptor, Some(property))) {
-                            property.read(&reader.container, &descriptor.user_offsets)?;
-                            if read_properties.insert(property.index) {
-                                reader.read_look_up_structures(property.index)?;
-                            }
+                    for property in properties {
+                        property.read(&reader.container, user_offsets)?;
+                        if read_properties.insert(property.index) {
+                            reader.read_look_up_structures(property.index)?;
                         }
                     }
                 }

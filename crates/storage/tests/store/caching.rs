@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use userseq_model::{DeletionFilter, Event, EventBatch, HashRange, OwnedId, Sequence};
-use userseq_storage::{ColumnCache, MemoryDisk, Slice, Store, StoreOptions};
+use userseq_storage::{ColumnCache, MemoryDisk, Slice, Store, StoreOptions, WarmUpBudget};
 
 use crate::model::{DIRECTORY, create_schema};
 
@@ -55,12 +55,10 @@ fn a_load_and_a_new_base_are_cached_where_the_store_was() -> Result<()> {
     store.compact()?;
     assert_eq!(scan_range(&store, &cache, FIRST_HALF)?, 0);
     assert!(scan_range(&store, &cache, last_hashes)? > 0);
-    assert!(!store.warm_up_ranges(
-        &[HashRange::FULL],
-        &store.list_used_columns(),
-        cache.get_statistics().byte_count
-    )?);
-    assert!(store.warm_up_ranges(&[HashRange::FULL], &store.list_used_columns(), usize::MAX)?);
+    for (max_cache_bytes, is_complete) in [(cache.get_statistics().byte_count, false), (usize::MAX, true)] {
+        let budget = WarmUpBudget { priority: 0, max_cache_bytes };
+        assert_eq!(store.warm_up_ranges(&[HashRange::FULL], &store.list_used_columns(), budget)?, is_complete);
+    }
     assert_eq!(scan_range(&store, &cache, HashRange::FULL)?, 0);
     Ok(())
 }

@@ -13,9 +13,12 @@ use userseq_runtime::NodeId;
 /// A partition this many times narrower than the average was split repeatedly, which only a heavy user causes.
 const HEAVY_USER_NARROWING: u128 = 3;
 /// A node scans at the edge of its partitions only if that spares a peer this much more than the mean scan time. So the
-/// work of a dead node spreads over about twenty others, and the rest of the ring keeps its cached shares.
-const EDGE_PENALTY: f64 = 0.01;
-/// Each sweep moves work by about one node, and these suffice for the distance that [`EDGE_PENALTY`] allows.
+/// work of a dead node spreads over about forty others, and the rest of the ring keeps its cached shares.
+const EDGE_PENALTY: f64 = 0.003;
+/// Each step moves this many times the work that would level its segment (successive over-relaxation). Plain steps need
+/// ten times as many sweeps.
+const RELAXATION_FACTOR: f64 = 1.8;
+/// These suffice for the distance that [`EDGE_PENALTY`] allows.
 const MAX_SWEEP_COUNT: usize = 200;
 /// Levelling ends once a sweep changes no share by more than this fraction.
 const CONVERGENCE_TOLERANCE: f64 = 0.0005;
@@ -227,8 +230,20 @@ fn level_segments(segments: &mut [Segment], get_speed: impl Fn(NodeId) -> f64) {
                 levels.push((other_time + EDGE_PENALTY * f64::from(replica.is_edge), speeds[index]));
             }
             let final_level = find_final_level(&levels, work);
-            for ((replica, &index), (level, speed)) in segment.replicas.iter_mut().zip(indexes).zip(&levels) {
-                let fraction = (final_level - level).max(0.0) * speed / work;
+            let get_step = |replica: &Replica, (level, speed): &(f64, f64)| {
+                (final_level - level).max(0.0) * speed / work - replica.fraction
+            };
+            let steps = segment
+                .replicas
+                .iter()
+                .zip(&levels)
+                .map(|(replica, level)| (replica.fraction, get_step(replica, level)));
+            // No fraction may become negative.
+            let factor = steps
+                .filter(|(_, step)| *step < 0.0)
+                .fold(RELAXATION_FACTOR, |factor, (fraction, step)| factor.min(fraction / -step));
+            for ((replica, &index), level @ (_, speed)) in segment.replicas.iter_mut().zip(indexes).zip(&levels) {
+                let fraction = (replica.fraction + factor * get_step(replica, level)).max(0.0);
                 scan_times[index] += (fraction - replica.fraction) * work / speed;
                 max_change = max_change.max((fraction - replica.fraction).abs());
                 replica.fraction = fraction;

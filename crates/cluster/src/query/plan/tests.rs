@@ -74,7 +74,7 @@ fn equal_replicas_scan_a_third_each() {
 fn a_ring_gives_each_node_one_range_in_proportion_to_its_speed() {
     let get_speed = |number: u64| 1.0 + (xxh3_64(&number.to_le_bytes()) % 1000) as f64 / 1000.0;
     let shares = divide_by_speed(&create_ring(300), get_speed);
-    assert!(measure_imbalance(&shares, get_speed) < 1.13, "{}", measure_imbalance(&shares, get_speed));
+    assert!(measure_imbalance(&shares, get_speed) < 1.07, "{}", measure_imbalance(&shares, get_speed));
     assert!(shares.iter().map(|share| share.ranges.len()).sum::<usize>() <= 301);
 }
 
@@ -83,7 +83,7 @@ fn a_ring_spreads_the_work_of_a_dead_node_but_distant_shares_stay() {
     let get_speed = |number: u64| f64::from(number != 150);
     assert!(measure_imbalance(&divide_by_speed(&create_groups(100), get_speed), get_speed) > 1.45);
     let [before, after] = [divide_by_speed(&create_ring(300), |_| 1.0), divide_by_speed(&create_ring(300), get_speed)];
-    assert!(measure_imbalance(&after, get_speed) < 1.13, "{}", measure_imbalance(&after, get_speed));
+    assert!(measure_imbalance(&after, get_speed) < 1.07, "{}", measure_imbalance(&after, get_speed));
     assert_eq!(before[..120], after[..120]);
 }
 
