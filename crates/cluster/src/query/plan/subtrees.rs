@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Share;
 
 /// The most nodes that one node asks to scan. Beyond it, the node delegates.
-pub const FAN_OUT: usize = 16;
+pub const FAN_OUT: usize = 20;
 /// The number of nodes in a subtree that serve as its delegates. With few, their connections stay warm.
 const DELEGATE_COUNT: usize = 12;
 
