@@ -30,7 +30,9 @@ pub use format::{
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;
 pub use packed::{PADDING_BYTES, PackedColumn};
-pub use run::{Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, Run, RunReader, Section, StoredValue};
+pub use run::{
+    Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, Run, RunReader, Section, StoredValue, UserLinks,
+};
 pub use slice::{MAX_SLICE_ROWS, Slice};
 pub use snapshot::{RunView, Snapshot};
 pub use store::{ColumnId, Export, Installer, PreparedLoad, Store, StoreStatistics, WarmUpBudget};

@@ -14,7 +14,7 @@ use crate::{PackedColumn, Result, StorageError, StoredId, StoredIds};
 /// share a timestamp are in the same slice.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
-    run: &'a RunReader,
+    pub(super) run: &'a RunReader,
     index: usize,
     descriptor: &'a BlockDescriptor,
 }

@@ -8,6 +8,7 @@ mod read_ahead;
 mod reader;
 #[cfg(test)]
 mod tests;
+mod user_links;
 mod values;
 
 use std::ops::Range;
@@ -24,6 +25,8 @@ pub use index::Candidates;
 pub(crate) use index::{IndexDescriptor, KeyMap};
 pub use reader::RunReader;
 use serde::{Deserialize, Serialize};
+use user_links::LinkSlots;
+pub use user_links::UserLinks;
 use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
 pub use values::StoredValue;
 
@@ -108,6 +111,7 @@ pub struct Run {
     legacy_orders: Vec<CacheSlot<LegacyOrder>>,
     /// The index of the block that a reader last found uncached.
     last_missed_block: AtomicUsize,
+    link_slots: LinkSlots,
 }
 
 impl Run {
@@ -153,6 +157,7 @@ impl Run {
             legacy_orders,
             recent_filters: RecentFilters::default(),
             last_missed_block: usize::MAX.into(),
+            link_slots: LinkSlots::default(),
         })
     }
 

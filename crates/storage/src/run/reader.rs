@@ -15,7 +15,7 @@ use crate::{CacheSlot, CacheValue, Result};
 /// Opening one is cheap. Use one for each unit of work, so that a pass over more data than memory can finish.
 #[derive(Debug)]
 pub struct RunReader {
-    run: Arc<Run>,
+    pub(super) run: Arc<Run>,
     pub(crate) container: Container,
     /// The index of the block that was opened last.
     pub(super) last_block: AtomicUsize,

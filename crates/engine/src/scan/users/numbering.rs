@@ -1,7 +1,6 @@
-//! Gives a user the same number in every block of a unit. Users are equal only if their ids are: hashes can collide.
+//! Gives a user the same number in every block of a unit.
 
 use std::borrow::Cow;
-use std::ops::Range;
 
 use hashbrown::HashTable;
 use userseq_model::HashRange;
@@ -57,7 +56,7 @@ impl BlockNumbers {
 
 /// Numbers the users of `hash_range`. Returns the translation for each block of `sources`, and the set of all numbers.
 ///
-/// The first block is the densest and holds most users, so the others are merged against it. Only the users that it
+/// The first block is the densest and holds most users, so the others are linked to it. Only the users that it
 /// lacks enter a hash table.
 pub(super) fn number_users(
     sources: &UnitSources,
@@ -67,73 +66,74 @@ pub(super) fn number_users(
         unit_block.hash_range.intersect(hash_range).map_or(Ok(0..0), |range| unit_block.block.find_users(range))
     };
     let Some((first_block, other_blocks)) = sources.blocks.split_first() else { return Ok(Default::default()) };
-    let (first_indexes, user_count) = (find_users(first_block)?, first_block.block.info().user_count);
+    let user_count = first_block.block.info().user_count;
+    let first_indexes = find_users(first_block)?;
     let mut all_numbers = Bitmap::from_range(first_indexes.clone());
     let mut blocks = vec![BlockNumbers::First { user_count }];
-    let mut numbering =
-        UserNumbering { first_block: first_block.block, first_indexes, other_users: HashTable::new(), user_count };
+    let mut new_users = NewUsers { numbers: HashTable::new(), next_number: user_count as u32 };
     for (unit_block, block_index) in other_blocks.iter().zip(1..) {
-        let index_range = find_users(unit_block)?;
+        let (block, index_range) = (&unit_block.block, find_users(unit_block)?);
         let mut needed_indexes = sources.find_users_with_entries(block_index)?;
         needed_indexes.intersect(&Bitmap::from_range(index_range.clone()));
-        let numbers = numbering.assign_numbers(unit_block.block, index_range.clone(), &needed_indexes)?;
-        let mut ranks = Vec::from_iter(needed_indexes.iter().map(|index| numbers[index - index_range.start]));
+        let (needed_indexes, mut numbers) = (needed_indexes.list_indexes(), vec![0; index_range.len()]);
+        let mut ranks = Vec::new();
+        if !needed_indexes.is_empty() {
+            let links = block.link_users(&first_block.block)?;
+            // The first block may also hold users for whom its run is no longer valid.
+            let is_valid = |index: &u32| first_indexes.contains(&(*index as usize));
+            let get_number = |index: &u32| links.get_other_index(*index as usize).filter(is_valid).unwrap_or(NEW_USER);
+            ranks.extend(needed_indexes.iter().map(get_number));
+            new_users.assign_numbers(block, &needed_indexes, &mut ranks, block_index == other_blocks.len())?;
+        }
+        needed_indexes
+            .iter()
+            .zip(&ranks)
+            .for_each(|(index, number)| numbers[*index as usize - index_range.start] = *number);
         let number_set = Bitmap::from_iter(ranks.iter().map(|number| *number as usize));
         number_set.build_ranks().replace_indexes(&mut ranks);
         let mut indexes = vec![0; ranks.len()];
-        needed_indexes.iter().zip(ranks).for_each(|(index, rank)| indexes[rank as usize] = index as u32);
+        needed_indexes.iter().zip(ranks).for_each(|(index, rank)| indexes[rank as usize] = *index);
+        all_numbers.unite(number_set.clone());
         blocks.push(BlockNumbers::Other { numbers, first_index: index_range.start, number_set, indexes });
     }
-    all_numbers.unite(Bitmap::from_range(user_count..numbering.user_count));
     Ok((blocks, all_numbers))
 }
 
-struct UserNumbering<'a> {
-    first_block: Block<'a>,
-    first_indexes: Range<usize>,
-    other_users: HashTable<(u64, StoredId<'a>, u32)>,
-    /// The next number.
-    user_count: usize,
+/// Stands for the number of a user whom the first block lacks, until it is assigned.
+const NEW_USER: u32 = u32::MAX;
+
+/// The users whom the first block lacks.
+struct NewUsers<'a> {
+    numbers: HashTable<(u64, StoredId<'a>, u32)>,
+    next_number: u32,
 }
 
-impl<'a> UserNumbering<'a> {
-    /// Returns an element for each user of `block` in `index_range`, which is the number of those in `needed_indexes`.
+impl<'a> NewUsers<'a> {
+    /// Replaces each [`NEW_USER`] among the `numbers` of the users of `block` at `indexes`.
     fn assign_numbers(
         &mut self,
-        block: Block<'a>,
-        index_range: Range<usize>,
-        needed_indexes: &Bitmap,
-    ) -> Result<Vec<u32>, StorageError> {
-        let mut numbers = vec![0; index_range.len()];
-        if needed_indexes.is_empty() {
-            return Ok(numbers);
+        block: &Block<'a>,
+        indexes: &[u32],
+        numbers: &mut [u32],
+        is_last_block: bool,
+    ) -> Result<(), StorageError> {
+        if is_last_block && self.numbers.is_empty() {
+            for number in numbers {
+                let is_new = *number == NEW_USER;
+                *number = std::hint::select_unpredictable(is_new, self.next_number, *number);
+                self.next_number += u32::from(is_new);
+            }
+            return Ok(());
         }
-        let (first_hashes, first_ids) = (self.first_block.user_hashes()?, self.first_block.user_ids()?);
-        let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
-        let mut candidates = self.first_indexes.clone();
-        for index in needed_indexes.iter() {
-            let (hash, id) = (hashes.get(index), ids.get(index));
-            candidates.start = first_hashes.gallop(candidates.clone(), |other| (other as u64) < hash as u64);
-            let mut colliding = candidates.clone().take_while(|candidate| first_hashes.get(*candidate) == hash);
-            numbers[index - index_range.start] = match colliding.find(|candidate| first_ids.get(*candidate) == id) {
-                Some(candidate) => {
-                    candidates.start = candidate + 1;
-                    candidate as u32
-                }
-                None => self.get_other_number(hash as u64, id),
-            };
-        }
-        Ok(numbers)
-    }
-
-    fn get_other_number(&mut self, hash: u64, id: StoredId<'a>) -> u32 {
         // The hashes of a unit share their high bits, which the table relies on.
         let spread = |hash: u64| hash.rotate_right(7);
-        let entry = self.other_users.entry(spread(hash), |user| user.0 == hash && user.1 == id, |user| spread(user.0));
-        let add_user = || {
-            self.user_count += 1;
-            (hash, id, self.user_count as u32 - 1)
-        };
-        entry.or_insert_with(add_user).get().2
+        let (hashes, ids) = (block.user_hashes()?, block.user_ids()?);
+        for (index, number) in indexes.iter().zip(numbers).filter(|(_, number)| **number == NEW_USER) {
+            let (hash, id) = (hashes.get(*index as usize) as u64, ids.get(*index as usize));
+            let entry = self.numbers.entry(spread(hash), |user| user.0 == hash && user.1 == id, |user| spread(user.0));
+            *number = entry.or_insert((hash, id, self.next_number)).get().2;
+            self.next_number += u32::from(*number == self.next_number);
+        }
+        Ok(())
     }
 }
