@@ -46,6 +46,11 @@ impl Bitmap {
         &self.words
     }
 
+    #[inline]
+    pub fn contains(&self, index: usize) -> bool {
+        self.words.get(index / WORD_BITS).is_some_and(|word| word >> (index % WORD_BITS) & 1 != 0)
+    }
+
     /// Returns whether every index is below `bound`.
     pub fn is_below(&self, bound: usize) -> bool {
         iter_bits(self.words.get(bound / WORD_BITS..).unwrap_or_default()).all(|index| index < bound % WORD_BITS)

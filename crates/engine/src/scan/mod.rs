@@ -20,6 +20,7 @@ mod search;
 pub(crate) mod simd;
 mod users;
 
+pub(crate) use bitmap::Bitmap;
 pub(crate) use conditions::byte_codes::IdSet;
 pub(crate) use conditions::filter::MASK_ROWS;
 pub(crate) use driver::scanner::{BatchScanner, MemoryCheck, Scanner};

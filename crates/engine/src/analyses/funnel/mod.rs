@@ -8,7 +8,7 @@
 //! [`sweep`] takes the users who are too large for that, or whose tied events compete for steps. [`adjacent`] and
 //! [`any_order`] search and sweep for the other orders, with [`adjacent_pass`] and [`any_order_pass`] as their flat passes.
 //!
-//! Two scanners are faster for the most common options: [`batch_search`] and [`forward_join`].
+//! Three scanners are faster for the most common options: [`batch_search`], [`forward_join`] and [`start_search`].
 
 mod adjacent;
 mod adjacent_pass;
@@ -22,6 +22,7 @@ mod durations;
 mod finish_times;
 mod first_step;
 mod forward_join;
+mod held_chains;
 mod held_starts;
 mod items;
 mod latest_starts;
@@ -32,6 +33,7 @@ mod neighbors;
 mod scanner;
 mod search;
 mod slab;
+mod start_search;
 mod start_stamps;
 mod starts;
 mod step_join;

@@ -72,12 +72,6 @@ impl StartStamps {
         self.stamps[group as usize]
     }
 
-    /// Records a start without counting its user.
-    #[inline]
-    pub fn set_stamp(&mut self, group: u32, stamp: u32) {
-        self.stamps[group as usize] = stamp;
-    }
-
     /// Records starts with `groups` and `stamps`. Each of `pauses` is a number of these starts, and is replaced by the
     /// latest stamp that its element of `pause_groups` has after them.
     #[inline]

@@ -5,9 +5,11 @@ use userseq_model::query::{Attempts, Funnel, MAX_FUNNEL_STEPS, StepOrder};
 use super::Steps;
 use super::batch_search::BatchFunnelScanner;
 use super::first_step::FirstStepScanner;
-use super::forward_join::{self, ForwardJoinScanner};
+use super::forward_join::ForwardJoinScanner;
+use super::held_chains;
 use super::list_search::MAX_GROUPS;
 use super::scanner::FunnelScanner;
+use super::start_search::StartSearchScanner;
 use crate::ScanError;
 use crate::analysis::Scan;
 use crate::scan::{BatchScanner, GroupSums, Plan};
@@ -17,8 +19,10 @@ use crate::scan_output::ScanOutput;
 pub(super) enum Strategy {
     /// [`batch_search`](super::batch_search).
     BatchSearch,
-    /// [`forward_join`].
+    /// [`forward_join`](super::forward_join).
     ForwardJoin,
+    /// [`start_search`](super::start_search).
+    StartSearch,
     /// [`Self::FlatPasses`] over only the [`held_starts`](super::held_starts).
     HeldStarts,
     /// A [`list_search`](super::list_search), and [`Self::FlatPasses`] for the users that it gives up.
@@ -61,20 +65,21 @@ impl Strategy {
             && plan.key.as_ref().is_some_and(|key| plan.breakdown.iter().all(|field| field.is_same_field(key)));
         // Their numbers are at hand, so reading every start costs less than searching for some.
         let has_few_held_values = plan.key.as_ref().is_some_and(|key| key.id_count().is_some());
-        let is_forward_join = is_held_starts
+        let is_held_chains = is_held_starts
             && has_only_time_rules
-            && steps.count <= forward_join::MAX_STEPS
-            && step_limits.iter().all(Option::is_none)
-            && has_few_held_values;
+            && steps.count <= held_chains::MAX_STEPS
+            && step_limits.iter().all(Option::is_none);
         // The join reads every start, which pays only if each counts in a group of its own.
         let has_many_groups =
             plan.breakdown.iter().any(|field| field.id_count().is_none_or(|count| count > MAX_GROUPS));
         let strategies = [
             (Self::BatchSearch, is_batch_search),
-            (Self::ForwardJoin, is_forward_join && has_many_groups),
+            (Self::ForwardJoin, is_held_chains && has_few_held_values && has_many_groups),
+            (Self::StartSearch, is_held_chains && !has_few_held_values),
             (Self::HeldStarts, is_held_starts && !has_few_held_values),
             (Self::ListSearch, true),
             (Self::FlatPasses, true),
+            (Self::StartSearch, is_held_chains && has_few_held_values),
             (Self::HeldStarts, is_held_starts && has_few_held_values),
             (Self::General, true),
         ];
@@ -86,6 +91,7 @@ impl Strategy {
         match (self, funnel.steps.len()) {
             (Self::BatchSearch, _) => self.run_scanner(funnel, scan, BatchFunnelScanner::new(plan, funnel)),
             (Self::ForwardJoin, _) => self.run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
+            (Self::StartSearch, _) => self.run_scanner(funnel, scan, StartSearchScanner::new(plan, funnel)),
             (_, ..=4) => self.run_scanner(funnel, scan, FunnelScanner::<4>::new(plan, funnel, self)),
             (_, 5..=8) => self.run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, self)),
             _ => self.run_scanner(funnel, scan, FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, self)),
@@ -98,6 +104,11 @@ impl Strategy {
         scan: &Scan,
         scanner: impl BatchScanner<Output = GroupSums>,
     ) -> Result<ScanOutput, ScanError> {
-        scan.scan_groups(FirstStepScanner::new(scan.plan, funnel, scanner, self == Self::HeldStarts))
+        scan.scan_groups(FirstStepScanner::new(
+            scan.plan,
+            funnel,
+            scanner,
+            matches!(self, Self::StartSearch | Self::HeldStarts),
+        ))
     }
 }

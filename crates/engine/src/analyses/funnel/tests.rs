@@ -61,5 +61,5 @@ fn every_strategy_agrees_with_the_general_one() {
             }
         }
     }
-    assert!(answer_counts.len() == 6 && answer_counts.values().all(|count| *count >= 20), "{answer_counts:?}");
+    assert!(answer_counts.len() == 7 && answer_counts.values().all(|count| *count >= 20), "{answer_counts:?}");
 }

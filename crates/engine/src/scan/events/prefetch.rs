@@ -129,6 +129,15 @@ impl Source<'_> {
         self.test.prefetch_row(row);
     }
 
+    /// Prepares for reading the key of `row`, and for testing it.
+    #[inline(always)]
+    pub fn prefetch_key(&self, row: usize) {
+        if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = self.get_key() {
+            prefetch_row(column, row);
+        }
+        self.test.prefetch_row(row);
+    }
+
     /// Loads the fields of `rows`, and the columns that decide whether they match.
     #[inline]
     pub fn prefetch_values(&self, rows: Range<usize>) {
