@@ -26,6 +26,9 @@ impl CatalogState {
     pub fn apply<P: Proposal>(&mut self, command: &P) -> Result<P::Reply, Rejection> {
         let mut next_state = self.clone();
         let reply = command.apply(&mut next_state)?;
+        if cfg!(debug_assertions) {
+            next_state.assert_invariants(self);
+        }
         *self = next_state;
         Ok(reply)
     }

@@ -14,6 +14,7 @@ mod datasets;
 mod deletions;
 mod epochs;
 mod idempotency;
+mod invariants;
 mod legacy;
 mod loads;
 mod log;

@@ -1,4 +1,5 @@
 //! Whole catalogs of many nodes on a paused runtime, with an in-memory network and disks.
+#![expect(clippy::disallowed_methods, reason = "the tests are not protocol code")]
 
 mod commits;
 mod faults;

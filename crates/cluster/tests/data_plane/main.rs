@@ -1,6 +1,7 @@
 //! Scripted cases for the log, bulk loads, replicas, repair and queries, on in-memory nodes with a paused clock.
 //!
 //! Set `USERSEQ_LOG=debug` to see the nodes' logs.
+#![expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "the tests are not protocol code")]
 
 mod abandonment;
 mod crashes;
