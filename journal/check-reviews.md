@@ -44,5 +44,13 @@ The engine and the cluster passed the three restored checks unchanged.
 | The simulated client gave up a repetition that got 429. | No; restored. | A repetition during back-pressure was never answered. It now continues in the background. |
 | Two retention cases got a later event. | Yes. | `complete_periods` follows the data now; the expected rows are unchanged. |
 | Cluster tests expect 409 for a reused key or part number. | Stricter. | They still require the first sequence for equal events, and the stored events. |
-| The case of a range answered twice compared the most calls of one query with and without delays. | Replaced; not yet reviewed by another. | Takeovers now answer a delayed range, so delays of 400 ms caused no hedge. It keeps the delays, adds pauses, and requires five more calls in 30 queries. |
+| The case of a range answered twice compared the most calls of one query with and without delays. | No; restored. | Takeovers now answer a delayed range, so delays of 400 ms caused no hedge. The replacement added pauses and required five more calls in 30 queries, but counted them with the delays, whose takeovers are calls too. They are now counted with pauses alone, and the delayed queries still run. |
 | An earlier release gets only audit queries and decimals of six places. | No; accepted. | Its marks, `complete_periods` and rounding differ by design. After the upgrade every query type reads what it stored, and no failure is filtered out any more. |
+
+A second model then read the commits behind the rows of this table. It changed the verdict on the range answered twice, and
+found one change that had no row. The last row is its own:
+
+| change | as strict? | reason and outcome |
+|---|---|---|
+| The simulated overload charges 25 ns per byte instead of 10 (7c07e94). | Yes. | The feed no longer overloaded the cluster once events compressed better. Slower machines make the case harder, and no assertion changed. |
+| The check of exports numbered the visible copies of an event 0, 1 and so on. | Replaced; as strict. Not reviewed by another. | A replacement removes the copies that its snapshot had and keeps a later third one, whose number stays 2. The check reported that in the simulation's first run with replacements. The reference now assigns each number, and they are still compared. |

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::MissedTickBehavior;
 use userseq_client::wire::DatasetDefinition;
+use userseq_model::DeletionFilter;
 use userseq_testkit::cluster::WAIT_TIMEOUT;
 use userseq_testkit::history::History;
 
@@ -166,14 +167,19 @@ async fn create_datasets(session: &Session) -> Result<()> {
 
 async fn run_random_load(session: Arc<Session>) -> Result<()> {
     let (dataset_index, mut random) = (session.pick_dataset(), session.fork_random());
+    let domain = &session.datasets[dataset_index].domain;
     if random.random_bool(0.15) {
-        let filter = session.datasets[dataset_index].domain.generate_deletion(&mut random);
-        return session.delete_events(dataset_index, filter).await;
+        let filter = domain.generate_deletion(&mut random);
+        // Release 0.2.0 neither erases nor replaces a range.
+        if !session.is_earlier_release() || !matches!(filter, DeletionFilter::Events(_)) {
+            return session.delete_events(dataset_index, filter).await;
+        }
     }
     if random.random_bool(0.15) {
         return session.abort_bulk_load(dataset_index).await;
     }
-    session.commit_bulk_load(dataset_index).await?;
+    let is_replacement = !session.is_earlier_release() && random.random_bool(0.25);
+    session.commit_load(dataset_index, is_replacement.then(|| domain.generate_time_range(&mut random))).await?;
     if random.random_bool(0.5) {
         // A failed compaction is recorded and changes no answer, so it is not retried.
         let node = session.pick_node();

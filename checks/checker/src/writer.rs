@@ -1,16 +1,17 @@
 //! Live batches, bulk loads and deletions, with the retries, lost replies and abandoned attempts of real clients.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rand::Rng;
-use userseq_client::wire::{Commit, FinishedPart, LoadCommit, SliceAddress};
+use userseq_client::wire::{Commit, FinishedPart, LoadCommit, LoadRequest, SliceAddress};
 use userseq_client::{Client, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
 use userseq_model::{Amount, ConflictPolicy, DeletionFilter, ErrorCode, Event, EventBatch, Timestamp, Value};
 use userseq_testkit::CommitKind;
-use userseq_testkit::history::{Acknowledgement, Write};
+use userseq_testkit::history::{Acknowledgement, ReplacementStart, Write};
 use userseq_testkit::random::{Random, move_row_to_present, pick};
 
 use crate::load_counts::check_load_counts;
@@ -143,9 +144,15 @@ impl Session {
 
     /// Commits one bulk load to the dataset `dataset_index` and returns its sequence.
     pub async fn commit_bulk_load(&self, dataset_index: usize) -> Result<u64> {
+        self.commit_load(dataset_index, None).await
+    }
+
+    /// Like [`Self::commit_bulk_load`], for a load that may replace a time range.
+    pub async fn commit_load(&self, dataset_index: usize, replaced_range: Option<Range<Timestamp>>) -> Result<u64> {
         let name = &self.datasets[dataset_index].name;
-        let (load_id, batches) = self.stage_load(dataset_index).await?;
-        let index = self.record_write(dataset_index, CommitKind::Bulk, batches.clone(), get_wall_time());
+        let (load_id, kind) = self.begin_load(dataset_index, replaced_range).await?;
+        let batches = self.stage_parts(dataset_index, load_id, &kind).await?;
+        let index = self.record_write(dataset_index, kind, batches.clone(), get_wall_time());
         let send =
             |client: Client| async move { client.commit_load(name, load_id, ConflictPolicy::KeepFirst.into()).await };
         let has_counts = !self.is_earlier_release();
@@ -164,8 +171,9 @@ impl Session {
     /// Stages a bulk load and aborts it. None of its rows may ever be visible.
     pub async fn abort_bulk_load(&self, dataset_index: usize) -> Result<()> {
         let name = &self.datasets[dataset_index].name;
-        let (load_id, batches) = self.stage_load(dataset_index).await?;
-        self.record_write(dataset_index, CommitKind::Bulk, batches, get_wall_time());
+        let (load_id, kind) = self.begin_load(dataset_index, None).await?;
+        let batches = self.stage_parts(dataset_index, load_id, &kind).await?;
+        self.record_write(dataset_index, kind, batches, get_wall_time());
         self.retry_request(Operation::BulkLoad, |client| async move { client.abort_load(name, load_id).await }).await
     }
 
@@ -181,38 +189,53 @@ impl Session {
         Ok(())
     }
 
-    /// Stages the parts of a new load, last part first. Returns its id and its rows in input order.
-    async fn stage_load(&self, dataset_index: usize) -> Result<(u64, Vec<EventBatch>)> {
+    /// Returns the id of a new load, and what its commit will do.
+    async fn begin_load(&self, dataset_index: usize, range: Option<Range<Timestamp>>) -> Result<(u64, CommitKind)> {
+        let (name, key, sent_at) = (&self.datasets[dataset_index].name, &generate_idempotency_key(), get_wall_time());
+        let request = &LoadRequest { replace: range.as_ref().map(Into::into), ..LoadRequest::default() };
+        let begin = |client: Client| async move { client.begin_load_with(name, Some(key), request).await };
+        let load = self.retry_request(Operation::BulkLoad, begin).await?;
+        let Some(range) = range else { return Ok((load.load_id, CommitKind::Bulk)) };
+        let base_sequence = load.replaced_snapshot.context("a replacement has no replaced_snapshot")?;
+        let start = ReplacementStart { base_sequence, sent_at, received_at: get_wall_time() };
+        self.record.lock().histories[dataset_index].replacement_starts.push(start);
+        Ok((load.load_id, CommitKind::Replacement { range, base_sequence }))
+    }
+
+    /// Stages the parts of a load, last part first. Returns its rows in input order.
+    async fn stage_parts(&self, dataset_index: usize, load_id: u64, kind: &CommitKind) -> Result<Vec<EventBatch>> {
         let (dataset, random) = (&self.datasets[dataset_index], &mut self.fork_random());
-        let (name, key) = (&dataset.name, &generate_idempotency_key());
-        let begin = |client: Client| async move { client.begin_load(name, Some(key)).await };
-        let load_id = self.retry_request(Operation::BulkLoad, begin).await?.load_id;
+        let name = &dataset.name;
         let mut batches = Vec::new();
         for part in (0..random.random_range(1..=3)).rev() {
             if random.random_bool(0.2) {
                 // A loader dies before it finishes the part, and another starts over.
-                self.stage_slices(dataset, load_id, part, random).await?;
+                self.stage_slices(dataset, load_id, kind, part, random).await?;
             }
-            let (totals, part_batches) = self.stage_slices(dataset, load_id, part, random).await?;
+            let (totals, part_batches) = self.stage_slices(dataset, load_id, kind, part, random).await?;
             let finish = |client: Client| async move { client.finish_load_part(name, load_id, part, totals).await };
             self.retry_request(Operation::BulkLoad, finish).await?;
             batches.splice(..0, part_batches);
         }
-        Ok((load_id, batches))
+        Ok(batches)
     }
 
     async fn stage_slices(
         &self,
         dataset: &Dataset,
         load_id: u64,
+        kind: &CommitKind,
         part: u32,
         random: &mut Random,
     ) -> Result<(FinishedPart, Vec<EventBatch>)> {
         let (attempt, slice_count) = (random.random(), random.random_range(1..=2));
         let mut batches = Vec::new();
         for slice_index in 0..slice_count {
-            let body =
-                &encode_body(dataset, &self.generate_rows(dataset, random, self.options.max_batch_rows * 10), random)?;
+            let mut rows = self.generate_rows(dataset, random, self.options.max_batch_rows * 10);
+            if let CommitKind::Replacement { range, .. } = kind {
+                rows.retain(|row| range.contains(&row.timestamp));
+            }
+            let body = &encode_body(dataset, &rows, random)?;
             let address = SliceAddress { part, attempt, slice_index };
             let send = |client: Client| async move {
                 client.add_load_slice(&dataset.name, load_id, address, body.content_type, body.bytes.clone()).await

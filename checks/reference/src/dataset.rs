@@ -1,12 +1,14 @@
 //! Replays commits: decides which copy of each event is in each snapshot.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 
 use foldhash::HashMap;
-use userseq_model::{DeletionFilter, Event, EventBatch, Id, Query, QueryResult, Result, Schema, Timestamp};
+use userseq_model::{DeletionFilter, Event, EventBatch, Id, OwnedId, Query, QueryResult, Result, Schema, Timestamp};
 
 use crate::Accumulator;
 use crate::event::EventRef;
+use crate::matcher::is_match;
 
 /// The snapshot that holds every commit.
 pub const LATEST_SNAPSHOT: u64 = u64::MAX;
@@ -20,6 +22,13 @@ pub enum CommitKind {
     Bulk,
     /// An erasure or an expiry removes those that match. It has no rows.
     Deletion(DeletionFilter),
+    /// A bulk load that also removes every identity that an earlier snapshot has in a time range.
+    Replacement {
+        /// The times of the removed events.
+        range: Range<Timestamp>,
+        /// The snapshot at which the load began.
+        base_sequence: u64,
+    },
 }
 
 /// One atomic write.
@@ -27,7 +36,7 @@ pub enum CommitKind {
 pub struct Commit {
     /// The position in commit order; distinct for each commit.
     pub sequence: u64,
-    /// Whether it is a live batch, a bulk load or a deletion.
+    /// What it does to earlier events.
     pub kind: CommitKind,
     /// The rows in input order. Their occurrence numbers are ignored: identical rows are counted per commit.
     pub batches: Vec<EventBatch>,
@@ -43,6 +52,8 @@ struct CommittedRow<'a> {
 /// A copy of an event and the snapshots that hold it.
 struct Version<'a> {
     event: EventRef<'a>,
+    /// The index among identical events without an id.
+    occurrence: u32,
     committed_at: u64,
     /// The commit that replaced or deleted it.
     removed_at: Option<u64>,
@@ -68,8 +79,8 @@ impl<'a> Dataset<'a> {
         let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::default();
         let mut deletions = Vec::new();
         for commit in commits {
-            if let CommitKind::Deletion(filter) = &commit.kind {
-                deletions.push((commit.sequence, filter));
+            if matches!(commit.kind, CommitKind::Deletion(_) | CommitKind::Replacement { .. }) {
+                deletions.push(commit);
             }
             for batch in &commit.batches {
                 for row in 0..batch.len() {
@@ -110,9 +121,15 @@ impl<'a> Dataset<'a> {
         self.iter_versions(snapshot).map(|version| version.event.event_type()).collect()
     }
 
-    /// Iterates over the events of `snapshot`, user by user. Occurrence numbers are those of the input.
+    /// Iterates over the events of `snapshot`, user by user. An event without an id has its occurrence number.
     pub fn iter_events(&self, snapshot: u64) -> impl Iterator<Item = Event> {
-        self.iter_versions(snapshot).map(|version| version.event.to_event())
+        self.iter_versions(snapshot).map(|version| {
+            let event = version.event.to_event();
+            match event.event_id {
+                OwnedId::Derived(_) => Event { event_id: OwnedId::Derived(version.occurrence), ..event },
+                _ => event,
+            }
+        })
     }
 
     fn iter_versions(&self, snapshot: u64) -> impl Iterator<Item = &Version<'a>> {
@@ -128,11 +145,7 @@ impl<'a> Dataset<'a> {
 }
 
 /// Turns the rows of one user, given in commit and input order, into versions in event order.
-fn resolve_user<'a>(
-    schema: &Schema,
-    mut rows: Vec<CommittedRow<'a>>,
-    deletions: &[(u64, &DeletionFilter)],
-) -> Vec<Version<'a>> {
+fn resolve_user<'a>(schema: &Schema, mut rows: Vec<CommittedRow<'a>>, deletions: &[&Commit]) -> Vec<Version<'a>> {
     // The sort is stable, so the copies of an event stay in commit and input order.
     rows.sort_by(|left, right| left.event.compare(right.event, schema));
     let mut versions = Vec::with_capacity(rows.len());
@@ -141,22 +154,52 @@ fn resolve_user<'a>(
         let mut occurrences: Vec<Vec<Version>> = Vec::new();
         for copies_in_commit in copies.chunk_by(|left, right| left.commit.sequence == right.commit.sequence) {
             let CommittedRow { event, commit } = copies_in_commit[0];
-            let mut later_deletions = deletions.iter().filter(|(sequence, _)| *sequence > commit.sequence);
-            let deletion = later_deletions.find(|(_, filter)| filter.matches(&event.to_event()));
-            let removed_at = deletion.map(|(sequence, _)| *sequence);
             let occurrence_count = if event.event_id().is_none() { copies_in_commit.len() } else { 1 };
             occurrences.resize_with(occurrences.len().max(occurrence_count), Vec::new);
-            for (row, earlier_versions) in copies_in_commit[..occurrence_count].iter().zip(&mut occurrences) {
+            for ((row, earlier_versions), occurrence) in
+                copies_in_commit[..occurrence_count].iter().zip(&mut occurrences).zip(0..)
+            {
                 match (earlier_versions.last_mut().filter(|version| version.is_visible(commit.sequence)), &commit.kind)
                 {
-                    (Some(earlier), CommitKind::Bulk) => earlier.removed_at = Some(commit.sequence),
+                    (Some(earlier), CommitKind::Bulk | CommitKind::Replacement { .. }) => {
+                        earlier.removed_at = Some(commit.sequence)
+                    }
                     (Some(_), _) => continue,
                     (None, _) => {}
                 }
-                earlier_versions.push(Version { event: row.event, committed_at: commit.sequence, removed_at });
+                let mut later_deletions = deletions.iter().filter(|deletion| deletion.sequence > commit.sequence);
+                let deletion = later_deletions.find(|deletion| is_removed_by(&deletion.kind, *row, earlier_versions));
+                let removed_at = deletion.map(|deletion| deletion.sequence);
+                earlier_versions.push(Version {
+                    event: row.event,
+                    occurrence,
+                    committed_at: commit.sequence,
+                    removed_at,
+                });
             }
         }
         versions.extend(occurrences.into_iter().flatten());
     }
     versions
+}
+
+/// Returns whether a later commit of `kind` removes `row`, if it is still visible then.
+fn is_removed_by(
+    kind: &CommitKind,
+    CommittedRow { event, commit }: CommittedRow,
+    earlier_versions: &[Version],
+) -> bool {
+    match kind {
+        CommitKind::Live | CommitKind::Bulk => false,
+        CommitKind::Deletion(DeletionFilter::Users(user_ids)) => user_ids.contains(&event.user_id().to_string()),
+        CommitKind::Deletion(DeletionFilter::Before(cutoff)) => event.timestamp < *cutoff,
+        CommitKind::Deletion(DeletionFilter::Events(selection)) => {
+            selection.range().contains(&event.timestamp) && is_match(selection.matcher(), event)
+        }
+        CommitKind::Replacement { range, base_sequence } => {
+            let is_in_base = commit.sequence <= *base_sequence
+                || earlier_versions.iter().any(|version| version.is_visible(*base_sequence));
+            is_in_base && range.contains(&event.timestamp)
+        }
+    }
 }

@@ -23,6 +23,10 @@ impl<'a> EventRef<'a> {
         self.batch.get_event(self.row)
     }
 
+    pub fn user_id(self) -> Id<'a> {
+        self.batch.user_ids.get(self.row)
+    }
+
     pub fn event_type(self) -> &'a str {
         self.batch.event_types.get(self.row).expect("event_type is never null")
     }
@@ -70,7 +74,7 @@ impl<'a> EventRef<'a> {
 
 /// Returns what identifies an event without an id: its `values`, with numbers as decimals that are rounded half away
 /// from zero to six places.
-pub fn round_identifying_values(mut values: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
+fn round_identifying_values(mut values: BTreeMap<String, Value>) -> BTreeMap<String, Value> {
     for value in values.values_mut() {
         if let Some(Amount(trillionths)) = value.to_amount() {
             let millionths = (trillionths + trillionths.signum() * 500_000) / 1_000_000;

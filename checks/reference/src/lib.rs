@@ -27,4 +27,3 @@ mod tagged_values;
 pub use accumulator::{Accumulator, Counters};
 pub use completeness::is_response_open;
 pub use dataset::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};
-pub use event::round_identifying_values;

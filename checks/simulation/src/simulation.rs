@@ -211,7 +211,8 @@ impl Simulation {
         let can_write = can_grow && client.count_pending_writes() < MAX_PENDING_WRITE_COUNT;
         match random.draw(0..100) {
             0..45 if can_write => self.spawn(async move { client.ingest(live_row_count).await }),
-            45..50 if can_write => self.spawn(async move { client.load(load_row_count).await }),
+            45..47 if can_write => self.spawn(async move { client.replace_range(load_row_count).await }),
+            47..50 if can_write => self.spawn(async move { client.load(load_row_count).await }),
             50..52 => self.spawn(async move { client.abandon_load(load_row_count).await }),
             52..55 if can_grow => self.spawn(async move { client.compact().await }),
             55 => self.spawn(async move { client.export(client.choose_machine()).await }),

@@ -1,5 +1,7 @@
 //! The interface through which cases and scenarios drive an engine or a cluster.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use userseq_model::{Event, EventBatch, Query, QueryResult, Schema, Timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};
@@ -8,6 +10,9 @@ use userseq_reference::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};
 pub trait TestDataset {
     /// Commits `events`, which may be none. Identical rows without an id are not numbered yet.
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()>;
+
+    /// Begins a load that replaces `range`. Returns the `base_sequence` for its commit, which precedes the next call.
+    fn begin_replacement(&mut self, schema: &Schema, range: &Range<Timestamp>) -> Result<u64>;
 
     /// Folds the delta into the base.
     fn compact(&mut self, schema: &Schema) -> Result<()>;
@@ -29,6 +34,10 @@ impl TestDataset for ReferenceDataset {
         let sequence = self.commits.len() as u64 + 1;
         self.commits.push(Commit { sequence, kind, batches: vec![EventBatch::from_events(schema, events)] });
         Ok(())
+    }
+
+    fn begin_replacement(&mut self, _schema: &Schema, _range: &Range<Timestamp>) -> Result<u64> {
+        Ok(self.commits.len() as u64)
     }
 
     fn compact(&mut self, _schema: &Schema) -> Result<()> {

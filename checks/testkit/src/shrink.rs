@@ -135,8 +135,12 @@ mod tests {
     struct IgnoresCorrections(ReferenceDataset);
 
     impl TestDataset for IgnoresCorrections {
-        fn commit(&mut self, schema: &Schema, _kind: CommitKind, events: &[Event]) -> Result<()> {
-            self.0.commit(schema, CommitKind::Live, events)
+        fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
+            self.0.commit(schema, if kind == CommitKind::Bulk { CommitKind::Live } else { kind }, events)
+        }
+
+        fn begin_replacement(&mut self, schema: &Schema, range: &std::ops::Range<Timestamp>) -> Result<u64> {
+            self.0.begin_replacement(schema, range)
         }
 
         fn compact(&mut self, schema: &Schema) -> Result<()> {

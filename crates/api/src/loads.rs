@@ -59,6 +59,9 @@ pub struct Load {
     pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is already committed.
     pub committed: Option<LoadCommit>,
+    /// The snapshot whose events the commit deletes, if the load replaces a time range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_snapshot: Option<u64>,
 }
 
 /// How a bulk load is committed.

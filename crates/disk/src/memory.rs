@@ -45,6 +45,7 @@ struct State {
     first_failing_operation: Option<u64>,
     capacity: Option<u64>,
     is_sync_skipped: bool,
+    read_hook: Option<fn()>,
 }
 
 impl State {
@@ -166,6 +167,11 @@ impl MemoryDisk {
         self.state.lock().is_sync_skipped = is_sync_skipped;
     }
 
+    /// Makes every read of an open file call `hook` first, on the reading thread.
+    pub fn set_read_hook(&self, hook: Option<fn()>) {
+        self.state.lock().read_hook = hook;
+    }
+
     /// Returns the total size of all files.
     pub fn used_bytes(&self) -> u64 {
         self.state.lock().count_used_bytes()
@@ -242,6 +248,8 @@ impl DiskReader for MemoryReader {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> io::Result<()> {
+        let hook = self.disk.state.lock().read_hook;
+        hook.inspect(|hook| hook());
         let current_bytes = self.disk.state.lock().files.get(&self.inode).map(FileContent::share_bytes);
         current_bytes.as_ref().unwrap_or(&self.opened_bytes).read_exact_at(buffer, offset)
     }

@@ -8,9 +8,10 @@ mod funnel;
 mod markov;
 
 use std::collections::HashSet;
+use std::ops::Range;
 
 use anyhow::Result;
-use userseq_model::{Event, OwnedId, Query, QueryResult, Schema, Timestamp};
+use userseq_model::{DeletionFilter, Event, OwnedId, Query, QueryResult, Schema, Timestamp};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
 use userseq_testkit::{CommitKind, TestDataset};
 
@@ -18,6 +19,8 @@ use userseq_testkit::{CommitKind, TestDataset};
 #[derive(Default)]
 struct BruteForce {
     events: Vec<Event>,
+    /// The events at the beginning of the last replacement.
+    base_events: Vec<Event>,
 }
 
 /// Returns what identifies `event`: its properties count only if its id is derived.
@@ -31,9 +34,18 @@ fn get_identity(event: &Event) -> Event {
 
 impl TestDataset for BruteForce {
     fn commit(&mut self, _schema: &Schema, kind: CommitKind, rows: &[Event]) -> Result<()> {
-        if let CommitKind::Deletion(filter) = &kind {
-            self.events.retain(|event| !filter.matches(event));
-        }
+        self.events.retain(|event| match &kind {
+            CommitKind::Live | CommitKind::Bulk => true,
+            CommitKind::Deletion(DeletionFilter::Users(ids)) => !ids.contains(&event.user_id.as_id().to_string()),
+            CommitKind::Deletion(DeletionFilter::Before(cutoff)) => event.timestamp >= *cutoff,
+            CommitKind::Deletion(DeletionFilter::Events(selection)) => {
+                !selection.range().contains(&event.timestamp) || !definitions::is_match(selection.matcher(), event)
+            }
+            CommitKind::Replacement { range, .. } => {
+                !range.contains(&event.timestamp)
+                    || self.base_events.iter().all(|other| get_identity(other) != get_identity(event))
+            }
+        });
         let mut identities_in_commit = HashSet::new();
         for (index, row) in rows.iter().enumerate() {
             let mut event = row.clone();
@@ -45,11 +57,16 @@ impl TestDataset for BruteForce {
             let is_first_copy = identities_in_commit.insert(identity.clone());
             match self.events.iter_mut().find(|stored| get_identity(stored) == identity) {
                 None => self.events.push(event),
-                Some(stored) if kind == CommitKind::Bulk && is_first_copy => *stored = event,
+                Some(stored) if kind != CommitKind::Live && is_first_copy => *stored = event,
                 Some(_) => {}
             }
         }
         Ok(())
+    }
+
+    fn begin_replacement(&mut self, _schema: &Schema, _range: &Range<Timestamp>) -> Result<u64> {
+        self.base_events = self.events.clone();
+        Ok(0)
     }
 
     fn compact(&mut self, _schema: &Schema) -> Result<()> {

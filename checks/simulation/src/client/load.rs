@@ -1,19 +1,29 @@
 //! Bulk loads, step by step and as a loader that resumes after any error.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use parking_lot::Mutex;
 use userseq_catalog::LoadPart;
 use userseq_cluster::{CommitReceipt, LoadReceipt, Node, SliceAddress};
-use userseq_model::{ErrorCode, EventBatch, Result};
+use userseq_model::{ErrorCode, EventBatch, Result, Sequence, Timestamp};
 use userseq_storage::Slice;
 use userseq_testkit::CommitKind;
+use userseq_testkit::history::ReplacementStart;
 
 use super::{Client, REPEAT_PROBABILITY};
 
 const SLICES_PER_PART: usize = 2;
+const MAX_REPLACEMENT_DELAY_MS: u64 = 20_000;
 
 /// The rows and the idempotency key of a load.
 pub struct LoadPlan {
     key: String,
     slices: Vec<EventBatch>,
+    replaced_range: Option<Range<Timestamp>>,
+    planned_at: Timestamp,
+    /// The replaced snapshot by load id. A load that has expired begins again, at another snapshot.
+    base_sequences: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Client {
@@ -25,14 +35,37 @@ impl Client {
     /// Draws the rows of a load. They must never become visible unless the plan is given to [`Self::commit_load`].
     pub fn plan_load(&self, row_count: usize) -> LoadPlan {
         let key = format!("{:x}", self.cluster.random.draw(0..=u64::MAX));
-        LoadPlan { key, slices: self.generate_batches(self.cluster.random.draw(1..=5), row_count) }
+        let slices = self.generate_batches(self.cluster.random.draw(1..=5), row_count);
+        let planned_at = self.cluster.clock.get_time();
+        LoadPlan { key, slices, replaced_range: None, planned_at, base_sequences: Mutex::default() }
+    }
+
+    /// Like [`Self::load`], for a load that replaces a random time range by those of the rows that lie in it.
+    pub async fn replace_range(&self, row_count: usize) -> u64 {
+        let range = self.cluster.random.with_generator(|random| self.domain.generate_time_range(random));
+        let mut plan = self.plan_load(row_count);
+        for slice in &mut plan.slices {
+            let rows = Vec::from_iter(slice.iter_events().filter(|row| range.contains(&row.timestamp)));
+            *slice = EventBatch::from_events(&self.domain.schema, &rows);
+        }
+        plan.replaced_range = Some(range);
+        // The floor of the snapshots may pass the replaced one, and stores may merge, split and recover meanwhile.
+        if self.stage_load(&plan).await.is_ok() {
+            tokio::time::sleep(self.cluster.random.draw_duration(0..=MAX_REPLACEMENT_DELAY_MS)).await;
+        }
+        self.commit_load(&plan).await
     }
 
     /// Stages what is missing of a load and commits it, starting over after every error. Returns its sequence.
     pub async fn commit_load(&self, plan: &LoadPlan) -> u64 {
         let write_index = self.begin_write(CommitKind::Bulk, plan.slices.clone());
         loop {
-            if let Ok(receipt) = self.try_commit_load(plan).await {
+            if let Ok((load_id, receipt)) = self.try_commit_load(plan).await {
+                if let Some(range) = plan.replaced_range.clone() {
+                    let base_sequence = plan.base_sequences.lock()[&load_id];
+                    self.record.lock().history.writes[write_index].kind =
+                        CommitKind::Replacement { range, base_sequence };
+                }
                 let sequence = self.record_receipt(write_index, receipt);
                 if !self.cluster.random.draw_bool(REPEAT_PROBABILITY) {
                     return sequence;
@@ -45,10 +78,18 @@ impl Client {
     /// Begins or resumes a load and stages its unfinished parts, each through a random machine. Returns its id.
     pub async fn stage_load(&self, plan: &LoadPlan) -> Result<u64> {
         let begin = |node: Node| {
-            let (dataset, key) = (self.dataset, plan.key.clone());
-            async move { node.begin_load(dataset, Some(&key)).await }
+            let (dataset, key, range) = (self.dataset, plan.key.clone(), plan.replaced_range.clone());
+            async move { node.begin_load_of_input(dataset, Some(&key), None, range).await }
         };
         let handle = self.retry_until_success(begin).await;
+        if let Some(Sequence(base_sequence)) = handle.replaced_snapshot {
+            let (sent_at, received_at) = (plan.planned_at, self.cluster.clock.get_time());
+            let record = &mut *self.record.lock();
+            record.history.replacement_starts.push(ReplacementStart { base_sequence, sent_at, received_at });
+            if *plan.base_sequences.lock().entry(handle.load_id).or_insert(base_sequence) != base_sequence {
+                record.unexpected_errors.push(format!("load {} changed its replaced snapshot", handle.load_id));
+            }
+        }
         for (part, slices) in (0..).zip(plan.slices.chunks(SLICES_PER_PART)) {
             if !handle.finished_parts.contains(&part) {
                 self.stage_part(handle.load_id, part, slices).await?;
@@ -67,7 +108,7 @@ impl Client {
         }
     }
 
-    async fn try_commit_load(&self, plan: &LoadPlan) -> Result<CommitReceipt> {
+    async fn try_commit_load(&self, plan: &LoadPlan) -> Result<(u64, CommitReceipt)> {
         let load_id = self.stage_load(plan).await?;
         let outcome = self.call_for_load(|node| async move { node.commit_load(load_id).await }).await;
         let outcome = outcome.map(|LoadReceipt { sequence, event_count, .. }| CommitReceipt { sequence, event_count });
@@ -75,7 +116,7 @@ impl Client {
             // Its staged slices were on nodes that have left since, and the error says to send it again.
             self.call_for_load(|node| async move { node.abort_load(load_id).await }).await?;
         }
-        outcome
+        Ok((load_id, outcome?))
     }
 
     async fn stage_part(&self, load_id: u64, part: u32, slices: &[EventBatch]) -> Result<()> {

@@ -85,14 +85,16 @@ fn a_range_that_two_replicas_answer_is_merged_once() {
             Ok(count_calls() - start_count)
         };
         let normal_count = count_calls_of_queries(0).await?;
-        let conditions =
-            Conditions { delay_probability: 0.1, max_delay: Duration::from_millis(400), ..Conditions::default() };
-        let delayed_queries = async { count_calls_of_queries(0).await.and(count_calls_of_queries(1_000).await) };
-        let hedged_count = inject_fault(cluster, &[0], &Fault::UnreliableNetwork(conditions), delayed_queries).await?;
+        // Delays cause further calls by themselves, so the hedges are counted without them.
+        let hedged_count = count_calls_of_queries(1_000).await?;
         ensure!(
             hedged_count >= normal_count + 5,
             "{hedged_count} calls with pauses and {normal_count} without: too few hedges"
         );
+        let conditions =
+            Conditions { delay_probability: 0.1, max_delay: Duration::from_millis(400), ..Conditions::default() };
+        let delayed_queries = async { count_calls_of_queries(0).await.and(count_calls_of_queries(1_000).await) };
+        inject_fault(cluster, &[0], &Fault::UnreliableNetwork(conditions), delayed_queries).await?;
         Ok(())
     });
 }

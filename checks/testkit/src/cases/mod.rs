@@ -3,6 +3,7 @@
 //! [`define_case_tests`](crate::define_case_tests) makes each of them a test of some [`TestDataset`]. The cases that
 //! need a crash, a lost reply or a file are tests of the `userseq` binary.
 
+mod deletions;
 mod options;
 
 use anyhow::{Context, Result};
@@ -10,6 +11,7 @@ use serde_json::{Value as Json, json};
 use userseq_model::{Event, MICROS_PER_SECOND, OwnedId, PropertyType, Query, QueryResult, Schema, Value};
 use userseq_reference::CommitKind::{Bulk, Live};
 
+pub use self::deletions::*;
 pub use self::options::*;
 use crate::{TestDataset, check_result};
 
@@ -39,6 +41,7 @@ macro_rules! define_case_tests {
             shapley_ignores_repeated_groups markov_shares_follow_the_removal_effects markov_refuses_too_many_groups
             marks_follow_the_range_and_the_window flows_cover_the_paths_beyond_the_limit
             one_ranking_lists_the_same_groups_for_all_models
+            a_replacement_keeps_only_what_arrived_after_it_began an_erasure_takes_the_matches_in_its_range
             frequency_stops_at_the_conversion colliding_hashes_stay_two_users);
     };
     ($create_dataset:expr; $($case:ident)*) => {

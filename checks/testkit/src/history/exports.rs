@@ -1,10 +1,10 @@
 //! The guarantee on exports and backups.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
-use userseq_model::{Event, EventBatch, OwnedId, Query};
-use userseq_reference::{Dataset, round_identifying_values};
+use userseq_model::{Event, EventBatch, Query};
+use userseq_reference::Dataset;
 
 use super::{Export, Guarantee, History, Violation};
 use crate::check_result;
@@ -17,7 +17,7 @@ pub(super) fn check_export(history: &History, dataset: &Dataset, export: &Export
 
 fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
     let mut surplus_counts: HashMap<Event, i64> =
-        number_identical_events(dataset.iter_events(export.snapshot)).into_iter().map(|event| (event, -1)).collect();
+        dataset.iter_events(export.snapshot).map(|event| (event, -1)).collect();
     for event in export.batches.iter().flat_map(EventBatch::iter_events) {
         *surplus_counts.entry(event).or_default() += 1;
     }
@@ -26,21 +26,6 @@ fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
         Some(example) => bail!("{} events have the wrong number of copies, such as {example}", surplus_counts.len()),
         None => Ok(()),
     }
-}
-
-/// Gives identical events without an id the occurrence numbers 0, 1 and so on, which the reference does not assign.
-/// Decimals are identical if they agree to six places.
-fn number_identical_events(events: impl Iterator<Item = Event>) -> HashSet<Event> {
-    let mut occurrence_counts = HashMap::new();
-    let number_event = |event: Event| {
-        let OwnedId::Derived(_) = event.event_id else { return event };
-        let properties = round_identifying_values(event.properties.clone());
-        let identity = Event { event_id: OwnedId::Derived(0), properties, ..event.clone() };
-        let count = occurrence_counts.entry(identity).or_insert(0);
-        *count += 1;
-        Event { event_id: OwnedId::Derived(*count - 1), ..event }
-    };
-    events.map(number_event).collect()
 }
 
 fn check_answers(history: &History, dataset: &Dataset, export: &Export) -> Result<()> {

@@ -41,6 +41,17 @@ pub struct Acknowledgement {
     pub received_at: Timestamp,
 }
 
+/// The beginning of a load that replaces a time range.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplacementStart {
+    /// The `replaced_snapshot` in the reply.
+    pub base_sequence: u64,
+    /// When the first request that could begin the load was sent.
+    pub sent_at: Timestamp,
+    /// When the client had the reply.
+    pub received_at: Timestamp,
+}
+
 /// An answered query.
 #[derive(Clone, Debug)]
 pub struct Read {
@@ -76,6 +87,8 @@ pub enum Guarantee {
     OneSequencePerWrite,
     /// A write that is sent after another was acknowledged has a higher sequence.
     CommitOrder,
+    /// A replacement deletes from a snapshot with every write acknowledged before it began, and none sent afterwards.
+    ReplacedSnapshot,
     /// An answer equals the reference over exactly its snapshot.
     ExactAnswer,
     /// An export or a backup holds exactly the events of its snapshot.
@@ -106,6 +119,8 @@ pub struct History {
     pub schema: Schema,
     /// The writes, in any order.
     pub writes: Vec<Write>,
+    /// The beginnings of the replacements, in any order.
+    pub replacement_starts: Vec<ReplacementStart>,
     /// The answered queries, in any order.
     pub reads: Vec<Read>,
     /// The exports, in any order.
@@ -124,6 +139,7 @@ impl History {
         Self {
             schema,
             writes: Vec::new(),
+            replacement_starts: Vec::new(),
             reads: Vec::new(),
             exports: Vec::new(),
             clock_tolerance: 0,

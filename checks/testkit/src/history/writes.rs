@@ -23,6 +23,13 @@ pub(super) fn check_writes(history: &History) -> Vec<Violation> {
             let message = format!("sequence {lower_sequence} was sent after sequence {sequence} was acknowledged");
             report(Guarantee::CommitOrder, message);
         }
+        for start in &history.replacement_starts {
+            let is_in_base = sequence <= start.base_sequence;
+            if is_in_base && write.sent_at > start.received_at || !is_in_base && first.received_at < start.sent_at {
+                let message = format!("sequence {sequence} is on the wrong side of {start:?}");
+                report(Guarantee::ReplacedSnapshot, message);
+            }
+        }
         last_sent = last_sent.max(Some((write.sent_at, sequence)));
     }
     violations

@@ -1,10 +1,12 @@
 //! Random events, duplicates and corrections.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::IndexedMutRandom;
-use userseq_model::{DeletionFilter, Event, MICROS_PER_SECOND, OwnedId, Timestamp, Value};
+use userseq_model::query::UNBOUNDED_RANGE;
+use userseq_model::{DeletionFilter, Event, EventSelection, MICROS_PER_SECOND, OwnedId, Timestamp, Value};
 
 use super::{Domain, EDGE_CASE_IDS, Random, pick, pick_skewed};
 
@@ -15,11 +17,23 @@ impl Domain {
     /// Draws the erasure of one or two users, or an expiry at an early timestamp that events have.
     pub fn generate_deletion(&self, random: &mut Random) -> DeletionFilter {
         let events = [self.generate_event(random), self.generate_event(random)];
-        if random.random() {
-            DeletionFilter::Users(events.iter().map(|event| event.user_id.as_id().to_string()).collect())
-        } else {
-            DeletionFilter::Before(events[0].timestamp.min(events[1].timestamp))
+        match random.random_range(0..3) {
+            0 => DeletionFilter::Users(events.iter().map(|event| event.user_id.as_id().to_string()).collect()),
+            1 => DeletionFilter::Before(events[0].timestamp.min(events[1].timestamp)),
+            _ => {
+                let matcher = random.random_bool(0.8).then(|| self.generate_matcher(random).to_string());
+                let is_unbounded = matcher.is_some() && random.random_bool(0.2);
+                let range = if is_unbounded { UNBOUNDED_RANGE } else { self.generate_time_range(random) };
+                let selection = EventSelection::new(range, matcher.as_deref(), &self.schema);
+                DeletionFilter::Events(selection.expect("the matcher is valid"))
+            }
         }
+    }
+
+    /// Draws a range that is not empty, and whose bounds are likely to be the timestamps of events.
+    pub fn generate_time_range(&self, random: &mut Random) -> Range<Timestamp> {
+        let (first, second) = (self.generate_timestamp(random), self.generate_timestamp(random));
+        first.min(second)..first.max(second) + i64::from(first == second)
     }
 
     /// Draws the rows of one commit. Some repeat or correct one of `earlier_events` or an earlier row.

@@ -223,7 +223,7 @@ impl Domain {
         merge_objects([self.generate_matcher(random), counts])
     }
 
-    fn generate_matcher(&self, random: &mut Random) -> Json {
+    pub(super) fn generate_matcher(&self, random: &mut Random) -> Json {
         let pick_name = |random: &mut Random| match random.random_range(0..30) {
             0 => json!("never_seen"),
             _ => pick_skewed(random, &self.event_types).into(),

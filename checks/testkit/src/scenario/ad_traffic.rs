@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use userseq_model::{Event, MICROS_PER_DAY};
 use userseq_reference::CommitKind;
 
-use super::{Operation, Scenario, ScenarioSize, generate_query};
+use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query};
 use crate::random::{ANALYST_SHAPE_COUNT, AdTraffic, Random, pick};
 
 pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scenario {
@@ -37,6 +37,12 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
     }
     if random.random_bool(0.2) {
         operations.push(Operation::Commit(CommitKind::Deletion(domain.generate_deletion(random)), Vec::new()));
+    }
+    if random.random_bool(0.2) {
+        // The replacement begins at any point of the live feed.
+        let range = domain.generate_time_range(random);
+        operations.insert(random.random_range(0..=operations.len()), Operation::BeginReplacement(range.clone()));
+        operations.push(create_replacement(range, generate_corrections(random, &events, events.len() / 2)));
     }
     if random.random_bool(0.2) {
         operations.push(Operation::Compact);

@@ -3,7 +3,7 @@
 use rand::Rng;
 use userseq_reference::CommitKind;
 
-use super::{Operation, Scenario, ScenarioSize, generate_query};
+use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query};
 use crate::random::{Domain, Random, pick};
 
 pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scenario {
@@ -11,6 +11,7 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
     let commit_count = random.random_range(1..=size.max_commit_count);
     let early_property_count = pick(random, &[0, 2, usize::MAX, usize::MAX, usize::MAX]);
     let (mut operations, mut earlier_events) = (Vec::new(), Vec::new());
+    let mut replaced_range = None;
     for commit_index in 0..commit_count {
         let max_row_count = size.max_row_count / commit_count / pick(random, &[1, 1, 1, 20]);
         let row_count = random.random_range(0..=max_row_count.max(1));
@@ -21,7 +22,14 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
             }
         }
         earlier_events.extend(rows.iter().cloned());
-        operations.push(Operation::Commit(pick(random, &[CommitKind::Live, CommitKind::Live, CommitKind::Bulk]), rows));
+        operations.push(match replaced_range.take_if(|_| random.random_bool(0.5)) {
+            Some(range) => create_replacement(range, rows),
+            None => Operation::Commit(pick(random, &[CommitKind::Live, CommitKind::Live, CommitKind::Bulk]), rows),
+        });
+        if replaced_range.is_none() && random.random_bool(0.25) {
+            operations
+                .push(Operation::BeginReplacement(replaced_range.insert(domain.generate_time_range(random)).clone()));
+        }
         match random.random_range(0..6) {
             0 => operations.push(Operation::Compact),
             1 => operations.push(generate_query(random, &domain)),

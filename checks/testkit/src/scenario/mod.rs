@@ -13,7 +13,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rand::Rng;
 use rayon::prelude::*;
 use serde_json::json;
-use userseq_model::{Amount, Event, EventBatch, Query, QueryResult, Schema, Timestamp, format_timestamp};
+use userseq_model::query::Matcher;
+use userseq_model::{
+    Amount, DeletionFilter, Event, EventBatch, Query, QueryResult, Schema, Timestamp, format_timestamp,
+};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
 use crate::random::{Domain, DomainSize, EXTREME_PROPERTY, Random, create_random, pick};
@@ -78,8 +81,10 @@ impl ScenarioSize {
 /// One step of a scenario.
 #[derive(Clone, Debug)]
 pub enum Operation {
-    /// A live batch, a bulk load or a deletion.
+    /// A commit. A replacement that is still open commits here, whatever the `base_sequence`; any other begins here too.
     Commit(CommitKind, Vec<Event>),
+    /// The beginning of a load that replaces a time range.
+    BeginReplacement(Range<Timestamp>),
     /// A full compaction.
     Compact,
     /// A query and its `complete_until`.
@@ -106,11 +111,23 @@ impl Scenario {
         let commits = self.list_commits();
         let reference = Dataset::replay(&self.schema, &commits);
         let mut schema = Schema { properties: Vec::new(), ..self.schema.clone() };
-        for (sequence, operation) in (0..).zip(&self.operations) {
+        let mut open_replacement = None;
+        for (sequence, operation) in (1..).zip(&self.operations) {
             while schema.properties.len() < self.schema.properties.len() && !operation.fits_schema(&schema) {
                 schema.properties.push(self.schema.properties[schema.properties.len()].clone());
             }
             match operation {
+                Operation::BeginReplacement(range) => {
+                    open_replacement = Some((range, dataset.begin_replacement(&schema, range)?));
+                }
+                Operation::Commit(CommitKind::Replacement { range, .. }, events) => {
+                    let base_sequence = match open_replacement.take() {
+                        Some((open_range, base_sequence)) if open_range == range => base_sequence,
+                        _ => dataset.begin_replacement(&schema, range)?,
+                    };
+                    let kind = CommitKind::Replacement { range: range.clone(), base_sequence };
+                    dataset.commit(&schema, kind, events).context("replacement failed")?;
+                }
                 Operation::Commit(kind, events) => {
                     dataset.commit(&schema, kind.clone(), events).context("commit failed")?;
                 }
@@ -125,14 +142,29 @@ impl Scenario {
         Ok(())
     }
 
-    /// Returns the commits, each with the index of its operation as its sequence.
+    /// Returns the commits, each with the number of its operation as its sequence.
     fn list_commits(&self) -> Vec<Commit> {
-        let commits = (0..).zip(&self.operations).filter_map(|(sequence, operation)| {
-            let Operation::Commit(kind, events) = operation else { return None };
-            Some(Commit { sequence, kind: kind.clone(), batches: vec![EventBatch::from_events(&self.schema, events)] })
-        });
-        commits.collect()
+        let (mut commits, mut open_replacement) = (Vec::new(), None);
+        for (sequence, operation) in (1..).zip(&self.operations) {
+            if let Operation::BeginReplacement(range) = operation {
+                open_replacement = Some((range, sequence));
+            }
+            let Operation::Commit(kind, events) = operation else { continue };
+            let mut kind = kind.clone();
+            if let CommitKind::Replacement { range, base_sequence } = &mut kind {
+                let beginning = open_replacement.take().filter(|(open_range, _)| *open_range == range);
+                *base_sequence = beginning.map_or(sequence - 1, |(_, sequence)| sequence);
+            }
+            commits.push(Commit { sequence, kind, batches: vec![EventBatch::from_events(&self.schema, events)] });
+        }
+        commits
     }
+}
+
+/// Returns the commit of a load that replaces `range` by those of `rows` that lie in it.
+fn create_replacement(range: Range<Timestamp>, mut rows: Vec<Event>) -> Operation {
+    rows.retain(|row| range.contains(&row.timestamp));
+    Operation::Commit(CommitKind::Replacement { range, base_sequence: 0 }, rows)
 }
 
 /// Draws a query with any options, and its `complete_until`.
@@ -173,10 +205,13 @@ fn check_query(
 impl Operation {
     fn fits_schema(&self, schema: &Schema) -> bool {
         match self {
+            Self::Commit(CommitKind::Deletion(DeletionFilter::Events(selection)), _) => {
+                Matcher::parse(selection.matcher_json(), schema).is_ok()
+            }
             Self::Commit(_, events) => {
                 events.iter().flat_map(|event| event.properties.keys()).all(|name| schema.find_property(name).is_some())
             }
-            Self::Compact => true,
+            Self::BeginReplacement(_) | Self::Compact => true,
             Self::Query(json, _) => Query::parse(&json.to_string(), schema).is_ok(),
         }
     }
@@ -189,11 +224,15 @@ impl fmt::Display for Scenario {
             match operation {
                 Operation::Commit(kind, events) => {
                     writeln!(formatter, "{kind:?} commit")?;
+                    if let CommitKind::Deletion(DeletionFilter::Events(selection)) = kind {
+                        writeln!(formatter, "  {}", selection.matcher_json())?;
+                    }
                     for Event { user_id, timestamp, event_type, event_id, properties } in events {
                         let timestamp = format_timestamp(*timestamp);
                         writeln!(formatter, "  {user_id:?} {timestamp} {event_type} {event_id:?} {properties:?}")?;
                     }
                 }
+                Operation::BeginReplacement(range) => writeln!(formatter, "begin to replace {range:?}")?,
                 Operation::Compact => writeln!(formatter, "compact")?,
                 Operation::Query(json, complete_until) => {
                     writeln!(formatter, "query at complete_until {}: {json}", format_timestamp(*complete_until))?

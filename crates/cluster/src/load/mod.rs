@@ -44,6 +44,8 @@ pub struct LoadHandle {
     pub finished_attempts: Vec<u64>,
     /// The acknowledgement, if the load is committed.
     pub committed: Option<LoadReceipt>,
+    /// The snapshot whose events the commit deletes, if the load replaces a time range.
+    pub replaced_snapshot: Option<Sequence>,
 }
 
 /// The acknowledgement of a bulk load.
@@ -78,7 +80,8 @@ impl LoadHandle {
         let committed = LoadReceipt::find(state, load);
         let (finished_parts, finished_attempts) =
             load.parts.iter().map(|(number, part)| (*number, part.attempt)).unzip();
-        Self { load_id: load.id.0, finished_parts, finished_attempts, committed }
+        let replaced_snapshot = state.find_replacement(load.id).map(|replacement| replacement.base_sequence);
+        Self { load_id: load.id.0, finished_parts, finished_attempts, committed, replaced_snapshot }
     }
 }
 

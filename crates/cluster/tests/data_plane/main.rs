@@ -11,6 +11,7 @@ mod harness;
 mod idle;
 mod ingest;
 mod loads;
+mod panics;
 mod queries;
 mod repair;
 mod scale;

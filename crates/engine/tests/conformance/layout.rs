@@ -85,7 +85,14 @@ impl Layout {
         } else {
             let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_, _>>()?;
             // Pending live commits land between the preparation of a load and its commit.
-            let loads: Vec<_> = self.stores.iter().map(|store| store.prepare_load(schema, &slices)).collect();
+            let prepare_load = |store: &Store| -> Result<_> {
+                let mut load = store.prepare_load(schema, &slices)?;
+                if let CommitKind::Replacement { range, base_sequence } = kind {
+                    store.add_replaced_range(&mut load, Sequence(*base_sequence), range)?;
+                }
+                Ok(load)
+            };
+            let loads: Vec<_> = self.stores.iter().map(prepare_load).collect();
             self.apply_pending_commits()?;
             for (store, load) in self.stores.iter().zip(loads) {
                 store.apply_load(Sequence(sequence), load?)?;
@@ -112,7 +119,7 @@ impl Layout {
         Ok(self.get_snapshots(sequence)?.iter().map(Snapshot::count_events).sum::<Result<_, _>>()?)
     }
 
-    fn apply_pending_commits(&mut self) -> Result<()> {
+    pub fn apply_pending_commits(&mut self) -> Result<()> {
         let Some((sequence, schema)) = self.pending_commit.take() else { return Ok(()) };
         let slices = std::mem::take(&mut self.pending_slices);
         Ok(self.stores.iter().try_for_each(|store| store.apply_live(Sequence(sequence), &schema, &slices))?)

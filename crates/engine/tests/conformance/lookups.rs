@@ -18,12 +18,19 @@ use crate::StoredDataset;
 struct LookupDataset {
     stored: StoredDataset,
     reference: ReferenceDataset,
+    /// The two datasets number their commits differently.
+    reference_base_sequence: u64,
     random: Random,
 }
 
 impl LookupDataset {
     fn new(seed: u64) -> Result<Self> {
-        Ok(Self { stored: StoredDataset::new(seed)?, reference: Default::default(), random: create_random(seed) })
+        Ok(Self {
+            stored: StoredDataset::new(seed)?,
+            reference: Default::default(),
+            reference_base_sequence: 0,
+            random: create_random(seed),
+        })
     }
 
     fn check_lookup(&mut self, schema: &Schema, query: &Value) -> Result<Value> {
@@ -98,8 +105,19 @@ fn has_exact_group(row: &Value) -> bool {
 
 impl TestDataset for LookupDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
-        self.reference.commit(schema, kind.clone(), events)?;
+        let reference_kind = match kind.clone() {
+            CommitKind::Replacement { range, .. } => {
+                CommitKind::Replacement { range, base_sequence: self.reference_base_sequence }
+            }
+            kind => kind,
+        };
+        self.reference.commit(schema, reference_kind, events)?;
         self.stored.commit(schema, kind, events)
+    }
+
+    fn begin_replacement(&mut self, schema: &Schema, range: &std::ops::Range<Timestamp>) -> Result<u64> {
+        self.reference_base_sequence = self.reference.begin_replacement(schema, range)?;
+        self.stored.begin_replacement(schema, range)
     }
 
     fn compact(&mut self, schema: &Schema) -> Result<()> {

@@ -18,6 +18,7 @@ mod warnings;
 
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use userseq_model::{Event, QueryResult, Schema, Timestamp};
@@ -79,8 +80,12 @@ impl StoredDataset {
 impl TestDataset for StoredDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
         self.sequence += 2;
-        self.event_types.add_commit(self.sequence, &kind, events);
+        self.event_types.add_commit(self.sequence, schema, &kind, events);
         self.layouts.iter_mut().try_for_each(|layout| layout.commit(self.sequence, schema, &kind, events))
+    }
+
+    fn begin_replacement(&mut self, _schema: &Schema, _range: &Range<Timestamp>) -> Result<u64> {
+        self.layouts.iter_mut().try_for_each(Layout::apply_pending_commits).map(|()| self.sequence)
     }
 
     fn compact(&mut self, _schema: &Schema) -> Result<()> {

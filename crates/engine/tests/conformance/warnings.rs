@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use userseq_model::{Event, Query};
+use userseq_model::{Event, EventBatch, Query, Schema};
+use userseq_reference::{Commit, Dataset};
 use userseq_testkit::CommitKind;
 
 use crate::scatter::QueryCase;
@@ -11,26 +12,24 @@ use crate::scatter::QueryCase;
 /// The event types of each snapshot of a dataset.
 #[derive(Default)]
 pub struct EventTypeHistory {
-    /// The events that no deletion has removed, without their properties.
-    events: Vec<Event>,
+    commits: Vec<Commit>,
     types_by_sequence: BTreeMap<u64, BTreeSet<String>>,
 }
 
 impl EventTypeHistory {
-    pub fn add_commit(&mut self, sequence: u64, kind: &CommitKind, events: &[Event]) {
-        if let CommitKind::Deletion(filter) = kind {
-            self.events.retain(|event| !filter.matches(event));
-        }
-        self.events.extend(events.iter().map(|event| Event {
-            user_id: event.user_id.clone(),
-            timestamp: event.timestamp,
-            event_type: event.event_type.clone(),
-            event_id: event.event_id.clone(),
-            properties: BTreeMap::new(),
-        }));
-        let mut names = BTreeSet::new();
-        names.extend(self.events.iter().map(|event| &event.event_type));
-        self.types_by_sequence.insert(sequence, names.into_iter().cloned().collect());
+    pub fn add_commit(&mut self, sequence: u64, schema: &Schema, kind: &CommitKind, events: &[Event]) {
+        self.commits.push(Commit {
+            sequence,
+            kind: kind.clone(),
+            batches: vec![EventBatch::from_events(schema, events)],
+        });
+        let names = if matches!(kind, CommitKind::Live | CommitKind::Bulk) {
+            let earlier_names = self.types_by_sequence.values().next_back().into_iter().flatten();
+            earlier_names.chain(events.iter().map(|event| &event.event_type)).cloned().collect()
+        } else {
+            Dataset::replay(schema, &self.commits).list_event_types(sequence).into_iter().map(str::to_owned).collect()
+        };
+        self.types_by_sequence.insert(sequence, names);
     }
 
     /// A type that no commit has must get a warning, and one that the snapshot has must not. A type that only deleted

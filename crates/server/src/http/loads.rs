@@ -109,6 +109,7 @@ pub(super) async fn begin_load(
         finished_parts: load.finished_parts,
         finished_attempts: load.finished_attempts,
         committed,
+        replaced_snapshot: load.replaced_snapshot.map(|sequence| sequence.0),
     }))
 }
 

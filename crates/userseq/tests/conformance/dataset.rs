@@ -1,15 +1,16 @@
 //! A dataset of a real cluster: live batches and queries through the client, and bulk loads through `userseq load`.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex, Weak};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
-use userseq_client::wire::{Commit, DatasetDefinition};
+use userseq_client::wire::{Commit, DatasetDefinition, FinishedPart, LoadRequest, SliceAddress};
 use userseq_client::{Client, ClientOptions, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
-use userseq_model::{Event, EventBatch, Query, QueryResponse, QueryResult, Schema, Timestamp, Value};
+use userseq_model::{ConflictPolicy, Event, EventBatch, Query, QueryResponse, QueryResult, Schema, Timestamp, Value};
 use userseq_testkit::cluster::{LocalCluster, WAIT_TIMEOUT};
 use userseq_testkit::random::{Random, create_random, pick};
 use userseq_testkit::{CommitKind, TestDataset};
@@ -36,6 +37,8 @@ pub struct ClusterDataset {
     /// Queries wait for this sequence.
     pub last_sequence: u64,
     random: Random,
+    /// The load that [`TestDataset::begin_replacement`] began.
+    open_load_id: Option<u64>,
 }
 
 impl ClusterDataset {
@@ -50,6 +53,7 @@ impl ClusterDataset {
             cluster,
             last_sequence: 0,
             random: create_random(seed),
+            open_load_id: None,
         })
     }
 
@@ -97,6 +101,21 @@ impl ClusterDataset {
         Ok(commit)
     }
 
+    fn commit_replacement(&mut self, schema: &Schema, events: &[Event]) -> Result<()> {
+        let load_id = self.open_load_id.take().context("no replacement is open")?;
+        let (format, body) = self.encode_in_random_format(schema, events)?;
+        let (client, name) = (&self.client, &self.name);
+        let commit = self.runtime.block_on(async {
+            let address = SliceAddress { part: 0, attempt: 0, slice_index: 0 };
+            client.add_load_slice(name, load_id, address, format.content_type(), body.into()).await?;
+            let totals = FinishedPart { attempt: 0, slice_count: 1, event_count: events.len() as u64 };
+            client.finish_load_part(name, load_id, 0, totals).await?;
+            client.commit_load(name, load_id, ConflictPolicy::KeepFirst.into()).await
+        })?;
+        self.last_sequence = commit.sequence;
+        Ok(())
+    }
+
     fn encode_in_random_format(&mut self, schema: &Schema, events: &[Event]) -> Result<(Format, Vec<u8>)> {
         // CSV reads an empty string as null.
         let has_empty_string =
@@ -117,6 +136,9 @@ impl TestDataset for ClusterDataset {
         if let CommitKind::Deletion(filter) = &kind {
             self.last_sequence = self.runtime.block_on(self.client.delete_events(&self.name, filter))?.sequence;
         }
+        if let CommitKind::Replacement { .. } = kind {
+            return self.commit_replacement(schema, events);
+        }
         if events.is_empty() {
             return Ok(());
         }
@@ -130,6 +152,14 @@ impl TestDataset for ClusterDataset {
         };
         ensure!(commit.event_count == events.len() as u64, "{} rows were acknowledged with {commit:?}", events.len());
         Ok(())
+    }
+
+    fn begin_replacement(&mut self, schema: &Schema, range: &Range<Timestamp>) -> Result<u64> {
+        self.put_schema(schema)?;
+        let request = LoadRequest { replace: Some(range.into()), ..LoadRequest::default() };
+        let load = self.runtime.block_on(self.client.begin_load_with(&self.name, None, &request))?;
+        self.open_load_id = Some(load.load_id);
+        load.replaced_snapshot.context("a replacement has no replaced_snapshot")
     }
 
     fn compact(&mut self, schema: &Schema) -> Result<()> {
