@@ -60,5 +60,9 @@ plant_bug "learner hides the voter of its node" catalog/src/leader/voters.rs \
 plant_bug "voters move before the partitions" catalog/src/leader/voters.rs '&& state.are_voters_anchored()' '&& false'
 plant_bug "merge forgets a concurrent load or deletion" storage/src/store/merge.rs \
   'output.hide_rows(sequence, masks)' '()'
+plant_bug "every store reads the log for itself" cluster/src/log/reader.rs \
+  '.find(|window| window.covers(step, range))' '.find(|_| false)'
+plant_bug "a busy holder is taken for a silent one" cluster/src/log/hedging.rs \
+  'timeout(interval * MAX_PROBE_INTERVAL_COUNT,' 'timeout(self.min_probe_interval,'
 
 exit $((missed_count > 0))

@@ -20,6 +20,8 @@ const RESERVED_SECONDS: f64 = 10.0;
 /// takes no writes. Delayed batches still count from their due times.
 const MAX_IN_FLIGHT_SECONDS: f64 = 3.0;
 const MIN_CONCURRENCY: usize = 256;
+/// Each request in flight takes a connection.
+const MAX_CONCURRENCY_PER_NODE: usize = 256;
 const ZSTD_LEVEL: i32 = 1;
 
 /// The encoding of request bodies.
@@ -85,7 +87,8 @@ impl FeedSender<'_> {
             Some(due_time)
         });
         let own_rate = batch_rate / shard.count as f64;
-        let concurrency = MIN_CONCURRENCY.max((own_rate * MAX_IN_FLIGHT_SECONDS) as usize);
+        let concurrency = ((own_rate * MAX_IN_FLIGHT_SECONDS) as usize)
+            .clamp(MIN_CONCURRENCY, MAX_CONCURRENCY_PER_NODE * self.dataset.writers.len());
         let reserved_count = (own_rate * RESERVED_SECONDS) as u64;
         let feed = self.send_batches(schedule.take_until(end.clone()), concurrency, reserved_count).await?;
         let end_time = end.await;

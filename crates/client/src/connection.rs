@@ -19,7 +19,10 @@ use crate::{ClientError, ClientOptions};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-const INITIAL_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// When a query in flight first probes its node.
+const HEDGE_PROBE_DELAY: Duration = Duration::from_millis(250);
+/// The same for any request. It exceeds the time of a commit in a busy cluster, since a probe takes a connection.
+const PROBE_DELAY: Duration = Duration::from_millis(750);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a node may leave a health probe unanswered when another URL can take over, and when none can.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -147,7 +150,8 @@ impl Connection {
         let index = self.preferred_index.load(Ordering::Relaxed);
         let hedge = async {
             // After any other failure than a timeout, the first request fails over by itself.
-            self.wait_until_probe_fails(&self.urls[index], HEDGE_PROBE_TIMEOUT).await.is_timeout().then_some(())?;
+            let error = self.wait_until_probe_fails(&self.urls[index], HEDGE_PROBE_DELAY, HEDGE_PROBE_TIMEOUT).await;
+            error.is_timeout().then_some(())?;
             self.prefer_url(index + 1).try_each_url(&route, &customize).await.ok()
         };
         tokio::select! {
@@ -197,11 +201,11 @@ impl Connection {
     /// partitioned node from one that is busy with a long query or commit.
     async fn wait_until_unresponsive(&self, url: &Url) -> ClientError {
         let timeout = if self.urls.len() > 1 { PROBE_TIMEOUT } else { SOLE_URL_PROBE_TIMEOUT };
-        self.wait_until_probe_fails(url, timeout).await.into()
+        self.wait_until_probe_fails(url, PROBE_DELAY, timeout).await.into()
     }
 
-    async fn wait_until_probe_fails(&self, url: &Url, timeout: Duration) -> reqwest::Error {
-        let mut interval = INITIAL_PROBE_INTERVAL;
+    async fn wait_until_probe_fails(&self, url: &Url, delay: Duration, timeout: Duration) -> reqwest::Error {
+        let mut interval = delay;
         loop {
             tokio::time::sleep(interval).await;
             if let Err(error) = self.build_request(url, &(Method::GET, &["health"])).timeout(timeout).send().await {

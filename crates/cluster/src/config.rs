@@ -116,10 +116,10 @@ pub struct Settings {
     /// Live batches are refused while this node has this many events waiting for their commit, or fewer if
     /// memory is short.
     pub max_pending_event_count: usize,
-    /// They are also refused while many have waited for longer than this.
+    /// Once many have waited for longer than this, only as many may wait as the node commits in this time.
     pub max_commit_delay: Duration,
-    /// All live batches are refused while the replicas need this long for their backlog, and a growing share of them
-    /// from a third of it on.
+    /// Live batches are refused so that the replicas need a third of this for their backlog. If they make no progress,
+    /// the backlog grows to this length.
     pub max_visibility_lag: Duration,
     /// A backlog of at most this many events causes no refusals, however old it is.
     pub max_unpublished_event_count: u64,

@@ -35,12 +35,14 @@ pub(crate) struct Context {
     changes: Notify,
     /// The time of the last failed call to each peer that has not answered since.
     failed_calls: Mutex<BTreeMap<NodeId, Instant>>,
+    /// The time of the last successful call to each peer.
+    successful_calls: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Context {
     pub fn start(config: NodeConfig, rpc: Rpc, catalog: Catalog, disk: Arc<dyn Disk>) -> Arc<Self> {
-        let (changes, failed_calls) = (Notify::new(), Mutex::default());
-        let context = Arc::new(Self { config, rpc, catalog, disk, space: DiskSpace::default(), changes, failed_calls });
+        let (space, changes, failed_calls, successful_calls) = Default::default();
+        let context = Arc::new(Self { config, rpc, catalog, disk, space, changes, failed_calls, successful_calls });
         context.environment().spawn(context.clone().forward_changes());
         context
     }
@@ -130,7 +132,15 @@ impl Context {
             () = self.wait_for(|state| (!state.is_up(node_id)).then_some(())), if was_up => Err("it is down".into()),
         };
         self.record_answer(node_id, response.is_ok());
+        if matches!(response, Ok(Ok(_))) {
+            self.successful_calls.lock().insert(node_id, Instant::now());
+        }
         response.map_err(|reason| create_unavailable_error(format!("{peer} did not answer: {reason}")))?
+    }
+
+    /// Returns when a call to `node_id` last succeeded.
+    pub fn get_last_success_time(&self, node_id: NodeId) -> Option<Instant> {
+        self.successful_calls.lock().get(&node_id).copied()
     }
 
     /// Clears the suspicion of `node_id`, or raises it.

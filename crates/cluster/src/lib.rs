@@ -38,6 +38,6 @@ pub use deletion::UnpurgedNode;
 pub use export::Export;
 pub use load::{CommitOptions, LoadHandle, LoadReceipt, SliceAddress};
 pub use log::IngestTicket;
-pub use node::{CommitReceipt, Node};
+pub use node::{BatchKey, CommitReceipt, Node};
 pub use query::Answer;
 pub use status::{ClusterStatus, NodeStatus};

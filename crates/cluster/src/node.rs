@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
 use userseq_catalog::{
     Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, LoadStatus, OFFSET_CONFLICT,
     Progress, PutDataset, PutProvisionalDataset, Sequence,
@@ -24,6 +23,20 @@ use crate::status::ReadProgress;
 use crate::widening::{reconcile_types, widen_dataset};
 use crate::{ClusterStatus, NodeConfig, log, status};
 
+/// The idempotency key of a live batch, bound to its events.
+#[derive(Clone, Debug)]
+pub struct BatchKey {
+    text: String,
+    fingerprint: u32,
+}
+
+impl BatchKey {
+    /// Binds the client's key `text` to `batches`. It reads every event.
+    pub fn new(text: &str, batches: &[EventBatch]) -> Self {
+        Self { text: text.to_owned(), fingerprint: fingerprint_events(batches) }
+    }
+}
+
 /// The acknowledgement of a live batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitReceipt {
@@ -41,7 +54,6 @@ pub struct Node {
     pub(crate) staged: Arc<StagedLoads>,
     pub(crate) replicas: Arc<Replicas>,
     log: Arc<Log>,
-    fingerprint_slots: Arc<Semaphore>,
     pub(crate) coordinator: Arc<Coordinator>,
 }
 
@@ -61,8 +73,7 @@ impl Node {
         crate::pins::register_services(&context, &replicas);
         let log = Log::start(&context, files.clone());
         let coordinator = Coordinator::start(context.clone(), replicas.clone());
-        let fingerprint_slots = Arc::new(Semaphore::new(context.config.thread_count.max(1)));
-        let node = Self { context, files, staged, replicas, log, fingerprint_slots, coordinator };
+        let node = Self { context, files, staged, replicas, log, coordinator };
         node.register_purge_check();
         Ok(node)
     }
@@ -194,13 +205,16 @@ impl Node {
     /// After `no_quorum` or `partition_unavailable` the batch may or may not commit. Repeating it with the same
     /// `idempotency_key` within an hour, on any node, commits it at most once and returns its sequence. Other
     /// events with that key are a `conflict`.
+    ///
+    /// It hashes the events on the calling thread, which suits only small batches.
     pub async fn ingest(
         &self,
         dataset_name: &str,
         batches: Vec<EventBatch>,
         idempotency_key: Option<&str>,
     ) -> Result<CommitReceipt> {
-        self.ingest_with_offsets(self.issue_ingest_ticket()?, dataset_name, batches, idempotency_key, None).await
+        let key = idempotency_key.map(|text| BatchKey::new(text, &batches));
+        self.ingest_with_offsets(self.issue_ingest_ticket()?, dataset_name, batches, key, None).await
     }
 
     /// Fails with `overloaded` if the next live batch must be refused. Ask before parsing it.
@@ -215,7 +229,7 @@ impl Node {
         ticket: IngestTicket,
         dataset_name: &str,
         batches: Vec<EventBatch>,
-        idempotency_key: Option<&str>,
+        key: Option<BatchKey>,
         offsets: Option<OffsetUpdate>,
     ) -> Result<CommitReceipt> {
         offsets.as_ref().map(OffsetUpdate::validate).transpose()?;
@@ -224,13 +238,10 @@ impl Node {
         let properties = batches.iter().flat_map(EventBatch::iter_properties).collect();
         let dataset = widen_dataset(&self.context, dataset, properties).await?;
         let event_count = batches.iter().map(|batch| batch.len() as u64).sum();
-        let key = idempotency_key.map(|key| IdempotencyKey::new(dataset.id, key));
-        let bind_key = move || (key.map(|key| key.with_fingerprint(fingerprint_events(&batches))), batches);
-        let slot = self.fingerprint_slots.acquire().await;
-        let (key, inputs) = self.context.environment().run_blocking(bind_key).await;
-        drop(slot);
+        let key = key.map(|key| IdempotencyKey::new(dataset.id, &key.text).with_fingerprint(key.fingerprint));
         let conflict =
-            match self.log.append(ticket, AppendBatch { dataset_id: dataset.id, inputs, key, offsets }).await? {
+            match self.log.append(ticket, AppendBatch { dataset_id: dataset.id, inputs: batches, key, offsets }).await?
+            {
                 OFFSET_CONFLICT => "the stored offsets differ from the batch's `from` offsets; read them again",
                 KEY_CONFLICT => "the Idempotency-Key was used for other events within the last hour; use a new key",
                 sequence => return Ok(CommitReceipt { sequence, event_count }),

@@ -79,7 +79,7 @@ impl Environment {
         self.run_blocking_at(JobPriority::Normal, job).await
     }
 
-    /// Like [`Self::run_blocking`]. A job below the normal priority gets a thread of its own, so limit their number.
+    /// Like [`Self::run_blocking`]. A job below [`JobPriority::Feed`] gets a thread of its own, so limit their number.
     pub async fn run_blocking_at<T: Send + 'static>(
         &self,
         priority: JobPriority,

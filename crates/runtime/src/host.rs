@@ -1,14 +1,32 @@
 //! The source of time, randomness and execution of one node.
 
+use std::num::NonZero;
+use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Runtime};
+
+const FEED_THREADS_PER_CORE: usize = 2;
+const FEED_NICENESS: i32 = 8;
+
+/// The threads of [`JobPriority::Feed`]. Their number bounds the share of the cores that they can take from scans.
+static FEED_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(FEED_THREADS_PER_CORE * (core_count + 1)).thread_name("feed");
+    builder.on_thread_start(|| _ = rustix::process::nice(FEED_NICENESS));
+    builder.build().expect("the runtime has no driver that can fail")
+});
 
 /// The share of a contended core that a blocking job gets. Scan threads come between the first two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobPriority {
-    /// That of heartbeats and the log.
+    /// That of heartbeats and of the syncs of the log.
     Normal,
+    /// A third of a core beside a scan thread, and at most two thirds for all such jobs together. It is for the work that grows
+    /// with the live feed, so that neither an overload of the feed nor one of the scans starves the other.
+    Feed,
     /// A quarter of a core beside a scan thread, for work that a client waits for.
     Low,
     /// A tenth of a core beside a scan thread, for work that only has to finish some time.
@@ -47,6 +65,7 @@ impl Host for SystemHost {
     fn spawn_blocking(&self, priority: JobPriority, job: Box<dyn FnOnce() + Send>) {
         let niceness = match priority {
             JobPriority::Normal => return drop(tokio::task::spawn_blocking(job)),
+            JobPriority::Feed => return drop(FEED_POOL.spawn_blocking(job)),
             JobPriority::Low => 10,
             JobPriority::Background => 15,
         };

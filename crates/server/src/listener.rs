@@ -1,14 +1,22 @@
 //! Accepts connections on the node's one port: HTTP/1.1 and HTTP/2, with or without TLS.
+//!
+//! Invariant: the connections of clients take at most half of the file descriptors, so the node can always open its
+//! files. When they do, each is closed after its current request, and new ones wait for that.
 
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower::Layer;
 use userseq_runtime::Environment;
@@ -26,6 +34,12 @@ const CONNECTION_WINDOW_SIZE: u32 = 32 << 20;
 const MAX_CONCURRENT_STREAMS: u32 = 16_384;
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+/// The first bytes that an HTTP/2 client sends without TLS.
+const HTTP2_PREFACE_START: [u8; 3] = *b"PRI";
+/// The connections of clients take at most this fraction of the process's file descriptors.
+const DESCRIPTOR_LIMIT_DIVISOR: u64 = 2;
+/// A connection has this long to send its first request before it may be closed for a new one.
+const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 
 /// How a connection is protected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +59,59 @@ pub(crate) struct ConnectionInfo {
     pub protection: Protection,
 }
 
+/// Bounds the connections of clients.
+struct ConnectionLimit {
+    permits: Arc<Semaphore>,
+    exhaustion: Arc<Notify>,
+}
+
+impl ConnectionLimit {
+    fn from_descriptor_limit() -> Self {
+        let permit_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_LIMIT_DIVISOR;
+        let permits = Semaphore::new(permit_count.min(Semaphore::MAX_PERMITS as u64) as usize);
+        Self { permits: Arc::new(permits), exhaustion: Arc::default() }
+    }
+
+    /// Waits for room, and meanwhile asks the open connections to close.
+    async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        loop {
+            if self.permits.available_permits() == 0 {
+                self.exhaustion.notify_waiters();
+            }
+            if let Ok(permit) = timeout(ACCEPT_RETRY_DELAY, self.permits.clone().acquire_owned()).await {
+                return permit.expect("the semaphore is never closed");
+            }
+        }
+    }
+}
+
+/// The share of one connection in a [`ConnectionLimit`].
+struct ConnectionSlot {
+    _permit: OwnedSemaphorePermit,
+    exhaustion: Arc<Notify>,
+    start_time: Instant,
+}
+
+impl ConnectionSlot {
+    async fn wait_until_needed(&self) {
+        sleep_until(self.start_time + MIN_CONNECTION_AGE).await;
+        self.exhaustion.notified().await;
+    }
+
+    /// Runs one step of the handshake, unless it takes longer than `max_duration` or the slot is needed.
+    async fn run_step<T>(
+        &self,
+        max_duration: Duration,
+        step: impl Future<Output = std::io::Result<T>>,
+    ) -> Result<T, ConnectionError> {
+        tokio::select! {
+            biased;
+            outcome = timeout(max_duration, step) => Ok(outcome??),
+            () = self.wait_until_needed() => Err("the node has too many connections".into()),
+        }
+    }
+}
+
 /// Serves `router` until `environment` shuts down.
 pub(crate) async fn accept_connections(
     environment: Environment,
@@ -52,10 +119,14 @@ pub(crate) async fn accept_connections(
     acceptor: Option<TlsAcceptor>,
     router: Router,
 ) {
+    let limit = ConnectionLimit::from_descriptor_limit();
     loop {
+        let permit = limit.acquire_permit().await;
         match listener.accept().await {
             Ok((stream, remote_address)) => {
-                let connection = negotiate_connection(stream, remote_address, acceptor.clone(), router.clone());
+                let exhaustion = limit.exhaustion.clone();
+                let slot = ConnectionSlot { _permit: permit, exhaustion, start_time: Instant::now() };
+                let connection = negotiate_connection(stream, remote_address, slot, acceptor.clone(), router.clone());
                 environment.spawn(async move {
                     if let Err(error) = connection.await {
                         tracing::debug!(%remote_address, %error, "connection ended with an error");
@@ -74,27 +145,35 @@ pub(crate) async fn accept_connections(
 async fn negotiate_connection(
     stream: TcpStream,
     remote_address: SocketAddr,
+    slot: ConnectionSlot,
     acceptor: Option<TlsAcceptor>,
     router: Router,
 ) -> Result<(), ConnectionError> {
     stream.set_nodelay(true)?;
-    let mut first_byte = [0];
-    tokio::time::timeout(HEADER_TIMEOUT, stream.peek(&mut first_byte)).await??;
-    let Some(acceptor) = acceptor.filter(|_| first_byte == [TLS_HANDSHAKE_RECORD]) else {
-        return serve_connection(stream, ConnectionInfo { remote_address, protection: Protection::Plain }, router)
-            .await;
+    let mut first_bytes = [0; HTTP2_PREFACE_START.len()];
+    slot.run_step(HEADER_TIMEOUT, stream.peek(&mut first_bytes)).await?;
+    // Without a secret, nothing but their protocol tells the other nodes from clients.
+    let is_plain_node = acceptor.is_none() && first_bytes == HTTP2_PREFACE_START;
+    let Some(acceptor) = acceptor.filter(|_| first_bytes[0] == TLS_HANDSHAKE_RECORD) else {
+        let connection = ConnectionInfo { remote_address, protection: Protection::Plain };
+        return serve_connection(stream, connection, (!is_plain_node).then_some(slot), router).await;
     };
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
-    let protection = match stream.get_ref().1.peer_certificates() {
-        Some(_) => Protection::NodeCertificate,
-        None => Protection::Encrypted,
+    let stream = slot.run_step(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await?;
+    let (protection, slot) = match stream.get_ref().1.peer_certificates() {
+        Some(_) => {
+            drop(slot);
+            (Protection::NodeCertificate, None)
+        }
+        None => (Protection::Encrypted, Some(slot)),
     };
-    serve_connection(stream, ConnectionInfo { remote_address, protection }, router).await
+    serve_connection(stream, ConnectionInfo { remote_address, protection }, slot, router).await
 }
 
+/// The connection of another node has no `slot`, and is never closed for a new one.
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     connection: ConnectionInfo,
+    slot: Option<ConnectionSlot>,
     router: Router,
 ) -> Result<(), ConnectionError> {
     let mut builder = Builder::new(TokioExecutor::new());
@@ -109,5 +188,12 @@ async fn serve_connection(
         // Cancelled queries and hedged requests reset their streams, possibly many at once.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize);
     let service = TowerToHyperService::new(Extension(connection).layer(router));
-    builder.serve_connection(TokioIo::new(stream), service).await
+    let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    if let Some(slot) = &slot {
+        tokio::select! {
+            outcome = &mut serving => return outcome,
+            () = slot.wait_until_needed() => serving.as_mut().graceful_shutdown(),
+        }
+    }
+    serving.await
 }

@@ -22,6 +22,12 @@ const MESSAGE_COST: MessageCost = MessageCost {
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const BATCH_ROW_COUNT: usize = 60;
 const OVERLOAD_SECONDS: u64 = 30;
+/// The feed is about seven times the capacity, so what is accepted before the first refusal takes this long to commit.
+const INITIAL_BURST_SECONDS: usize = 10;
+/// From then on, some batch must be accepted in every interval of this length.
+const MAX_REFUSAL_SECONDS: usize = 3;
+/// The most bytes that replicas may read from the holders, for each byte that writers send to them.
+const MAX_READ_AMPLIFICATION: u64 = 3;
 /// How long after the last batch's outcome the lag must be normal.
 const RECOVERY_SECONDS: u64 = 30;
 const MAX_NORMAL_LAG_SECONDS: f64 = 4.0;
@@ -53,13 +59,33 @@ fn an_overload_is_refused_and_disturbs_neither_members_nor_queries() {
             join(join_all((0..batch_count).map(send_batch)), check_availability(cluster, &client)).await;
         observation?;
         ensure!(sequences.contains(&None), "all {batch_count} batches were accepted");
+        let intervals = sequences.chunks(Duration::from_secs(1).div_duration_f64(BATCH_INTERVAL) as usize);
+        let counts = Vec::from_iter(intervals.map(|sequences| sequences.iter().flatten().count()));
+        let has_accepted = |counts: &[usize]| counts.iter().sum::<usize>() > 0;
+        ensure!(
+            counts[INITIAL_BURST_SECONDS..].windows(MAX_REFUSAL_SECONDS).all(has_accepted),
+            "batches accepted per second: {counts:?}"
+        );
         sleep_seconds(RECOVERY_SECONDS).await;
+        let [written_bytes, read_bytes] =
+            ["slices.write_file", "slices.read"].map(|prefix| count_sent_bytes(cluster, prefix));
+        ensure!(
+            read_bytes <= MAX_READ_AMPLIFICATION * written_bytes,
+            "{read_bytes} bytes read for {written_bytes} written"
+        );
         for index in 0..machine_count {
             let lag_seconds = client.count_events(index, 0).await?.lag_seconds;
             ensure!(lag_seconds < MAX_NORMAL_LAG_SECONDS, "machine {index} still lags by {lag_seconds} s");
         }
         Ok(())
     });
+}
+
+/// Returns the bytes of the requests and responses of the services whose names start with `prefix`.
+fn count_sent_bytes(cluster: &Cluster, prefix: &str) -> u64 {
+    let nodes = cluster.list_machines().into_iter().filter_map(|index| cluster.get_node(index).ok());
+    let traffic = nodes.flat_map(|node| node.get_rpc_traffic()).filter(|(service, _)| service.starts_with(prefix));
+    traffic.map(|(_, traffic)| traffic.sent.byte_count).sum()
 }
 
 /// Requires during the overload and after it that queries succeed and that no member is declared down.

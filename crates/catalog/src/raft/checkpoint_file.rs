@@ -1,6 +1,7 @@
 //! The file `catalog/raft/checkpoint`: one frame that holds a [`Content`].
 //!
-//! Versions 1 to 4 have only the leading fields of [`CatalogState`]. The later ones take their defaults.
+//! Versions 1, 2 and 4 have only the leading fields of [`CatalogState`]. The later ones take their defaults. No
+//! release wrote version 3.
 
 use std::{fmt, io};
 
@@ -18,7 +19,6 @@ pub(super) const PATH: &str = "catalog/raft/checkpoint";
 const VERSION: u8 = 5;
 const VERSION_1_STATE_FIELD_COUNT: usize = 24;
 const VERSION_2_STATE_FIELD_COUNT: usize = 27;
-const VERSION_3_STATE_FIELD_COUNT: usize = 28;
 const VERSION_4_STATE_FIELD_COUNT: usize = 29;
 
 /// The result of the applied entries. A clone takes constant time.
@@ -38,7 +38,6 @@ impl Content {
         let content = verify(bytes).and_then(|(version, payload)| match version {
             1 => Self::decode_leading_fields::<VERSION_1_STATE_FIELD_COUNT>(payload),
             2 => Self::decode_leading_fields::<VERSION_2_STATE_FIELD_COUNT>(payload),
-            3 => Self::decode_leading_fields::<VERSION_3_STATE_FIELD_COUNT>(payload),
             4 => Self::decode_leading_fields::<VERSION_4_STATE_FIELD_COUNT>(payload),
             _ => frame::decode_payload(payload),
         });
@@ -53,7 +52,7 @@ impl Content {
 
 /// Returns the version and the payload of a file that is intact and that this release reads.
 pub(super) fn verify(bytes: &[u8]) -> Result<(u8, &[u8]), FrameError> {
-    let version = bytes.first().copied().filter(|version| (1..VERSION).contains(version)).unwrap_or(VERSION);
+    let version = bytes.first().copied().filter(|version| matches!(version, 1 | 2 | 4)).unwrap_or(VERSION);
     Ok((version, frame::verify_with_version(version, bytes)?))
 }
 

@@ -127,7 +127,6 @@ pub struct CatalogState {
     /// How far the events of each dataset reach. Read it with [`Self::get_completeness`].
     #[serde(default)]
     latest_timestamps: LatestTimestamps,
-    // Version 3 of the checkpoint ends here.
     /// What becomes of the rows of the loads that are committed or about to be. Earlier releases recorded nothing.
     #[serde(default)]
     pub load_reports: OrdMap<LoadId, Arc<userseq_model::LoadReport>>,

@@ -71,6 +71,7 @@ impl Group {
         }
         match context.catalog.propose(CommitSegments { lease_id, segments: self.segments }).await {
             Ok(sequences) => {
+                self.permits.into_iter().for_each(Permit::record_commit);
                 for (reply, sequence) in self.replies.into_iter().zip(sequences.into_iter().flatten()) {
                     let _ = reply.send(Ok(sequence));
                 }

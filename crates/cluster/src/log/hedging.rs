@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use userseq_model::{Error, Result};
 use userseq_runtime::{NodeId, Request};
 
@@ -33,12 +33,18 @@ pub(super) fn register_probe(context: &Arc<Context>) {
     context.register(context, |context, CheckInService| async move { context.check_in_service() });
 }
 
-/// Probes `node_id` after every `interval`, and returns the error of the first probe that fails or takes as long.
+/// Probes `node_id` whenever no call to it has succeeded for `interval`, and returns the error of the first probe that
+/// fails or takes as long. A node that is busy answering other calls is thus not probed.
 pub(super) async fn wait_until_silent(context: &Context, node_id: NodeId, interval: Duration) -> Error {
+    let mut contact_time = Instant::now();
     loop {
-        sleep(interval).await;
-        if let Err(error) = context.call(node_id, &CheckInService, interval).await {
+        sleep_until(contact_time + interval).await;
+        if let Some(time) = context.get_last_success_time(node_id).filter(|time| *time > contact_time) {
+            contact_time = time;
+        } else if let Err(error) = context.call(node_id, &CheckInService, interval).await {
             return error;
+        } else {
+            contact_time = Instant::now();
         }
     }
 }

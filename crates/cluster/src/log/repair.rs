@@ -92,7 +92,7 @@ impl Repairer {
             |node_id: &NodeId| state.members.get(node_id).is_none_or(|member| member.lifecycle != Lifecycle::Active);
         let previous_times = std::mem::take(degraded_since);
         let mut due_segments = Vec::new();
-        for segment in state.segments.values() {
+        for segment in state.segments.values().filter(|segment| segment.holders.contains(&self.context.node_id())) {
             let repairing_holder = segment.holders.iter().find(|holder| state.is_up(**holder));
             if repairing_holder != Some(&self.context.node_id()) {
                 continue;

@@ -91,8 +91,15 @@ impl Log {
             let Some(node_id) = self.choose_remote_writer() else { break };
             batch.key.get_or_insert_with(|| self.context.generate_idempotency_key(batch.dataset_id));
             let error = match self.forward(node_id, &batch).await {
-                Err(error) if error.code != ErrorCode::Overloaded => error,
-                result => return result.map_err(|error| choose_error(first_error, error)),
+                Ok(sequence) => {
+                    permit.record_commit();
+                    return Ok(sequence);
+                }
+                Err(error) if error.code == ErrorCode::Overloaded => {
+                    permit.record_refusal();
+                    return Err(choose_error(first_error, error));
+                }
+                Err(error) => error,
             };
             self.context.record_answer(node_id, false);
             if start_time.elapsed() >= self.context.config.catalog.proposal_timeout {

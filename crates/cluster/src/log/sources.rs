@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use userseq_catalog::SegmentId;
 use userseq_model::{Error, ErrorCode, Result};
-use userseq_runtime::{NodeId, Request};
+use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::{MergeInput, Origins};
 
 use super::hedging::Hedging;
@@ -80,7 +80,7 @@ impl SegmentSources {
             let _slot = slot;
             job()
         };
-        Ok(self.context.environment().run_blocking(run_with_slot).await)
+        Ok(self.context.environment().run_blocking_at(JobPriority::Feed, run_with_slot).await)
     }
 
     async fn acquire_slot(&self, class: ReadClass) -> Result<OwnedSemaphorePermit> {

@@ -14,6 +14,7 @@ use userseq_catalog::{
     CloseLease, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, OpenLease, SegmentId, Sequence,
 };
 use userseq_model::{EventBatch, HashRange, OffsetUpdate, Result};
+use userseq_runtime::JobPriority;
 use userseq_storage::{MergeInput, Origins, Slice, StorageError};
 
 use super::AppendBatch;
@@ -209,7 +210,7 @@ async fn write_segment(
     batches: Vec<NewBatch>,
 ) -> Result<NewSegment> {
     let encode_segment = move || encode_slice(inputs).map(|slice| encode_file([&RangeSlice::from(slice)]));
-    let content = context.environment().run_blocking(encode_segment).await?;
+    let content = context.environment().run_blocking_at(JobPriority::Feed, encode_segment).await?;
     let byte_count = content.len() as u64;
     let holders = replicate_segment(context, files, WriteFile { key: FileKey(id), content }).await?;
     Ok(NewSegment { number: id.number, holders, byte_count, batches })

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use userseq_catalog::{CatalogState, Commit, Dataset, Deletion, LoadId, Sequence};
 use userseq_model::{DeletionFilter, HashRange, Result};
+use userseq_runtime::JobPriority;
 use userseq_storage::{MergeInput, PreparedLoad, StorageError};
 
 use super::Replicas;
@@ -120,10 +121,12 @@ impl Follower {
             })
         };
         let permit = self.permits.acquire().await;
-        store.run_job(&self.context, apply).await?;
+        store.run_job_at(&self.context, JobPriority::Feed, apply).await?;
         drop(permit);
         self.replicas.notify_change();
-        store.memory_merge_request.notify_one();
+        if store.is_memory_merge_due() {
+            store.memory_merge_request.notify_one();
+        }
         self.maintenance.limit_memory(store).await
     }
 

@@ -115,7 +115,7 @@ impl Maintenance {
 
     async fn flush_store(&self, store: &Arc<OpenStore>) -> Result<(), StorageError> {
         let _permit = self.flushes.acquire().await;
-        store.run_job(&self.context, |store| store.flush()).await?;
+        store.run_job_at(&self.context, JobPriority::Feed, |store| store.flush()).await?;
         self.replicas.notify_change();
         store.disk_merge_request.notify_one();
         store.swap_request.notify_one();
@@ -146,9 +146,10 @@ impl Maintenance {
     async fn merge_in_memory(&self, store: &Arc<OpenStore>) -> Result<Infallible, StorageError> {
         loop {
             let permit = self.memory_merges.acquire().await;
-            let has_merged = store.run_job(&self.context, |store| store.merge_memory_layers()).await?;
+            let has_merged =
+                store.run_job_at(&self.context, JobPriority::Feed, |store| store.merge_memory_layers()).await?;
             drop(permit);
-            if !has_merged {
+            if !has_merged || !store.is_memory_merge_due() {
                 store.memory_merge_request.notified().await;
             }
         }

@@ -150,6 +150,9 @@ impl SliceFiles {
         loop {
             self.context.sleep_before_retry().await;
             let (unused_files, garbage) = self.remove_garbage_from_index();
+            if unused_files.is_empty() && garbage.is_empty() {
+                continue;
+            }
             let release_files = move |context: &Context| {
                 unused_files.iter().for_each(|file| file.release_range_slices());
                 garbage.iter().try_for_each(|file| file.remove(&*context.disk))

@@ -10,9 +10,10 @@ use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::Dataset;
-use userseq_cluster::CommitReceipt;
+use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{Format, read_body};
 use userseq_model::{Error, EventBatch, OccurrenceCounter, Result, count_conflicts};
+use userseq_runtime::JobPriority;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
@@ -46,14 +47,12 @@ pub(super) async fn commit_events(
     let offsets = parse_offsets_header(&headers)?;
     let (bytes, _reservation) = api.uploads.read_body(body).await?;
     let ticket = api.node.issue_ingest_ticket()?;
-    let batches = parse_events(&api, &dataset, format, bytes).await?;
+    let inspect =
+        move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
+    let (batches, (conflict_count, key)) = parse_events(&api, &dataset, format, bytes, inspect).await?;
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
-    let count_conflicts = move || (count_conflicts(&batches), batches);
-    let slot = api.parser_slots.acquire().await;
-    let (conflict_count, batches) = api.environment.run_blocking(count_conflicts).await;
-    drop(slot);
     let CommitReceipt { sequence, event_count } =
-        api.node.ingest_with_offsets(ticket, &dataset.name, batches, key.as_deref(), offsets).await?;
+        api.node.ingest_with_offsets(ticket, &dataset.name, batches, key, offsets).await?;
     api.metrics.record_live_events(event_count);
     Ok(Json(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count }))
 }
@@ -69,23 +68,30 @@ pub(super) fn parse_format(content_type: &str) -> Result<Format> {
     })
 }
 
-/// Parses `bytes` and numbers identical rows. A column that `dataset` lacks may have been added through another node
-/// a moment ago, so an error is confirmed against a fresh schema.
-pub(super) async fn parse_events(
+/// Parses `bytes`, numbers identical rows and calls `inspect` on them, all in one blocking job. A column that `dataset`
+/// lacks may have been added through another node a moment ago, so an error is confirmed against a fresh schema.
+pub(super) async fn parse_events<T: Send + 'static>(
     api: &Api,
     dataset: &Arc<Dataset>,
     format: Format,
     bytes: Bytes,
-) -> Result<Vec<EventBatch>> {
-    let error = match parse_with_schema(api, Arc::clone(dataset), format, bytes.clone()).await {
+    inspect: impl FnOnce(&[EventBatch]) -> T + Clone + Send + 'static,
+) -> Result<(Vec<EventBatch>, T)> {
+    let error = match parse_with_schema(api, Arc::clone(dataset), format, bytes.clone(), inspect.clone()).await {
         Err(error) => error,
-        batches => return batches,
+        parsed => return parsed,
     };
     let current = api.node.refresh_dataset(&dataset.name).await.map_err(|failure| failure.with_context(&error))?;
-    if current == *dataset { Err(error) } else { parse_with_schema(api, current, format, bytes).await }
+    if current == *dataset { Err(error) } else { parse_with_schema(api, current, format, bytes, inspect).await }
 }
 
-async fn parse_with_schema(api: &Api, dataset: Arc<Dataset>, format: Format, bytes: Bytes) -> Result<Vec<EventBatch>> {
+async fn parse_with_schema<T: Send + 'static>(
+    api: &Api,
+    dataset: Arc<Dataset>,
+    format: Format,
+    bytes: Bytes,
+    inspect: impl FnOnce(&[EventBatch]) -> T + Send + 'static,
+) -> Result<(Vec<EventBatch>, T)> {
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let checked_dataset = Arc::clone(&dataset);
     let parse = move || -> Result<_> {
@@ -95,8 +101,9 @@ async fn parse_with_schema(api: &Api, dataset: Arc<Dataset>, format: Format, byt
             let mut counter = OccurrenceCounter::default();
             body.batches.iter_mut().for_each(|batch| counter.assign(batch));
         }
-        Ok(body.batches)
+        let findings = inspect(&body.batches);
+        Ok((body.batches, findings))
     };
-    let batches = api.environment.run_blocking(parse).await?;
-    super::reload::check_reload(api, &checked_dataset, &batches).await.map(|()| batches)
+    let (batches, findings) = api.environment.run_blocking_at(JobPriority::Feed, parse).await?;
+    super::reload::check_reload(api, &checked_dataset, &batches).await.map(|()| (batches, findings))
 }

@@ -133,9 +133,8 @@ pub(super) async fn add_slice(
     let (mut bytes, _reservation) = api.uploads.read_body(body).await?;
     let mut rounded_value_count = 0;
     if let Some(format) = format {
-        let batches = parse_events(&api, &dataset, format, bytes).await?;
+        let (batches, slice) = parse_events(&api, &dataset, format, bytes, Slice::from_batches).await?;
         rounded_value_count = EventBatch::count_rounded_values(&batches);
-        let slice = api.environment.run_blocking(move || Slice::from_batches(&batches)).await;
         bytes = slice.map_err(Error::from)?.as_bytes().clone();
     }
     let address = SliceAddress { part, attempt, slice_index: index };

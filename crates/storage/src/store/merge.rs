@@ -190,6 +190,11 @@ impl Store {
             && choose_memory_merge(&state, &self.options).or_else(|| choose_disk_merge(&state, &self.options)).is_some()
     }
 
+    /// Returns whether [`Self::merge_memory_layers`] has work to do. It is quick and does not block.
+    pub fn is_memory_merge_due(&self) -> bool {
+        choose_memory_merge(&self.state.lock(), &self.options).is_some()
+    }
+
     /// Runs one merge of similarly sized unflushed layers, if one is due, and returns whether one was. It is short.
     pub fn merge_memory_layers(&self) -> Result<bool> {
         self.merge_chosen_layers(choose_memory_merge)

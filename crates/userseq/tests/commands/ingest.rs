@@ -1,10 +1,11 @@
 //! Live batches from files and streams.
 
 use std::io::Write;
+use std::net::TcpStream;
 
 use userseq_testkit::cluster::wait_until;
 
-use crate::shell::{Shell, assert_contains, format_purchases, wait_for_success};
+use crate::shell::{Background, Shell, assert_contains, format_purchases, wait_for_success};
 
 const ROW_WITHOUT_ID: &str =
     "{\"user_id\": \"a\", \"timestamp\": \"2026-11-01T10:00:00Z\", \"event_type\": \"click\"}\n";
@@ -51,4 +52,26 @@ fn commands_fail_over_when_the_first_url_is_dead() {
     shell.write_file("b.csv", format_purchases(&[(2, "2")]));
     let sequence = shell.run_json("ingest ads b.csv")["sequence"].take();
     assert_eq!(shell.query_rows("ads", serde_json::json!({"type": "count", "min_snapshot": sequence}))[0]["events"], 2);
+}
+
+#[test]
+fn connections_leave_a_node_the_descriptors_for_its_files() {
+    const DESCRIPTOR_LIMIT: usize = 128;
+    let mut shell = Shell::create_offline();
+    let address = format!("127.0.0.1:{}", shell.reserve_ports(1));
+    let script =
+        format!("ulimit -n {DESCRIPTOR_LIMIT}; exec userseq node --data-dir data --listen {address} 2>node.log");
+    let _node = Background(shell.spawn_script(&script));
+    shell.url = Some(address.clone());
+    shell.run("cluster init --nodes 1 --retry-timeout 120s");
+    shell.write_file("events.csv", "user_id,timestamp,event_type\nalice,2026-11-15,click\n");
+    shell.run("load ads events.csv");
+
+    let connections = Vec::from_iter((0..DESCRIPTOR_LIMIT * 3 / 2).map(|_| TcpStream::connect(&address).unwrap()));
+    shell.write_file("events.csv", "user_id,timestamp,event_type\nbob,2026-11-15,click\n");
+    shell.run("ingest ads events.csv");
+    drop(connections);
+    wait_until("the batch is visible", || Ok(shell.count_events("ads") == 2)).unwrap();
+    let log = std::fs::read_to_string(shell.get_path("node.log")).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
 }

@@ -74,7 +74,7 @@ impl Shell {
 
     /// Starts a cluster of nodes that have `options` and this shell's variables. Later commands use it.
     pub fn start_nodes(&mut self, node_count: u16, options: &str) -> Vec<Background> {
-        let first_port = reserve_ports(node_count, &mut self.port_reservations);
+        let first_port = self.reserve_ports(node_count);
         let addresses: Vec<String> = (0..node_count).map(|index| format!("127.0.0.1:{}", first_port + index)).collect();
         let start_node = |(index, address)| {
             let identity = format!("--data-dir node-{index} --zone zone-{index} --listen {address}");
@@ -98,6 +98,11 @@ impl Shell {
         let port = *self.first_port.get_or_insert_with(|| reserve_ports(node_count, &mut self.port_reservations));
         let layout = format!("--nodes {node_count} --data-dir data --port {port} --threads 2");
         Background::start(self, &format!("cluster start {layout} {options}"))
+    }
+
+    /// Returns the first of `port_count` consecutive ports that no other test uses.
+    pub fn reserve_ports(&mut self, port_count: u16) -> u16 {
+        reserve_ports(port_count, &mut self.port_reservations)
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
