@@ -69,16 +69,18 @@ impl Strategy {
             && has_only_time_rules
             && steps.count <= held_chains::MAX_STEPS
             && step_limits.iter().all(Option::is_none);
+        let is_forward_join = is_held_chains && has_few_held_values && !plan.breakdown.is_empty();
         // The join reads every start, which pays only if each counts in a group of its own.
         let has_many_groups =
             plan.breakdown.iter().any(|field| field.id_count().is_none_or(|count| count > MAX_GROUPS));
         let strategies = [
             (Self::BatchSearch, is_batch_search),
-            (Self::ForwardJoin, is_held_chains && has_few_held_values && has_many_groups),
+            (Self::ForwardJoin, is_forward_join && has_many_groups),
             (Self::StartSearch, is_held_chains && !has_few_held_values),
             (Self::HeldStarts, is_held_starts && !has_few_held_values),
             (Self::ListSearch, true),
             (Self::FlatPasses, true),
+            (Self::ForwardJoin, is_forward_join && !has_many_groups),
             (Self::StartSearch, is_held_chains && has_few_held_values),
             (Self::HeldStarts, is_held_starts && has_few_held_values),
             (Self::General, true),

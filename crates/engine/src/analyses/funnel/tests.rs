@@ -46,12 +46,17 @@ fn every_strategy_agrees_with_the_general_one() {
         let domain = Domain::generate(random, size);
         let batch = EventBatch::from_events(&domain.schema, &domain.generate_rows(random, 1_500, &[]));
         let snapshot = Snapshot::from_batches(&domain.schema, &[batch]).unwrap();
-        for _ in 0..150 {
+        for _ in 0..200 {
             let mut query = domain.generate_query(random);
             if query["type"] == "funnel" && pick(random, &[false, true]) {
                 // The fastest strategies need disjoint steps and few options.
                 OPTIONS.iter().for_each(|option| _ = query.as_object_mut().unwrap().remove(*option));
                 query["steps"] = json!([{"event": "impression"}, {"event": "click"}, {"event": "purchase"}]);
+                if let Some(property) =
+                    query.pointer("/hold_constant/property").filter(|_| pick(random, &[false, true]))
+                {
+                    query["breakdown"] = json!([property]);
+                }
             }
             let Ok(request) = ScanRequest::new(0, &query.to_string(), &domain.schema) else { continue };
             let answers = run_strategies(&request, &snapshot);
