@@ -109,8 +109,9 @@ impl Binding {
                     continue;
                 };
                 let mut numbers = NumberBuilder::new(property_type, batch.len());
-                (0..batch.len()).for_each(|row| numbers.set(row, number));
-                numbers.add_to_batch(name, batch);
+                (0..batch.len()).for_each(|_| numbers.push(Some(number)));
+                let column = numbers.finish(batch);
+                batch.properties.push((name.clone(), column));
             }
             batch.respellings.push(Respelling { row: 0, column: name.clone(), old_text: None });
         }

@@ -1,9 +1,10 @@
 //! Request bodies: read whole, and therefore bounded in every dimension that compression can inflate.
 
 use bytes::Bytes;
-use userseq_model::{EventBatch, PropertyColumn, Schema};
+use userseq_model::{EventBatch, Schema};
 
 use crate::arrow::{ParquetFile, count_decompressed_ipc_bytes};
+use crate::grouping::count_text_bytes;
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::source::{Content, Source};
@@ -31,7 +32,7 @@ pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> 
             let batch = batch?;
             cell_count += (batch.len() * (batch.properties.len() + Reserved::ALL.len())) as u64;
             check_limit(cell_count, MAX_BODY_CELL_COUNT, "values")?;
-            text_byte_count += count_text_bytes(&batch);
+            text_byte_count += count_text_bytes(&batch) as u64;
             check_byte_count(text_byte_count)?;
             batches.push(batch);
         }
@@ -62,15 +63,6 @@ fn count_decoded_bytes(bytes: &Bytes) -> u64 {
         _ => 0,
     };
     decoded_byte_count.max(bytes.len() as u64)
-}
-
-fn count_text_bytes(batch: &EventBatch) -> u64 {
-    let dictionaries = batch.properties.iter().filter_map(|(_, column)| match column {
-        PropertyColumn::String(column) => Some(&column.dictionary),
-        _ => None,
-    });
-    let texts = dictionaries.chain([&batch.user_ids.texts, &batch.event_ids.texts, &batch.event_types.dictionary]);
-    texts.map(|text| text.byte_count() as u64).sum()
 }
 
 fn check_byte_count(byte_count: u64) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Builds an [`EventBatch`] row by row. A row is converted whole before any of it is appended.
 
-use userseq_model::{DictionaryBuilder, DictionaryColumn, EventBatch, Id, PropertyColumn, PropertyType};
+use userseq_model::{DictionaryBuilder, DictionaryColumn, EventBatch, Id, PropertyColumn, PropertyType, SparseColumn};
 
 use crate::binding::{Binding, Target};
 use crate::column_builders::{NumberBuilder, StringBuilder};
@@ -9,8 +9,9 @@ use crate::names::{Reserved, describe_missing_columns};
 use crate::parse::{Cell, IdValue, Number, Problem, is_null_marker};
 use crate::respellings::{RespellingSampler, format_old_decimal};
 
-/// The values of one property. Rows after its last value are null, and are appended only when needed.
+/// The values of one property that are not null.
 struct PropertyBuilder {
+    rows: Vec<u32>,
     strings: StringBuilder,
     codes: Vec<u32>,
     /// Its type is that of the property, even of a `string`.
@@ -22,7 +23,7 @@ struct PropertyBuilder {
 impl PropertyBuilder {
     fn new(property_type: PropertyType) -> Self {
         let numbers = NumberBuilder::new(property_type, 0);
-        Self { strings: StringBuilder::default(), codes: Vec::new(), numbers, last_attempt: 0 }
+        Self { rows: Vec::new(), strings: StringBuilder::default(), codes: Vec::new(), numbers, last_attempt: 0 }
     }
 }
 
@@ -63,6 +64,11 @@ impl<'a> BatchBuilder<'a> {
             respellings: RespellingSampler::default(),
             used_property_count: 0,
         }
+    }
+
+    /// Returns the builder with its rows, and continues as an empty one for the same header.
+    pub(crate) fn take_rows(&mut self) -> Self {
+        std::mem::replace(self, Self { targets: self.targets.clone(), ..Self::new(self.binding) })
     }
 
     /// Returns whether the input has the reserved column, as far as its rows have been pushed.
@@ -118,14 +124,17 @@ impl<'a> BatchBuilder<'a> {
         self.batch.respellings = self.respellings.samples;
         self.batch.respellings.retain(|sample| sample.row < self.batch.timestamps.len());
         self.batch.event_types.dictionary = self.event_types.into_entries();
-        for (mut builder, property) in self.properties.into_iter().zip(&self.binding.schema.properties) {
-            if !builder.codes.is_empty() {
-                builder.codes.resize(self.batch.len(), 0);
-                let column = DictionaryColumn { codes: builder.codes, dictionary: builder.strings.into_entries() };
-                self.batch.properties.push((property.name.clone(), PropertyColumn::String(column)));
-            } else if !builder.numbers.is_empty() {
-                builder.numbers.add_to_batch(&property.name, &mut self.batch);
-            }
+        let builders = self.properties.into_iter().zip(&self.binding.schema.properties);
+        for (PropertyBuilder { rows, strings, codes, numbers, .. }, property) in
+            builders.filter(|pair| !pair.0.rows.is_empty())
+        {
+            let values = if numbers.property_type == PropertyType::String {
+                PropertyColumn::String(DictionaryColumn { codes, dictionary: strings.into_entries() })
+            } else {
+                numbers.finish(&mut self.batch)
+            };
+            let column = SparseColumn { rows, values, row_count: self.batch.len() };
+            self.batch.properties.push((property.name.clone(), column.into()));
         }
         self.batch
     }
@@ -213,12 +222,12 @@ impl<'a> BatchBuilder<'a> {
     #[inline]
     fn append_properties(&mut self) {
         for &(index, value) in &self.pending_values {
-            let (builder, row) = (&mut self.properties[index], self.batch.len() - 1);
+            let builder = &mut self.properties[index];
+            builder.rows.push(self.batch.len() as u32 - 1);
             if builder.numbers.property_type == PropertyType::String {
-                builder.codes.resize(row, 0);
                 builder.codes.push(value.stored.value as u32);
             } else {
-                builder.numbers.set(row, value);
+                builder.numbers.push(Some(value));
             }
         }
     }

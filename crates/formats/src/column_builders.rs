@@ -52,37 +52,35 @@ pub(crate) struct NumberBuilder {
 }
 
 impl NumberBuilder {
-    /// Starts with `row_count` nulls.
-    pub(crate) fn new(property_type: PropertyType, row_count: usize) -> Self {
-        let column =
-            NumberColumn { values: vec![0; row_count], validity: vec![false; row_count], extensions: Vec::new() };
+    pub(crate) fn new(property_type: PropertyType, capacity: usize) -> Self {
+        let column = NumberColumn {
+            values: Vec::with_capacity(capacity),
+            validity: Vec::with_capacity(capacity),
+            extensions: Vec::new(),
+        };
         Self { property_type, column, rounded_value_count: 0 }
     }
 
-    /// Sets `row` to `number`, which was converted for the builder's current type.
+    /// Appends `number`, which was converted for the builder's current type.
     #[inline(always)]
-    pub(crate) fn set(&mut self, row: usize, number: Number) {
+    pub(crate) fn push(&mut self, number: Option<Number>) {
+        self.column.push(None);
+        let Some(number) = number else { return };
         if number.is_decimal && self.property_type == PropertyType::Integer {
             (self.property_type, self.column) = (PropertyType::Decimal, self.column.widen_integers());
         }
-        self.column.set_decimal(row, number.stored);
+        self.column.set_decimal(self.column.values.len() - 1, number.stored);
         self.rounded_value_count += u64::from(number.is_rounded);
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.column.values.is_empty()
-    }
-
-    /// Adds the column to `batch` as the property `name`.
-    pub(crate) fn add_to_batch(mut self, name: &str, batch: &mut EventBatch) {
-        self.column.pad_to(batch.len());
-        let column = match self.property_type {
+    /// Returns the column, and adds the values that were rounded to the count of `batch`.
+    pub(crate) fn finish(self, batch: &mut EventBatch) -> PropertyColumn {
+        batch.rounded_value_count += self.rounded_value_count;
+        match self.property_type {
             PropertyType::Integer => PropertyColumn::Integer(self.column),
             PropertyType::Decimal => PropertyColumn::Decimal(self.column),
             PropertyType::Boolean => PropertyColumn::Boolean(self.column),
-            PropertyType::String | PropertyType::Unknown => return,
-        };
-        batch.properties.push((name.to_owned(), column));
-        batch.rounded_value_count += self.rounded_value_count;
+            PropertyType::String | PropertyType::Unknown => unreachable!("a property with numbers has their type"),
+        }
     }
 }

@@ -1,26 +1,29 @@
 //! Groups consecutive batches into requests of a bounded size.
 
 use std::collections::HashMap;
-use std::iter::Peekable;
 
-use userseq_model::{EventBatch, PropertyColumn};
+use userseq_model::{EventBatch, PropertyColumn, PropertyType, TextColumn};
 
 const SLICE_ROW_COUNT: usize = 1_000_000;
 const SLICE_BYTE_COUNT: usize = 64 << 20;
 const FIXED_COLUMN_BYTES: usize = 3 * size_of::<u64>() + size_of::<u32>();
 
 /// Takes the content of one slice. It is empty once `batches` has ended.
-pub fn take_slice_batches<E>(
-    batches: &mut Peekable<impl Iterator<Item = Result<EventBatch, E>>>,
-) -> Result<Vec<EventBatch>, E> {
-    let mut group = BatchGroup::new(SLICE_ROW_COUNT, SLICE_BYTE_COUNT);
-    while let Some(batch) = batches.next_if(|batch| batch.as_ref().map_or(true, |batch| group.has_room_for(batch))) {
-        group.push(batch?);
+pub fn take_slice_batches<E>(batches: &mut impl Iterator<Item = Result<EventBatch, E>>) -> Result<Vec<EventBatch>, E> {
+    let (mut group, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
+    while row_count < SLICE_ROW_COUNT
+        && byte_count < SLICE_BYTE_COUNT
+        && let Some(batch) = batches.next().transpose()?
+    {
+        let column_bytes: usize = batch.properties.iter().map(|(_, column)| count_bytes(column, batch.len())).sum();
+        byte_count += batch.len() * FIXED_COLUMN_BYTES + column_bytes + count_text_bytes(&batch);
+        row_count += batch.len();
+        group.extend((!batch.is_empty()).then_some(batch));
     }
-    Ok(group.batches)
+    Ok(group)
 }
 
-/// The batches of one request. Each property of one of them takes memory and bytes in the rows of them all.
+/// The batches of one live request. Each property of one of them takes memory and bytes in the rows of them all.
 pub struct BatchGroup {
     /// The batches so far; none is empty.
     pub batches: Vec<EventBatch>,
@@ -59,34 +62,46 @@ impl BatchGroup {
     /// Adds `batch`, unless it is empty.
     pub fn push(&mut self, batch: EventBatch) {
         self.row_count += batch.len();
-        self.text_byte_count += batch.user_ids.texts.byte_count() + batch.event_ids.texts.byte_count();
-        for (name, column) in &batch.properties {
-            self.property_widths.insert(name.clone(), get_width(column));
-            if let PropertyColumn::String(texts) = column {
-                self.text_byte_count += texts.dictionary.byte_count();
-            }
-        }
+        self.text_byte_count += count_text_bytes(&batch);
+        self.property_widths.extend(batch.properties.iter().map(|(name, column)| (name.clone(), get_width(column))));
         self.batches.extend((!batch.is_empty()).then_some(batch));
     }
 }
 
 fn get_width(column: &PropertyColumn) -> usize {
-    if matches!(column, PropertyColumn::String(_)) { size_of::<u32>() } else { size_of::<i64>() + size_of::<bool>() }
+    if column.property_type() == PropertyType::String { size_of::<u32>() } else { size_of::<i64>() + size_of::<bool>() }
+}
+
+/// Returns the memory of a column of `row_count` rows, without its text.
+fn count_bytes(column: &PropertyColumn, row_count: usize) -> usize {
+    match column {
+        PropertyColumn::Sparse(sparse) => sparse.rows.len() * (size_of::<u32>() + get_width(column)),
+        _ => row_count * get_width(column),
+    }
+}
+
+pub(crate) fn count_text_bytes(batch: &EventBatch) -> usize {
+    let dictionaries = batch.properties.iter().filter_map(|(_, column)| column.get_dictionary());
+    let texts = dictionaries.chain([&batch.user_ids.texts, &batch.event_ids.texts, &batch.event_types.dictionary]);
+    texts.map(TextColumn::byte_count).sum()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Each batch is given as its row count and the index of the first of its ten properties.
-    fn list_group_sizes(batches: &[(usize, usize)]) -> Vec<Vec<usize>> {
+    /// Returns a batch with ten properties, whose names are numbers from `first_index` on.
+    fn create_batch(row_count: usize, first_index: usize) -> EventBatch {
         let create_property = |index: usize| (index.to_string(), PropertyColumn::String(Default::default()));
-        let create_batch = |&(row_count, first_index): &(usize, usize)| EventBatch {
+        EventBatch {
             timestamps: vec![0; row_count],
             properties: (first_index..first_index + 10).map(create_property).collect(),
             ..EventBatch::default()
-        };
-        let mut batches = batches.iter().map(create_batch).map(Ok::<_, ()>).peekable();
+        }
+    }
+
+    fn list_slice_sizes(row_counts: &[usize]) -> Vec<Vec<usize>> {
+        let mut batches = row_counts.iter().map(|&row_count| Ok::<_, ()>(create_batch(row_count, 0)));
         std::iter::repeat_with(|| take_slice_batches(&mut batches).unwrap())
             .take_while(|group| !group.is_empty())
             .map(|group| group.iter().map(EventBatch::len).collect())
@@ -94,9 +109,17 @@ mod tests {
     }
 
     #[test]
-    fn groups_keep_the_order_and_end_sooner_if_their_batches_have_different_properties() {
-        assert_eq!(list_group_sizes(&[(0, 0), (3, 0), (0, 0), (1_000_000, 0), (4, 0)]), [vec![3, 1_000_000], vec![4]]);
-        assert_eq!(list_group_sizes(&[(300_000, 0); 3]), [[300_000; 3]]);
-        assert_eq!(list_group_sizes(&[(300_000, 0), (300_000, 10), (300_000, 20)]), [vec![300_000; 2], vec![300_000]]);
+    fn slices_keep_the_order_and_end_at_their_row_or_byte_limit() {
+        assert_eq!(list_slice_sizes(&[0, 3, 0, 1_000_000, 4]), [vec![3, 1_000_000], vec![4]]);
+        assert_eq!(list_slice_sizes(&[330_000; 4]), [vec![330_000; 3], vec![330_000]]);
+    }
+
+    #[test]
+    fn a_live_request_ends_sooner_if_its_batches_have_different_properties() {
+        let mut group = BatchGroup::new(SLICE_ROW_COUNT, SLICE_BYTE_COUNT);
+        group.push(create_batch(300_000, 0));
+        group.push(create_batch(300_000, 10));
+        assert!(group.has_room_for(&create_batch(300_000, 10)));
+        assert!(!group.has_room_for(&create_batch(300_000, 20)));
     }
 }

@@ -122,7 +122,7 @@ fn convert_chunk(shared: &Shared, syntax: &Syntax, chunk: &Chunk) -> Vec<Result<
     };
     let outcome = syntax.visit_records(chunk, |record| {
         if builder.count_cells() >= MAX_BATCH_CELL_COUNT {
-            finish_batch(std::mem::replace(&mut builder, BatchBuilder::new(&shared.binding)));
+            finish_batch(builder.take_rows());
         }
         match record.row.and_then(|row| builder.push_row(row.header, row.cells()).map(|()| row.get_respelled_field())) {
             Ok(field) => {

@@ -5,7 +5,7 @@ use std::hint::black_box;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DictionaryBuilder, PropertyType, StoredDecimal, Value};
+use crate::{DictionaryBuilder, PropertyType, SparseColumn, StoredDecimal, Value};
 
 /// A list of strings in one buffer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +202,8 @@ pub enum PropertyColumn {
     Decimal(NumberColumn),
     /// A `boolean` property, as 0 and 1.
     Boolean(NumberColumn),
+    /// A property of any type that is null in most rows.
+    Sparse(Box<SparseColumn>),
 }
 
 impl PropertyColumn {
@@ -235,6 +237,10 @@ impl PropertyColumn {
     pub fn widen(&self, property_type: PropertyType) -> Cow<'_, Self> {
         match (self, property_type) {
             (Self::Integer(numbers), PropertyType::Decimal) => Cow::Owned(Self::Decimal(numbers.widen_integers())),
+            (Self::Sparse(column), _) if column.values.property_type() != property_type => {
+                let values = column.values.widen(property_type).into_owned();
+                Cow::Owned(Self::Sparse(Box::new(SparseColumn { rows: column.rows.clone(), values, ..**column })))
+            }
             _ => Cow::Borrowed(self),
         }
     }
@@ -246,6 +252,16 @@ impl PropertyColumn {
             Self::Integer(_) => PropertyType::Integer,
             Self::Decimal(_) => PropertyType::Decimal,
             Self::Boolean(_) => PropertyType::Boolean,
+            Self::Sparse(column) => column.values.property_type(),
+        }
+    }
+
+    /// Returns the dictionary of a `string` property.
+    pub fn get_dictionary(&self) -> Option<&TextColumn> {
+        match self {
+            Self::String(column) => Some(&column.dictionary),
+            Self::Sparse(column) => column.values.get_dictionary(),
+            Self::Integer(_) | Self::Decimal(_) | Self::Boolean(_) => None,
         }
     }
 
@@ -256,6 +272,7 @@ impl PropertyColumn {
             Self::Integer(column) => column.get(row).map(Value::Integer),
             Self::Decimal(column) => column.get_decimal(row).map(|decimal| Value::Decimal(decimal.to_amount())),
             Self::Boolean(column) => column.get(row).map(|value| Value::Boolean(value != 0)),
+            Self::Sparse(column) => column.find_row(row).map(|index| column.values.get(index)),
         };
         value.unwrap_or(Value::Null)
     }

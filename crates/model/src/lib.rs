@@ -20,6 +20,7 @@ mod result;
 mod schema;
 mod selection;
 mod sequence;
+mod sparse_column;
 mod time;
 mod value;
 
@@ -48,6 +49,7 @@ pub use result::{
 pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType, RESERVED_COLUMNS, Schema};
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};
 pub use sequence::{AtomicSequence, Sequence};
+pub use sparse_column::SparseColumn;
 pub use time::{
     MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp, format_duration, format_timestamp,
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,

@@ -46,34 +46,58 @@ pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
 /// Collects the prefix-free byte sequence that [`Hash`] writes for a row.
 struct RowEncoding {
     bytes: Vec<u8>,
-    /// The indexes of the batch's properties, in the order of their names.
+    /// The indexes of the batch's properties, in the order of their names. A position in it is a *rank*.
     property_indexes: Vec<usize>,
+    dense_ranks: Vec<usize>,
+    /// The row and the rank of each value of a sparse property, ascending.
+    sparse_cells: Vec<(u32, usize)>,
+    /// The ranks that may have a value in the current row.
+    ranks: Vec<usize>,
 }
 
 impl RowEncoding {
     fn new(batch: &EventBatch) -> Self {
         let mut property_indexes = Vec::from_iter(0..batch.properties.len());
         property_indexes.sort_by_key(|index| &batch.properties[*index].0);
-        Self { bytes: Vec::new(), property_indexes }
+        let (mut dense_ranks, mut sparse_cells) = (Vec::new(), Vec::new());
+        for (rank, &index) in property_indexes.iter().enumerate() {
+            match &batch.properties[index].1 {
+                PropertyColumn::Sparse(column) => sparse_cells.extend(column.rows.iter().map(|&row| (row, rank))),
+                _ => dense_ranks.push(rank),
+            }
+        }
+        sparse_cells.sort_unstable();
+        Self { bytes: Vec::new(), property_indexes, dense_ranks, sparse_cells, ranks: Vec::new() }
     }
 
     fn hash_row(&mut self, batch: &EventBatch, row: usize, event_id: Option<Id>) -> u128 {
-        // Without an `event_id` the hash is that of a derived identity, which has six decimal places.
-        let to_number =
-            |decimal: StoredDecimal| if event_id.is_some() { decimal.to_amount().0 } else { decimal.to_millionths() };
         self.bytes.clear();
         (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(self);
-        for position in 0..self.property_indexes.len() {
-            let (name, column) = &batch.properties[self.property_indexes[position]];
-            match column {
-                PropertyColumn::String(texts) => self.add_property(name, texts.get(row)),
-                PropertyColumn::Decimal(numbers) => self.add_property(name, numbers.get_decimal(row).map(to_number)),
-                PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
-                    self.add_property(name, numbers.get(row).map(StoredDecimal::from_integer).map(to_number))
-                }
-            }
+        let cells = &self.sparse_cells[self.sparse_cells.partition_point(|cell| (cell.0 as usize) < row)..];
+        self.ranks.clone_from(&self.dense_ranks);
+        self.ranks.extend(cells.iter().take_while(|cell| cell.0 as usize == row).map(|cell| cell.1));
+        self.ranks.sort_unstable();
+        for position in 0..self.ranks.len() {
+            let (name, column) = &batch.properties[self.property_indexes[self.ranks[position]]];
+            self.add_cell(name, column, row, event_id.is_some());
         }
         xxh3_128(&self.bytes)
+    }
+
+    fn add_cell(&mut self, name: &str, column: &PropertyColumn, row: usize, has_event_id: bool) {
+        // Without an `event_id` the hash is that of a derived identity, which has six decimal places.
+        let to_number =
+            |decimal: StoredDecimal| if has_event_id { decimal.to_amount().0 } else { decimal.to_millionths() };
+        match column {
+            PropertyColumn::String(texts) => self.add_property(name, texts.get(row)),
+            PropertyColumn::Decimal(numbers) => self.add_property(name, numbers.get_decimal(row).map(to_number)),
+            PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
+                self.add_property(name, numbers.get(row).map(StoredDecimal::from_integer).map(to_number))
+            }
+            PropertyColumn::Sparse(column) => {
+                column.find_row(row).inspect(|&index| self.add_cell(name, &column.values, index, has_event_id));
+            }
+        }
     }
 
     fn add_property(&mut self, name: &str, value: Option<impl Hash>) {

@@ -57,7 +57,7 @@ fn measure_load(disk: Arc<dyn Disk>, paths: &[String]) -> Result<()> {
     let (schema, mut stages) = (infer_schema(&inputs)?, Stages::default());
     let mut staged_slices = vec![Vec::new(); PARTITION_COUNT];
     let batches = inputs.iter().map(|input| input.read_batches(&schema)).collect::<Result<Vec<_>, _>>()?;
-    let mut batches = batches.into_iter().flatten().peekable();
+    let mut batches = batches.into_iter().flatten();
     loop {
         let part = stages.measure("read", || take_slice_batches(&mut batches))?;
         if part.is_empty() {

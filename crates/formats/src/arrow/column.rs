@@ -1,7 +1,5 @@
 //! Presents an Arrow array of any type as [`Cell`]s.
 
-use std::ops::Range;
-
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Int32Type, Int64Type, UInt64Type};
 use arrow_array::{
@@ -12,7 +10,7 @@ use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_cast::{CastOptions, cast_with_options};
 use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
-use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, StoredDecimal};
+use userseq_model::{Amount, MICROS_PER_DAY, PropertyType, SparseColumn, StoredDecimal};
 
 use super::panic_guard::run_decoder;
 use crate::parse::Cell;
@@ -116,7 +114,7 @@ impl ArrowColumn {
     #[inline(always)]
     pub(crate) fn visit_cells<'a, E>(
         &'a self,
-        mut rows: Range<usize>,
+        mut rows: impl Iterator<Item = usize>,
         mut visit: impl FnMut(Cell<'a>) -> Result<(), E>,
     ) -> Result<(), E> {
         macro_rules! visit_values {
@@ -153,18 +151,22 @@ impl ArrowColumn {
         Ok(())
     }
 
-    /// Returns ranges that cover every row that is not null. Properties such as revenue are mostly null.
-    pub(crate) fn find_valid_rows(&self, row_count: usize) -> Vec<Range<usize>> {
+    /// Returns the rows that are not null, if they are few. Properties such as revenue are mostly null.
+    pub(crate) fn find_sparse_rows(&self) -> Option<Vec<u32>> {
         let validity = match self {
-            Self::Integer(array) => array.nulls(),
-            Self::Decimal(array) => array.nulls(),
+            Self::Null => return Some(Vec::new()),
+            Self::Integer(array) | Self::Timestamp(array) | Self::LocalTimestamp(array) | Self::Date(array) => {
+                array.nulls()
+            }
             Self::Float(array) => array.nulls(),
-            _ => None,
-        };
-        match validity {
-            Some(validity) => validity.valid_slices().map(|(start, end)| start..end).collect(),
-            None => std::iter::once(0..row_count).collect(),
-        }
+            Self::Decimal(array) => array.nulls(),
+            Self::Boolean(array) => array.nulls(),
+            Self::String(array) => array.nulls(),
+            Self::Dictionary(array) => array.keys().nulls(),
+            Self::Number(array) | Self::Nested(array) => array.nulls(),
+        }?;
+        let is_sparse = SparseColumn::is_worthwhile(validity.len() - validity.null_count(), validity.len());
+        is_sparse.then(|| validity.valid_indices().map(|row| row as u32).collect())
     }
 
     /// Returns the number and the total length of the values of a plain string column, and zeros for any other.

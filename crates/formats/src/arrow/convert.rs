@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 
 use arrow_array::{Array, RecordBatch};
-use userseq_model::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Timestamp};
+use userseq_model::{
+    DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, SparseColumn, Timestamp,
+};
 
 use super::strings::{copy_dictionary, copy_distinct_strings, copy_text_ids};
 use super::{ArrowColumn, get_header};
@@ -167,7 +169,7 @@ impl Converter<'_> {
             Some(name) if !self.targets.contains(&target) => {
                 DictionaryColumn { codes: vec![1; self.row_count], dictionary: [name].into_iter().collect() }
             }
-            _ => self.convert_strings(target, self.get_column(Reserved::EventType))?,
+            _ => self.convert_strings(target, self.get_column(Reserved::EventType), 0..self.row_count)?,
         };
         column.dictionary.iter().try_for_each(|name| Cell::String(name).to_event_type().map(drop))?;
         if column.codes.contains(&0) { Err(Problem::Missing) } else { Ok(column) }
@@ -175,58 +177,74 @@ impl Converter<'_> {
 
     /// Adds a column to `batch` as the property at `index`, unless it is null in every row.
     fn add_property(&self, column_index: usize, index: usize, batch: &mut EventBatch) -> Result<(), Problem> {
-        let (column, property) = (&self.columns[column_index], &self.binding.schema.properties[index]);
+        let column = match self.columns[column_index].find_sparse_rows() {
+            None => self.convert_property(column_index, index, 0..self.row_count, batch)?,
+            Some(rows) => {
+                let values = self.convert_property(column_index, index, rows.iter().map(|&row| row as usize), batch)?;
+                values.map(|values| SparseColumn { rows, values, row_count: self.row_count }.into())
+            }
+        };
+        batch.properties.extend(column.map(|column| (self.binding.schema.properties[index].name.clone(), column)));
+        Ok(())
+    }
+
+    /// Returns the values of `rows`, unless all are null. `batch` counts those that are rounded.
+    fn convert_property(
+        &self,
+        column_index: usize,
+        index: usize,
+        rows: impl ExactSizeIterator<Item = usize> + Clone,
+        batch: &mut EventBatch,
+    ) -> Result<Option<PropertyColumn>, Problem> {
+        let (column, target) = (&self.columns[column_index], Target::Property(index));
         let first_value =
-            column.visit_cells(0..self.row_count, |cell| if matches!(cell, Cell::Null) { Ok(()) } else { Err(cell) });
-        let property_type = match (first_value, property.property_type) {
-            (Ok(()), _) => return Ok(()),
+            column.visit_cells(rows.clone(), |cell| if matches!(cell, Cell::Null) { Ok(()) } else { Err(cell) });
+        let property_type = match (first_value, self.binding.schema.properties[index].property_type) {
+            (Ok(()), _) => return Ok(None),
             (Err(cell), PropertyType::Unknown) => self.binding.infer_type(index, cell),
             (Err(_), property_type) => property_type,
         };
         if property_type == PropertyType::String {
-            batch.properties.push((
-                property.name.clone(),
-                PropertyColumn::String(self.convert_strings(Target::Property(index), column)?),
-            ));
-            return Ok(());
+            return Ok(Some(PropertyColumn::String(self.convert_strings(target, column, rows)?)));
         }
-        let mut numbers = NumberBuilder::new(property_type, self.row_count);
-        for rows in column.find_valid_rows(self.row_count) {
-            let mut row = rows.start;
-            column.visit_cells(
-                rows,
-                #[inline(always)]
-                |cell| {
-                    let number =
-                        cell.to_number(numbers.property_type, &self.header[column_index], &self.binding.conventions)?;
-                    if number.is_some_and(Number::is_rounded_to_tie) {
-                        let target = Target::Property(index);
-                        self.respellings.borrow_mut().add(self.binding, target, row, || format_old_decimal(cell));
-                    }
-                    number.inspect(|&number| numbers.set(row, number));
-                    row += 1;
-                    Ok(())
-                },
-            )?;
-        }
-        numbers.add_to_batch(&property.name, batch);
-        Ok(())
+        let (mut numbers, mut remaining_rows) = (NumberBuilder::new(property_type, rows.len()), rows.clone());
+        column.visit_cells(
+            rows,
+            #[inline(always)]
+            |cell| {
+                let number =
+                    cell.to_number(numbers.property_type, &self.header[column_index], &self.binding.conventions)?;
+                if let Some(row) = remaining_rows.next().filter(|_| number.is_some_and(Number::is_rounded_to_tie)) {
+                    self.respellings.borrow_mut().add(self.binding, target, row, || format_old_decimal(cell));
+                }
+                numbers.push(number);
+                Ok(())
+            },
+        )?;
+        Ok(Some(numbers.finish(batch)))
     }
 
-    fn convert_strings(&self, target: Target, column: &ArrowColumn) -> Result<DictionaryColumn, Problem> {
+    fn convert_strings(
+        &self,
+        target: Target,
+        column: &ArrowColumn,
+        rows: impl ExactSizeIterator<Item = usize> + Clone,
+    ) -> Result<DictionaryColumn, Problem> {
         if let ArrowColumn::Dictionary(array) = column {
-            return copy_dictionary(array);
+            return copy_dictionary(array, rows);
         } else if let ArrowColumn::String(array) = column
+            && rows.len() == array.len()
             && let Some(strings) = copy_distinct_strings(array)
         {
             return Ok(strings);
         }
-        let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(self.row_count));
+        let (mut strings, mut codes) = (StringBuilder::default(), Vec::with_capacity(rows.len()));
+        let mut remaining_rows = rows.clone();
         column.visit_cells(
-            0..self.row_count,
+            rows,
             #[inline(always)]
             |cell| {
-                let text = self.respell(target, codes.len(), cell)?.to_text()?;
+                let text = self.respell(target, remaining_rows.next().unwrap_or_default(), cell)?.to_text()?;
                 codes.push(text.map_or(0, |text| strings.add(&text)));
                 Ok(())
             },

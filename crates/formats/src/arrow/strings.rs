@@ -55,11 +55,14 @@ fn copy_entries(entries: &StringArray) -> Option<TextColumn> {
     are_lengths_valid.then(|| TextColumn::from_parts(text.to_owned(), end_offsets.collect()))
 }
 
-/// Copies the keys and the entries of `array`, whose entries are not null. Of more entries than rows it copies the used ones.
-pub(super) fn copy_dictionary(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColumn, Problem> {
+/// Copies the strings of `rows`, which ascend. No entry of `array` is null.
+pub(super) fn copy_dictionary(
+    array: &DictionaryArray<Int32Type>,
+    rows: impl ExactSizeIterator<Item = usize>,
+) -> Result<DictionaryColumn, Problem> {
     let entries = array.values().as_string::<i32>();
-    let whole_dictionary = (entries.len() <= array.len()).then(|| copy_entries(entries));
-    let Some(dictionary) = whole_dictionary.flatten() else { return copy_used_entries(array) };
+    let whole_dictionary = (rows.len() == array.len() && entries.len() <= rows.len()).then(|| copy_entries(entries));
+    let Some(dictionary) = whole_dictionary.flatten() else { return copy_used_entries(array, rows) };
     let mut codes: Vec<u32> = array.keys().values().iter().map(|&key| (key as u32).wrapping_add(1)).collect();
     if let Some(validity) = array.keys().nulls() {
         for (codes, bits) in codes.chunks_mut(64).zip(validity.inner().bit_chunks().iter_padded()) {
@@ -70,7 +73,10 @@ pub(super) fn copy_dictionary(array: &DictionaryArray<Int32Type>) -> Result<Dict
 }
 
 /// Copies only the entries that the rows use.
-fn copy_used_entries(array: &DictionaryArray<Int32Type>) -> Result<DictionaryColumn, Problem> {
+fn copy_used_entries(
+    array: &DictionaryArray<Int32Type>,
+    rows: impl Iterator<Item = usize>,
+) -> Result<DictionaryColumn, Problem> {
     let (entries, mut dictionary) = (array.values().as_string::<i32>(), TextColumn::default());
     let mut codes_by_key = vec![0; entries.len()];
     let mut find_code = |key: usize| {
@@ -80,6 +86,6 @@ fn copy_used_entries(array: &DictionaryArray<Int32Type>) -> Result<DictionaryCol
         }
         Ok(codes_by_key[key])
     };
-    let codes = array.keys_iter().map(|key| key.map_or(Ok(0), &mut find_code)).collect::<Result<_, _>>()?;
+    let codes = rows.map(|row| array.key(row).map_or(Ok(0), &mut find_code)).collect::<Result<_, _>>()?;
     Ok(DictionaryColumn { codes, dictionary })
 }

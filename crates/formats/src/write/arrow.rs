@@ -110,6 +110,7 @@ fn encode_property(column: &PropertyColumn) -> ArrayRef {
     let get_validity = |validity: &[bool]| Some(NullBuffer::from(validity));
     match column {
         PropertyColumn::String(strings) => encode_strings(strings),
+        PropertyColumn::Sparse(column) => encode_property(&column.to_dense()),
         PropertyColumn::Integer(numbers) => {
             Arc::new(Int64Array::new(numbers.values.clone().into(), get_validity(&numbers.validity)))
         }

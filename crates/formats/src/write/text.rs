@@ -95,6 +95,7 @@ fn get_property_field(column: &PropertyColumn, row: usize) -> Option<Field<'_>> 
         PropertyColumn::Integer(numbers) => numbers.get(row).map(Field::Integer),
         PropertyColumn::Decimal(numbers) => numbers.get_decimal(row).map(Field::Decimal),
         PropertyColumn::Boolean(numbers) => numbers.get(row).map(|value| Field::Boolean(value != 0)),
+        PropertyColumn::Sparse(column) => get_property_field(&column.values, column.find_row(row)?),
     }
 }
 

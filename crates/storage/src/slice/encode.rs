@@ -3,8 +3,10 @@
 //! The columns are scattered from the batches one at a time, so the only memory that is accessed at random is one
 //! column, which stays in the cache.
 
+use std::borrow::Cow;
 use std::iter;
 
+use hashbrown::HashSet;
 use userseq_model::{
     DictionaryColumn, EventBatch, HashRange, IdColumn, NumberColumn, Property, PropertyColumn, PropertyType, Schema,
 };
@@ -62,13 +64,18 @@ fn check_batches(batches: &[EventBatch]) -> Result<Schema> {
     if row_count > MAX_SLICE_ROWS {
         return Err(StorageError::Invalid(format!("a slice of {row_count} rows exceeds {MAX_SLICE_ROWS} rows")));
     }
-    let mut schema = Schema::default();
+    let (mut schema, mut added_properties) = (Schema::default(), HashSet::new());
     for batch in batches {
         let max_user_word = batch.user_ids.words.iter().fold(0, |max, &word| max.max(word));
         if batch.event_types.codes.contains(&0) || max_user_word >= IdColumn::DERIVED_TAG {
             return Err(StorageError::Invalid("an event has no event_type or no user_id".into()));
         }
-        for (name, column) in &batch.properties {
+        // A schema finds a name by a linear search.
+        for (name, column) in batch
+            .properties
+            .iter()
+            .filter(|(name, column)| added_properties.insert((name, column.property_type() as u8)))
+        {
             schema.add_property(name, column.property_type()).map_err(|error| StorageError::Invalid(error.message))?;
         }
     }
@@ -137,6 +144,12 @@ impl<'a> Encoder<'a> {
         for &(batch, positions) in &self.inputs {
             for (name, column) in &batch.properties {
                 let index = indexes.get(name).expect("the schema has the properties of all batches");
+                let (column, positions) = match column {
+                    PropertyColumn::Sparse(column) => {
+                        (&column.values, column.rows.iter().map(|&row| positions[row as usize]).collect())
+                    }
+                    _ => (column, Cow::Borrowed(positions)),
+                };
                 inputs[index].push((column.widen(properties[index].property_type), positions));
             }
         }
@@ -145,12 +158,13 @@ impl<'a> Encoder<'a> {
             let (mut strings, mut numbers) = (Vec::new(), Vec::new());
             for (column, positions) in &inputs[index] {
                 match &**column {
-                    PropertyColumn::String(column) => strings.push((column, *positions)),
+                    PropertyColumn::String(column) => strings.push((column, &**positions)),
                     PropertyColumn::Integer(column)
                     | PropertyColumn::Decimal(column)
                     | PropertyColumn::Boolean(column) => {
-                        numbers.push((column, *positions));
+                        numbers.push((column, &**positions));
                     }
+                    PropertyColumn::Sparse(_) => unreachable!("the values of a sparse column are dense"),
                 }
             }
             let (mut cells, dictionary) = if property.property_type == PropertyType::String {

@@ -197,7 +197,7 @@ impl AcceptedCodes {
                 Predicate::Regex(regex) => dictionary.compile_regex(regex.as_str()),
                 _ => None,
             };
-            control.charge_memory(automaton.as_ref().map_or(0, |_| CodeAutomaton::BYTE_COUNT)).map(|()| automaton)
+            control.charge_memory(automaton.as_ref().map_or(0, CodeAutomaton::byte_count)).map(|()| automaton)
         };
         self.automaton.get_or_try_init(compile).map(Option::as_ref)
     }

@@ -45,7 +45,7 @@ enum State {
 /// A deterministic automaton over the codes of one dictionary.
 pub struct CodeAutomaton {
     /// The next state at `state + code`. The three start states come first, in the order of [`Outcome`].
-    transitions: Box<[StateOffset; MAX_STATE_COUNT * CODE_COUNT]>,
+    transitions: Box<[StateOffset]>,
 }
 
 struct TableBuilder {
@@ -123,17 +123,18 @@ impl TableBuilder {
 }
 
 impl CodeAutomaton {
-    /// The memory that an automaton takes.
-    pub const BYTE_COUNT: usize = MAX_STATE_COUNT * CODE_COUNT * size_of::<StateOffset>();
-
     /// Returns nothing if `regex` is invalid, is very large or may match an empty string.
     pub(super) fn new(regex: &str, symbols: &SymbolTable) -> Option<Self> {
-        let (mut builder, mut transitions) = (TableBuilder::new(regex)?, Vec::with_capacity(Self::BYTE_COUNT / 2));
+        let (mut builder, mut transitions) = (TableBuilder::new(regex)?, Vec::new());
         while let Some(&state) = builder.states.get(transitions.len() / CODE_COUNT) {
             transitions.extend((0..=u8::MAX).map(|code| builder.compute_transition(state, code, symbols)));
         }
-        transitions.resize(MAX_STATE_COUNT * CODE_COUNT, 0);
-        Some(Self { transitions: transitions.try_into().ok()? })
+        Some(Self { transitions: transitions.into() })
+    }
+
+    /// Returns the memory that the table takes.
+    pub fn byte_count(&self) -> usize {
+        size_of_val(&*self.transitions)
     }
 
     /// Calls `visit` with the index and the outcome of each string of `codes` that is not rejected. Returns the number
@@ -159,7 +160,7 @@ impl CodeAutomaton {
         for position in 0..LANE_LEN {
             for (lane, state) in lane_states.iter_mut().enumerate() {
                 let index = lane * LANE_LEN + position;
-                // SAFETY: `state` is a `StateOffset`, so the index is below 2^16, the length of the table.
+                // SAFETY: `state` is 0 or a value of the table, which has all 256 transitions of each of those.
                 states[index] = unsafe { *self.transitions.get_unchecked(*state | usize::from(codes[index])) };
                 *state = states[index].into();
             }
