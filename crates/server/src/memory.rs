@@ -5,13 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use userseq_storage::ColumnCache;
+use userseq_storage::{CacheStatistics, ColumnCache};
 
 /// About the fastest that the heap grows.
 const GROWTH_BYTES_PER_MILLISECOND: u64 = 3_000_000;
 /// This fraction of the limit is left free, for what the heap gains between two measurements and for file buffers.
 const HEADROOM_DIVISOR: u64 = 4;
 const MAX_HEADROOM_BYTES: u64 = 8 << 30;
+/// The cache grows only outside the headroom, but shrinks only once the process has entered this fraction of it. The
+/// allocator can return little of what an eviction frees, so following every peak of the heap would evict far more.
+const TOLERANCE_DIVISOR: u64 = 4;
+/// After shrinking, each measurement gives the cache this fraction of the limit back, since it mostly refills gaps.
+const RECOVERY_DIVISOR: u64 = 1024;
 /// The cache keeps this fraction of the limit in any case.
 const MIN_CACHE_DIVISOR: u64 = 8;
 
@@ -51,11 +56,11 @@ fn read_size_field(path: &str, name: &str) -> io::Result<u64> {
 pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) -> Arc<ColumnCache> {
     let cache = Arc::new(ColumnCache::new((limit_bytes / 2) as usize));
     let weak_cache = Arc::downgrade(&cache);
-    let governor = CacheGovernor { limit_bytes, release_free_memory };
+    let mut governor = CacheGovernor { limit_bytes, release_free_memory, peak_cache_bytes: 0 };
     thread::spawn(move || {
         // A measurement fails while the process has no free descriptor, and the next one makes up for that.
         while let Some(margin_bytes) = weak_cache.upgrade().map(|cache| governor.resize_cache(&cache).unwrap_or(0)) {
-            let growth_bytes = margin_bytes.saturating_add_unsigned(governor.get_headroom_bytes()).max(0) as u64;
+            let growth_bytes = margin_bytes.saturating_add_unsigned(governor.get_headroom_bytes() / 2).max(0) as u64;
             thread::sleep(Duration::from_millis((growth_bytes / GROWTH_BYTES_PER_MILLISECOND).clamp(20, 1000)));
         }
     });
@@ -65,6 +70,8 @@ pub(crate) fn start_column_cache(limit_bytes: u64, release_free_memory: fn()) ->
 struct CacheGovernor {
     limit_bytes: u64,
     release_free_memory: fn(),
+    /// The most that the cache has held.
+    peak_cache_bytes: u64,
 }
 
 impl CacheGovernor {
@@ -72,7 +79,7 @@ impl CacheGovernor {
         (self.limit_bytes / HEADROOM_DIVISOR).min(MAX_HEADROOM_BYTES)
     }
 
-    /// Returns the bytes by which the process may grow, or a negative number if it must shrink. Other processes can
+    /// Returns the bytes by which the process may grow, or a negative number if it is in the headroom. Other processes can
     /// make the machine run out of memory before this one reaches its limit.
     fn read_margin_bytes(&self) -> io::Result<i64> {
         let unused_bytes = self.limit_bytes as i64 - read_size_field("/proc/self/status", "RssAnon:")? as i64;
@@ -81,25 +88,54 @@ impl CacheGovernor {
         Ok((unused_bytes - headroom_bytes).min(available_bytes - headroom_bytes / 2))
     }
 
+    fn get_tolerance_bytes(&self) -> i64 {
+        (self.get_headroom_bytes() / TOLERANCE_DIVISOR) as i64
+    }
+
     /// Sets the capacity of `cache`, and returns the margin before that.
-    fn resize_cache(&self, cache: &ColumnCache) -> io::Result<i64> {
+    fn resize_cache(&mut self, cache: &ColumnCache) -> io::Result<i64> {
         let mut margin_bytes = self.read_margin_bytes()?;
-        if margin_bytes < 0 {
+        if margin_bytes < -self.get_tolerance_bytes() {
             (self.release_free_memory)();
             margin_bytes = self.read_margin_bytes()?;
         }
-        let capacity_bytes = (cache.get_statistics().byte_count as u64).saturating_add_signed(margin_bytes);
-        cache.set_capacity(capacity_bytes.max(self.limit_bytes / MIN_CACHE_DIVISOR) as usize);
-        if margin_bytes < 0 {
+        cache.set_capacity(self.choose_capacity(cache.get_statistics(), margin_bytes) as usize);
+        if margin_bytes < -self.get_tolerance_bytes() {
             (self.release_free_memory)();
         }
         Ok(margin_bytes)
+    }
+
+    fn choose_capacity(&mut self, statistics: CacheStatistics, margin_bytes: i64) -> u64 {
+        let (byte_count, tolerance_bytes) = (statistics.byte_count as u64, self.get_tolerance_bytes());
+        self.peak_cache_bytes = self.peak_cache_bytes.max(byte_count);
+        let capacity_bytes = if margin_bytes < -tolerance_bytes {
+            byte_count.saturating_add_signed(margin_bytes + tolerance_bytes)
+        } else {
+            let recovered_bytes = statistics.capacity_bytes as u64 + self.limit_bytes / RECOVERY_DIVISOR;
+            byte_count.saturating_add_signed(margin_bytes).max(recovered_bytes.min(self.peak_cache_bytes))
+        };
+        capacity_bytes.max(self.limit_bytes / MIN_CACHE_DIVISOR)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_cache_shrinks_only_beyond_the_tolerance_and_then_regains_its_size_slowly() {
+        let mut governor = CacheGovernor { limit_bytes: 4096, release_free_memory: || (), peak_cache_bytes: 0 };
+        let mut choose_capacity = |byte_count, margin_bytes| {
+            let statistics = CacheStatistics { byte_count, capacity_bytes: byte_count, ..CacheStatistics::default() };
+            governor.choose_capacity(statistics, margin_bytes)
+        };
+        assert_eq!(
+            [100, -256, -300, -4000].map(|margin_bytes| choose_capacity(2000, margin_bytes)),
+            [2100, 2000, 1956, 512]
+        );
+        assert_eq!([choose_capacity(1500, -100), choose_capacity(1999, -100)], [1504, 2000]);
+    }
 
     #[test]
     fn the_limit_is_the_lowest_of_the_own_control_group_and_its_ancestors() -> io::Result<()> {
