@@ -339,6 +339,58 @@ fn a_failed_authentication_is_explained() {
     assert_contains(&shell.run_failing(&broker.format_command("--kafka-config kafka.properties")), &["SASL"]);
 }
 
+#[cfg(feature = "kafka-tls")]
+#[test]
+fn messages_and_dead_letters_travel_over_tls_with_scram() {
+    use crate::kafka_gateway::{Gateway, PASSWORD, USERNAME};
+
+    let (shell, broker) = (start_cluster(1), Broker::start());
+    broker.produce_events(0..30);
+    broker.produce([(0, "invalid".to_owned())]);
+    let [gateway, other_gateway] = [(); 2].map(|()| Gateway::start(broker.address.clone()).unwrap());
+    broker.get_mock().apiversion(RDKafkaApiKey::ApiVersion, Some(0), Some(2)).unwrap();
+    // SAFETY: as in `delete_messages_before`.
+    unsafe {
+        let cluster = rd_kafka_handle_mock_cluster(broker.get_owner().native_ptr());
+        rdkafka::bindings::rd_kafka_mock_broker_set_host_port(cluster, 1, c"127.0.0.1".as_ptr(), gateway.port.into());
+    }
+    let configure_command = |authority: &Gateway, password: &str| {
+        let mechanism = "security.protocol=sasl_ssl\nssl.ca.location=authority.pem\nsasl.mechanism=SCRAM-SHA-256";
+        shell.write_file("authority.pem", &authority.certificate_pem);
+        shell
+            .write_file("kafka.properties", format!("{mechanism}\nsasl.username={USERNAME}\nsasl.password={password}"));
+        let options = "--until-end --dead-letter-topic invalid --kafka-config kafka.properties";
+        format!("consume ads --brokers 127.0.0.1:{} --topic events {options}", gateway.port)
+    };
+    assert_contains(&shell.run_failing(&configure_command(&other_gateway, PASSWORD)), &["certificate verify failed"]);
+    assert_contains(&shell.run_failing(&configure_command(&gateway, "wrong")), &["SASL", "invalid credentials"]);
+    let summary = shell.run_json(&configure_command(&gateway, PASSWORD));
+    assert_eq!([&summary["event_count"], &summary["dead_letter_count"]], [30, 1]);
+    assert_eq!(shell.count_events("ads"), 31);
+}
+
+/// Only the message before the stored offset differs, as after an unclean leader election.
+#[test]
+fn a_truncated_log_is_an_error_before_and_after_it_passes_the_offset() {
+    let (shell, broker, truncated_broker) = (start_cluster(1), Broker::start(), Broker::start());
+    let produce = |broker: &Broker, ids: Range<i32>| {
+        for id in ids {
+            let value = format_event(id);
+            let record = BaseRecord::<(), _>::to("events").partition(0).timestamp(1).payload(&value);
+            broker.producer.send(record).unwrap();
+        }
+        broker.producer.flush(WAIT_TIMEOUT).unwrap();
+    };
+    produce(&broker, 0..10);
+    shell.run(&broker.format_command("--until-end"));
+    produce(&truncated_broker, 0..9);
+    let command = truncated_broker.format_command("--until-end");
+    assert_contains(&shell.run_failing(&command), &["recreated or truncated", "it ends at offset 9, before 10"]);
+    produce(&truncated_broker, 100..105);
+    assert_contains(&shell.run_failing(&command), &["recreated or truncated", "offset 9 holds another message"]);
+    assert_eq!(shell.count_events("ads"), 11);
+}
+
 /// The mock cannot add partitions, so a second broker stands for the grown topic.
 #[test]
 fn consumers_that_divide_a_topic_read_its_added_partitions() {

@@ -11,6 +11,8 @@ mod disk_faults;
 mod documentation;
 mod files;
 mod ingest;
+#[cfg(feature = "kafka-tls")]
+mod kafka_gateway;
 mod load;
 mod object_faults;
 mod objects;
