@@ -1,9 +1,14 @@
 //! The bodies that define and describe datasets.
 
+use std::sync::Arc;
+
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Property, PropertyType, Schema};
+use userseq_model::query::Scope;
+use userseq_model::{Error, Property, PropertyType, Query, Schema, Timestamp};
 use utoipa::ToSchema;
+
+use super::TableDefinition;
 
 /// Creates a dataset or adds properties to it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -39,6 +44,9 @@ pub struct Dataset {
     /// The age at which events are deleted. Absent if they are kept forever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_to_live_seconds: Option<u64>,
+    /// Its tables and audiences, by name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tables: Vec<TableDefinition>,
     /// Present if the dataset has lost acknowledged events.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
@@ -52,8 +60,15 @@ impl Dataset {
             properties: index_properties(schema),
             event_order: schema.event_order.clone(),
             time_to_live_seconds: None,
+            tables: Vec::new(),
             warning: None,
         }
+    }
+
+    /// Parses `query_json` as the cluster would at the time `now`.
+    pub fn parse_query(&self, query_json: &str, now: Timestamp) -> Result<Query, Error> {
+        let tables = Vec::from_iter(self.tables.iter().map(|table| Arc::new(table.to_table())));
+        Query::parse_in_scope(query_json, Scope { schema: &self.to_schema(), tables: &tables, now: Some(now) })
     }
 
     /// Returns the dataset's schema.

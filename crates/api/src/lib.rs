@@ -9,6 +9,7 @@ mod loads;
 mod pins;
 mod revocations;
 mod sources;
+mod tables;
 mod token;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub use self::loads::*;
 pub use self::pins::*;
 pub use self::revocations::*;
 pub use self::sources::*;
+pub use self::tables::*;
 pub use self::token::*;
 
 /// The request header that makes a commit safe to repeat.

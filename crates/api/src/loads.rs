@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{ConflictPolicy, Error, Timestamp, build_range, format_timestamp, parse_instant};
 use utoipa::ToSchema;
 
-use super::DatasetDefinition;
+use super::{DatasetDefinition, TableDefinition};
 
 /// Begins a bulk load.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -22,6 +22,9 @@ pub struct LoadRequest {
     /// Makes the commit delete the events that this range has now. All rows must lie in it. It needs the role `admin`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replace: Option<TimeRange>,
+    /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes the other fields.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<TableDefinition>,
 }
 
 /// A time range. Each bound is in RFC 3339, or a date in UTC.

@@ -20,7 +20,7 @@ const VERSION: u32 = 1;
 pub struct Manifest {
     /// The dataset, its settings and the snapshot.
     pub plan: SnapshotPlan,
-    /// One file for each part, in order.
+    /// One file for each part of the events and of each table, in order.
     pub files: Vec<PartFile>,
 }
 
@@ -40,6 +40,9 @@ impl Manifest {
 /// The Parquet file of one part. Its name holds all its fields, so a listing is enough to resume a backup.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartFile {
+    /// The table whose rows it has, or none for events.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub table: Option<String>,
     /// The number of the part.
     pub part: u32,
     /// The number of its rows.
@@ -50,15 +53,20 @@ pub struct PartFile {
 
 impl PartFile {
     pub(crate) fn format_name(&self) -> String {
-        format!("part-{:06}-{}-{}.parquet", self.part, self.event_count, self.sha256)
+        let prefix = self.table.as_ref().map_or(String::new(), |table| format!("{table}."));
+        format!("{prefix}part-{:06}-{}-{}.parquet", self.part, self.event_count, self.sha256)
     }
 
     pub(crate) fn parse_name(name: &str) -> Option<Self> {
-        let ["part", part, event_count, sha256] = name.strip_suffix(".parquet")?.split('-').collect::<Vec<_>>()[..]
-        else {
-            return None;
-        };
-        Some(Self { part: part.parse().ok()?, event_count: event_count.parse().ok()?, sha256: sha256.to_owned() })
+        let stem = name.strip_suffix(".parquet")?;
+        let (table, stem) = stem.split_once('.').map_or((None, stem), |(table, stem)| (Some(table.to_owned()), stem));
+        let ["part", part, event_count, sha256] = stem.split('-').collect::<Vec<_>>()[..] else { return None };
+        Some(Self {
+            table,
+            part: part.parse().ok()?,
+            event_count: event_count.parse().ok()?,
+            sha256: sha256.to_owned(),
+        })
     }
 }
 

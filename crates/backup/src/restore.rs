@@ -3,19 +3,19 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
-use userseq_client::wire::{CommitOptions, DatasetDefinition, LoadCommit, OffsetsBySource};
+use userseq_client::wire::{CommitOptions, DatasetDefinition, Load, LoadCommit, LoadRequest, OffsetsBySource};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
-use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema};
+use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema, Table};
 
 use crate::manifest::verify_sha256;
 use crate::snapshot::{count_events, read_parquet_metadata};
-use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result};
+use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, TablePlan};
 
 /// One slice of a part is sent while the next is decoded.
 const SLICE_CONCURRENCY: usize = 2;
 
-/// Loads the backup into `dataset`, which must be missing or empty, reading `concurrency` files at a time.
+/// Loads the tables and then the events of the backup into `dataset`, which must be missing or empty, reading `concurrency` files at a time.
 ///
 /// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored.
 pub async fn restore_backup(
@@ -56,17 +56,47 @@ pub async fn restore_backup(
         }
         None => {}
     }
-    let files = manifest.files.iter().filter(|file| load.finished_parts.binary_search(&file.part).is_err());
-    let mut uploads =
-        stream::iter(files).map(|file| restore_part(&loader, location, &schema, file)).buffer_unordered(concurrency);
-    let mut finished_count = load.finished_parts.len() as u64;
-    while uploads.try_next().await?.is_some() {
-        finished_count += 1;
-        report_progress(finished_count, manifest.files.len() as u64);
+    for TablePlan { table, .. } in &manifest.plan.tables {
+        let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
+        let key = format!("restore-{}-{}", manifest.plan.pin_id, table.name);
+        let load = client.begin_load_with(dataset, Some(&key), &request).await?;
+        if load.committed.is_none() {
+            let (loader, table) = (Loader { load_id: load.load_id, ..loader }, table.to_definition().to_table());
+            restore_parts(&loader, &load, (location, manifest), Some(&table), concurrency, report_progress).await?;
+            loader.commit(ConflictPolicy::Fail).await?;
+        }
     }
+    restore_parts(&loader, &load, (location, manifest), None, concurrency, report_progress).await?;
     let options =
         CommitOptions { complete_until: manifest.plan.complete_until, on_conflict: ConflictPolicy::KeepFirst };
     Ok(client.commit_load(dataset, load.load_id, options).await?)
+}
+
+/// Adds to `load` the parts of `table`, or else of the events, that it lacks.
+async fn restore_parts(
+    loader: &Loader<'_>,
+    load: &Load,
+    (location, manifest): (&Location, &Manifest),
+    table: Option<&Table>,
+    concurrency: usize,
+    report_progress: ReportProgress<'_>,
+) -> Result<()> {
+    let mut schema = manifest.plan.dataset.to_schema();
+    table.inspect(|table| schema.properties = table.columns.clone());
+    let files =
+        Vec::from_iter(manifest.files.iter().filter(|file| file.table.as_ref() == table.map(|table| &table.name)));
+    let missing_files = files.iter().filter(|file| load.finished_parts.binary_search(&file.part).is_err());
+    let restore_file = |file: &&PartFile| {
+        let (file, table_key) = (PartFile::clone(file), table.map(|table| table.key.clone()));
+        restore_part(loader, location, (schema.clone(), table_key), file)
+    };
+    let mut uploads = stream::iter(missing_files).map(restore_file).buffer_unordered(concurrency);
+    let mut finished_count = load.finished_parts.len() as u64;
+    while uploads.try_next().await?.is_some() {
+        finished_count += 1;
+        report_progress(finished_count, files.len() as u64);
+    }
+    Ok(())
 }
 
 /// Stores those of `sources` that `dataset` lacks. Fails if it has any other offset, from which a consumer would skip or
@@ -106,13 +136,20 @@ fn list_later_columns(file_name: &str, content: &Bytes, schema: &Schema) -> Resu
     Ok(names.filter(is_later).map(str::to_owned).collect())
 }
 
-async fn restore_part(loader: &Loader<'_>, location: &Location, schema: &Schema, file: &PartFile) -> Result<()> {
-    let (name, sha256, schema) = (file.format_name(), file.sha256.clone(), schema.clone());
+async fn restore_part(
+    loader: &Loader<'_>,
+    location: &Location,
+    (schema, table_key): (Schema, Option<String>),
+    file: PartFile,
+) -> Result<()> {
+    let (name, sha256) = (file.format_name(), file.sha256.clone());
     let content = location.read_file(&name).await?;
     let open_batches = move || -> Result<_> {
         verify_sha256(&name, &content, &sha256)?;
-        let renames = list_later_columns(&name, &content, &schema)?.into_iter().map(|name| (name, String::new()));
-        let options = ReadOptions { renames: renames.collect(), ..ReadOptions::default() };
+        let later_columns =
+            if table_key.is_none() { list_later_columns(&name, &content, &schema)? } else { Vec::new() };
+        let renames = later_columns.into_iter().map(|name| (name, String::new())).collect();
+        let options = ReadOptions { renames, table_key, ..ReadOptions::default() };
         Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_batches(&schema)?)
     };
     let batches = tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)??;

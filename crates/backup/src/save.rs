@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use userseq_client::Client;
+use userseq_client::{Client, ClientError};
 use userseq_loader::LoadError;
 use userseq_model::ErrorCode;
 
@@ -32,7 +32,7 @@ pub async fn export_snapshot(
         let (name, byte_count) = (format!("{dataset}-snapshot-{snapshot}{suffix}.parquet"), content.len() as u64);
         location.write_file(&name, content).await.map(|()| (event_count, (name, byte_count)))
     };
-    let downloader = Downloader { client, plan: &plan, pin_duration, concurrency, report_progress };
+    let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let parts = downloader.download_parts((0..part_count).collect(), save_part).await?;
     downloader.release_pin().await;
     downloader.check_event_count(parts.iter().map(|(event_count, _)| event_count).sum())?;
@@ -49,30 +49,46 @@ pub async fn save_backup(
 ) -> Result<Manifest> {
     let names = location.list_files().await?;
     let plan = open_plan(client, dataset, location, &names, options).await?;
-    let saved_files = names.iter().filter_map(|name| PartFile::parse_name(name));
-    let mut files: BTreeMap<u32, PartFile> = saved_files.map(|file| (file.part, file)).collect();
-    let missing_parts = (0..plan.part_count).filter(|part| !files.contains_key(part)).collect();
-    let save_part = async |part, event_count, content: Bytes| {
-        let hashing = tokio::task::spawn_blocking(|| (compute_sha256(&content), content));
-        let (sha256, content) = hashing.await.map_err(LoadError::from)?;
-        let file = PartFile { part, event_count, sha256 };
-        location.write_file(&file.format_name(), content).await.map(|()| (part, file))
-    };
     let (pin_duration, concurrency) = (BACKUP_PIN_DURATION, options.concurrency);
-    let downloader = Downloader { client, plan: &plan, pin_duration, concurrency, report_progress };
-    files.extend(downloader.download_parts(missing_parts, save_part).await.map_err(|error| match error {
-        BackupError::Request(error) if error.code() == Some(ErrorCode::SnapshotExpired) => BackupError::Refused(
-            format!("the backup in {location} cannot be finished; start another in an empty location: {error}"),
-        ),
-        error => error,
-    })?);
-    downloader.check_event_count(files.values().map(|file| file.event_count).sum())?;
-    let manifest = Manifest { plan: plan.clone(), files: files.into_values().collect() };
+    let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
+    let mut files = Vec::new();
+    // Tables come first, since the pin does not keep one that is replaced or dropped.
+    for table in plan.tables.iter().map(Some).chain([None]) {
+        let outcome = save_parts(&Downloader { table, ..downloader }, location, &names).await;
+        files.extend(outcome.map_err(|error| match error {
+            BackupError::Request(error) if is_permanent(&error, table.is_some()) => BackupError::Refused(format!(
+                "the backup in {location} cannot be finished; start another in an empty location: {error}"
+            )),
+            error => error,
+        })?);
+    }
+    let manifest = Manifest { plan: plan.clone(), files };
     write_document(location, MANIFEST_NAME, &manifest).await?;
     downloader.release_pin().await;
     // The credentials may not allow deletion, and the manifest alone makes the backup complete.
     let _ = location.remove_file(PLAN_NAME).await;
     Ok(manifest)
+}
+
+fn is_permanent(error: &ClientError, is_table: bool) -> bool {
+    error.code() == Some(ErrorCode::SnapshotExpired) || (is_table && error.code() == Some(ErrorCode::NotFound))
+}
+
+/// Writes the parts of `downloader` that are not among the files `names` of `location`, and returns all of them.
+async fn save_parts(downloader: &Downloader<'_>, location: &Location, names: &[String]) -> Result<Vec<PartFile>> {
+    let table = downloader.table.map(|plan| plan.table.name.clone());
+    let saved_files = names.iter().filter_map(|name| PartFile::parse_name(name)).filter(|file| file.table == table);
+    let mut files: BTreeMap<u32, PartFile> = saved_files.map(|file| (file.part, file)).collect();
+    let missing_parts = (0..downloader.count_parts()).filter(|part| !files.contains_key(part)).collect();
+    let save_part = async |part, event_count, content: Bytes| {
+        let hashing = tokio::task::spawn_blocking(|| (compute_sha256(&content), content));
+        let (sha256, content) = hashing.await.map_err(LoadError::from)?;
+        let file = PartFile { table: table.clone(), part, event_count, sha256 };
+        location.write_file(&file.format_name(), content).await.map(|()| (part, file))
+    };
+    files.extend(downloader.download_parts(missing_parts, save_part).await?);
+    downloader.check_event_count(files.values().map(|file| file.event_count).sum())?;
+    Ok(files.into_values().collect())
 }
 
 /// Reads the plan of the unfinished backup in `location`, whose files are `names`, or writes a new one.
@@ -85,6 +101,7 @@ async fn open_plan(
 ) -> Result<SnapshotPlan> {
     if names.is_empty() {
         let plan = SnapshotPlan::create(client, dataset, options, BACKUP_PIN_DURATION).await?;
+        let plan = plan.with_tables(client, options).await?;
         return write_document(location, PLAN_NAME, &plan).await.map(|()| plan);
     }
     let refuse = |problem: &str| Err(BackupError::Refused(format!("{location} {problem}; choose an empty location")));

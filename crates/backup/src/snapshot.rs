@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
-use userseq_client::wire::{Dataset, OffsetsBySource};
+use userseq_client::wire::{Dataset, OffsetsBySource, TableSummary};
 use userseq_model::query::QueryType;
 use userseq_model::{QueryResponse, Timestamp};
 
@@ -44,6 +44,24 @@ pub struct SnapshotPlan {
     pub offsets: Option<OffsetsBySource>,
     /// The `complete_until` of the snapshot, in microseconds. Backups of releases before 0.3.0 omit it.
     pub complete_until: Option<Timestamp>,
+    /// The tables of the snapshot. Only a backup has them.
+    #[serde(default)]
+    pub tables: Vec<TablePlan>,
+}
+
+/// A table and its division into parts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TablePlan {
+    /// Its definition and size.
+    pub table: TableSummary,
+    /// The number of parts.
+    pub part_count: u32,
+}
+
+impl SnapshotOptions {
+    fn count_parts(self, row_count: u64) -> u32 {
+        row_count.div_ceil(self.part_event_count.max(1)).clamp(1, u32::MAX.into()) as u32
+    }
 }
 
 /// Returns the response to a count of all events of `snapshot`, or else of the newest one.
@@ -71,7 +89,7 @@ impl SnapshotPlan {
         let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
         let count = count_events(client, dataset, Some(snapshot)).await?;
         let (event_count, complete_until) = (count.stats.event_count, count.complete_until);
-        let part_count = event_count.div_ceil(options.part_event_count.max(1)).clamp(1, u32::MAX.into()) as u32;
+        let part_count = options.count_parts(event_count);
         // Read after the snapshot, so that the schema has every property of its events.
         Ok(Self {
             dataset: client.get_dataset(dataset).await?,
@@ -81,7 +99,16 @@ impl SnapshotPlan {
             pin_id,
             offsets,
             complete_until,
+            tables: Vec::new(),
         })
+    }
+
+    /// Adds the tables of the snapshot.
+    pub(crate) async fn with_tables(self, client: &Client, options: SnapshotOptions) -> Result<Self> {
+        let tables = client.list_tables(&self.dataset.name, Some(self.snapshot)).await?.tables.into_iter();
+        let tables =
+            tables.map(|table| TablePlan { part_count: options.count_parts(table.row_count), table }).collect();
+        Ok(Self { tables, ..self })
     }
 }
 
@@ -89,6 +116,8 @@ impl SnapshotPlan {
 pub(crate) struct Downloader<'a> {
     pub client: &'a Client,
     pub plan: &'a SnapshotPlan,
+    /// The table to download, or none for the events.
+    pub table: Option<&'a TablePlan>,
     /// How long the pin outlasts this process.
     pub pin_duration: Duration,
     pub concurrency: usize,
@@ -96,6 +125,10 @@ pub(crate) struct Downloader<'a> {
 }
 
 impl Downloader<'_> {
+    pub fn count_parts(&self) -> u32 {
+        self.table.map_or(self.plan.part_count, |table| table.part_count)
+    }
+
     /// Calls `save` with the number, the row count and the content of each of `parts`, and returns the results in any
     /// order.
     pub async fn download_parts<T>(
@@ -103,9 +136,14 @@ impl Downloader<'_> {
         parts: Vec<u32>,
         save: impl AsyncFn(u32, u64, Bytes) -> Result<T>,
     ) -> Result<Vec<T>> {
-        let SnapshotPlan { dataset, snapshot, part_count, .. } = self.plan;
+        let (SnapshotPlan { dataset, snapshot, .. }, part_count) = (self.plan, &self.count_parts());
         let download_part = async |part| {
-            let content = self.client.export_part(dataset, *snapshot, part, *part_count).await?;
+            let content = match self.table {
+                Some(TablePlan { table, .. }) => {
+                    self.client.export_table_part((&dataset.name, &table.name), *snapshot, part, *part_count).await?
+                }
+                None => self.client.export_part(dataset, *snapshot, part, *part_count).await?,
+            };
             let metadata = read_parquet_metadata(&format!("part {part}"), &content)?;
             save(part, metadata.file_metadata().num_rows().unsigned_abs(), content).await
         };
@@ -125,8 +163,9 @@ impl Downloader<'_> {
 
     /// Fails unless the parts have, together, `event_count` of the plan, which a query has counted independently.
     pub fn check_event_count(&self, found_count: u64) -> Result<()> {
-        let SnapshotPlan { snapshot, event_count, .. } = self.plan;
-        if found_count != *event_count {
+        let (snapshot, event_count) =
+            (self.plan.snapshot, self.table.map_or(self.plan.event_count, |plan| plan.table.row_count));
+        if found_count != event_count {
             let reason = format!("its parts have {found_count} events, expected {event_count}");
             return Err(BackupError::corrupt(&format!("the copy of snapshot {snapshot}"), reason));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response};
 
-use crate::connection::{Connection, parse_header};
+use crate::connection::{Connection, Route, parse_header};
 use crate::wire::{Dataset, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER};
 use crate::{Client, ClientError};
 
@@ -29,7 +29,15 @@ impl Client {
     /// Starts to download `snapshot`, or the newest one, as a Parquet file.
     pub async fn export(&self, dataset: &str, snapshot: Option<u64>) -> Result<Export, ClientError> {
         let customize = |request: RequestBuilder| request.query(&[("snapshot", snapshot)]);
-        let response = self.connection.send((Method::GET, &["datasets", dataset, "export"]), customize).await?;
+        self.start_download((Method::GET, &["datasets", dataset, "export"]), customize).await
+    }
+
+    pub(crate) async fn start_download(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Export, ClientError> {
+        let response = self.connection.send(route, customize).await?;
         let snapshot = parse_header(&response, SNAPSHOT_HEADER).ok_or_else(|| ClientError::InvalidResponse {
             url: response.url().to_string(),
             reason: format!("header {SNAPSHOT_HEADER} is missing"),

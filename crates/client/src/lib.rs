@@ -10,6 +10,7 @@ mod error;
 mod export;
 mod revocations;
 mod sources;
+mod tables;
 
 pub use client::{Client, ClientOptions, generate_idempotency_key};
 pub use error::ClientError;

@@ -97,7 +97,12 @@ impl Export {
     }
 
     /// Starts to read the users in `range` of a snapshot that the caller keeps readable.
-    fn start_unpinned(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence, range: HashRange) -> Self {
+    pub(crate) fn start_unpinned(
+        context: Arc<Context>,
+        dataset: Arc<Dataset>,
+        sequence: Sequence,
+        range: HashRange,
+    ) -> Self {
         let reader = Arc::new(PageReader { context, dataset, sequence, last_hash: range.last });
         let next_page = Some(reader.start_page(range.first));
         Self { reader, next_page, encoded_batches: VecDeque::new(), _pin: None }

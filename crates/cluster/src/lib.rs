@@ -30,6 +30,7 @@ mod replica;
 mod slices;
 mod space;
 mod status;
+mod tables;
 mod widening;
 
 pub use abandonment::describe_losses;
@@ -41,3 +42,4 @@ pub use log::IngestTicket;
 pub use node::{BatchKey, CommitReceipt, Node};
 pub use query::Answer;
 pub use status::{ClusterStatus, NodeStatus};
+pub use tables::TableDefinition;

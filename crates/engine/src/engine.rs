@@ -7,6 +7,7 @@ use userseq_model::{HashRange, catch_panic};
 use userseq_storage::Snapshot;
 
 use crate::analysis::{Scan, get_analysis};
+use crate::derived::derive_fields;
 use crate::dictionary::DictionaryCache;
 use crate::partial::ScanSummary;
 use crate::pool::Pool;
@@ -144,6 +145,7 @@ impl Engine {
         let query = request.parse_query()?;
         let analysis = get_analysis(query);
         let reads = analysis.describe_reads(query);
+        let inputs = &derive_fields(Tasks { pool: &self.pool, control }, request, inputs)?;
         let plan = Tasks { pool: &self.pool, control }
             .run_charged(|| Plan::new(query, &request.schema, reads, inputs, &self.dictionaries));
         let plan = Arc::new(plan??);

@@ -10,6 +10,7 @@ mod calendar;
 mod codec;
 mod completeness;
 mod control;
+mod derived;
 mod dictionary;
 mod engine;
 mod group_key;
@@ -27,6 +28,7 @@ mod tasks;
 mod top_groups;
 
 pub use control::{PoolUsage, ScanControl, ScanError};
+pub use derived::{LookupTable, TableRows};
 pub use engine::Engine;
 pub use memory::{MemoryPool, Reservation};
 pub use partial::Partial;

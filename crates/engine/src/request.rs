@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{Error, Query, QueryResult, Result, Schema, Timestamp, catch_panic};
+use userseq_model::query::Scope;
+use userseq_model::{Error, Query, QueryResult, Result, Schema, Table, Timestamp, catch_panic};
 
 use crate::analyses::paths::{self, PathRound};
 use crate::analysis::{Conclusion, get_analysis};
@@ -12,7 +13,7 @@ use crate::completeness::mark_rows;
 use crate::memory::run_reserved;
 use crate::partial::Aggregate;
 use crate::top_groups::{GroupRound, GroupSearch, select_result_groups};
-use crate::{Partial, Reservation};
+use crate::{Partial, Reservation, TableRows};
 
 /// One round of a query, as sent to every node that scans.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,9 +21,17 @@ pub struct ScanRequest {
     pub(crate) query_id: u128,
     query_json: Arc<str>,
     pub(crate) schema: Arc<Schema>,
+    /// The tables that the query uses.
+    tables: Arc<[Arc<Table>]>,
+    now: Option<Timestamp>,
+    /// Whether a query for users returns all of them, whatever its limit.
+    lists_all_users: bool,
     pub(crate) round: Round,
     pub(crate) max_partial_bytes: usize,
     pub(crate) timestamp_bound: Option<Timestamp>,
+    /// Indexed like `tables`. Each node adds its own.
+    #[serde(skip)]
+    pub(crate) table_rows: Arc<[TableRows]>,
     /// Known to the coordinator alone.
     #[serde(skip)]
     pub(crate) path_search: Option<Arc<paths::Search>>,
@@ -68,18 +77,44 @@ impl ScanRequest {
     /// Validates `query_json`. Nodes keep the work of a round for the next one under `query_id`, so it must differ
     /// between queries.
     pub fn new(query_id: u128, query_json: &str, schema: &Schema) -> Result<Self> {
-        let request = Self {
+        Self::new_in_scope(query_id, query_json, Scope::from(schema))
+    }
+
+    /// Like [`Self::new`], for a query that may use tables and relative times.
+    pub fn new_in_scope(query_id: u128, query_json: &str, scope: Scope) -> Result<Self> {
+        let query = Query::parse_in_scope(query_json, scope)?.push_down_user_conditions();
+        let is_used = |table: &&Arc<Table>| {
+            query.derived_fields.iter().any(|derived| derived.derivation.find_table() == Some(*table))
+        };
+        Ok(Self {
             query_id,
             query_json: query_json.into(),
-            schema: Arc::new(schema.clone()),
+            schema: Arc::new(scope.schema.clone()),
+            tables: scope.tables.iter().filter(is_used).cloned().collect(),
+            now: scope.now,
+            lists_all_users: false,
+            table_rows: Arc::default(),
             round: Round::First,
             max_partial_bytes: Self::DEFAULT_MAX_PARTIAL_BYTES,
             timestamp_bound: None,
             path_search: None,
-            parsed_query: Arc::default(),
-        };
-        request.parse_query()?;
-        Ok(request)
+            parsed_query: Arc::new(OnceLock::from(Ok(query))),
+        })
+    }
+
+    /// Makes a query of the type `users`, or one with a `sample`, return all its users.
+    pub fn with_all_users(self) -> Self {
+        Self { lists_all_users: true, parsed_query: Arc::default(), ..self }
+    }
+
+    /// Returns the tables that the query uses.
+    pub fn tables(&self) -> &[Arc<Table>] {
+        &self.tables
+    }
+
+    /// Supplies the rows of each of [`Self::tables`], without which the request cannot be scanned.
+    pub fn with_table_rows(&self, table_rows: Vec<TableRows>) -> Self {
+        Self { table_rows: table_rows.into(), ..self.clone() }
     }
 
     /// Sets the approximate limit on the memory of a [`Partial`]. A query with more groups or paths takes more rounds.
@@ -154,7 +189,12 @@ impl ScanRequest {
     }
 
     pub(crate) fn parse_query(&self) -> Result<&Query> {
-        self.parsed_query.get_or_init(|| Query::parse(&self.query_json, &self.schema)).as_ref().map_err(Clone::clone)
+        let parse = || {
+            let scope = Scope { schema: &self.schema, tables: &self.tables, now: self.now };
+            let query = Query::parse_in_scope(&self.query_json, scope)?.push_down_user_conditions();
+            Ok(if self.lists_all_users { query.without_user_limit() } else { query })
+        };
+        self.parsed_query.get_or_init(parse).as_ref().map_err(Clone::clone)
     }
 
     /// Concludes a round from the aggregate of all users.

@@ -1,6 +1,9 @@
 //! Binds the columns of one input to a dataset's schema.
 
-use userseq_model::{DictionaryColumn, EventBatch, Property, PropertyColumn, PropertyType, Respelling, Schema};
+use userseq_model::{
+    DictionaryColumn, EventBatch, Property, PropertyColumn, PropertyType, Respelling, Schema, TABLE_ROW_ID,
+    TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE,
+};
 
 use crate::column_builders::NumberBuilder;
 use crate::error::{RowProblem, shorten_text};
@@ -76,6 +79,22 @@ impl Binding {
         )
     }
 
+    pub(crate) fn is_table(&self) -> bool {
+        self.conventions.options.table_key.is_some()
+    }
+
+    /// Returns the value of a reserved column that the input lacks.
+    #[inline]
+    pub(crate) fn get_constant(&self, reserved: Reserved) -> Cell<'_> {
+        match reserved {
+            Reserved::Timestamp if self.is_table() => Cell::Timestamp(TABLE_ROW_TIMESTAMP),
+            Reserved::EventType if self.is_table() => Cell::String(TABLE_ROW_TYPE),
+            Reserved::EventId if self.is_table() => Cell::Integer(TABLE_ROW_ID as i64),
+            Reserved::EventType => self.get_constant_event_type(),
+            _ => Cell::Null,
+        }
+    }
+
     /// The type of every event, if the options or the path give one.
     pub(crate) fn get_constant_event_type(&self) -> Cell<'_> {
         let options = &self.conventions.options;
@@ -113,7 +132,11 @@ impl Binding {
                 let column = numbers.finish(batch);
                 batch.properties.push((name.clone(), column));
             }
-            batch.respellings.push(Respelling { row: 0, column: name.clone(), old_text: None });
+            batch.respellings.extend((!self.is_table()).then(|| Respelling {
+                row: 0,
+                column: name.clone(),
+                old_text: None,
+            }));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use crate::grouping::count_text_bytes;
 use crate::limits::{MAX_BODY_BYTES, MAX_BODY_CELL_COUNT};
 use crate::names::Reserved;
 use crate::source::{Content, Source};
-use crate::{Error, Format, Input, ReadOptions, Result};
+use crate::{Error, Format, Input, ReadOptions, Result, infer_schema};
 
 const BODY_NAME: &str = "request body";
 
@@ -23,9 +23,30 @@ pub struct Body {
 
 /// Decompresses, decodes and validates a whole request body, within the body [`limits`](crate::limits).
 pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> {
+    read_input(&open_body(bytes, Some(format), &ReadOptions::default())?, schema)
+}
+
+/// Like [`read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else with the
+/// inferred one. Without a `format`, the content decides.
+pub fn read_table_body(
+    bytes: Bytes,
+    format: Option<Format>,
+    key: &str,
+    schema: Option<&Schema>,
+) -> Result<(Schema, Body)> {
+    let input = open_body(bytes, format, &ReadOptions { table_key: Some(key.to_owned()), ..ReadOptions::default() })?;
+    let schema = schema.cloned().map_or_else(|| infer_schema(std::slice::from_ref(&input)), Ok)?;
+    read_input(&input, &schema).map(|body| (schema, body))
+}
+
+fn open_body(bytes: Bytes, format: Option<Format>, options: &ReadOptions) -> Result<Input> {
     let bytes = decompress_body(bytes)?;
     check_byte_count(count_decoded_bytes(&bytes))?;
-    let mut units = Input::from_bytes(BODY_NAME, bytes, Some(format), &ReadOptions::default())?.read_units(schema)?;
+    Input::from_bytes(BODY_NAME, bytes, format, options)
+}
+
+fn read_input(input: &Input, schema: &Schema) -> Result<Body> {
+    let mut units = input.read_units(schema)?;
     let (mut batches, mut cell_count, mut text_byte_count) = (Vec::new(), 0, 0);
     for unit in &mut units {
         for batch in unit?.read_batches() {

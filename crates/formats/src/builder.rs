@@ -122,7 +122,7 @@ impl<'a> BatchBuilder<'a> {
     pub(crate) fn finish(mut self) -> EventBatch {
         // A rejected row has left its samples to the next one, or past the end.
         self.batch.respellings = self.respellings.samples;
-        self.batch.respellings.retain(|sample| sample.row < self.batch.timestamps.len());
+        self.batch.respellings.retain(|sample| sample.row < self.batch.timestamps.len() && !self.binding.is_table());
         self.batch.event_types.dictionary = self.event_types.into_entries();
         let builders = self.properties.into_iter().zip(&self.binding.schema.properties);
         for (PropertyBuilder { rows, strings, codes, numbers, .. }, property) in
@@ -175,8 +175,7 @@ impl<'a> BatchBuilder<'a> {
         let binding = self.binding;
         let get_cell = |reserved: Reserved| match cells[reserved as usize] {
             Some((_, cell)) => cell,
-            None if reserved == Reserved::EventType => binding.get_constant_event_type(),
-            None => Cell::Null,
+            None => binding.get_constant(reserved),
         };
         let describe = |reserved: Reserved| {
             move |problem| match cells[reserved as usize] {

@@ -34,7 +34,7 @@ mod text;
 mod unit;
 mod write;
 
-pub use body::{Body, read_body};
+pub use body::{Body, read_body, read_table_body};
 pub use check::{CheckReport, check_inputs, describe_similar_event_types};
 pub use directory::{TABLE_LOGS, describe_table_format, is_hidden_name, open_inputs};
 pub use error::{Error, Result, RowError};
@@ -45,4 +45,4 @@ pub use options::{DateOrder, DecimalSeparator, FloatLabels, Format, Quoting, Rea
 pub use rejected::RejectedRows;
 pub use respellings::{ReloadCheck, list_reload_checks};
 pub use unit::{Batches, Unit, Units};
-pub use write::{EventWriter, WriteOptions, encode_batches, encode_live_body};
+pub use write::{EventWriter, RowWriter, WriteOptions, encode_batches, encode_live_body};

@@ -59,11 +59,26 @@ pub(crate) struct ColumnNames {
     exact_columns: Vec<Reserved>,
     /// Whether the header spells reserved columns like `User ID`; properties then become snake case too.
     is_restyled: bool,
+    /// If the input is a table: its spelling of the key column, which is then the only reserved one.
+    table_key: Option<String>,
+    drops_properties: bool,
 }
 
 impl ColumnNames {
     pub(crate) fn new(header: &[String], options: &ReadOptions) -> Self {
-        let mut names = Self { renames: options.renames.clone(), exact_columns: Vec::new(), is_restyled: false };
+        let mut names = Self {
+            renames: options.renames.clone(),
+            exact_columns: Vec::new(),
+            is_restyled: false,
+            table_key: None,
+            drops_properties: options.drops_properties,
+        };
+        if let Some(key) = &options.table_key {
+            let spellings = || header.iter().map(|name| names.rename(name));
+            let spelling =
+                spellings().find(|name| name == key).or_else(|| spellings().find(|name| is_same_name(name, key)));
+            return Self { table_key: Some(spelling.unwrap_or(key).to_owned()), ..names };
+        }
         names.exact_columns = header.iter().filter_map(|name| Reserved::find_exact(names.rename(name))).collect();
         names.is_restyled = header.iter().any(|name| names.find_restyled(names.rename(name)).is_some());
         names
@@ -71,11 +86,15 @@ impl ColumnNames {
 
     pub(crate) fn get_role(&self, column: &str) -> Role {
         let spelling = self.rename(column);
-        if let Some(reserved) = Reserved::find_exact(spelling).or_else(|| self.find_restyled(spelling)) {
+        let reserved = match &self.table_key {
+            Some(key) => (spelling == key).then_some(Reserved::UserId),
+            None => Reserved::find_exact(spelling).or_else(|| self.find_restyled(spelling)),
+        };
+        if let Some(reserved) = reserved {
             return Role::Reserved(reserved);
         }
         let is_renamed = spelling != column;
-        if (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
+        if self.drops_properties || (spelling.is_empty() && is_renamed) || spelling == PANDAS_INDEX_COLUMN {
             return Role::Dropped;
         }
         let restyled = (self.is_restyled && !is_renamed)
@@ -125,6 +144,7 @@ pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> 
     [Reserved::UserId, Reserved::Timestamp, Reserved::EventType]
         .into_iter()
         .filter(|&reserved| reserved != Reserved::EventType || !has_constant_type)
+        .filter(|&reserved| reserved == Reserved::UserId || options.table_key.is_none())
         .filter(|&reserved| !names.has_column(header, reserved))
         .collect()
 }
@@ -132,11 +152,12 @@ pub(crate) fn find_missing_columns(header: &[String], options: &ReadOptions) -> 
 /// Returns the message for a `header` that lacks a required column, if it does.
 pub(crate) fn describe_missing_columns(header: &[String], options: &ReadOptions) -> Option<String> {
     let missing = find_missing_columns(header, options);
-    let mut fix = format!("map a column with --rename FROM={}", missing.first()?.name());
+    let get_name = |reserved: Reserved| options.table_key.as_deref().unwrap_or(reserved.name());
+    let mut fix = format!("map a column with --rename FROM={}", get_name(*missing.first()?));
     if missing.contains(&Reserved::EventType) {
         fix.push_str(", or give a constant type with --event-type");
     }
-    let missing: Vec<_> = missing.into_iter().map(Reserved::name).collect();
+    let missing: Vec<_> = missing.into_iter().map(get_name).collect();
     let found: Vec<_> = header.iter().take(40).map(|name| crate::error::shorten_text(name)).collect();
     Some(format!("no column {}; the columns are {found:?}; {fix}", missing.join(" or ")))
 }

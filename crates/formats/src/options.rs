@@ -169,6 +169,10 @@ pub struct ReadOptions {
     pub timezone: Option<TimeZone>,
     /// The time range that the load replaces. A row outside it is invalid.
     pub replaced_range: Option<Range<Timestamp>>,
+    /// If the rows are those of a table: its key column. It becomes `user_id`, and the other reserved columns constants.
+    pub table_key: Option<String>,
+    /// Whether only the reserved columns are read.
+    pub drops_properties: bool,
     /// Where invalid rows go. By default the first one is an error.
     pub rejected_rows: Option<Arc<RejectedRows>>,
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Event, EventSelection, Result, Timestamp, format_timestamp};
+use crate::{Error, EventSelection, Result, Timestamp, format_timestamp};
 
 /// The most users that one commit erases. Every node holds the list until the commit leaves the log.
 pub const MAX_ERASED_USER_COUNT: usize = 10_000;
@@ -35,15 +35,6 @@ impl DeletionFilter {
             )));
         }
         Ok(())
-    }
-
-    /// Returns whether the deletion removes `event`.
-    pub fn matches(&self, event: &Event) -> bool {
-        match self {
-            Self::Users(user_ids) => user_ids.contains(&event.user_id.as_id().to_string()),
-            Self::Before(cutoff) => event.timestamp < *cutoff,
-            Self::Events(selection) => selection.contains(event),
-        }
     }
 }
 

@@ -8,7 +8,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, ErrorCode, Event, EventBatch, Id, Result, Value, format_timestamp};
+use crate::{
+    Error, ErrorCode, Event, EventBatch, Id, Result, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Value, format_timestamp,
+};
 
 /// A load is refused if more than this percentage of an event type's rows conflict. Its event ids then most likely
 /// identify something larger than an event, such as an order of several items.
@@ -143,15 +145,14 @@ pub fn describe_conflict(first: &Event, later: &Event) -> String {
         };
         Vec::from_iter(names.iter().map(format_value)).join(", ")
     };
-    format!(
-        "the {:?} of user {:?} at {} with event_id {:?} has {} in its first row and {} in a later one",
-        first.event_type,
-        first.user_id.as_id().to_string(),
-        format_timestamp(first.timestamp),
-        first.event_id.as_id().to_string(),
-        list_values(first),
-        list_values(later)
-    )
+    let (event_type, user_id) = (&first.event_type, first.user_id.as_id().to_string());
+    let subject = if (event_type.as_str(), first.timestamp) == (TABLE_ROW_TYPE, TABLE_ROW_TIMESTAMP) {
+        format!("key {user_id:?}")
+    } else {
+        let (timestamp, event_id) = (format_timestamp(first.timestamp), first.event_id.as_id().to_string());
+        format!("the {event_type:?} of user {user_id:?} at {timestamp} with event_id {event_id:?}")
+    };
+    format!("{subject} has {} in its first row and {} in a later one", list_values(first), list_values(later))
 }
 
 /// An integer equals the decimal that it would be widened to.

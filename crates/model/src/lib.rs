@@ -21,6 +21,7 @@ mod schema;
 mod selection;
 mod sequence;
 mod sparse_column;
+mod table;
 mod time;
 mod value;
 
@@ -50,6 +51,10 @@ pub use schema::{DEFAULT_EVENT_ORDER, MAX_PROPERTY_COUNT, Property, PropertyType
 pub use selection::{EventSelection, build_range, describe_range, format_bounds};
 pub use sequence::{AtomicSequence, Sequence};
 pub use sparse_column::SparseColumn;
+pub use table::{
+    MAX_LOOKUP_KEY_COUNT, MEMBERSHIP_COLUMN, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, TableVersion,
+    USER_KEY, validate_table_name,
+};
 pub use time::{
     MAX_TIMESTAMP, MICROS_PER_DAY, MICROS_PER_SECOND, MIN_TIMESTAMP, Timestamp, format_duration, format_timestamp,
     get_lag_seconds, parse_duration, parse_instant, parse_timestamp,

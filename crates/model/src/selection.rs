@@ -6,8 +6,8 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::query::{Matcher, UNBOUNDED_RANGE, ValueTest};
-use crate::{Error, Event, Result, Schema, Timestamp, Value, format_timestamp};
+use crate::query::{Matcher, UNBOUNDED_RANGE};
+use crate::{Error, Result, Schema, Timestamp, format_timestamp};
 
 /// The events in a time range that pass a matcher.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,23 +43,6 @@ impl EventSelection {
         let parse = || Matcher::parse(&self.matcher_json, &self.schema).expect("the constructor validated the matcher");
         self.matcher.get_or_init(parse)
     }
-
-    /// Returns whether `event` is selected.
-    pub fn contains(&self, event: &Event) -> bool {
-        self.range.contains(&event.timestamp) && is_match(self.matcher(), event)
-    }
-}
-
-fn is_match(matcher: &Matcher, event: &Event) -> bool {
-    let event_type = Value::from(event.event_type.as_str());
-    matcher.event_types.as_ref().is_none_or(|names| names.contains(&event.event_type))
-        && matcher.conditions.iter().all(|condition| {
-            let value = match condition.field.property_index {
-                Some(_) => event.properties.get(&condition.field.name).unwrap_or(&Value::Null),
-                None => &event_type,
-            };
-            ValueTest::new(&condition.predicate).accepts(value.into())
-        })
 }
 
 impl PartialEq for EventSelection {

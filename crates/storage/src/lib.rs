@@ -5,6 +5,7 @@
 
 mod build;
 mod cache;
+mod derived;
 mod duplicates;
 mod error;
 mod format;
@@ -22,6 +23,7 @@ pub mod sync;
 
 pub use build::{MergeInput, Origins};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
+pub use derived::{DerivedProperty, DerivedSource, FunctionInput, ValueFunction};
 pub use error::{Result, StorageError, WithPath};
 pub use format::{
     CodeAutomaton, IdBuffer, PropertyView, StoredId, StoredIds, StoredText, StyledUuid, TextBuffer,

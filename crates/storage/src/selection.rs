@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use userseq_model::query::{Condition, Matcher, Scalar, ValueTest};
-use userseq_model::{Amount, HashRange, PropertyType, Timestamp};
+use userseq_model::{Amount, HashRange, PropertyType, StoredDecimal, Timestamp};
 
 use crate::mask::Mask;
-use crate::{PropertyView, Result, RunReader, RunView, Section, Snapshot};
+use crate::{Result, RunReader, RunView, Section, Snapshot};
 
 impl Snapshot {
     /// Returns the snapshot of the users in `range` with only the events in `times` that pass `matcher`.
@@ -69,6 +69,7 @@ fn list_rows_in(section: Section, rows: Range<usize>, times: &Range<Timestamp>) 
 struct RunMatcher<'a> {
     matcher: &'a Matcher,
     conditions: Vec<RunCondition<'a>>,
+    alternatives: Vec<Self>,
 }
 
 struct RunCondition<'a> {
@@ -85,7 +86,11 @@ impl<'a> RunMatcher<'a> {
             test: ValueTest::new(&condition.predicate),
             accepted_codes: Vec::new(),
         });
-        Self { matcher, conditions: conditions.collect() }
+        Self {
+            matcher,
+            conditions: conditions.collect(),
+            alternatives: matcher.alternatives.iter().map(Self::new).collect(),
+        }
     }
 
     fn retain_matches(&mut self, section: Section, rows: &mut Vec<usize>) -> Result<()> {
@@ -100,6 +105,16 @@ impl<'a> RunMatcher<'a> {
                 _ => {}
             }
         }
+        if !self.alternatives.is_empty() {
+            let candidates = std::mem::take(rows);
+            for alternative in &mut self.alternatives {
+                let mut matches = candidates.clone();
+                alternative.retain_matches(section, &mut matches)?;
+                rows.append(&mut matches);
+            }
+            rows.sort();
+            rows.dedup();
+        }
         Ok(())
     }
 }
@@ -108,12 +123,12 @@ impl RunCondition<'_> {
     /// Goes by the stored type, since the dataset's may have widened after the condition was validated.
     fn retain_matches(&mut self, section: Section, property_index: usize, rows: &mut Vec<usize>) -> Result<()> {
         let property = section.property(property_index)?;
-        match section.run().footer.dictionaries.get_stored_type(property_index) {
+        match section.run().get_value_type(property_index) {
             PropertyType::String => {
                 self.evaluate_dictionary(section.run(), property_index)?;
                 rows.retain(|&row| self.accepted_codes[property.values.get(row) as usize]);
             }
-            stored_type => rows.retain(|&row| self.test.accepts(read_number(property, stored_type, row))),
+            value_type => rows.retain(|&row| self.test.accepts(convert_number(property.get_decimal(row), value_type))),
         }
         Ok(())
     }
@@ -129,9 +144,9 @@ impl RunCondition<'_> {
     }
 }
 
-/// Returns the value in `row` of a property whose `property_type` is not `string`.
-pub(crate) fn read_number(property: PropertyView, property_type: PropertyType, row: usize) -> Scalar<'static> {
-    property.get_decimal(row).map_or(Scalar::Null, |number| match property_type {
+/// Returns the value of a `number` that a property of `property_type` stores.
+pub(crate) fn convert_number(number: Option<StoredDecimal>, property_type: PropertyType) -> Scalar<'static> {
+    number.map_or(Scalar::Null, |number| match property_type {
         PropertyType::Boolean => Scalar::Boolean(number.value != 0),
         PropertyType::Integer => Scalar::Number(Amount::from_integer(number.value.into())),
         _ => Scalar::Number(number.to_amount()),

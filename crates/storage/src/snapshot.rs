@@ -6,7 +6,7 @@ use userseq_model::{EventBatch, HashRange, Schema, Sequence};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
-use crate::{MergeInput, PackedColumn, Result, Run, Slice, StoreOptions};
+use crate::{DerivedProperty, MergeInput, PackedColumn, Result, Run, Slice, StoreOptions};
 
 /// A run, its rows that are hidden in one snapshot, and the hash range for which it is valid.
 #[derive(Clone, Debug)]
@@ -67,20 +67,22 @@ pub struct Snapshot {
     pub(crate) sequence: Sequence,
     pub(crate) hash_range: HashRange,
     pub(crate) runs: Arc<[RunView]>,
+    /// Those of the derived properties that the runs have.
+    pub(crate) _definitions: Arc<[Arc<DerivedProperty>]>,
 }
 
 impl Snapshot {
+    pub(crate) fn new(sequence: Sequence, hash_range: HashRange, runs: Arc<[RunView]>) -> Self {
+        Self { sequence, hash_range, runs, _definitions: Arc::default() }
+    }
+
     /// Builds an in-memory snapshot from `batches`, read as one bulk load.
     pub fn from_batches(schema: &Schema, batches: &[EventBatch]) -> Result<Self> {
         let slices: Vec<Slice> = batches.chunks(1).map(Slice::from_batches).collect::<Result<_>>()?;
         let inputs = MergeInput::from_slices(&slices);
         let plan = BuildPlan::for_load(schema, &inputs);
         let runs = plan.build_runs(HashRange::FULL, &StoreOptions::default(), None)?;
-        Ok(Self {
-            sequence: Sequence(1),
-            hash_range: HashRange::FULL,
-            runs: runs.into_iter().map(|(view, _)| view).collect(),
-        })
+        Ok(Self::new(Sequence(1), HashRange::FULL, runs.into_iter().map(|(view, _)| view).collect()))
     }
 
     /// Returns the hashes that the snapshot covers.

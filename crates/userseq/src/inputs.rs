@@ -75,6 +75,8 @@ impl InputArguments {
             partition_values: Vec::new(),
             timezone: self.timezone.clone(),
             replaced_range: None,
+            table_key: None,
+            drops_properties: false,
             rejected_rows: self.rejected_rows.as_deref().map(RejectedRows::create).transpose()?.map(Arc::new),
         })
     }

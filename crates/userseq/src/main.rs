@@ -5,6 +5,7 @@ mod commands;
 mod config_file;
 mod connection;
 mod directory_lock;
+mod download;
 mod fingerprint;
 mod host_list;
 mod inputs;

@@ -1,8 +1,8 @@
 """Client for userseq: exact funnels, retention, paths and attribution over per-user event sequences."""
 
-from userseq.client import Client, Commit, Dataset
+from userseq.client import Client, Commit, Dataset, Table
 from userseq.errors import DeliveryError, RequestError, TruncatedResultError, UnavailableError, UserseqError
-from userseq.matchers import Condition, Event, Exclusion, Property, Step, Touch, UserFilter
+from userseq.matchers import Buckets, Condition, Event, Exclusion, Extract, Property, Step, Touch, UserFilter
 from userseq.producer import Producer
 from userseq.queries import (
     Attribution,
@@ -14,11 +14,14 @@ from userseq.queries import (
     PositionWeights,
     Query,
     Retention,
+    Sample,
+    Users,
 )
 from userseq.result import Result
 
 __all__ = [
     "Attribution",
+    "Buckets",
     "Client",
     "Commit",
     "Condition",
@@ -27,6 +30,7 @@ __all__ = [
     "DeliveryError",
     "Event",
     "Exclusion",
+    "Extract",
     "Frequency",
     "Funnel",
     "HoldConstant",
@@ -38,10 +42,13 @@ __all__ = [
     "RequestError",
     "Result",
     "Retention",
+    "Sample",
     "Step",
+    "Table",
     "Touch",
     "TruncatedResultError",
     "UnavailableError",
     "UserFilter",
+    "Users",
     "UserseqError",
 ]

@@ -2,7 +2,7 @@
 
 import re
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Literal, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -32,17 +32,20 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
     return table.cast(pa.schema(fields))
 
 
-def infer_properties(table: pa.Table) -> dict[str, PropertyType]:
+def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) -> dict[str, PropertyType]:
     while any(pa.types.is_struct(field.type) for field in table.schema):
         table = table.flatten()
     # The server also reads `User ID` as `user_id`, unless the frame has both.
-    absent_keys = {name.replace("_", "") for name in KEY_COLUMNS if name not in table.schema.names}
+    absent_keys = {_fold_name(name) for name in key_columns if name not in table.schema.names}
     return {
         field.name: "unknown" if column.null_count == len(column) else _infer_property_type(field.type)
         for field, column in zip(table.schema, table.columns, strict=True)
-        if field.name not in KEY_COLUMNS + IGNORED_COLUMNS
-        and re.sub(r"[\s_-]", "", field.name.lower()) not in absent_keys
+        if field.name not in (*key_columns, *IGNORED_COLUMNS) and _fold_name(field.name) not in absent_keys
     }
+
+
+def _fold_name(name: str) -> str:
+    return re.sub(r"[\s_-]", "", name.lower())
 
 
 def _infer_property_type(column_type: pa.DataType) -> PropertyType:

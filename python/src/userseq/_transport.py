@@ -38,7 +38,15 @@ class Transport:
     def request_json(
         self, method: str, path: str, body: bytes | None = None, *, headers: Mapping[str, str] = {}, timeout: float
     ) -> dict[str, Any]:
-        """Return the JSON response, with fractions as `Decimal`. `timeout` bounds the wait for one node's answer."""
+        """Like `request_bytes`, for a JSON response. Fractions become `Decimal`."""
+        content = self.request_bytes(method, path, body, headers=headers, timeout=timeout)
+        response: dict[str, Any] = json.loads(content, parse_float=Decimal)
+        return response
+
+    def request_bytes(
+        self, method: str, path: str, body: bytes | None = None, *, headers: Mapping[str, str] = {}, timeout: float
+    ) -> bytes:
+        """Return the body of the response. `timeout` bounds the wait for one node's answer."""
         deadline = None
         backoff_seconds = FIRST_BACKOFF_SECONDS
         while True:
@@ -58,7 +66,9 @@ class Transport:
                     continue
                 if response.status not in RETRYABLE_STATUSES:
                     self._preferred_index = index
-                    return _parse_response(response)
+                    if not 200 <= response.status < 300:
+                        raise _parse_error(response)
+                    return response.data
                 failures.append(f"{self._urls[index]}: {_parse_error(response)}")
                 retry_after = response.headers.get("Retry-After", "")
                 retry_after_seconds = max(retry_after_seconds, int(retry_after) if retry_after.isdigit() else 0)
@@ -90,13 +100,6 @@ def _create_tls_context(token: str) -> ssl.SSLContext:
     except (ValueError, ssl.SSLError):
         raise ValueError("token is not a complete userseq token") from None
     return context
-
-
-def _parse_response(response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
-    if not 200 <= response.status < 300:
-        raise _parse_error(response)
-    body: dict[str, Any] = json.loads(response.data, parse_float=Decimal)
-    return body
 
 
 def _parse_error(response: urllib3.BaseHTTPResponse) -> RequestError:

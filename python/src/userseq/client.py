@@ -56,6 +56,16 @@ class Dataset:
     time_to_live: timedelta | None = None
 
 
+@dataclass(frozen=True)
+class Table:
+    """A lookup table, or with the key `user_id` a user table or an audience."""
+
+    name: str
+    key: str
+    columns: dict[str, PropertyType]
+    row_count: int
+
+
 class Client:
     """Talks to any of `urls`, and moves to the next when a node fails. Thread-safe.
 
@@ -111,9 +121,7 @@ class Client:
 
     def query(self, dataset: str, query: Query | Mapping[str, Any]) -> Result:
         """Run `query`. Unless it names a snapshot, it sees every commit that this client has waited for."""
-        fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
-        if dataset in self._written_sequences and not fields.keys() & {"snapshot", "min_snapshot"}:
-            fields["min_snapshot"] = self._written_sequences[dataset]
+        fields = self._convert_query(dataset, query)
         body, extra_seconds = encode_json(fields).encode(), _get_timeout_seconds(fields.get("timeout"))
         response = self._request("POST", f"{_get_path(dataset)}/query", body, extra_seconds=extra_seconds)
         for message in response.get("warnings", []):
@@ -150,22 +158,43 @@ class Client:
         request: dict[str, Any] = {"dataset": self._define_missing_dataset(dataset, table), "fingerprint": fingerprint}
         if replace_range is not None:
             request["replace"] = {"from": replace_range[0], "to": replace_range[1]}
-        body = encode_json(request).encode()
-        load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
-        if load["committed"]:
-            return self._record_commit(dataset, load["committed"])
-        load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
-        try:
-            if not load["finished_parts"]:
-                self._stage_table(f"{load_path}/parts/0", table)
-            commit_path = f"{load_path}/commit?on_conflict={quote(on_conflict)}"
-            commit = self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
-        except RequestError:
-            # The cluster also discards a load that stays idle.
-            with contextlib.suppress(UserseqError):
-                self._request("DELETE", load_path)
-            raise
-        return self._record_commit(dataset, commit)
+        return self._run_load(dataset, request, table, idempotency_key, on_conflict)
+
+    def put_table(
+        self,
+        dataset: str,
+        name: str,
+        frame: DataFrame,
+        *,
+        key: str,
+        on_conflict: Literal["fail", "keep-first"] = "fail",
+    ) -> int:
+        """Create or replace a table whose key column, `key`, is a property or `user_id`. Return its number of rows.
+
+        It fails if two rows have one key and other values, unless `on_conflict` is `"keep-first"`.
+        """
+        table = _frames.convert_to_table(frame)
+        request = {"table": {"name": name, "key": key, "columns": _frames.infer_properties(table, [key])}}
+        return self._run_load(dataset, request, table, None, on_conflict).inserted_count or 0
+
+    def save_audience(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> int:
+        """Create or replace an audience with all users of `Users` or of a query's `sample`. Return their number."""
+        path, body = _get_path(dataset, "audiences", name), encode_json(self._convert_query(dataset, query)).encode()
+        commit = self._request("PUT", path, body, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+        return self._record_commit(dataset, {**commit, "event_count": commit["row_count"]}).event_count
+
+    def list_tables(self, dataset: str) -> list[Table]:
+        tables = self._request("GET", _get_path(dataset, "tables"))["tables"]
+        return [Table(table["name"], table["key"], table["columns"], table["row_count"]) for table in tables]
+
+    def read_table(self, dataset: str, name: str) -> pa.Table:
+        """Return all rows of a table or an audience. The keys are strings."""
+        return self._download_table(f"{_get_path(dataset, 'tables', name, 'export')}?format=arrow")
+
+    def drop_table(self, dataset: str, name: str) -> int:
+        """Remove a table or an audience, and return the sequence of that commit."""
+        commit = self._request("DELETE", _get_path(dataset, "tables", name))
+        return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
     def create_producer(self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2) -> Producer:
         """Return a producer that commits a batch at `batch_size` events, or `linger_seconds` after its first."""
@@ -199,6 +228,35 @@ class Client:
     def is_purged(self, sequence: int) -> bool:
         """Return whether the bytes of the events that were deleted up to `sequence` have left every node's disk."""
         return bool(self._request("GET", f"/v1/cluster/purges/{sequence}")["is_complete"])
+
+    def _convert_query(self, dataset: str, query: Query | Mapping[str, Any]) -> dict[str, Any]:
+        fields: dict[str, Any] = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
+        if dataset in self._written_sequences and not fields.keys() & {"snapshot", "min_snapshot"}:
+            fields["min_snapshot"] = self._written_sequences[dataset]
+        return fields
+
+    def _download_table(self, path: str) -> pa.Table:
+        return pa.ipc.open_stream(self._transport.request_bytes("GET", path, timeout=self._request_timeout)).read_all()
+
+    def _run_load(
+        self, dataset: str, request: Mapping[str, Any], table: pa.Table, idempotency_key: str | None, on_conflict: str
+    ) -> Commit:
+        body = encode_json(request).encode()
+        load = self._request("POST", f"{_get_path(dataset)}/loads", body, headers=_build_key_header(idempotency_key))
+        if load["committed"]:
+            return self._record_commit(dataset, load["committed"])
+        load_path = f"{_get_path(dataset)}/loads/{load['load_id']}"
+        try:
+            if not load["finished_parts"]:
+                self._stage_table(f"{load_path}/parts/0", table)
+            commit_path = f"{load_path}/commit?on_conflict={quote(on_conflict)}"
+            commit = self._request("POST", commit_path, extra_seconds=LOAD_COMMIT_TIMEOUT_SECONDS)
+        except RequestError:
+            # The cluster also discards a load that stays idle.
+            with contextlib.suppress(UserseqError):
+                self._request("DELETE", load_path)
+            raise
+        return self._record_commit(dataset, commit)
 
     def _delete_events(self, dataset: str, request: Mapping[str, Any]) -> int:
         path, body = f"{_get_path(dataset)}/deletions", encode_json(request).encode()
@@ -250,8 +308,8 @@ class Client:
         return self._transport.request_json(method, path, body, headers=headers, timeout=timeout)
 
 
-def _get_path(dataset: str) -> str:
-    return f"/v1/datasets/{quote(dataset, safe='')}"
+def _get_path(dataset: str, *segments: str) -> str:
+    return "/v1/datasets/" + "/".join(quote(segment, safe="") for segment in (dataset, *segments))
 
 
 def _build_key_header(idempotency_key: str | None) -> dict[str, str]:

@@ -11,7 +11,7 @@ from userseq._json import FLATTENED
 Scalar: TypeAlias = str | int | float | Decimal | bool
 # A `timedelta`, or text such as "90s", "12h" or "30d".
 Duration: TypeAlias = timedelta | str
-# A `date`, a `datetime`, or text in RFC 3339.
+# A `date`, a `datetime`, or text in RFC 3339. A query also takes a relative time such as "today-7d".
 Instant: TypeAlias = date | str
 
 
@@ -78,20 +78,50 @@ def _list_values(values: Iterable[Scalar]) -> list[Scalar]:
 
 @dataclass(frozen=True)
 class Event:
-    """Matches the events of one or several types, or of any type, that pass all the conditions of `where`."""
+    """Matches the events of one or several types, or of any type, that pass all the conditions of `where`.
+
+    With `any`, an event must also match at least one of those.
+    """
 
     event: str | Sequence[str] | None = None
     where: Sequence[Condition] | None = None
+    any: Sequence["Event"] | None = None
 
 
 @dataclass(frozen=True)
 class UserFilter:
-    """Keeps the users whose number of matches in the query's range is within the bounds; by default at least one."""
+    """Keeps the users whose number of matches in the query's range is within the bounds; by default at least one.
+
+    With `from_` or `to`, matches are counted in that range instead. With `audience` or `not_audience`, only the events
+    of the users in or outside that audience match.
+    """
 
     event: Event = field(default=Event(), metadata=FLATTENED)
     _: KW_ONLY
     min_count: int | None = None
     max_count: int | None = None
+    from_: Instant | None = None
+    to: Instant | None = None
+    audience: str | None = None
+    not_audience: str | None = None
+
+
+@dataclass(frozen=True)
+class Extract:
+    """Computes the property `name`: the first capture group of the regex `extract` in `property`, or its match."""
+
+    name: str
+    property: str
+    extract: str
+
+
+@dataclass(frozen=True)
+class Buckets:
+    """Computes the property `name`: the interval between the increasing `buckets` that holds `property`."""
+
+    name: str
+    property: str
+    buckets: Sequence[int | float | Decimal]
 
 
 @dataclass(frozen=True)

@@ -2,15 +2,25 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
-from datetime import date
 from decimal import Decimal
 from typing import Any, ClassVar, Literal, TypeAlias
 
 from userseq._json import FLATTENED, convert_to_fields, encode_json
-from userseq.matchers import Duration, Event, Exclusion, Step, Touch, UserFilter
+from userseq.matchers import Buckets, Duration, Event, Exclusion, Extract, Instant, Step, Touch, UserFilter
 
 Interval: TypeAlias = Literal["day", "week", "month"]
 Model: TypeAlias = Literal["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"]
+
+
+@dataclass(frozen=True)
+class Sample:
+    """Asks for the users behind the number at the JSON pointer `cell` of the selected `rows`, less that at `minus`."""
+
+    cell: str
+    _: KW_ONLY
+    rows: Sequence[Mapping[str, Any]] | None = None
+    minus: str | None = None
+    limit: int | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -18,10 +28,12 @@ class Query:
     """The fields of every analysis. Dates and naive datetimes are in `timezone`; `to` is exclusive."""
 
     type: ClassVar[str]
-    from_: date | str | None = None
-    to: date | str | None = None
+    from_: Instant | None = None
+    to: Instant | None = None
     timezone: str | None = None
     user_filters: Sequence[UserFilter] | None = None
+    computed: Sequence[Extract | Buckets] | None = None
+    sample: Sample | None = None
     limit: int | None = None
     min_snapshot: int | None = None
     snapshot: int | None = None
@@ -146,3 +158,11 @@ class Frequency(Query):
     conversion: Event | None = None
     max_frequency: int | None = None
     breakdown: Sequence[str] | None = None
+
+
+@dataclass(frozen=True)
+class Users(Query):
+    """Lists the users who have the most `events`. As the query of an audience, it selects all who have any."""
+
+    type = "users"
+    events: Event | None = None

@@ -105,4 +105,7 @@ define_commands![
     WidenDataset,
     RecordLoadReport,
     BeginReplacement,
+    BeginTableLoad,
+    DropTable,
+    ChangeReport,
 ];

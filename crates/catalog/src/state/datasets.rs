@@ -138,6 +138,7 @@ impl PutDataset {
             }
             dataset.schema.add_property(name, *property_type)?;
         }
+        state.check_table_prefixes(&dataset)?;
         let dataset = Arc::new(dataset);
         state.datasets.insert(self.name.clone(), dataset.clone());
         Ok(dataset)

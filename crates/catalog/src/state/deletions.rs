@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_model::{DeletionFilter, Error, Timestamp};
+use userseq_model::{DeletionFilter, Error, Timestamp, USER_KEY};
 
 use super::{
     CatalogState, Dataset, DatasetId, IdempotencyKey, LoadId, LoadStatus, LogRecord, Proposal, Replacement, Sequence,
@@ -155,8 +155,13 @@ impl CatalogState {
         self.deletions.insert(sequence, deletion);
     }
 
-    /// Commits the removal of `dataset`, and aborts its uncommitted loads.
+    /// Commits the removal of `dataset` with its tables, and aborts its uncommitted loads.
     pub(super) fn drop_dataset(&mut self, dataset: Dataset, key: Option<IdempotencyKey>) -> Sequence {
+        for storage in self.list_storages(dataset.id, |_| true) {
+            self.drop_dataset(storage, None);
+        }
+        self.tables.remove(&dataset.id);
+        self.reports.remove(&dataset.id);
         remove_where(&mut self.loads, |load| {
             load.dataset_id == dataset.id && !matches!(load.status, LoadStatus::Committed(_))
         });
@@ -199,7 +204,7 @@ impl CatalogState {
     }
 }
 
-/// Deletes the matching events of all earlier commits. Repeating it returns the same sequence.
+/// Deletes the matching events of all earlier commits, and erased users from user tables. Repeating it returns the same sequence.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DeleteEvents {
     /// The dataset of the events.
@@ -218,6 +223,11 @@ impl Proposal for DeleteEvents {
             return Ok(sequence);
         }
         let dataset = Dataset::clone(state.get_dataset_by_id(self.dataset_id)?);
+        if matches!(*self.filter, DeletionFilter::Users(_)) {
+            for storage in state.list_storages(dataset.id, |table| table.key == USER_KEY && table.sequences.is_some()) {
+                state.commit_deletion(storage, Some(self.filter.clone()), None);
+            }
+        }
         Ok(state.commit_deletion(dataset, Some(self.filter.clone()), Some(self.key)))
     }
 }

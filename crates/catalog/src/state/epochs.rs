@@ -105,6 +105,7 @@ impl Proposal for CloseEpoch {
 
     fn apply(&self, state: &mut CatalogState) -> Result<(), Rejection> {
         state.clock += self.elapsed;
+        state.drop_unused_tables();
         let watermark = self.watermark.max(state.get_newest_watermark());
         if state.last_sequence > state.closed_sequence {
             let (sequence, hash) = (state.last_sequence, state.hash_open_commits());

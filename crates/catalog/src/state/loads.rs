@@ -106,6 +106,11 @@ impl CatalogState {
         }
     }
 
+    /// Returns the load that was begun with `key`, whatever its input.
+    pub(super) fn find_load(&self, key: IdempotencyKey) -> Option<&Arc<Load>> {
+        self.loads.values().find(|load| key.get_name_range().contains(&load.key))
+    }
+
     fn touch_load(&mut self, id: LoadId) -> Result<&mut Load, Error> {
         self.get_load(id)?;
         let load = Arc::make_mut(&mut self.loads[&id]);
@@ -130,7 +135,7 @@ impl Proposal for BeginLoad {
     fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
         let &Self { dataset_id, key } = self;
         state.get_dataset_by_id(dataset_id)?;
-        if let Some(load) = state.loads.values().find(|load| key.get_name_range().contains(&load.key)).cloned() {
+        if let Some(load) = state.find_load(key).cloned() {
             if !key.conflicts_with(load.key) {
                 return Ok(Arc::new(state.touch_load(load.id)?.clone()));
             }
@@ -269,6 +274,7 @@ impl Proposal for CommitLoad {
         state.touch_load(load_id)?.status = LoadStatus::Committed(sequence);
         state.log.insert(sequence, LogRecord::Load(load_id));
         state.record_replacement(sequence, load_id)?;
+        state.publish_table(dataset_id, sequence)?;
         Ok(sequence)
     }
 }

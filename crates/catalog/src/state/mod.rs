@@ -23,7 +23,9 @@ mod members;
 mod offsets;
 mod placement;
 mod replacements;
+mod reports;
 mod revocations;
+mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -50,7 +52,9 @@ pub use offsets::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
 pub use replacements::*;
+pub use reports::*;
 pub use revocations::*;
+pub use tables::*;
 pub use userseq_model::Sequence;
 
 /// The position of an entry in the Raft log.
@@ -134,6 +138,12 @@ pub struct CatalogState {
     /// What the loads that replace a time range delete. Read it with [`Self::find_replacement`].
     #[serde(default)]
     replacements: OrdMap<LoadId, Replacement>,
+    /// The contents of all tables, by their storage dataset. Read them with [`Self::list_tables`].
+    #[serde(default)]
+    tables: OrdMap<DatasetId, StoredTable>,
+    /// The saved queries of each dataset, by name.
+    #[serde(default)]
+    reports: OrdMap<DatasetId, OrdMap<String, Arc<Report>>>,
 }
 
 impl CatalogState {

@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    CatalogError, CatalogState, CommitLoad, LoadId, Partition, RecordLoadReport, Rejection, SealLoad,
+    CatalogError, CatalogState, CommitLoad, LoadId, Partition, RecordLoadReport, Rejection, SealLoad, StoredTable,
 };
-use userseq_model::{DuplicateCounts, Error, LoadReport, Result, Timestamp};
+use userseq_model::{
+    ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
+    USER_KEY,
+};
 
 use super::{CommitOptions, LoadReceipt};
 use crate::context::{Context, create_unavailable_error};
@@ -74,7 +77,10 @@ async fn propose_commit(
     options: CommitOptions,
 ) -> Result<bool> {
     let (counts, replaced_count) = sum_counts(polls);
-    counts.check_policy(options.on_conflict)?;
+    match state.find_stored_table(state.get_load(load_id)?.dataset_id) {
+        Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
+        None => counts.check_policy(options.on_conflict)?,
+    }
     context
         .catalog
         .propose(RecordLoadReport { load_id, report: Arc::new(LoadReport::new(&counts, replaced_count)) })
@@ -88,6 +94,25 @@ async fn propose_commit(
         Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(false),
         outcome => Ok(outcome.map(|_| true)?),
     }
+}
+
+/// Unlike events, no two rows of a table may conflict.
+fn check_table_rows(table: &StoredTable, counts: TypeCounts, on_conflict: ConflictPolicy) -> Result<()> {
+    let TypeCounts { row_count, duplicate_count, conflict_count, conflict } = counts;
+    if let Some(conflict) = conflict.filter(|_| on_conflict == ConflictPolicy::Fail) {
+        let message = format!(
+            "{conflict_count} rows repeat the key of an earlier row with other values; for example, {conflict}. Remove \
+             them, or keep the first row of each key with --on-conflict keep-first (on_conflict in HTTP and Python)"
+        );
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    let key_count = row_count - duplicate_count - conflict_count;
+    if table.key != USER_KEY && key_count > MAX_LOOKUP_KEY_COUNT {
+        let message =
+            format!("the table has {key_count} keys, and the limit of a lookup table is {MAX_LOOKUP_KEY_COUNT}");
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    Ok(())
 }
 
 /// Returns the load's rows and the number of events that it replaces, from one store of each hash range.

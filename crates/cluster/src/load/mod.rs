@@ -76,7 +76,7 @@ pub struct CommitOptions {
 }
 
 impl LoadHandle {
-    fn new(state: &CatalogState, load: &Load) -> Self {
+    pub(crate) fn new(state: &CatalogState, load: &Load) -> Self {
         let committed = LoadReceipt::find(state, load);
         let (finished_parts, finished_attempts) =
             load.parts.iter().map(|(number, part)| (*number, part.attempt)).unzip();

@@ -54,6 +54,9 @@ pub(crate) async fn stage_slice(
     let cut_slice = move || {
         slice.validate(&dataset.schema)?;
         check_replaced_range(&job_state, load_id, &slice)?;
+        if job_state.find_stored_table(dataset.id).is_some() && !slice.has_only_table_rows()? {
+            return Err(StorageError::Invalid("its events are not the stored rows of a table".to_owned()));
+        }
         let row_count = slice.row_count() as u64;
         Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, load_id, address, &slice)? }))
     };

@@ -53,8 +53,8 @@ impl Request for ForwardedQuery {
 
 pub(super) struct Executor {
     context: Arc<Context>,
-    tree: Arc<Tree>,
-    admission: Arc<Admission>,
+    pub tree: Arc<Tree>,
+    pub admission: Arc<Admission>,
     /// The executions that run here. They never forward, so forwarded queries cannot wait for each other.
     executions: SharedExecutions,
     recent_answers: Arc<RecentAnswers>,

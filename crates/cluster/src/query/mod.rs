@@ -9,6 +9,7 @@
 mod admission;
 mod admission_queue;
 mod answer;
+mod audiences;
 mod balancer;
 mod calls;
 mod executor;
@@ -23,6 +24,7 @@ mod scan_slots;
 mod scanner;
 mod sharing;
 mod speeds;
+mod tables;
 mod takeover;
 mod tree;
 
@@ -31,11 +33,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
-use userseq_catalog::{CatalogState, DatasetId, PublishedSnapshot, Sequence};
+use userseq_catalog::{CatalogState, Dataset, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
-use userseq_model::{Error, ErrorCode, Query, Result, get_lag_seconds};
+use userseq_model::query::Scope;
+use userseq_model::{Error, ErrorCode, Query, Result, Table, get_lag_seconds};
 
 pub use self::answer::Answer;
+pub(crate) use self::audiences::UserListing;
 pub(crate) use self::balancer::predict_scanned_ranges;
 use self::executor::{Executor, PinnedQuery, get_snapshot};
 pub(crate) use self::plan::subtract_ranges;
@@ -81,29 +85,10 @@ impl Coordinator {
     /// Answers `query_json` over `dataset`. Dropping the future cancels the query on every node.
     pub async fn query(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
         let start = Instant::now();
-        self.context.catalog.check_ready()?;
-        let query_json = Arc::from(query_json);
-        let (dataset_id, request) = self.prepare_query(dataset, &query_json).await?;
+        let pinned = self.pin_query(dataset, query_json, start).await?;
+        let request = Arc::clone(&pinned.first_request);
         let query = request.query();
-        let deadline = start + query.timeout;
-        let snapshot = timeout_at(deadline, self.pin_snapshot(query)).await.map_err(|_| {
-            let published = self.context.catalog.get_state().published.sequence;
-            describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
-        })??;
-        // The snapshot may hold values of a type that has widened since the query was parsed.
-        let state = self.context.catalog.get_state();
-        let is_schema_current = state.get_dataset(dataset).is_ok_and(|current| current.schema == *request.schema());
-        let (dataset_id, request) = match is_schema_current {
-            true => (dataset_id, Arc::clone(&request)),
-            false => self.prepare_query(dataset, &query_json).await?,
-        };
-
-        let published = self.context.catalog.get_state().published;
-        let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(published));
-        let completeness = self.context.catalog.get_state().get_completeness(dataset_id, snapshot);
-        let first_request = Arc::clone(&request);
-        let pinned = PinnedQuery { dataset_id, query_json, first_request, snapshot, completeness, oldest_snapshot };
-        let response = timeout_at(deadline, self.join_or_execute(pinned, start)).await;
+        let response = timeout_at(start + query.timeout, self.join_or_execute(pinned, start)).await;
         let response = response.map_err(|_| describe_timeout(query, "the scan did not finish"))??;
         if query.snapshot.is_none() {
             self.retainer.retain_snapshot(&response);
@@ -113,31 +98,72 @@ impl Coordinator {
         Ok(response)
     }
 
-    /// A dataset or property may have been created through another node a moment ago, so an error is confirmed
+    /// Validates a query that arrived at `start`, and chooses its snapshot.
+    async fn pin_query(&self, dataset: &str, query_json: &str, start: Instant) -> Result<PinnedQuery> {
+        self.context.catalog.check_ready()?;
+        let query_json = Arc::from(query_json);
+        let (dataset_id, request) = self.prepare_query(dataset, &query_json).await?;
+        let query = request.query();
+        let snapshot = timeout_at(start + query.timeout, self.pin_snapshot(query)).await.map_err(|_| {
+            let published = self.context.catalog.get_state().published.sequence;
+            describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
+        })??;
+        let state = self.context.catalog.get_state();
+        let dataset_id = state.get_dataset(dataset).map_or(dataset_id, |current| current.id);
+        let first_request = self.update_request(dataset_id, &query_json, &request, snapshot.sequence).await?;
+        let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(state.published));
+        let completeness = state.get_completeness(dataset_id, snapshot);
+        Ok(PinnedQuery { dataset_id, query_json, first_request, snapshot, completeness, oldest_snapshot })
+    }
+
+    /// A dataset, property or table may have been created through another node a moment ago, so an error is confirmed
     /// against a fresh state.
     async fn prepare_query(&self, dataset: &str, query_json: &Arc<str>) -> Result<(DatasetId, Arc<ScanRequest>)> {
-        let error = match self.parse_query(&self.context.catalog.get_state(), dataset, query_json).await {
+        let prepare = async |state: Arc<CatalogState>| {
+            let dataset = state.get_dataset(dataset)?;
+            let sequence = Query::peek_snapshot(query_json).filter(|sequence| state.find_snapshot(*sequence).is_some());
+            let tables = state.list_tables(dataset.id, sequence.unwrap_or(state.last_sequence));
+            Ok((dataset.id, self.parse_query(dataset.clone(), tables, query_json).await?))
+        };
+        let error: Error = match prepare(self.context.catalog.get_state()).await {
             Err(error) => error,
             prepared => return prepared,
         };
-        let state = self.context.refresh_state().await.map_err(|failure| failure.with_context(error))?;
-        self.parse_query(&state, dataset, query_json).await
+        prepare(self.context.refresh_state().await.map_err(|failure| failure.with_context(error))?).await
+    }
+
+    /// Returns `request`, or a new one if the snapshot `sequence` has other tables or may hold values of a wider type.
+    async fn update_request(
+        &self,
+        dataset_id: DatasetId,
+        query_json: &Arc<str>,
+        request: &Arc<ScanRequest>,
+        sequence: Sequence,
+    ) -> Result<Arc<ScanRequest>> {
+        let state = self.context.catalog.get_state();
+        let (dataset, tables) = (state.get_dataset_by_id(dataset_id)?, state.list_tables(dataset_id, sequence));
+        if dataset.schema == *request.schema() && request.tables().iter().all(|table| tables.contains(table)) {
+            return Ok(Arc::clone(request));
+        }
+        self.parse_query(dataset.clone(), tables, query_json).await
     }
 
     async fn parse_query(
         &self,
-        state: &CatalogState,
-        dataset: &str,
+        dataset: Arc<Dataset>,
+        tables: Vec<Arc<Table>>,
         query_json: &Arc<str>,
-    ) -> Result<(DatasetId, Arc<ScanRequest>)> {
-        let (dataset, query_json) = (Arc::clone(state.get_dataset(dataset)?), Arc::clone(query_json));
-        let [high, low] = [(); 2].map(|()| u128::from(self.context.environment().generate_random()));
-        let max_partial_bytes = self.context.config.get_partial_byte_limit();
+    ) -> Result<Arc<ScanRequest>> {
+        let (environment, query_json) = (self.context.environment(), Arc::clone(query_json));
+        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
+        let (max_partial_bytes, now) =
+            (self.context.config.get_partial_byte_limit(), Some(environment.get_wall_time()));
         let parse = move || {
-            let request = ScanRequest::new(high << 64 | low, &query_json, &dataset.schema)?;
-            Ok((dataset.id, request.with_max_partial_bytes(max_partial_bytes).into()))
+            let scope = Scope { schema: &dataset.schema, tables: &tables, now };
+            let request = ScanRequest::new_in_scope(high << 64 | low, &query_json, scope)?;
+            Ok(request.with_max_partial_bytes(max_partial_bytes).into())
         };
-        self.context.environment().run_blocking(parse).await
+        environment.run_blocking(parse).await
     }
 
     async fn pin_snapshot(&self, query: &Query) -> Result<PublishedSnapshot> {
@@ -185,6 +211,9 @@ impl Coordinator {
                     let _ = tokio::join!(biased; tokio::time::sleep(delay), refresh);
                     pinned.snapshot = self.pin_snapshot(pinned.first_request.query()).await?;
                     pinned.oldest_snapshot = pinned.snapshot;
+                    let PinnedQuery { dataset_id, query_json, first_request, snapshot, .. } = &pinned;
+                    pinned.first_request =
+                        self.update_request(*dataset_id, query_json, first_request, snapshot.sequence).await?;
                     pinned.completeness =
                         self.context.catalog.get_state().get_completeness(pinned.dataset_id, pinned.snapshot);
                 }

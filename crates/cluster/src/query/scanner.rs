@@ -18,6 +18,7 @@ use super::helping::{FinishedScan, Offer, ScanHistory};
 use super::plan::{Share, coalesce_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots};
+use super::tables::TableReader;
 use crate::context::Context;
 use crate::replica::Replicas;
 
@@ -34,6 +35,7 @@ pub(super) struct Scanner {
     replicas: Arc<Replicas>,
     engine: Arc<Engine>,
     slots: ScanSlots,
+    tables: Arc<TableReader>,
     /// The scans that may be shortened, by id.
     controls: Mutex<BTreeMap<u64, ScanControl>>,
     history: Mutex<ScanHistory>,
@@ -63,6 +65,7 @@ impl Scanner {
         context.environment().spawn(evict_idle_outputs(Arc::clone(&engine)));
         Self {
             context: Arc::clone(context),
+            tables: TableReader::start(context, replicas.clone(), engine.memory_pool().clone()),
             replicas,
             engine,
             slots: ScanSlots::new(),
@@ -113,6 +116,8 @@ impl Scanner {
     pub async fn scan(&self, round: &Round, scan_id: u64, share: Share) -> Result<Aggregate, Failure> {
         let (start, ranges) = (Instant::now(), &share.ranges);
         let mut sources = self.pin_sources(round, ranges).await?;
+        let request = self.tables.add_rows(&round.request, round.sequence, &sources, CATCH_UP_TIMEOUT).await?;
+        let round = &Round { request, ..round.clone() };
         let snapshot_time = start.elapsed();
         let slot = self.slots.acquire_slot(round.priority, round.arrival_time).await.map_err(Failure::Node)?;
         let slot_time = start.elapsed() - snapshot_time;

@@ -58,6 +58,11 @@ impl Tree {
         Ok((aggregate.partial, aggregate.cost))
     }
 
+    /// Returns the aggregate of the users in `range`, which `shares` must tile.
+    pub async fn gather_range(&self, round: &Round, shares: &[Share], range: HashRange) -> Result<Partial> {
+        Ok(self.gather_shares(round, shares, Exclusions::new()).await?.check_tiling(&[range])?.partial)
+    }
+
     /// Returns the top groups of the slice that `round` asks for. `index` selects among the nodes that this one calls.
     pub async fn call_reducer(&self, round: &Round, shares: &[Share], index: usize) -> Result<Aggregate> {
         let mut calls = self.planner.plan_calls(round, shares, &Exclusions::new())?;

@@ -237,7 +237,9 @@ impl Replicas {
     fn get_snapshot_floor(&self, state: &CatalogState, dataset_id: DatasetId) -> Sequence {
         let mut pins = self.pins.lock();
         pins.retain(|_, (_, expiry_time)| *expiry_time > Instant::now());
-        let pinned_sequences = pins.range((dataset_id, 0)..=(dataset_id, u64::MAX)).map(|(_, (sequence, _))| *sequence);
+        // A pin of a dataset covers its tables.
+        let pins = [dataset_id, state.get_owner_id(dataset_id)].map(|id| pins.range((id, 0)..=(id, u64::MAX)));
+        let pinned_sequences = pins.into_iter().flatten().map(|(_, (sequence, _))| *sequence);
         pinned_sequences.chain(state.iter_replacement_bases(dataset_id)).fold(state.get_snapshot_floor(), Sequence::min)
     }
 

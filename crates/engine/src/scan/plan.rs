@@ -138,7 +138,7 @@ impl Plan {
         };
         let filter_selections = query.user_filters.iter().map(|filter| Selection {
             is_required: *filter.counts.start() > 0,
-            ..Selection::new(&filter.matcher, query.range.clone())
+            ..Selection::new(&filter.matcher, filter.range.clone())
         });
         reads.selections.extend(filter_selections);
         let build_calendar = |interval| {

@@ -1,5 +1,6 @@
 //! Converts events to Arrow record batches, for Parquet files and Arrow streams.
 
+use std::io::Write;
 use std::sync::Arc;
 
 use arrow_array::builder::StringBuilder;
@@ -8,7 +9,9 @@ use arrow_array::{
     TimestampMicrosecondArray, UInt32Array, new_null_array,
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer};
+use arrow_ipc::writer::StreamWriter;
 use arrow_schema::{DataType, Field, SchemaRef, TimeUnit};
+use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use userseq_model::{Amount, DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, PropertyType, Schema};
@@ -16,18 +19,57 @@ use userseq_model::{Amount, DictionaryColumn, EventBatch, Id, IdColumn, Property
 use super::WriteOptions;
 use crate::arrow::{EVENT_ORDER_KEY, get_dictionary_type, infer_property_type};
 use crate::names::Reserved;
-use crate::{Error, Result};
+use crate::{Error, Format, Result};
 
 /// A `decimal` that was widened from an `integer` can have 19 digits before the point.
 const DECIMAL_TYPE: DataType = DataType::Decimal128(19 + Amount::PLACE_COUNT as u8, Amount::PLACE_COUNT as i8);
 const TIMEZONE: &str = "UTC";
 
-pub(super) fn get_parquet_properties() -> WriterProperties {
+fn get_parquet_properties() -> WriterProperties {
     WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_column_dictionary_enabled(Reserved::Timestamp.name().into(), false)
         .set_column_dictionary_enabled(Reserved::EventId.name().into(), false)
         .build()
+}
+
+/// Returns the Arrow schema of a file with `fields`. Its metadata has the event order, and marks the file as an export.
+pub(super) fn create_schema(fields: Vec<Field>, schema: &Schema) -> SchemaRef {
+    let metadata = [(EVENT_ORDER_KEY.to_owned(), serde_json::Value::from(schema.event_order.clone()).to_string())];
+    Arc::new(arrow_schema::Schema::new_with_metadata(fields, std::collections::HashMap::from(metadata)))
+}
+
+/// Writes record batches as a Parquet file or an Arrow stream.
+pub(super) enum BinaryWriter<W: Write + Send> {
+    Parquet(Box<ArrowWriter<W>>),
+    Arrow(Box<StreamWriter<W>>),
+}
+
+impl<W: Write + Send> BinaryWriter<W> {
+    pub(super) fn new(output: W, format: Format, schema: SchemaRef) -> Result<Self> {
+        Ok(if format == Format::Parquet {
+            let writer = ArrowWriter::try_new(output, schema, Some(get_parquet_properties()));
+            Self::Parquet(Box::new(writer.map_err(Error::from_write)?))
+        } else {
+            Self::Arrow(Box::new(StreamWriter::try_new(output, &schema).map_err(Error::from_write)?))
+        })
+    }
+
+    pub(super) fn write(&mut self, batch: &RecordBatch) -> Result<()> {
+        match self {
+            Self::Parquet(writer) => writer.write(batch).map_err(Error::from_write),
+            Self::Arrow(writer) => writer.write(batch).map_err(Error::from_write),
+        }
+    }
+
+    pub(super) fn finish(self) -> Result<W> {
+        let mut output = match self {
+            Self::Parquet(writer) => writer.into_inner().map_err(Error::from_write)?,
+            Self::Arrow(writer) => writer.into_inner().map_err(Error::from_write)?,
+        };
+        output.flush().map_err(Error::from_write)?;
+        Ok(output)
+    }
 }
 
 pub(super) struct RecordBatchEncoder {
@@ -57,9 +99,7 @@ impl RecordBatchEncoder {
             };
             Field::new(&property.name, data_type, true)
         }));
-        let metadata = [(EVENT_ORDER_KEY.to_owned(), serde_json::Value::from(schema.event_order.clone()).to_string())];
-        let metadata = std::collections::HashMap::from(metadata);
-        Self { arrow_schema: Arc::new(arrow_schema::Schema::new_with_metadata(fields, metadata)), options }
+        Self { arrow_schema: create_schema(fields, schema), options }
     }
 
     pub(super) fn arrow_schema(&self) -> SchemaRef {

@@ -1,15 +1,15 @@
 //! Writes events in each format, so that reading them back under the same schema gives the same events.
 
 mod arrow;
+mod rows;
 mod text;
 
 use std::io::Write;
 
-use arrow_ipc::writer::StreamWriter;
-use parquet::arrow::ArrowWriter;
 use userseq_model::{EventBatch, Schema};
 
-use self::arrow::RecordBatchEncoder;
+use self::arrow::{BinaryWriter, RecordBatchEncoder};
+pub use self::rows::RowWriter;
 use self::text::TextWriter;
 use crate::{Error, Format, Result};
 
@@ -26,8 +26,7 @@ pub struct WriteOptions {
 pub struct EventWriter<W: Write + Send>(Encoder<W>);
 
 enum Encoder<W: Write + Send> {
-    Parquet(RecordBatchEncoder, Box<ArrowWriter<W>>),
-    Arrow(RecordBatchEncoder, Box<StreamWriter<W>>),
+    Binary(RecordBatchEncoder, BinaryWriter<W>),
     Text(TextWriter<W>),
 }
 
@@ -35,16 +34,10 @@ impl<W: Write + Send> EventWriter<W> {
     /// Writes the header of `format` to `output`, which needs no buffering.
     pub fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> Result<Self> {
         Ok(Self(match format {
-            Format::Parquet => {
+            Format::Parquet | Format::Arrow => {
                 let encoder = RecordBatchEncoder::new(schema, options);
-                let writer =
-                    ArrowWriter::try_new(output, encoder.arrow_schema(), Some(self::arrow::get_parquet_properties()));
-                Encoder::Parquet(encoder, Box::new(writer.map_err(Error::from_write)?))
-            }
-            Format::Arrow => {
-                let encoder = RecordBatchEncoder::new(schema, options);
-                let writer = StreamWriter::try_new(output, &encoder.arrow_schema()).map_err(Error::from_write)?;
-                Encoder::Arrow(encoder, Box::new(writer))
+                let writer = BinaryWriter::new(output, format, encoder.arrow_schema())?;
+                Encoder::Binary(encoder, writer)
             }
             Format::Csv | Format::Ndjson => {
                 Encoder::Text(TextWriter::new(output, format, schema, options).map_err(Error::from_write)?)
@@ -55,21 +48,17 @@ impl<W: Write + Send> EventWriter<W> {
     /// Appends the events of `batch`.
     pub fn write(&mut self, batch: &EventBatch) -> Result<()> {
         match &mut self.0 {
-            Encoder::Parquet(encoder, writer) => writer.write(&encoder.encode(batch)?).map_err(Error::from_write),
-            Encoder::Arrow(encoder, writer) => writer.write(&encoder.encode(batch)?).map_err(Error::from_write),
+            Encoder::Binary(encoder, writer) => writer.write(&encoder.encode(batch)?),
             Encoder::Text(writer) => writer.write(batch).map_err(Error::from_write),
         }
     }
 
     /// Writes the footer, flushes the output and returns it.
     pub fn finish(self) -> Result<W> {
-        let mut output = match self.0 {
-            Encoder::Parquet(_, writer) => writer.into_inner().map_err(Error::from_write)?,
-            Encoder::Arrow(_, writer) => writer.into_inner().map_err(Error::from_write)?,
-            Encoder::Text(writer) => writer.into_inner(),
-        };
-        output.flush().map_err(Error::from_write)?;
-        Ok(output)
+        match self.0 {
+            Encoder::Binary(_, writer) => writer.finish(),
+            Encoder::Text(writer) => writer.lines.finish().map_err(Error::from_write),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use jiff::fmt::temporal::DateTimePrinter;
-use userseq_model::{EventBatch, Id, PropertyColumn, Schema, StoredDecimal, Timestamp};
+use userseq_model::{Amount, EventBatch, Id, PropertyColumn, Schema, Timestamp};
 
 use super::{WriteOptions, get_occurrence};
 use crate::Format;
@@ -15,54 +15,39 @@ const BUFFER_BYTES: usize = 256 << 10;
 
 /// A value that is not null.
 #[derive(Clone, Copy)]
-enum Field<'a> {
+pub(super) enum Field<'a> {
     Text(&'a str),
     IntegerId(u64),
     Timestamp(Timestamp),
     Integer(i64),
-    Decimal(StoredDecimal),
+    Decimal(Amount),
     Boolean(bool),
 }
 
-pub(super) struct TextWriter<W> {
+/// Writes a header and rows of fields.
+pub(super) struct LineWriter<W> {
     output: W,
     is_csv: bool,
-    options: WriteOptions,
-    property_names: Vec<String>,
     /// The `"name":` of each column.
     json_keys: Vec<String>,
 }
 
-impl<W: Write> TextWriter<W> {
-    pub(super) fn new(mut output: W, format: Format, schema: &Schema, options: WriteOptions) -> io::Result<Self> {
-        let property_names: Vec<String> = schema.properties.iter().map(|property| property.name.clone()).collect();
-        let reserved =
-            Reserved::ALL.into_iter().filter(|&reserved| reserved != Reserved::Occurrence || options.occurrence_column);
-        let header: Vec<&str> =
-            reserved.map(|reserved| reserved.name()).chain(property_names.iter().map(String::as_str)).collect();
-        if format == Format::Csv {
-            let mut line = Vec::new();
-            write_csv_row(&mut line, header.iter().map(|name| Some(Field::Text(name))))?;
-            output.write_all(&line)?;
-        }
+impl<W: Write> LineWriter<W> {
+    pub(super) fn new(output: W, format: Format, header: &[&str]) -> io::Result<Self> {
         let json_keys = header.iter().map(|&name| format!("{}:", serde_json::Value::from(name))).collect();
-        Ok(Self { output, is_csv: format == Format::Csv, options, property_names, json_keys })
+        let mut writer = Self { output, is_csv: format == Format::Csv, json_keys };
+        if writer.is_csv {
+            writer.write_rows([header.iter().map(|name| Some(Field::Text(name)))])?;
+        }
+        Ok(writer)
     }
 
-    pub(super) fn write(&mut self, batch: &EventBatch) -> io::Result<()> {
-        let columns: Vec<_> = self.property_names.iter().map(|name| batch.find_property(name)).collect();
+    pub(super) fn write_rows<'a>(
+        &mut self,
+        rows: impl IntoIterator<Item = impl Iterator<Item = Option<Field<'a>>>>,
+    ) -> io::Result<()> {
         let mut buffer = Vec::new();
-        for row in 0..batch.len() {
-            let keys = [
-                get_id_field(batch.user_ids.get(row)),
-                Some(Field::Timestamp(batch.timestamps[row])),
-                batch.event_types.get(row).map(Field::Text),
-                get_id_field(batch.event_ids.get(row)),
-            ];
-            let occurrence =
-                self.options.occurrence_column.then(|| Some(Field::Integer(get_occurrence(batch, row).into())));
-            let properties = columns.iter().map(|column| get_property_field((*column)?, row));
-            let fields = keys.into_iter().chain(occurrence).chain(properties);
+        for fields in rows {
             if self.is_csv {
                 write_csv_row(&mut buffer, fields)?
             } else {
@@ -76,8 +61,42 @@ impl<W: Write> TextWriter<W> {
         self.output.write_all(&buffer)
     }
 
-    pub(super) fn into_inner(self) -> W {
-        self.output
+    pub(super) fn finish(mut self) -> io::Result<W> {
+        self.output.flush().map(|()| self.output)
+    }
+}
+
+/// Writes events.
+pub(super) struct TextWriter<W> {
+    pub lines: LineWriter<W>,
+    options: WriteOptions,
+    property_names: Vec<String>,
+}
+
+impl<W: Write> TextWriter<W> {
+    pub(super) fn new(output: W, format: Format, schema: &Schema, options: WriteOptions) -> io::Result<Self> {
+        let property_names: Vec<String> = schema.properties.iter().map(|property| property.name.clone()).collect();
+        let reserved =
+            Reserved::ALL.into_iter().filter(|&reserved| reserved != Reserved::Occurrence || options.occurrence_column);
+        let header: Vec<&str> =
+            reserved.map(|reserved| reserved.name()).chain(property_names.iter().map(String::as_str)).collect();
+        Ok(Self { lines: LineWriter::new(output, format, &header)?, options, property_names })
+    }
+
+    pub(super) fn write(&mut self, batch: &EventBatch) -> io::Result<()> {
+        let columns: Vec<_> = self.property_names.iter().map(|name| batch.find_property(name)).collect();
+        self.lines.write_rows((0..batch.len()).map(|row| {
+            let keys = [
+                get_id_field(batch.user_ids.get(row)),
+                Some(Field::Timestamp(batch.timestamps[row])),
+                batch.event_types.get(row).map(Field::Text),
+                get_id_field(batch.event_ids.get(row)),
+            ];
+            let occurrence =
+                self.options.occurrence_column.then(|| Some(Field::Integer(get_occurrence(batch, row).into())));
+            let properties = columns.iter().map(move |column| get_property_field((*column)?, row));
+            keys.into_iter().chain(occurrence).chain(properties)
+        }))
     }
 }
 
@@ -93,7 +112,7 @@ fn get_property_field(column: &PropertyColumn, row: usize) -> Option<Field<'_>> 
     match column {
         PropertyColumn::String(strings) => strings.get(row).map(Field::Text),
         PropertyColumn::Integer(numbers) => numbers.get(row).map(Field::Integer),
-        PropertyColumn::Decimal(numbers) => numbers.get_decimal(row).map(Field::Decimal),
+        PropertyColumn::Decimal(numbers) => numbers.get_decimal(row).map(|decimal| Field::Decimal(decimal.to_amount())),
         PropertyColumn::Boolean(numbers) => numbers.get(row).map(|value| Field::Boolean(value != 0)),
         PropertyColumn::Sparse(column) => get_property_field(&column.values, column.find_row(row)?),
     }
@@ -124,8 +143,9 @@ fn write_json_row<'a>(
     fields: impl Iterator<Item = Option<Field<'a>>>,
 ) -> io::Result<()> {
     let present_fields = keys.iter().zip(fields).filter_map(|(key, field)| Some((key, field?)));
+    buffer.push(b'{');
     for (index, (key, field)) in present_fields.enumerate() {
-        buffer.push(if index == 0 { b'{' } else { b',' });
+        buffer.extend((index > 0).then_some(b','));
         buffer.extend_from_slice(key.as_bytes());
         match field {
             Field::Text(text) => serde_json::to_writer(&mut *buffer, text)?,
@@ -146,7 +166,7 @@ fn write_bare(buffer: &mut Vec<u8>, field: Field<'_>) -> io::Result<()> {
         Field::Text(text) => buffer.write_all(text.as_bytes()),
         Field::IntegerId(value) => buffer.write_all(itoa::Buffer::new().format(value).as_bytes()),
         Field::Integer(value) => buffer.write_all(itoa::Buffer::new().format(value).as_bytes()),
-        Field::Decimal(decimal) => write!(buffer, "{}", decimal.to_amount()),
+        Field::Decimal(amount) => write!(buffer, "{amount}"),
         Field::Boolean(value) => write!(buffer, "{value}"),
         Field::Timestamp(timestamp) => jiff::Timestamp::from_microsecond(timestamp)
             .and_then(|instant| DateTimePrinter::new().print_timestamp(&instant, buffer))

@@ -1,6 +1,6 @@
 //! Reads the fields of a JSON object, with errors that name the field.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -8,16 +8,28 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::Field;
 use super::json_types::{JsonObject, JsonType};
 use super::regex::RegexUsage;
-use crate::{Error, PropertyType, Result, Schema};
+use super::{DerivedField, Field, Scope};
+use crate::{Error, PropertyType, Result};
+
+/// What all objects of one query share.
+pub(super) struct Context<'a> {
+    pub scope: Scope<'a>,
+    pub regex_usage: Cell<RegexUsage>,
+    /// Those that the query has defined or named so far.
+    pub derived_fields: RefCell<Vec<DerivedField>>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(scope: Scope<'a>) -> Self {
+        Self { scope, regex_usage: Cell::default(), derived_fields: RefCell::default() }
+    }
+}
 
 /// The fields of one JSON object of a query.
 pub(super) struct Fields<'a> {
-    pub schema: &'a Schema,
-    /// Shared by all objects of the query.
-    pub regex_usage: &'a Cell<RegexUsage>,
+    pub context: &'a Context<'a>,
     /// The path of the object followed by a dot, such as `steps[1].`; empty at the top level.
     prefix: String,
     values: BTreeMap<String, &'a RawValue>,
@@ -27,18 +39,18 @@ pub(super) struct Fields<'a> {
 
 impl<'a> Fields<'a> {
     /// Splits the object `json`, which is at `path` in the query.
-    pub fn parse(json: &'a str, schema: &'a Schema, regex_usage: &'a Cell<RegexUsage>, path: &str) -> Result<Self> {
+    pub fn parse(json: &'a str, context: &'a Context<'a>, path: &str) -> Result<Self> {
         let UniqueFields(values) = serde_json::from_str(json).map_err(|error| {
             let name = if path.is_empty() { "the query" } else { path };
             Error::invalid_request(format!("{name} is not a valid JSON object: {error}"))
         })?;
         let prefix = if path.is_empty() { String::new() } else { format!("{path}.") };
-        Ok(Self { schema, regex_usage, prefix, values, tag_name: None })
+        Ok(Self { context, prefix, values, tag_name: None })
     }
 
     /// Splits the object `raw`, which is the field `name`.
     pub fn parse_nested_object(&self, name: &str, raw: &'a RawValue) -> Result<Self> {
-        Self::parse(raw.get(), self.schema, self.regex_usage, &format!("{}{name}", self.prefix))
+        Self::parse(raw.get(), self.context, &format!("{}{name}", self.prefix))
     }
 
     /// Reads the field `name`, which selects the argument of [`Self::read_as`].
@@ -69,6 +81,11 @@ impl<'a> Fields<'a> {
             }
             (None, None) => T::get_absent_value().ok_or_else(|| self.reject(name, "this field is required")),
         }
+    }
+
+    /// Counts the objects that enclose this one as their field `name`.
+    pub fn count_nesting(&self, name: &str) -> usize {
+        self.prefix.matches(&format!("{name}[")).count()
     }
 
     /// Returns an error about the field `name`.

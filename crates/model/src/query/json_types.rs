@@ -218,18 +218,12 @@ impl<T> JsonType for Deferred<T> {
     }
 }
 
-/// The name of a property, or `event_type`.
+/// The name of a property, stored or derived, or `event_type`.
 impl JsonType for Field {
     type Output = Self;
 
     fn read(fields: &Fields, name: &str, raw: &RawValue) -> Result<Self> {
-        let property: String = fields.decode(name, raw)?;
-        if property == "event_type" {
-            return Ok(Self::event_type());
-        }
-        let (index, property_type) =
-            fields.schema.require_property(&property).map_err(|error| fields.reject(name, error))?;
-        Ok(Self { name: property, property_index: Some(index), property_type })
+        fields.resolve_field(name, &String::read(fields, name, raw)?)
     }
 }
 

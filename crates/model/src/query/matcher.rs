@@ -11,14 +11,19 @@ use super::regex::compile_regex;
 use crate::{PropertyType, Result, Value};
 
 const MAX_CONDITIONS: usize = 64;
+/// It counts the nested ones too.
+pub(super) const MAX_ALTERNATIVES: usize = 32;
+const MAX_ALTERNATIVE_DEPTH: usize = 4;
 
-/// Selects the events that have one of the types and pass all conditions.
+/// Selects the events that have one of the types, pass all conditions and match one of the alternatives.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Matcher {
     /// The accepted types; `None` accepts any.
     pub event_types: Option<Vec<String>>,
     /// The conditions.
     pub conditions: Vec<Condition>,
+    /// An event must match at least one, unless there is none.
+    pub alternatives: Vec<Matcher>,
 }
 
 /// A test of one field.
@@ -103,12 +108,37 @@ define_object! {
         /// The accepted types; any by default.
         event: Option<OneOrMany<String>>,
         r#where: Objects<ConditionJson, 0, MAX_CONDITIONS>,
+        /// Matchers, of which an event must also pass at least one.
+        any: Option<Alternatives>,
     }
 }
 
 impl MatcherJson {
     fn resolve(self, _: &Fields) -> Result<Matcher> {
-        Ok(Matcher { event_types: self.event, conditions: self.r#where })
+        Ok(Matcher { event_types: self.event, conditions: self.r#where, alternatives: self.any.unwrap_or_default() })
+    }
+}
+
+/// The matchers within a matcher.
+pub(super) struct Alternatives;
+
+impl JsonType for Alternatives {
+    type Output = Vec<Matcher>;
+
+    fn read(fields: &Fields, name: &str, raw: &RawValue) -> Result<Vec<Matcher>> {
+        if fields.count_nesting(name) == MAX_ALTERNATIVE_DEPTH {
+            return Err(fields.reject(name, format!("may be nested at most {MAX_ALTERNATIVE_DEPTH} deep")));
+        }
+        let alternatives = Objects::<MatcherJson, 1, MAX_ALTERNATIVES>::read(fields, name, raw)?;
+        let count = alternatives.iter().map(|matcher| matcher.list_nested_matchers().len()).sum();
+        fields.check_bounds(name, count, 1..=MAX_ALTERNATIVES).map(|_| alternatives)
+    }
+}
+
+impl Matcher {
+    /// Returns the matcher and all alternatives within it, at any depth.
+    pub fn list_nested_matchers(&self) -> Vec<&Self> {
+        std::iter::once(self).chain(self.alternatives.iter().flat_map(Self::list_nested_matchers)).collect()
     }
 }
 
@@ -141,7 +171,7 @@ impl ConditionJson {
             Operator::Contains => Predicate::Contains(self.read_text_operand(fields)?),
             Operator::StartsWith => Predicate::StartsWith(self.read_text_operand(fields)?),
             Operator::Regex => {
-                let regex = compile_regex(&self.read_text_operand(fields)?, fields.regex_usage);
+                let regex = compile_regex(&self.read_text_operand(fields)?, &fields.context.regex_usage);
                 Predicate::Regex(regex.map_err(|error| fields.reject("value", error))?)
             }
             Operator::IsNull => self.reject_operand(fields).map(|()| Predicate::IsNull)?,

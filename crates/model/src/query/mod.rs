@@ -1,6 +1,7 @@
 //! Queries, parsed from JSON and validated against a schema. `docs/queries.md` defines their meaning.
 
 mod attribution;
+mod derived;
 mod fields;
 mod funnel;
 mod json_types;
@@ -10,20 +11,24 @@ mod matcher;
 mod openapi;
 mod parse;
 mod regex;
+mod relative_dates;
+mod user_conditions;
 mod value_test;
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub use attribution::{Attribution, AttributionModel, CreditMeasure, MAX_MARKOV_GROUPS, Touch};
+pub use derived::{Derivation, DerivedField, FIRST_DERIVED_INDEX};
 pub use funnel::{Attempts, Exclusion, Funnel, HoldConstant, StepOrder};
 pub use lookup::{Sample, Timeline, Users};
 pub use matcher::{Condition, Matcher, Operator, Predicate};
 pub use value_test::{Scalar, ValueTest};
 
-use crate::{PropertyType, Timestamp};
+use crate::{PropertyType, Schema, Table, Timestamp};
 
 /// The most steps in a funnel.
 pub const MAX_FUNNEL_STEPS: usize = 32;
@@ -33,6 +38,23 @@ pub const MAX_BREAKDOWN_FIELDS: usize = 3;
 pub const MAX_PATH_DEPTH: usize = 16;
 /// The range of a query without `from` and `to`. Any duration can be added to its bounds without overflow.
 pub const UNBOUNDED_RANGE: Range<Timestamp> = i64::MIN / 4..i64::MAX / 4;
+
+/// What the names and the relative times in a query refer to.
+#[derive(Clone, Copy, Debug)]
+pub struct Scope<'a> {
+    /// The dataset's properties.
+    pub schema: &'a Schema,
+    /// Its tables.
+    pub tables: &'a [Arc<Table>],
+    /// The time of the query. Without it, relative times are refused.
+    pub now: Option<Timestamp>,
+}
+
+impl<'a> From<&'a Schema> for Scope<'a> {
+    fn from(schema: &'a Schema) -> Self {
+        Self { schema, tables: &[], now: None }
+    }
+}
 
 /// A valid query. Durations are in microseconds.
 #[derive(Clone, Debug)]
@@ -49,6 +71,8 @@ pub struct Query {
     pub limit: usize,
     /// The conditions that a user must all pass.
     pub user_filters: Vec<UserFilter>,
+    /// The fields that are not stored. The one at offset `i` has the index [`FIRST_DERIVED_INDEX`] plus `i`.
+    pub derived_fields: Vec<DerivedField>,
     /// Wait until this sequence is visible.
     pub min_snapshot: Option<u64>,
     /// Read exactly this snapshot.
@@ -109,19 +133,21 @@ pub enum Analysis {
 pub struct Field {
     /// The name in the query.
     pub name: String,
-    /// The index in the schema; `None` for `event_type`.
+    /// The index in the schema, or that of a [derived field](Query::derived_fields); `None` for `event_type`.
     pub property_index: Option<usize>,
     /// The type of the values.
     pub property_type: PropertyType,
 }
 
-/// Keeps the users whose number of matches in the query's range is within `counts`.
+/// Keeps the users whose number of matches in `range` is within `counts`.
 #[derive(Clone, Debug)]
 pub struct UserFilter {
     /// The events to count.
     pub matcher: Matcher,
     /// `min_count` to `max_count`.
     pub counts: RangeInclusive<u64>,
+    /// The filter's own `from` and `to`, or else the query's.
+    pub range: Range<Timestamp>,
 }
 
 /// A kind of calendar period.
@@ -256,7 +282,7 @@ impl Query {
         self.find_forward_window().is_some_and(|window| Some(self.range.end + window) > complete_until)
     }
 
-    /// Returns every matcher of the query, those of the user filters included.
+    /// Returns every matcher of the query, alternatives and those of the user filters included.
     pub fn list_matchers(&self) -> Vec<&Matcher> {
         let mut matchers: Vec<&Matcher> = match &self.analysis {
             Analysis::Count(count) => vec![&count.events],
@@ -272,6 +298,12 @@ impl Query {
             }
         };
         matchers.extend(self.user_filters.iter().map(|filter| &filter.matcher));
-        matchers
+        matchers.into_iter().flat_map(Matcher::list_nested_matchers).collect()
+    }
+
+    /// Returns the query with no limit on the users of its `sample`, or else of its result.
+    pub fn without_user_limit(mut self) -> Self {
+        *self.sample.as_mut().map_or(&mut self.limit, |sample| &mut sample.limit) = usize::MAX;
+        self
     }
 }

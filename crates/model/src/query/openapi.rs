@@ -10,6 +10,7 @@ use utoipa::{PartialSchema, ToSchema};
 use super::funnel::DurationBounds;
 use super::json_types::{Deferred, Duration, Integer, JsonType, NumericField, Objects, OneOrMany};
 use super::lookup::CountPointer;
+use super::matcher::{Alternatives, MAX_ALTERNATIVES};
 use super::parse::describe_query_types;
 use super::*;
 use crate::{Amount, OwnedId, Value};
@@ -104,6 +105,7 @@ describe_types! {
     OwnedId => Object::with_type(SchemaType::from_iter([Type::String, Type::Integer]));
     Date => ObjectBuilder::new().schema_type(Type::String).format(Some(SchemaFormat::KnownFormat(KnownFormat::Date)));
     Duration => ObjectBuilder::new().schema_type(Type::String).pattern(Some("^[0-9]+(us|ms|s|m|h|d)$"));
+    Alternatives => ArrayBuilder::new().items(Ref::from_schema_name("Matcher")).min_items(Some(1)).max_items(Some(MAX_ALTERNATIVES));
     DurationBounds => OneOfBuilder::new().item(bool::schema()).item(Vec::<Duration>::describe(&mut Vec::new()));
 }
 

@@ -1,17 +1,17 @@
 //! Builds a [`Query`] from JSON, applying defaults and limits.
 
-use std::cell::Cell;
-
 use jiff::tz::TimeZone;
 
 use super::attribution::AttributionQuery;
-use super::fields::Fields;
+use super::derived::{ComputedJson, MAX_DERIVED_FIELDS};
+use super::fields::{Context, Fields};
 use super::funnel::FunnelQuery;
 use super::json_types::{Duration, Integer, JsonType, NumericField, Objects, OneOrMany, define_object};
 use super::lookup::{SampleJson, TimelineQuery, UsersQuery};
 use super::matcher::MatcherJson;
+use super::relative_dates::parse_bound;
 use super::*;
-use crate::{MICROS_PER_DAY, Result, Schema};
+use crate::{MICROS_PER_DAY, Result, Schema, Sequence, Value};
 
 pub(super) const DEFAULT_WINDOW: &str = "30d";
 const MAX_LIMIT: usize = 10_000_000;
@@ -50,23 +50,40 @@ define_query_types! {
 impl Query {
     /// Parses and validates the query `json`. An error names the field and its value.
     pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
-        read_query(&mut Fields::parse(json, schema, &Cell::default(), "")?)
+        Self::parse_in_scope(json, schema.into())
+    }
+
+    /// Returns the `snapshot` that the query `json` names, which decides the tables that it must be parsed with.
+    pub fn peek_snapshot(json: &str) -> Option<Sequence> {
+        #[derive(Deserialize)]
+        struct SnapshotField {
+            snapshot: Option<Sequence>,
+        }
+        serde_json::from_str::<SnapshotField>(json).ok()?.snapshot
+    }
+
+    /// Like [`Self::parse`], for a query that may use tables and relative times.
+    pub fn parse_in_scope(json: &str, scope: Scope) -> Result<Self> {
+        read_query(&mut Fields::parse(json, &Context::new(scope), "")?)
     }
 }
 
 impl Matcher {
     /// Parses and validates the matcher `json`.
     pub fn parse(json: &str, schema: &Schema) -> Result<Self> {
-        Fields::parse(json, schema, &Cell::default(), "matcher")?.read_as::<MatcherJson>()
+        Fields::parse(json, &Context::new(schema.into()), "matcher")?.read_as::<MatcherJson>()
     }
 }
 
 define_object! {
     /// The fields of every query.
     pub(super) struct CommonFields {
+        /// Properties that the rest of the query can use.
+        computed: Objects<ComputedJson, 0, MAX_DERIVED_FIELDS>,
         /// The IANA zone of dates and calendar periods; UTC by default.
         timezone: Option<String>,
-        /// The start of the range: an RFC 3339 instant, or a date or local time in `timezone`.
+        /// The start of the range: an RFC 3339 instant, a date or local time in `timezone`, or a relative time such as
+        /// `today-7d`.
         from: Option<String>,
         /// The exclusive end of the range, in the same forms.
         to: Option<String>,
@@ -92,6 +109,8 @@ impl CommonFields {
         limit: usize,
         sample: Option<Sample>,
     ) -> Result<Query> {
+        // Reading them has added them to the derived fields.
+        drop(self.computed);
         let timezone = match self.timezone {
             Some(name) => TimeZone::get(&name)
                 .ok()
@@ -99,23 +118,25 @@ impl CommonFields {
                 .ok_or_else(|| fields.reject("timezone", format!("{name:?} is not an IANA time zone")))?,
             None => TimeZone::UTC,
         };
-        let from = resolve_instant(fields, "from", self.from, &timezone)?.unwrap_or(UNBOUNDED_RANGE.start);
-        let to = resolve_instant(fields, "to", self.to, &timezone)?.unwrap_or(UNBOUNDED_RANGE.end);
-        if from > to {
-            let (from, to) = (crate::format_timestamp(from), crate::format_timestamp(to));
-            return Err(fields.reject("from", format!("{from} is after to, {to}")));
-        }
+        let range = resolve_range(fields, [self.from, self.to], &timezone)?;
+        let resolve_filter = |(index, (filter, bounds)): (usize, (UserFilter, [Option<String>; 2]))| {
+            let own_range = (bounds != [None, None]).then(|| resolve_range(fields, bounds, &timezone)).transpose();
+            let own_range = own_range.map_err(|error| error.with_context(format!("user_filters[{index}]")))?;
+            Ok(UserFilter { range: own_range.unwrap_or_else(|| range.clone()), ..filter })
+        };
+        let user_filters = self.user_filters.into_iter().enumerate().map(resolve_filter).collect::<Result<_>>()?;
         if let Some(sample) = &sample {
             sample.reduce_analysis(fields, &mut analysis)?;
         }
         Ok(Query {
             analysis,
-            range: from..to,
+            range,
             timezone,
             breakdown: Vec::new(),
             // The rank of a row depends on the users who are scanned, so a sample may cut no row.
             limit: if sample.is_some() { MAX_LIMIT } else { limit },
-            user_filters: self.user_filters,
+            user_filters,
+            derived_fields: fields.context.derived_fields.take(),
             min_snapshot: self.min_snapshot,
             snapshot: self.snapshot,
             timeout: std::time::Duration::from_micros(self.timeout.unsigned_abs()),
@@ -125,14 +146,18 @@ impl CommonFields {
     }
 }
 
-/// Parses an RFC 3339 timestamp, or a date or local time in `timezone`.
-fn resolve_instant(
-    fields: &Fields,
-    name: &str,
-    text: Option<String>,
-    timezone: &TimeZone,
-) -> Result<Option<Timestamp>> {
-    text.map(|text| crate::parse_instant(&text, timezone).map_err(|error| fields.reject(name, error))).transpose()
+fn resolve_range(fields: &Fields, [from, to]: [Option<String>; 2], timezone: &TimeZone) -> Result<Range<Timestamp>> {
+    let resolve_bound = |name: &str, text: Option<String>, default: Timestamp| {
+        let bound = text.map_or(Ok(default), |text| parse_bound(&text, timezone, fields.context.scope.now));
+        bound.map_err(|error| fields.reject(name, error))
+    };
+    let (from, to) =
+        (resolve_bound("from", from, UNBOUNDED_RANGE.start)?, resolve_bound("to", to, UNBOUNDED_RANGE.end)?);
+    if from > to {
+        let (from, to) = (crate::format_timestamp(from), crate::format_timestamp(to));
+        return Err(fields.reject("from", format!("{from} is after to, {to}")));
+    }
+    Ok(from..to)
 }
 
 define_object! {
@@ -159,21 +184,39 @@ impl GroupedFields {
 
 define_object! {
     /// Keeps the users whose number of matches in the range is within the bounds.
-    pub(super) struct UserFilterJson extends matcher: MatcherJson -> UserFilter {
+    pub(super) struct UserFilterJson extends matcher: MatcherJson -> (UserFilter, [Option<String>; 2]) {
         /// 1 by default, or 0 if `max_count` is given.
         min_count: Option<u64>,
         max_count: Option<u64>,
+        /// With `from` or `to`, matches are counted in that range instead of the query's. An absent bound is then unbounded.
+        from: Option<String>,
+        to: Option<String>,
+        /// The name of an audience or of another user table. Only the events of its users match.
+        audience: Option<String>,
+        /// The same for the users whom it lacks.
+        not_audience: Option<String>,
     }
 }
 
 impl UserFilterJson {
-    fn resolve(self, fields: &Fields) -> Result<UserFilter> {
+    /// Returns the filter without its range, and the bounds of that.
+    fn resolve(mut self, fields: &Fields) -> Result<(UserFilter, [Option<String>; 2])> {
+        for (name, audience, is_member) in
+            [("audience", self.audience, true), ("not_audience", self.not_audience, false)]
+        {
+            let field = audience.map(|audience| fields.resolve_audience(name, &audience)).transpose()?;
+            let predicate = Predicate::In(vec![Value::Boolean(is_member)]);
+            self.matcher.conditions.extend(field.map(|field| Condition { field, predicate }));
+        }
         let min_count = self.min_count.unwrap_or(u64::from(self.max_count.is_none()));
         let max_count = self.max_count.unwrap_or(u64::MAX);
         if min_count > max_count {
             return Err(fields.reject("min_count", format!("{min_count} is greater than max_count, {max_count}")));
         }
-        Ok(UserFilter { matcher: self.matcher, counts: min_count..=max_count })
+        Ok((
+            UserFilter { matcher: self.matcher, counts: min_count..=max_count, range: UNBOUNDED_RANGE },
+            [self.from, self.to],
+        ))
     }
 }
 

@@ -16,6 +16,7 @@ use axum::http::uri::Authority;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
+use userseq_catalog::TABLE_STORAGE_PREFIX;
 use userseq_model::{Error, ErrorCode, Result};
 
 use super::Api;
@@ -105,6 +106,9 @@ pub(super) struct DatasetAccess {
 
 impl DatasetAccess {
     pub fn authorize(&self, role: Role) -> Result<&str> {
+        if self.name.starts_with(TABLE_STORAGE_PREFIX) {
+            return Err(Error::invalid_request(format!("dataset name {:?} must not start with '.'", self.name)));
+        }
         self.claims.authorize_dataset(role, &self.name).map(|()| self.name.as_str())
     }
 }

@@ -63,6 +63,8 @@ pub(super) fn convert_definition(name: &str, definition: DatasetDefinition) -> P
 
 pub(super) fn describe_dataset(api: &Api, dataset: &userseq_catalog::Dataset) -> Dataset {
     let time_to_live_seconds = dataset.expiry.time_to_live.map(|duration| duration.as_secs());
-    let warning = userseq_cluster::describe_losses(&api.node.catalog().get_state(), dataset.id);
-    Dataset { time_to_live_seconds, warning, ..Dataset::from_schema(&dataset.name, &dataset.schema) }
+    let state = api.node.catalog().get_state();
+    let warning = userseq_cluster::describe_losses(&state, dataset.id);
+    let tables = state.list_tables(dataset.id, state.last_sequence).iter().map(|table| (&**table).into()).collect();
+    Dataset { time_to_live_seconds, tables, warning, ..Dataset::from_schema(&dataset.name, &dataset.schema) }
 }

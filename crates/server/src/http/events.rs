@@ -11,7 +11,7 @@ use bytes::Bytes;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::Dataset;
 use userseq_cluster::{BatchKey, CommitReceipt};
-use userseq_formats::{Format, read_body};
+use userseq_formats::{Format, read_body, read_table_body};
 use userseq_model::{Error, EventBatch, OccurrenceCounter, Result, count_conflicts};
 use userseq_runtime::JobPriority;
 
@@ -94,9 +94,13 @@ async fn parse_with_schema<T: Send + 'static>(
 ) -> Result<(Vec<EventBatch>, T)> {
     let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
     let checked_dataset = Arc::clone(&dataset);
+    let table_key = api.node.catalog().get_state().find_stored_table(dataset.id).map(|table| table.key.clone());
     let parse = move || -> Result<_> {
         let _slot = slot;
-        let mut body = read_body(bytes, format, &dataset.schema)?;
+        let mut body = match table_key {
+            Some(key) => read_table_body(bytes, Some(format), &key, Some(&dataset.schema))?.1,
+            None => read_body(bytes, format, &dataset.schema)?,
+        };
         if !body.has_occurrence_column {
             let mut counter = OccurrenceCounter::default();
             body.batches.iter_mut().for_each(|batch| counter.assign(batch));

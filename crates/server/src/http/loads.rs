@@ -25,6 +25,7 @@ use super::datasets::convert_definition;
 use super::error::ApiResult;
 use super::events::{get_content_type, parse_events, parse_format};
 use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
+use super::tables::convert_table;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -64,7 +65,7 @@ pub(super) struct SlicePath {
 pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<LoadList>> {
     let dataset = api.node.refresh_dataset(access.authorize(Role::Read)?).await?;
     let state = api.node.catalog().get_state();
-    let loads = state.loads.values().filter(|load| load.dataset_id == dataset.id).map(|load| {
+    let loads = state.loads.values().filter(|load| state.get_owner_id(load.dataset_id) == dataset.id).map(|load| {
         let (state, sequence) = match load.status {
             LoadStatus::Open => ("open", None),
             LoadStatus::Sealed => ("committing", None),
@@ -97,12 +98,22 @@ pub(super) async fn begin_load(
     JsonBody(request): JsonBody<LoadRequest>,
 ) -> ApiResult<Json<Load>> {
     let name = access.authorize(if request.replace.is_some() { Role::Admin } else { Role::Write })?;
-    let replaced_range = request.replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
-    let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
-    if let Some(definition) = request.dataset {
-        api.node.put_provisional_dataset(convert_definition(name, definition)).await?;
-    }
-    let load = api.node.begin_load_of_input(name, key.as_deref(), request.fingerprint, replaced_range).await?;
+    let load = match request {
+        LoadRequest { table: Some(table), dataset: None, fingerprint: None, replace: None } => {
+            api.node.begin_table_load(name, convert_table(&table), key.as_deref()).await?
+        }
+        LoadRequest { table: Some(_), .. } => {
+            return Err(Error::invalid_request("table excludes the other fields").into());
+        }
+        LoadRequest { table: None, dataset, fingerprint, replace } => {
+            let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
+            let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
+            if let Some(definition) = dataset {
+                api.node.put_provisional_dataset(convert_definition(name, definition)).await?;
+            }
+            api.node.begin_load_of_input(name, key.as_deref(), fingerprint, replaced_range).await?
+        }
+    };
     let committed = load.committed.map(convert_receipt);
     Ok(Json(Load {
         load_id: load.load_id,
@@ -187,7 +198,7 @@ pub(super) async fn commit_load(
     Ok(Json(convert_receipt(receipt)))
 }
 
-fn convert_receipt(LoadReceipt { sequence, event_count, report }: LoadReceipt) -> LoadCommit {
+pub(super) fn convert_receipt(LoadReceipt { sequence, event_count, report }: LoadReceipt) -> LoadCommit {
     let convert_report = |LoadReport { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }| {
         LoadCounts { inserted_count, replaced_count, duplicate_count, conflict_count, conflict }
     };
@@ -213,13 +224,17 @@ pub(super) async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u
     })
 }
 
-/// Returns the dataset in the path if it has the load. Load ids are cluster-wide, so without this check a token for
-/// one dataset could write to a load of another.
+/// Returns the dataset that the load writes to, if that is the one in the path or the storage of one of its tables. Load
+/// ids are cluster-wide, so without this check a token for one dataset could write to a load of another.
 async fn find_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Option<Arc<Dataset>>> {
-    let dataset = api.node.get_dataset(access.authorize(Role::Write)?).await?;
-    let has_load =
-        |state: &CatalogState| state.loads.get(&LoadId(load_id)).is_some_and(|load| load.dataset_id == dataset.id);
+    let owner = api.node.get_dataset(access.authorize(Role::Write)?).await?;
+    let find_dataset = |state: &CatalogState| {
+        let load = state.loads.get(&LoadId(load_id)).filter(|load| state.get_owner_id(load.dataset_id) == owner.id)?;
+        state.get_dataset_by_id(load.dataset_id).ok().cloned()
+    };
     let catalog = api.node.catalog();
-    let is_found = has_load(&catalog.get_state()) || has_load(&*catalog.read_linearizable().await?);
-    Ok(is_found.then_some(dataset))
+    match find_dataset(&catalog.get_state()) {
+        None => Ok(find_dataset(&*catalog.read_linearizable().await?)),
+        dataset => Ok(dataset),
+    }
 }

@@ -8,6 +8,7 @@ mod body;
 mod cluster;
 mod datasets;
 mod deletions;
+mod download;
 mod error;
 mod events;
 mod export;
@@ -20,6 +21,7 @@ mod openapi;
 mod queries;
 mod reload;
 mod revocations;
+mod tables;
 
 use std::sync::Arc;
 
@@ -142,6 +144,11 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(objects::list_objects))
         .routes(routes!(objects::infer_definition))
         .routes(routes!(objects::load_object))
+        .routes(routes!(tables::list_tables))
+        .routes(routes!(tables::put_table))
+        .routes(routes!(tables::save_audience))
+        .routes(routes!(tables::export_table))
+        .routes(routes!(tables::drop_table))
         .routes(routes!(queries::run_query))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))

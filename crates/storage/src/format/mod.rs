@@ -37,5 +37,5 @@ pub(crate) use property::{ExpandedProperty, PropertyDescriptor};
 pub(crate) use rows::{Dictionaries, PropertyIndexes, RowColumns, StoredProperty};
 pub(crate) use stored::{Container, Footer, Retention, StoredContainer};
 pub use texts::{CodeAutomaton, StoredText, TextBuffer};
-pub(crate) use texts::{SortedTexts, TextOrder, Texts, TextsDescriptor, sort_texts};
+pub(crate) use texts::{SortedTexts, TextOrder, TextSorter, Texts, TextsDescriptor, sort_texts};
 pub use uuids::{IdBuffer, StyledUuid};

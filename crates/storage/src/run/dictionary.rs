@@ -27,6 +27,9 @@ impl RunReader {
     /// Returns the strings of a property: code `c` is entry `c - 1`. It is empty if the run has none.
     #[inline]
     pub fn dictionary(&self, property_index: usize) -> Result<Dictionary<'_>> {
+        if let Some(column) = self.find_derived_column(property_index) {
+            return Ok(Dictionary { texts: column.read_texts(self)?, stored_indexes: None });
+        }
         let stored_indexes = self.read_legacy_order(property_index)?.map(|order| &order.stored_indexes[..]);
         Ok(Dictionary { texts: self.get_stored_texts(property_index), stored_indexes })
     }

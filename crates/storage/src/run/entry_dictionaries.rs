@@ -65,7 +65,7 @@ impl<'a> Section<'a> {
         property_index: usize,
         property_type: PropertyType,
     ) -> Result<Option<EntryDictionaries<'a>>> {
-        let is_granted = self.find_descriptor(property_index).is_some_and(|descriptor| {
+        let is_granted = self.find_cache_slots(property_index).is_some_and(|descriptor| {
             descriptor.entry_dictionaries.is_loaded() || descriptor.has_refused_request.fetch_not(Ordering::Relaxed)
         });
         if is_granted { self.read_entry_dictionaries(property_index, property_type) } else { Ok(None) }
@@ -80,7 +80,7 @@ impl<'a> Section<'a> {
         property_index: usize,
         property_type: PropertyType,
     ) -> Result<Option<EntryDictionaries<'a>>> {
-        let Some(descriptor) = self.find_descriptor(property_index) else { return Ok(None) };
+        let Some(descriptor) = self.find_cache_slots(property_index) else { return Ok(None) };
         let has_repeats = match descriptor.has_repeats.get() {
             Some(&has_repeats) => has_repeats,
             None => {

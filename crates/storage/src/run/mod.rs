@@ -30,6 +30,7 @@ pub use user_links::UserLinks;
 use userseq_model::{DECIMAL_SCALE, HashRange, PropertyType};
 pub use values::StoredValue;
 
+use crate::derived::DerivedColumns;
 use crate::duplicates::RecentFilters;
 use crate::format::{ColumnDescriptor, Dictionaries, IdsDescriptor, Magic, RowColumns, StoredContainer};
 use crate::{CacheSlot, ColumnCache, DiskReader, Result};
@@ -101,17 +102,18 @@ pub(crate) struct SectionDescriptor {
 #[derive(Debug)]
 pub struct Run {
     pub(crate) stored: Arc<StoredContainer>,
-    pub(crate) footer: RunFooter,
+    pub(crate) footer: Arc<RunFooter>,
     time_range: (i64, i64),
     event_count: usize,
     pub(crate) recent_filters: RecentFilters,
     /// The number of entries of all sections.
     entry_count: usize,
     /// By property. Empty unless the run is of format 1 or 2.
-    legacy_orders: Vec<CacheSlot<LegacyOrder>>,
+    legacy_orders: Arc<[CacheSlot<LegacyOrder>]>,
     /// The index of the block that a reader last found uncached.
     last_missed_block: AtomicUsize,
     link_slots: LinkSlots,
+    pub(crate) derived: DerivedColumns,
 }
 
 impl Run {
@@ -150,7 +152,7 @@ impl Run {
         let legacy_orders = legacy_properties.map(|_| CacheSlot::default()).collect();
         Ok(Self {
             stored: Arc::new(stored),
-            footer,
+            footer: Arc::new(footer),
             time_range,
             event_count,
             entry_count,
@@ -158,7 +160,23 @@ impl Run {
             recent_filters: RecentFilters::default(),
             last_missed_block: usize::MAX.into(),
             link_slots: LinkSlots::default(),
+            derived: DerivedColumns::default(),
         })
+    }
+
+    /// Returns a run that shares the stored columns of this one, and also has the `derived` ones.
+    pub(crate) fn with_derived_columns(&self, derived: DerivedColumns) -> Self {
+        let (stored, footer, legacy_orders) = (self.stored.clone(), self.footer.clone(), self.legacy_orders.clone());
+        Self {
+            stored,
+            footer,
+            legacy_orders,
+            derived,
+            recent_filters: RecentFilters::default(),
+            last_missed_block: usize::MAX.into(),
+            link_slots: LinkSlots::default(),
+            ..*self
+        }
     }
 
     /// Returns the event types, indexed by type code.
@@ -196,6 +214,9 @@ impl Run {
     /// Returns whether some section's view of a `decimal` property [has extensions](crate::PropertyView::has_extensions).
     /// It reads no column.
     pub fn has_extensions(&self, property_index: usize) -> bool {
+        if let Some(column) = self.find_derived_column(property_index) {
+            return column.has_extensions;
+        }
         let is_integer = self.footer.dictionaries.get_stored_type(property_index) == PropertyType::Integer;
         let sections = self.footer.blocks.iter().flat_map(|block| &block.sections);
         let mut descriptors =

@@ -53,6 +53,16 @@ impl RunReader {
         std::mem::replace(&mut self.container, unused_container)
     }
 
+    /// Returns a reader of the same run that has read nothing yet.
+    pub(crate) fn reopen(&self) -> Self {
+        self.run.open_reader()
+    }
+
+    /// Like [`Self::reopen`], for a [transient](Run::open_transient_reader) reader.
+    pub(crate) fn reopen_transient(&self) -> Self {
+        self.run.open_transient_reader()
+    }
+
     /// Returns the block at `index`, without reading any column.
     #[inline]
     pub fn read_block(&self, index: usize) -> Result<Block<'_>> {

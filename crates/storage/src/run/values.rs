@@ -1,5 +1,6 @@
 //! The property values of a section.
 
+use userseq_model::query::FIRST_DERIVED_INDEX;
 use userseq_model::{Property, PropertyType, StoredDecimal};
 
 use super::Section;
@@ -28,6 +29,9 @@ impl<'a> Section<'a> {
     /// Values that are stored in a more compact layout are expanded on their first use, and cached like a column.
     #[inline]
     pub fn property(&self, property_index: usize) -> Result<PropertyView<'a>> {
+        if let Some(column) = self.run.find_derived_column(property_index) {
+            return column.read_rows(*self);
+        }
         let Some(descriptor) = self.find_descriptor(property_index) else {
             return Ok(create_null_view(self.row_count()));
         };
@@ -76,7 +80,10 @@ impl<'a> Section<'a> {
     }
 
     #[inline]
-    fn read_entry_values(&self, property_index: usize) -> Result<Option<PropertyView<'a>>> {
+    pub(crate) fn read_entry_values(&self, property_index: usize) -> Result<Option<PropertyView<'a>>> {
+        if let Some(column) = self.run.find_derived_column(property_index) {
+            return column.read_entries(*self);
+        }
         let Some(descriptor) = self.find_descriptor(property_index) else {
             return Ok(Some(create_null_view(self.entry_count())));
         };
@@ -109,8 +116,16 @@ impl<'a> Section<'a> {
         self.get_property(property_index).property_type == PropertyType::String
     }
 
+    /// Returns the descriptor that caches what is computed from a property's rows. That of a derived one has no values.
+    #[inline]
+    pub(super) fn find_cache_slots(&self, property_index: usize) -> Option<&'a PropertyDescriptor> {
+        let derived = self.run.find_derived_column(property_index).map(|column| column.get_descriptor(*self));
+        derived.or_else(|| self.find_descriptor(property_index))
+    }
+
     #[inline]
     pub(super) fn find_descriptor(&self, property_index: usize) -> Option<&'a PropertyDescriptor> {
+        assert!(property_index < FIRST_DERIVED_INDEX, "a derived property has no stored values");
         self.descriptor.rows.properties.iter().find(|property| property.index == property_index)
     }
 

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use userseq_model::{EventBatch, HashRange, Property, Timestamp};
+use userseq_model::{
+    EventBatch, HashRange, Id, Property, TABLE_ROW_ID, TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Timestamp,
+};
 
 use self::encode::encode_batches;
 use crate::Result;
@@ -87,6 +89,18 @@ impl Slice {
     pub fn find_timestamp_outside(&self, times: &Range<Timestamp>) -> Result<Option<Timestamp>> {
         let timestamps = self.container.read_column(&self.footer.rows.timestamps)?;
         Ok(timestamps.iter_range(0..timestamps.len()).find(|timestamp| !times.contains(timestamp)))
+    }
+
+    /// Returns whether every row has the timestamp, the type and the event id of the rows of tables.
+    pub fn has_only_table_rows(&self) -> Result<bool> {
+        let mut has_other_id = false;
+        for (page, rows) in self.footer.rows.event_ids.iter() {
+            let ids = page.read(&self.container)?;
+            has_other_id |= (0..rows.len()).any(|row| ids.get(row) != Id::Integer(TABLE_ROW_ID).into());
+        }
+        Ok(!has_other_id
+            && self.footer.dictionaries.event_types.iter().all(|name| name == TABLE_ROW_TYPE)
+            && self.find_timestamp_outside(&(TABLE_ROW_TIMESTAMP..TABLE_ROW_TIMESTAMP + 1))?.is_none())
     }
 
     /// Returns the number of rows whose user hash is in `range`.

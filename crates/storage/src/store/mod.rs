@@ -177,7 +177,7 @@ impl Store {
         let layers: Vec<Layer> = state.layers.iter().filter(|layer| layer.is_visible_at(sequence)).cloned().collect();
         drop(state);
         let runs = layers.iter().flat_map(|layer| layer.iter_views(sequence)).collect::<Result<_>>()?;
-        Ok(Snapshot { sequence, hash_range: self.hash_range, runs })
+        Ok(Snapshot::new(sequence, self.hash_range, runs))
     }
 
     /// Returns the store's size.

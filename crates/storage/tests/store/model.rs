@@ -171,7 +171,12 @@ impl Model {
         }
         committed.retain(|identity, _| commit.is_bulk || !events.contains_key(identity));
         events.extend(committed);
-        events.retain(|_, event| !commit.deletion.as_ref().is_some_and(|filter| filter.matches(event)));
+        events.retain(|_, event| match commit.deletion.as_deref() {
+            Some(DeletionFilter::Users(user_ids)) => !user_ids.contains(&event.user_id.as_id().to_string()),
+            Some(DeletionFilter::Before(cutoff)) => event.timestamp >= *cutoff,
+            Some(DeletionFilter::Events(_)) => unreachable!("the model draws no selection"),
+            None => true,
+        });
         commit.sequence = self.last_sequence() + 2;
         self.snapshots.insert(commit.sequence, events);
         self.commits.push(commit);

@@ -88,7 +88,7 @@ impl LoadArguments {
         let fingerprint = fingerprint.transpose()?;
         let part = self.source.read_part(inputs, &schema).await?;
         let dataset = existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema));
-        let request = LoadRequest { dataset, fingerprint, replace };
+        let request = LoadRequest { dataset, fingerprint, replace, table: None };
         let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });

@@ -54,7 +54,8 @@ impl ObjectLoad<'_> {
         };
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
         let fingerprint = Some(fingerprint_value(&inputs)?);
-        let request = LoadRequest { dataset: Some(definition), fingerprint, replace: self.replace.clone() };
+        let request =
+            LoadRequest { dataset: Some(definition), fingerprint, replace: self.replace.clone(), table: None };
         let load = client.begin_load_with(self.dataset, self.idempotency_key, &request).await?;
         if let Some(commit) = load.committed {
             return Ok(ReadReport { outcome: commit, rounded_value_count: 0 });

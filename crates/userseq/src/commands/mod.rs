@@ -21,6 +21,7 @@ mod replacement;
 mod running_queries;
 mod security;
 mod status;
+mod tables;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -61,6 +62,12 @@ enum Command {
     /// List, declare, compact or drop datasets, or set their time to live
     #[command(subcommand)]
     Dataset(dataset::DatasetCommand),
+    /// Put, list, export or drop lookup tables and the attributes of users
+    #[command(subcommand)]
+    Table(tables::TableCommand),
+    /// Save, import, list, export or drop sets of users
+    #[command(subcommand)]
+    Audience(tables::AudienceCommand),
     /// Load files in one atomic commit, creating the dataset if it is missing
     Load(load::LoadArguments),
     /// Begin a load that many machines add to
@@ -95,7 +102,7 @@ enum Command {
     Backup(export::ExportArguments),
     /// Create a dataset from a backup, in one atomic commit
     Restore(export::RestoreArguments),
-    /// Delete the events of listed users, or all events before a time
+    /// Delete the events of listed users, or those that a time range and a matcher select
     Erase(deletion::EraseArguments),
     /// Show whether the bytes of deleted events have left every node's disk
     PurgeStatus(deletion::PurgeStatusArguments),
@@ -154,6 +161,8 @@ impl CommandLine {
             Command::Node(arguments) => arguments.run().await,
             Command::Status => status::print_status(&client.create_reader()?, client.format).await,
             Command::Dataset(command) => command.run(client).await,
+            Command::Table(command) => command.run(client).await,
+            Command::Audience(command) => command.run(client).await,
             Command::Load(arguments) => arguments.run(client).await,
             Command::LoadBegin(arguments) => arguments.run(client).await,
             Command::LoadAdd(arguments) => arguments.run(client).await,

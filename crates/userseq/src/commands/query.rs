@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::Args;
 use userseq_client::Client;
-use userseq_model::{Query, QueryResponse};
+use userseq_model::QueryResponse;
 
 use crate::connection::ClientArguments;
 use crate::inputs::read_text_file;
@@ -50,7 +50,7 @@ impl QueryArguments {
 /// Runs a query and renders its response.
 pub async fn render_query(client: &Client, dataset: &str, query_json: &str, is_full: bool) -> Result<String> {
     let response_json = client.query(dataset, query_json).await?;
-    let query = Query::parse(query_json, &client.get_dataset(dataset).await?.to_schema())?;
+    let query = client.get_dataset(dataset).await?.parse_query(query_json, jiff::Timestamp::now().as_microsecond())?;
     Ok(render_response(&query, &QueryResponse::from_json(query.query_type(), &response_json)?, is_full))
 }
 

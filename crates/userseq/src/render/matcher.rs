@@ -12,7 +12,12 @@ pub fn describe_matcher(matcher: &Matcher) -> String {
         let conditions: Vec<String> = matcher.conditions.iter().map(describe_condition).collect();
         description += &format!(" [{}]", conditions.join(", "));
     }
-    escape_text(&description)
+    description = escape_text(&description);
+    if !matcher.alternatives.is_empty() {
+        description +=
+            &format!(" ({})", Vec::from_iter(matcher.alternatives.iter().map(describe_matcher)).join(" or "));
+    }
+    description
 }
 
 fn describe_condition(condition: &Condition) -> String {

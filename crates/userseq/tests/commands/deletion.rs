@@ -62,6 +62,10 @@ fn erased_user_leaves_every_file_of_every_node() {
     for command in ["load ads", "ingest ads", "load dropped"] {
         shell.run(&format!("{command} events.csv"));
     }
+    shell.write_file("crm.csv", "user_id,email\nsecret-user,secret-address\n7,public\n");
+    for dataset in ["ads", "ads", "dropped"] {
+        shell.run(&format!("table put {dataset} crm crm.csv --key user_id"));
+    }
     assert!(!search_files(directory).is_empty());
     shell.run("erase ads secret-user --yes");
     let sequence = shell.run_json("dataset drop dropped --yes")["sequence"].take();

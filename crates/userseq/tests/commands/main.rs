@@ -20,4 +20,5 @@ mod offline;
 mod operations;
 mod security;
 mod shell;
+mod tables;
 mod upgrade;

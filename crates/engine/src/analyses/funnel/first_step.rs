@@ -55,7 +55,7 @@ impl StartCounter {
     fn add_users(&mut self, steps: &Steps, mut users: UserSet) -> Result<(), ScanError> {
         match self {
             Self::First { grouper, user_counts } if grouper.is_trivial() => {
-                users.retain_by_count(0, &(1..=u64::MAX))?;
+                users.retain_by_count(0, &steps.start_times, &(1..=u64::MAX))?;
                 grow_to(user_counts, 1)[0] += users.len() as u64;
             }
             Self::Each(counter) => counter.add_set(users, &steps.start_times)?,

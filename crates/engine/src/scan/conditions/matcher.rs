@@ -22,6 +22,8 @@ pub(crate) struct MatcherPlan {
     /// Indexed by type id.
     pub accepts_type: Vec<bool>,
     conditions: Vec<Arc<ConditionPlan>>,
+    /// Empty if the matcher has none.
+    alternatives: Vec<MatcherPlan>,
 }
 
 /// A condition on a property. Its state for a run is computed by the first thread that needs it.
@@ -45,6 +47,8 @@ pub(crate) struct SectionInput<'a> {
     pub section: Section<'a>,
     pub reader: &'a RunReader,
     pub run_index: usize,
+    /// The id of the section's event type.
+    pub type_id: u32,
     pub block_row_count: usize,
     pub control: &'a ScanControl,
 }
@@ -60,9 +64,12 @@ impl MatcherPlan {
         run_count: usize,
         known_conditions: &mut Vec<Arc<ConditionPlan>>,
     ) -> Self {
+        let plan_alternative = |alternative| Self::new(alternative, event_types, run_count, known_conditions);
+        let alternatives = Vec::from_iter(matcher.alternatives.iter().map(plan_alternative));
         let type_conditions = matcher.conditions.iter().filter(|condition| condition.field.property_index.is_none());
-        let is_accepted = |name: &String| {
-            matcher.event_types.as_ref().is_none_or(|names| names.contains(name))
+        let is_accepted = |(name, type_id): (&String, usize)| {
+            (alternatives.is_empty() || alternatives.iter().any(|alternative| alternative.accepts_type[type_id]))
+                && matcher.event_types.as_ref().is_none_or(|names| names.contains(name))
                 && type_conditions.clone().all(|condition| is_text_match(&condition.predicate, name))
         };
         let conditions = matcher.conditions.iter().filter_map(|condition| {
@@ -73,8 +80,9 @@ impl MatcherPlan {
             }))
         });
         Self {
-            accepts_type: std::iter::once(false).chain(event_types.iter().map(is_accepted)).collect(),
+            accepts_type: std::iter::once(false).chain(event_types.iter().zip(1..).map(is_accepted)).collect(),
             conditions: conditions.collect(),
+            alternatives,
         }
     }
 
@@ -106,14 +114,24 @@ impl MatcherPlan {
             return Ok((None, false, RowTest::Constant(false)));
         }
         let tests = row_conditions.iter().map(|condition| condition.bind_rows(input, &entries));
-        let test = RowTest::all(tests.collect::<Result<Vec<_>, _>>()?);
-        Ok((entries, has_exact_index || test.accepts_all(), test))
+        let test = RowTest::all(tests.chain([self.bind_alternatives(input, &entries)]).collect::<Result<Vec<_>, _>>()?);
+        Ok((entries, (has_exact_index && self.alternatives.is_empty()) || test.accepts_all(), test))
     }
 
     /// Returns a test that is exact for the rows of `entries`.
     pub fn bind_rows<'a>(&'a self, input: SectionInput<'a>, entries: &EntryMask) -> Result<RowTest<'a>, ScanError> {
         let tests = self.conditions.iter().map(|condition| condition.bind_rows(input, entries));
-        Ok(RowTest::all(tests.collect::<Result<Vec<_>, _>>()?))
+        Ok(RowTest::all(tests.chain([self.bind_alternatives(input, entries)]).collect::<Result<Vec<_>, _>>()?))
+    }
+
+    fn bind_alternatives<'a>(&'a self, input: SectionInput<'a>, entries: &EntryMask) -> Result<RowTest<'a>, ScanError> {
+        if self.alternatives.is_empty() {
+            return Ok(RowTest::Constant(true));
+        }
+        let alternatives =
+            self.alternatives.iter().filter(|alternative| alternative.accepts_type[input.type_id as usize]);
+        let failures = alternatives.map(|alternative| alternative.bind_rows(input, entries).map(RowTest::negate));
+        Ok(RowTest::all(failures.collect::<Result<Vec<_>, _>>()?).negate())
     }
 }
 

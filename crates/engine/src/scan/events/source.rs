@@ -110,7 +110,7 @@ impl<'a> SectionContext<'a> {
         &self,
         selection: &'a SelectionPlan,
     ) -> Result<Option<(EntryMask, bool, Source<'a>)>, ScanError> {
-        let (&Self { plan, input, section_id, error }, type_id) = (self, self.get_type_id());
+        let (&Self { plan, input, section_id, error }, type_id) = (self, self.input.type_id);
         let (first_time, last_time) = input.section.time_range();
         let overlaps_times = first_time < selection.times.end && last_time >= selection.times.start;
         if !overlaps_times || !selection.matcher.accepts_type[type_id as usize] {
@@ -138,13 +138,9 @@ impl<'a> SectionContext<'a> {
         Ok(Some((entries, has_matches, source)))
     }
 
-    fn get_type_id(&self) -> u32 {
-        self.plan.runs[self.input.run_index].type_ids[self.input.section.type_code() as usize]
-    }
-
     fn bind_field(&self, field: &'a FieldPlan) -> Result<FieldColumn<'a>, StorageError> {
         let Some(property_index) = field.property_index else {
-            return Ok(FieldColumn::ConstantText(self.get_type_id()));
+            return Ok(FieldColumn::ConstantText(self.input.type_id));
         };
         let property = self.input.section.property_as(property_index, field.property_type)?;
         Ok(match field.code_maps.get(self.input.run_index) {

@@ -59,8 +59,14 @@ impl<'a> UnitSources<'a> {
             let hash_range = unit.hash_range.intersect(run.hash_range).expect("the unit lists blocks that overlap it");
             for section in block.sections() {
                 section_id += 1;
-                let input =
-                    SectionInput { section, reader, run_index, block_row_count: block.info().event_count, control };
+                let input = SectionInput {
+                    section,
+                    reader,
+                    run_index,
+                    type_id: run.type_ids[section.type_code() as usize],
+                    block_row_count: block.info().event_count,
+                    control,
+                };
                 let context = SectionContext { plan, input, section_id, error };
                 let hidden_rows = run.view.hidden_rows(address.block_index, section.type_code());
                 for (selection, bound_sources) in plan.selections.iter().zip(&mut sources.selections) {

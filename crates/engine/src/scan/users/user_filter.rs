@@ -1,7 +1,8 @@
 //! Selects users by their number of events.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
+use userseq_model::Timestamp;
 use userseq_storage::StorageError;
 
 use crate::scan::bitmap::Bitmap;
@@ -12,23 +13,25 @@ impl UserSet<'_> {
     pub(super) fn apply_user_filters(&mut self) -> Result<(), StorageError> {
         let plan = self.sources.plan;
         let mut filters = plan.user_filter_counts.iter().zip(plan.selections.len() - plan.user_filter_counts.len()..);
-        filters.try_for_each(|(accepted, selection_index)| self.retain_by_count(selection_index, accepted))
+        filters.try_for_each(|(accepted, selection_index)| {
+            self.retain_by_count(selection_index, &plan.selections[selection_index].times, accepted)
+        })
     }
 
-    /// Keeps the members whose number of events of the selection `selection_index` in the query's range is `accepted`.
+    /// Keeps the members whose number of events of the selection `selection_index` in `times` is `accepted`.
     pub fn retain_by_count(
         &mut self,
         selection_index: usize,
+        times: &Range<Timestamp>,
         accepted: &RangeInclusive<u64>,
     ) -> Result<(), StorageError> {
-        let (times, (min_count, max_count)) = (&self.sources.plan.range, (*accepted.start(), *accepted.end()));
-        match (min_count, max_count) {
+        match (*accepted.start(), *accepted.end()) {
             (1, u64::MAX) => self.members = self.find_users_with(selection_index, times)?,
             (0, 0) => self.members.subtract(&self.find_users_with(selection_index, times)?),
             _ => {
                 let mut accepted_users = Bitmap::default();
                 for part in self.split() {
-                    let counts = part.count_events(selection_index, accepted)?;
+                    let counts = part.count_events(selection_index, times, accepted)?;
                     let ranks = Bitmap::from_iter((0..counts.len()).filter(|rank| accepted.contains(&counts[*rank])));
                     accepted_users.unite(ranks.deposit(part.members.words()));
                 }
@@ -38,10 +41,15 @@ impl UserSet<'_> {
         Ok(())
     }
 
-    /// Counts each member's events of the selection `selection_index` in the query's range, as far as it takes to
+    /// Counts each member's events of the selection `selection_index` in `times`, as far as it takes to
     /// tell whether the count is `accepted`.
-    fn count_events(&self, selection_index: usize, accepted: &RangeInclusive<u64>) -> Result<Vec<u64>, StorageError> {
-        let (times, ranks) = (&self.sources.plan.range, self.members.build_ranks());
+    fn count_events(
+        &self,
+        selection_index: usize,
+        times: &Range<Timestamp>,
+        accepted: &RangeInclusive<u64>,
+    ) -> Result<Vec<u64>, StorageError> {
+        let ranks = self.members.build_ranks();
         // The entries decide most small users. The rows of the other entries go to `cursors`.
         let (mut counts, mut cursors) = (vec![0u64; self.len()], None);
         self.visit_entries(selection_index, |bound, chunk| {

@@ -1,0 +1,93 @@
+//! The bodies that define and describe tables and audiences.
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+use userseq_model::{Property, PropertyType, Table, TableVersion};
+use utoipa::ToSchema;
+
+/// A table without its rows. An audience is a table whose key is `user_id`, and which needs no columns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TableDefinition {
+    /// The prefix of its columns in queries.
+    pub name: String,
+    /// The property whose value selects a row, or `user_id`. It is also the name of the key column.
+    pub key: String,
+    /// The type of each other column.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    pub columns: IndexMap<String, PropertyType>,
+}
+
+impl TableDefinition {
+    /// Defines the table `name`.
+    pub fn new(name: &str, key: &str, columns: &[Property]) -> Self {
+        let columns = columns.iter().map(|column| (column.name.clone(), column.property_type)).collect();
+        Self { name: name.to_owned(), key: key.to_owned(), columns }
+    }
+
+    /// Returns the table, without a version.
+    pub fn to_table(&self) -> Table {
+        let columns = self.columns.iter().map(|(name, &property_type)| Property { name: name.clone(), property_type });
+        Table {
+            name: self.name.clone(),
+            key: self.key.clone(),
+            columns: columns.collect(),
+            version: TableVersion::default(),
+        }
+    }
+}
+
+impl From<&Table> for TableDefinition {
+    fn from(table: &Table) -> Self {
+        Self::new(&table.name, &table.key, &table.columns)
+    }
+}
+
+/// A table in one snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TableSummary {
+    /// See [`TableDefinition::name`].
+    pub name: String,
+    /// See [`TableDefinition::key`].
+    pub key: String,
+    /// See [`TableDefinition::columns`].
+    #[schema(value_type = std::collections::BTreeMap<String, PropertyType>)]
+    pub columns: IndexMap<String, PropertyType>,
+    /// The exact number of its keys.
+    pub row_count: u64,
+}
+
+impl TableSummary {
+    /// Returns the summary without its count.
+    pub fn to_definition(&self) -> TableDefinition {
+        TableDefinition { name: self.name.clone(), key: self.key.clone(), columns: self.columns.clone() }
+    }
+}
+
+/// The tables of a dataset in one snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TableList {
+    /// The snapshot.
+    pub snapshot: u64,
+    /// The tables, by name.
+    pub tables: Vec<TableSummary>,
+}
+
+/// The acknowledgement of a table's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TableCommit {
+    /// The position of the commit. Pass it as `min_snapshot` to use the table.
+    pub sequence: u64,
+    /// The number of distinct keys.
+    pub row_count: u64,
+}
+
+impl From<super::LoadCommit> for TableCommit {
+    fn from(commit: super::LoadCommit) -> Self {
+        Self {
+            sequence: commit.sequence,
+            row_count: commit.counts.map_or(commit.event_count, |counts| counts.inserted_count),
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! The tables of datasets.
+//!
+//! Each content of a table is one bulk load into a *storage dataset* of its own, which clients cannot name. Replication,
+//! repair, splits and purges therefore treat it like any dataset.
+//!
+//! Invariants:
+//! - At most one content of a table is visible in a snapshot, and it is dropped only once no readable snapshot has it.
+//! - After its load, a storage dataset changes only by the erasures of its owner, and only if its key is the user.
+//! - No property of a dataset has the prefix of one of its tables.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use userseq_model::{
+    Error, ErrorCode, MEMBERSHIP_COLUMN, Property, Schema, Table, TableVersion, USER_KEY, validate_table_name,
+};
+
+use super::{
+    BeginLoad, CatalogState, Dataset, DatasetId, DeletionKind, ExpiryPolicy, Load, LoadStatus, Proposal, Sequence,
+};
+use crate::Rejection;
+
+/// The name of every storage dataset starts with this, and that of no other dataset.
+pub const TABLE_STORAGE_PREFIX: &str = ".table-";
+/// It counts the contents that are being loaded, and those that only older snapshots have.
+const MAX_TABLES_PER_DATASET: usize = 200;
+
+/// One content of a table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredTable {
+    /// The dataset whose queries can use it.
+    pub owner_id: DatasetId,
+    /// See [`Table::name`].
+    pub name: String,
+    /// See [`Table::key`].
+    pub key: String,
+    /// The snapshots that have it. `None` until its load commits.
+    pub sequences: Option<Range<Sequence>>,
+    /// For an audience that is saved from a query: the snapshot that the query reads.
+    source_sequence: Option<Sequence>,
+}
+
+impl StoredTable {
+    fn is_visible_at(&self, sequence: Sequence) -> bool {
+        self.sequences.as_ref().is_some_and(|sequences| sequences.contains(&sequence))
+    }
+}
+
+impl CatalogState {
+    /// Returns the table whose rows the dataset `storage_id` holds, if it is a storage dataset.
+    pub fn find_stored_table(&self, storage_id: DatasetId) -> Option<&StoredTable> {
+        self.tables.get(&storage_id)
+    }
+
+    /// Returns the dataset that has `dataset_id` as one of its tables, or else `dataset_id` itself.
+    pub fn get_owner_id(&self, dataset_id: DatasetId) -> DatasetId {
+        self.tables.get(&dataset_id).map_or(dataset_id, |table| table.owner_id)
+    }
+
+    /// Returns the tables of a dataset after the commit `sequence`, by name.
+    pub fn list_tables(&self, owner_id: DatasetId, sequence: Sequence) -> Vec<Arc<Table>> {
+        let tables = self.iter_tables(owner_id).filter(|(_, table)| table.is_visible_at(sequence));
+        let mut tables = Vec::from_iter(tables.map(|(storage_id, table)| {
+            let storage = self.get_storage(storage_id);
+            let version = TableVersion { storage_id: storage_id.0, sequence: storage.deleted_sequence.min(sequence) };
+            let (name, key, columns) = (table.name.clone(), table.key.clone(), storage.schema.properties.clone());
+            Arc::new(Table { name, key, columns, version })
+        }));
+        tables.sort_by(|left, right| left.name.cmp(&right.name));
+        tables
+    }
+
+    fn iter_tables(&self, owner_id: DatasetId) -> impl Iterator<Item = (DatasetId, &StoredTable)> {
+        self.tables.iter().filter(move |(_, table)| table.owner_id == owner_id).map(|(id, table)| (*id, table))
+    }
+
+    fn get_storage(&self, storage_id: DatasetId) -> &Arc<Dataset> {
+        &self.datasets[&format_storage_name(storage_id)]
+    }
+
+    /// Returns the storage datasets of those tables of a dataset that satisfy `condition`.
+    pub(super) fn list_storages(&self, owner_id: DatasetId, condition: fn(&StoredTable) -> bool) -> Vec<Dataset> {
+        let tables = self.iter_tables(owner_id).filter(|(_, table)| condition(table));
+        tables.map(|(storage_id, _)| Dataset::clone(self.get_storage(storage_id))).collect()
+    }
+
+    /// Fails if a property of `dataset` has the prefix of one of its tables.
+    pub(super) fn check_table_prefixes(&self, dataset: &Dataset) -> Result<(), Error> {
+        let is_dropped = |table: &StoredTable| table.sequences.is_some() && !table.is_visible_at(self.last_sequence);
+        for (_, StoredTable { name, .. }) in self.iter_tables(dataset.id).filter(|(_, table)| !is_dropped(table)) {
+            let mut properties = dataset.schema.properties.iter().map(|property| &property.name);
+            if let Some(property) = properties.find(|property| Table::strip_prefix(name, property).is_some()) {
+                let message = format!("table {name:?} and property {property:?} clash: a query could mean either");
+                return Err(Error::invalid_request(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the rows that the commit `sequence` loads into `storage_id` visible, if that is a storage dataset.
+    pub(super) fn publish_table(&mut self, storage_id: DatasetId, sequence: Sequence) -> Result<(), Error> {
+        let Some(table) = self.tables.get(&storage_id).cloned() else { return Ok(()) };
+        let mut deletions = self.deletions.range(table.source_sequence.map_or(sequence, Sequence::next)..);
+        if deletions.any(|(_, it)| it.dataset_id == table.owner_id && matches!(it.kind, DeletionKind::Erasure(_))) {
+            let message = "users were erased after the snapshot of the audience's query; save it from a newer one";
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
+        let previous =
+            self.iter_tables(table.owner_id).find(|(_, it)| it.name == table.name && it.is_visible_at(sequence));
+        if let Some((previous_id, _)) = previous {
+            self.end_table(previous_id, sequence);
+        }
+        self.tables[&storage_id].sequences = Some(sequence..Sequence::MAX);
+        Ok(())
+    }
+
+    fn end_table(&mut self, storage_id: DatasetId, sequence: Sequence) {
+        if let Some(sequences) = &mut self.tables[&storage_id].sequences {
+            sequences.end = sequence;
+        }
+    }
+
+    /// Drops the contents that no readable snapshot has, and those whose load has expired.
+    pub(super) fn drop_unused_tables(&mut self) {
+        for (&storage_id, table) in &self.tables.clone() {
+            let is_unused = match &table.sequences {
+                Some(sequences) => sequences.end <= self.get_snapshot_floor(),
+                None => self.loads.values().all(|load| load.dataset_id != storage_id),
+            };
+            if is_unused {
+                self.drop_dataset(Dataset::clone(self.get_storage(storage_id)), None);
+            }
+        }
+    }
+}
+
+/// Returns the name of a storage dataset.
+pub fn format_storage_name(storage_id: DatasetId) -> String {
+    format!("{TABLE_STORAGE_PREFIX}{storage_id}")
+}
+
+/// Opens a load whose commit creates or replaces a table, or returns the one that has the same idempotency key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct BeginTableLoad {
+    /// Its dataset is the owner of the table.
+    pub load: BeginLoad,
+    /// See [`Table::name`].
+    pub name: String,
+    /// See [`Table::key`].
+    pub key: String,
+    /// See [`Table::columns`].
+    pub columns: Vec<Property>,
+    /// The snapshot from which the rows were computed, if any. A later erasure fails the commit.
+    pub source_sequence: Option<Sequence>,
+}
+
+impl Proposal for BeginTableLoad {
+    type Reply = Arc<Load>;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Arc<Load>, Rejection> {
+        let (BeginLoad { dataset_id: owner_id, key }, name) = (self.load.clone(), self.name.clone());
+        if let Some(load) = state.find_load(key) {
+            let is_repeat = state.tables.get(&load.dataset_id).map_or_else(
+                || matches!(load.status, LoadStatus::Committed(_)) && state.get_dataset_by_id(load.dataset_id).is_err(),
+                |table| table.name == name,
+            );
+            let message = format!("the idempotency key was used for load {}, which is not of table {name:?}", load.id);
+            return if is_repeat { Ok(load.clone()) } else { Err(Error::new(ErrorCode::Conflict, message).into()) };
+        }
+        state.confirm_dataset(owner_id)?;
+        let owner = state.get_dataset_by_id(owner_id)?.clone();
+        let (schema, id) = (self.build_schema(state, &owner)?, DatasetId(state.allocate_id()));
+        let storage = Dataset {
+            id,
+            name: format_storage_name(id),
+            schema,
+            created_sequence: state.last_sequence,
+            deleted_sequence: Sequence::ZERO,
+            expiry: ExpiryPolicy::default(),
+            is_provisional: true,
+        };
+        state.datasets.insert(storage.name.clone(), Arc::new(storage));
+        let source_sequence = self.source_sequence;
+        state
+            .tables
+            .insert(id, StoredTable { owner_id, name, key: self.key.clone(), sequences: None, source_sequence });
+        state.check_table_prefixes(&owner)?;
+        BeginLoad { dataset_id: id, key }.apply(state)
+    }
+}
+
+impl BeginTableLoad {
+    fn build_schema(&self, state: &CatalogState, owner: &Dataset) -> Result<Schema, Error> {
+        validate_table_name(&self.name)?;
+        if state.iter_tables(owner.id).count() >= MAX_TABLES_PER_DATASET {
+            let message = format!("dataset {:?} has the limit of {MAX_TABLES_PER_DATASET} tables", owner.name);
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
+        if self.key != USER_KEY && self.key != "event_type" {
+            owner.schema.require_property(&self.key).map_err(|error| error.with_context("key"))?;
+        }
+        if self.key == USER_KEY && self.columns.iter().any(|column| column.name == MEMBERSHIP_COLUMN) {
+            return Err(Error::invalid_request(format!(
+                "column name {MEMBERSHIP_COLUMN:?} is reserved in a user table"
+            )));
+        }
+        Schema::with_properties(self.columns.iter().map(|column| (column.name.as_str(), column.property_type)))
+    }
+}
+
+/// Removes one content of a table from the snapshots to come. Repeating it spares a later content.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DropTable {
+    /// The storage dataset.
+    pub storage_id: DatasetId,
+}
+
+impl Proposal for DropTable {
+    /// A sequence from which on no snapshot has the content.
+    type Reply = Sequence;
+
+    fn apply(&self, state: &mut CatalogState) -> Result<Sequence, Rejection> {
+        if state.tables.get(&self.storage_id).is_some_and(|table| table.is_visible_at(state.last_sequence)) {
+            let sequence = state.commit_gap();
+            state.end_table(self.storage_id, sequence);
+        }
+        Ok(state.last_sequence)
+    }
+}

@@ -1,0 +1,105 @@
+//! Lists all the users that a query selects, in pages of a bounded size.
+//!
+//! Invariant: the pages tile the hash space, and all read one snapshot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{Stream, StreamExt, stream};
+use userseq_catalog::{DatasetId, Sequence};
+use userseq_engine::{Outcome, ScanRequest};
+use userseq_model::query::QueryType;
+use userseq_model::{Error, HashRange, QueryResult, Result, UserRow};
+
+use super::Coordinator;
+use super::plan::Share;
+use super::protocol::Round;
+use super::scan_slots::Priority;
+use crate::context::create_unavailable_error;
+use crate::pins::PinGuard;
+
+/// The users of the dataset in one page. Finding those behind a cell runs the analysis on each of them.
+const PAGE_USER_COUNT: u64 = 100_000;
+const SAMPLE_PAGE_USER_COUNT: u64 = 10_000;
+/// The pages that are scanned at a time, for each node and in all.
+const PAGES_PER_NODE: usize = 2;
+const MAX_CONCURRENT_PAGES: usize = 64;
+
+/// The users that a query selects in one snapshot, which the replicas retain meanwhile.
+pub(crate) struct UserListing {
+    coordinator: Arc<Coordinator>,
+    pub dataset_id: DatasetId,
+    pub sequence: Sequence,
+    request: Arc<ScanRequest>,
+    page_count: u64,
+    _pin: PinGuard,
+}
+
+impl Coordinator {
+    /// Validates `query_json`, which must be of the type `users` or have a `sample`, and pins its snapshot.
+    pub async fn list_users(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<UserListing> {
+        let pinned = self.pin_query(dataset, query_json, tokio::time::Instant::now()).await?;
+        let (dataset_id, sequence, query) = (pinned.dataset_id, pinned.snapshot.sequence, pinned.first_request.query());
+        if query.query_type() != QueryType::Users {
+            return Err(Error::invalid_request("the query of an audience must have the type users, or a sample"));
+        }
+        let pin = PinGuard::acquire(self.context.clone(), dataset_id, sequence).await;
+        let count =
+            self.query(dataset, &format!(r#"{{"type": "count", "snapshot": {sequence}, "timeout": "1h"}}"#)).await?;
+        let QueryResult::Count { rows, .. } = &count.result else { unreachable!("the query is a count") };
+        let page_count =
+            rows[0].users.div_ceil(if query.sample.is_some() { SAMPLE_PAGE_USER_COUNT } else { PAGE_USER_COUNT });
+        let request = Arc::new(ScanRequest::clone(&pinned.first_request).with_all_users());
+        Ok(UserListing { coordinator: self.clone(), dataset_id, sequence, request, page_count, _pin: pin })
+    }
+}
+
+impl UserListing {
+    /// Returns the users of all pages, a round of pages at a time. Each round waits for admission like a query.
+    pub fn read_pages(&self) -> impl Stream<Item = Result<Vec<Vec<UserRow>>>> + Send {
+        let node_count = self.coordinator.context.catalog.get_state().members.len();
+        let round_count = self.page_count.div_ceil((node_count * PAGES_PER_NODE).clamp(1, MAX_CONCURRENT_PAGES) as u64);
+        stream::iter(0..round_count).then(move |round| {
+            // The pages of a round lie far apart, and so on different nodes.
+            let pages = (round..self.page_count).step_by(round_count as usize);
+            let permit = self.coordinator.executor.admission.create_permit(None, false);
+            permit.run_when_admitted(move |grant| {
+                try_join_all(pages.map(|page| self.read_page(page, grant.arrival_time)))
+            })
+        })
+    }
+
+    async fn read_page(&self, page: u64, arrival_time: Duration) -> Result<Vec<UserRow>> {
+        let (context, range) =
+            (&self.coordinator.context, HashRange::FULL.get_part(page.into(), self.page_count.into()));
+        let state = context.catalog.get_state();
+        let shares = state.placement.find_partitions(range).iter().map(|partition| {
+            let replicas = Vec::from_iter(partition.replicas.iter().filter(|node_id| state.is_up(**node_id)));
+            let replica = replicas.get(page as usize % replicas.len().max(1));
+            let node_id =
+                **replica.ok_or_else(|| create_unavailable_error(format!("hash range {range} has no replica")))?;
+            let ranges = Vec::from_iter(partition.range.intersect(range));
+            Ok(Share { node_id, ranges, is_divisible: false, has_heavy_user: false })
+        });
+        let round = Round {
+            dataset_id: self.dataset_id,
+            sequence: self.sequence,
+            placement_version: state.placement.version,
+            request: self.request.clone(),
+            priority: Priority::FirstRound,
+            arrival_time,
+            dataset_size: None,
+            rotation: page as usize,
+            is_divided: false,
+            depth: 0,
+        };
+        let shares = shares.collect::<Result<Vec<_>>>()?;
+        let (partial, request) =
+            (self.coordinator.executor.tree.gather_range(&round, &shares, range).await?, round.request);
+        match context.environment().run_blocking(move || request.finish(partial, 0)).await? {
+            Outcome::Done { result: QueryResult::Users { rows, .. }, .. } => Ok(rows),
+            _ => unreachable!("a query for users takes one round"),
+        }
+    }
+}

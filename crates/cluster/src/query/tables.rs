@@ -1,0 +1,141 @@
+//! Supplies a scan with the rows of the tables that its query uses.
+//!
+//! A user table is read from this node's replicas, which hold the same users as those of the events. A lookup table is
+//! fetched whole, once, and kept in memory: its content never changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use userseq_catalog::{DatasetId, Sequence};
+use userseq_engine::{LookupTable, MemoryPool, ScanRequest, TableRows};
+use userseq_model::{Error, ErrorCode, HashRange, Result, Table};
+use userseq_storage::Snapshot;
+
+use super::protocol::Failure;
+use crate::context::{Context, create_shutdown_error, create_unavailable_error};
+use crate::export::Export;
+use crate::replica::Replicas;
+
+/// A lookup table that no scan has used for this long is released.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
+
+/// It runs as a task of its own, so a query that is cancelled does not waste it.
+type Fetch = Shared<BoxFuture<'static, Result<Arc<LookupTable>>>>;
+
+pub(super) struct TableReader {
+    context: Arc<Context>,
+    replicas: Arc<Replicas>,
+    memory: MemoryPool,
+    /// The lookup tables, and when each was last used.
+    lookup_tables: Mutex<BTreeMap<DatasetId, (Fetch, Instant)>>,
+}
+
+impl TableReader {
+    pub fn start(context: &Arc<Context>, replicas: Arc<Replicas>, memory: MemoryPool) -> Arc<Self> {
+        let reader = Arc::new(Self { context: context.clone(), replicas, memory, lookup_tables: Mutex::default() });
+        let task_reader = reader.clone();
+        context.environment().spawn(async move {
+            loop {
+                tokio::time::sleep(EVICTION_INTERVAL).await;
+                task_reader.evict_tables();
+            }
+        });
+        reader
+    }
+
+    /// Returns `request` with the rows of its tables in the snapshot `sequence`, for a scan of `sources`.
+    pub async fn add_rows(
+        &self,
+        request: &Arc<ScanRequest>,
+        sequence: Sequence,
+        sources: &[(Snapshot, HashRange)],
+        catch_up_timeout: Duration,
+    ) -> Result<Arc<ScanRequest>, Failure> {
+        if request.tables().is_empty() {
+            return Ok(request.clone());
+        }
+        let mut table_rows = Vec::new();
+        for table in request.tables() {
+            let storage_id = DatasetId(table.version.storage_id);
+            if !self.context.catalog.get_state().get_losses(storage_id).is_empty() {
+                let message =
+                    format!("table {:?} has lost rows with the nodes that held them; put it again", table.name);
+                return Err(Failure::Final(Error::invalid_request(message)));
+            }
+            if !table.is_user_table() {
+                table_rows.push(TableRows::Lookup(self.get_lookup_table(table, sequence).await?));
+                continue;
+            }
+            let mut snapshots: Vec<Snapshot> = Vec::new();
+            for (source, _) in sources {
+                let parts = self.replicas.get_snapshots(storage_id, source.hash_range(), sequence, catch_up_timeout);
+                snapshots.extend(parts.await.map_err(Failure::from_unavailable_node)?.into_iter().map(|part| part.0));
+            }
+            snapshots.dedup_by_key(|snapshot| snapshot.hash_range());
+            table_rows.push(TableRows::Users(snapshots));
+        }
+        Ok(Arc::new(request.with_table_rows(table_rows)))
+    }
+
+    async fn get_lookup_table(&self, table: &Arc<Table>, sequence: Sequence) -> Result<Arc<LookupTable>, Failure> {
+        let fetch = {
+            let (mut tables, storage_id) = (self.lookup_tables.lock(), DatasetId(table.version.storage_id));
+            let fetch = tables.remove(&storage_id).map(|(fetch, _)| fetch).filter(|fetch| !has_failed(fetch));
+            let fetch = fetch.unwrap_or_else(|| self.start_fetch(table.clone(), sequence));
+            tables.insert(storage_id, (fetch.clone(), Instant::now()));
+            fetch
+        };
+        fetch.await.map_err(|error| match error.with_context(format!("table {:?}", table.name)) {
+            error if error.code == ErrorCode::TooLarge => Failure::Final(error),
+            error if error.code == ErrorCode::Overloaded => Failure::Node(error),
+            error => Failure::Node(create_unavailable_error(error.message)),
+        })
+    }
+
+    fn start_fetch(&self, table: Arc<Table>, sequence: Sequence) -> Fetch {
+        let fetch = fetch_table(self.context.clone(), table, sequence, self.memory.clone());
+        let task = self.context.environment().spawn(fetch);
+        async move { task.await.unwrap_or_else(|_| Err(create_shutdown_error())) }.boxed().shared()
+    }
+
+    /// Keeps the most recently used table that is still needed, and others within a quarter of the queries' memory.
+    fn evict_tables(&self) {
+        let (state, mut tables) = (self.context.catalog.get_state(), self.lookup_tables.lock());
+        tables.retain(|storage_id, (fetch, last_use)| {
+            !has_failed(fetch) && last_use.elapsed() < IDLE_TIMEOUT && state.find_stored_table(*storage_id).is_some()
+        });
+        let get_size =
+            |fetch: &Fetch| fetch.peek().and_then(|table| table.as_ref().ok()).map_or(0, |table| table.memory_bytes());
+        let max_bytes = self.context.config.get_scan_byte_limit() as usize / 4;
+        while tables.len() > 1 && tables.values().map(|(fetch, _)| get_size(fetch)).sum::<usize>() > max_bytes {
+            let oldest = tables.iter().min_by_key(|(_, (_, last_use))| *last_use).map(|(storage_id, _)| *storage_id);
+            tables.remove(&oldest.expect("there are several tables"));
+        }
+    }
+}
+
+fn has_failed(fetch: &Fetch) -> bool {
+    fetch.clone().now_or_never().is_some_and(|outcome| outcome.is_err())
+}
+
+async fn fetch_table(
+    context: Arc<Context>,
+    table: Arc<Table>,
+    sequence: Sequence,
+    memory: MemoryPool,
+) -> Result<Arc<LookupTable>> {
+    // A replica of the events has applied `sequence`, so this node's state has the table unless it is dropped.
+    let storage = context.catalog.get_state().get_dataset_by_id(DatasetId(table.version.storage_id))?.clone();
+    let mut export = Export::start_unpinned(context.clone(), storage, sequence, HashRange::FULL);
+    let mut rows = LookupTable::new(&table.columns, &memory)?;
+    while let Some(batch) = export.read_batch().await? {
+        rows = context.environment().run_blocking(move || rows.add_rows(batch).map(|()| rows)).await?;
+    }
+    context.environment().run_blocking(move || rows.build_index().map(|()| Arc::new(rows))).await
+}

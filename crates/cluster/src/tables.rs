@@ -1,0 +1,162 @@
+//! Puts, finds and drops tables, and saves the users of a query as an audience.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use userseq_catalog::{BeginLoad, BeginTableLoad, DatasetId, DropTable, IdempotencyKey, LoadPart, Sequence};
+use userseq_model::{
+    ConflictPolicy, DictionaryColumn, EventBatch, Id, MAX_TIMESTAMP, Property, Result, TABLE_ROW_ID,
+    TABLE_ROW_TIMESTAMP, TABLE_ROW_TYPE, Table, USER_KEY, UserRow,
+};
+use userseq_storage::Slice;
+
+use crate::context::create_unavailable_error;
+use crate::query::UserListing;
+use crate::{CommitOptions, LoadHandle, LoadReceipt, Node, SliceAddress};
+
+/// The users that an audience gathers before it stages them.
+const SLICE_USER_COUNT: usize = 1 << 20;
+
+/// What a load puts as a table.
+#[derive(Clone, Debug)]
+pub struct TableDefinition {
+    /// See [`Table::name`].
+    pub name: String,
+    /// See [`Table::key`].
+    pub key: String,
+    /// See [`Table::columns`].
+    pub columns: Vec<Property>,
+}
+
+impl Node {
+    /// Opens a load whose commit creates or replaces a table of a dataset, or returns the one that was begun with
+    /// `idempotency_key`.
+    pub async fn begin_table_load(
+        &self,
+        dataset_name: &str,
+        table: TableDefinition,
+        idempotency_key: Option<&str>,
+    ) -> Result<LoadHandle> {
+        self.begin_derived_load(self.get_dataset(dataset_name).await?.id, table, idempotency_key, None).await
+    }
+
+    async fn begin_derived_load(
+        &self,
+        dataset_id: DatasetId,
+        TableDefinition { name, key, columns }: TableDefinition,
+        idempotency_key: Option<&str>,
+        source_sequence: Option<Sequence>,
+    ) -> Result<LoadHandle> {
+        let idempotency_key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
+        let load = BeginLoad {
+            dataset_id,
+            key: idempotency_key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id)),
+        };
+        let load = self.catalog().propose(BeginTableLoad { load, name, key, columns, source_sequence }).await?;
+        Ok(LoadHandle::new(&self.catalog().get_state(), &load))
+    }
+
+    /// Creates or replaces a table with the stored rows in `batches`, which must fit one slice.
+    pub async fn put_table(
+        &self,
+        dataset_name: &str,
+        table: TableDefinition,
+        batches: Vec<EventBatch>,
+    ) -> Result<LoadReceipt> {
+        let load_id = self.begin_table_load(dataset_name, table, None).await?.load_id;
+        let mut part = LoadPart { attempt: 0, slice_count: 0, event_count: 0 };
+        let staging = self.stage_rows(load_id, &mut part, batches).await;
+        self.complete_table_load(load_id, staging.map(|()| part)).await
+    }
+
+    /// Creates or replaces the audience `name` with all users of `query_json`, a query for users or with a `sample`.
+    pub async fn save_audience(&self, dataset_name: &str, name: &str, query_json: &str) -> Result<LoadReceipt> {
+        let listing = self.coordinator.list_users(dataset_name, query_json).await?;
+        let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
+        let load_id = self.begin_derived_load(listing.dataset_id, table, None, Some(listing.sequence)).await?.load_id;
+        self.complete_table_load(load_id, self.stage_users(load_id, &listing).await).await
+    }
+
+    async fn stage_users(&self, load_id: u64, listing: &UserListing) -> Result<LoadPart> {
+        let (mut part, mut batches) = (LoadPart { attempt: 0, slice_count: 0, event_count: 0 }, Vec::new());
+        let mut rounds = pin!(listing.read_pages());
+        while let Some(pages) = rounds.try_next().await? {
+            let encode_pages = move || Vec::from_iter(pages.iter().map(|users| encode_users(users)));
+            batches.extend(self.context.environment().run_blocking(encode_pages).await);
+            if batches.iter().map(EventBatch::len).sum::<usize>() >= SLICE_USER_COUNT {
+                self.stage_rows(load_id, &mut part, std::mem::take(&mut batches)).await?;
+            }
+        }
+        self.stage_rows(load_id, &mut part, batches).await.map(|()| part)
+    }
+
+    /// Stages `batches` as the next slice of `part`, the only one of its load.
+    async fn stage_rows(&self, load_id: u64, part: &mut LoadPart, batches: Vec<EventBatch>) -> Result<()> {
+        let slice = self.context.environment().run_blocking(move || Slice::from_load_batches(&batches)).await?;
+        let address = SliceAddress { part: 0, attempt: part.attempt, slice_index: part.slice_count };
+        part.event_count += self.add_load_slice(load_id, address, slice.as_bytes().clone()).await?;
+        part.slice_count += 1;
+        Ok(())
+    }
+
+    /// Commits a load with its staged `part`, or aborts it after any failure.
+    async fn complete_table_load(&self, load_id: u64, part: Result<LoadPart>) -> Result<LoadReceipt> {
+        let commit = async {
+            self.finish_load_part(load_id, 0, part?).await?;
+            self.commit_load_with(
+                load_id,
+                CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::Fail },
+            )
+            .await
+        };
+        let outcome = commit.await;
+        if outcome.is_err() {
+            // The catalog also aborts a load that stays idle.
+            let _ = self.abort_load(load_id).await;
+        }
+        outcome
+    }
+
+    /// Returns the tables of a dataset in the snapshot `sequence`, which must be recent or pinned, and that sequence.
+    /// By default it is the first snapshot that has every acknowledged commit.
+    pub async fn list_tables(
+        &self,
+        dataset_name: &str,
+        sequence: Option<Sequence>,
+    ) -> Result<(Vec<Arc<Table>>, Sequence)> {
+        let dataset_id = self.refresh_dataset(dataset_name).await?.id;
+        let min_sequence = sequence.unwrap_or(self.catalog().get_state().last_sequence);
+        let publication = self.catalog().wait_until(|state| state.published.sequence >= min_sequence);
+        let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await;
+        let state =
+            state.map_err(|_| create_unavailable_error(format!("sequence {min_sequence} is not visible yet")))?;
+        let sequence = sequence.unwrap_or(state.published.sequence);
+        Ok((state.list_tables(dataset_id, sequence), sequence))
+    }
+
+    /// Removes a table, and returns the sequence of that commit.
+    pub async fn drop_table(&self, dataset_name: &str, name: &str) -> Result<Sequence> {
+        let dataset_id = self.refresh_dataset(dataset_name).await?.id;
+        let state = self.catalog().get_state();
+        let table = Table::find(&state.list_tables(dataset_id, state.last_sequence), name)?.clone();
+        Ok(self.catalog().propose(DropTable { storage_id: DatasetId(table.version.storage_id) }).await?)
+    }
+}
+
+/// Returns the stored rows of an audience.
+fn encode_users(users: &[UserRow]) -> EventBatch {
+    let mut batch = EventBatch {
+        timestamps: vec![TABLE_ROW_TIMESTAMP; users.len()],
+        event_types: DictionaryColumn {
+            codes: vec![1; users.len()],
+            dictionary: [TABLE_ROW_TYPE].into_iter().collect(),
+        },
+        ..EventBatch::default()
+    };
+    for user in users {
+        batch.user_ids.push(Id::parse(&user.user_id));
+        batch.event_ids.push(Id::Integer(TABLE_ROW_ID));
+    }
+    batch
+}

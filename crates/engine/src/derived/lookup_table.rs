@@ -1,0 +1,128 @@
+//! A whole lookup table in memory.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use hashbrown::HashTable;
+use userseq_model::query::Scalar;
+use userseq_model::{EventBatch, Id, IdColumn, Property, PropertyColumn, PropertyType, Result, StoredDecimal};
+use userseq_storage::ValueFunction;
+
+use crate::{MemoryPool, Reservation};
+
+/// The rows of a lookup table, indexed by key.
+#[derive(Debug)]
+pub struct LookupTable {
+    columns: Vec<Property>,
+    pages: Vec<Page>,
+    /// The page and the row of each key.
+    index: HashTable<(u32, u32)>,
+    hasher: foldhash::fast::RandomState,
+    page_bytes: usize,
+    memory: Reservation,
+}
+
+#[derive(Debug)]
+struct Page {
+    keys: IdColumn,
+    /// Indexed like the table's columns. An absent one is null in every row.
+    columns: Vec<Option<PropertyColumn>>,
+}
+
+impl Page {
+    fn count_bytes(&self) -> usize {
+        let count_texts = |texts: &userseq_model::TextColumn| texts.byte_count() + texts.len() * size_of::<usize>();
+        let count_column = |column: &PropertyColumn| match column {
+            PropertyColumn::String(strings) => size_of_val(&strings.codes[..]) + count_texts(&strings.dictionary),
+            _ => self.keys.len() * (size_of::<i64>() + size_of::<bool>()),
+        };
+        let key_bytes = size_of_val(&self.keys.words[..]) + count_texts(&self.keys.texts);
+        key_bytes + self.columns.iter().flatten().map(count_column).sum::<usize>()
+    }
+}
+
+impl LookupTable {
+    /// Returns an empty table with `columns`, whose memory is taken from `pool`.
+    pub fn new(columns: &[Property], pool: &MemoryPool) -> Result<Self> {
+        let (pages, index, hasher) = Default::default();
+        Ok(Self { columns: columns.to_vec(), pages, index, hasher, page_bytes: 0, memory: pool.reserve(0)? })
+    }
+
+    /// Adds the stored rows in `batch`. They cannot be found before [`Self::build_index`].
+    pub fn add_rows(&mut self, batch: EventBatch) -> Result<()> {
+        let read_column = |column: &Property| {
+            Some(match batch.find_property(&column.name)?.widen(column.property_type).into_owned() {
+                PropertyColumn::Sparse(sparse) => sparse.to_dense(),
+                dense => dense,
+            })
+        };
+        let page = Page { columns: self.columns.iter().map(read_column).collect(), keys: batch.user_ids };
+        self.page_bytes += page.count_bytes();
+        self.pages.push(page);
+        self.memory.resize(self.page_bytes)
+    }
+
+    /// Indexes all rows.
+    pub fn build_index(&mut self) -> Result<()> {
+        let (pages, hasher) = (&self.pages, &self.hasher);
+        let hash_row = |&(page, row): &(u32, u32)| hasher.hash_one(pages[page as usize].keys.get(row as usize));
+        self.index = HashTable::with_capacity(pages.iter().map(|page| page.keys.len()).sum());
+        self.memory.resize(self.page_bytes + self.index.allocation_size())?;
+        for (page, page_index) in pages.iter().zip(0..) {
+            for address in (0..page.keys.len() as u32).map(|row| (page_index, row)) {
+                self.index.insert_unique(hash_row(&address), address, hash_row);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the table.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.byte_count()
+    }
+
+    /// Returns whether a column may have a decimal that its millionths do not represent.
+    pub(super) fn has_extensions(&self, column_index: usize) -> bool {
+        let mut columns = self.pages.iter().filter_map(|page| page.columns[column_index].as_ref());
+        self.columns[column_index].property_type == PropertyType::Decimal
+            && columns
+                .any(|column| matches!(column, PropertyColumn::Decimal(numbers) if !numbers.extensions.is_empty()))
+    }
+
+    fn find_value(&self, key: Id, column_index: usize) -> Option<Scalar<'_>> {
+        let has_key = |&(page, row): &(u32, u32)| self.pages[page as usize].keys.get(row as usize) == key;
+        let &(page, row) = self.index.find(self.hasher.hash_one(key), has_key)?;
+        let row = row as usize;
+        match self.pages[page as usize].columns[column_index].as_ref()? {
+            PropertyColumn::String(strings) => strings.get(row).map(Scalar::Text),
+            PropertyColumn::Boolean(numbers) => numbers.get(row).map(|value| Scalar::Boolean(value != 0)),
+            PropertyColumn::Integer(numbers) => {
+                numbers.get(row).map(|value| Scalar::Number(StoredDecimal::from_integer(value).to_amount()))
+            }
+            PropertyColumn::Decimal(numbers) => numbers.get_decimal(row).map(|value| Scalar::Number(value.to_amount())),
+            PropertyColumn::Sparse(_) => unreachable!("add_rows stores dense columns"),
+        }
+    }
+}
+
+/// Maps a key to the value of one column.
+pub(super) struct LookupColumn {
+    pub table: Arc<LookupTable>,
+    pub column_index: usize,
+}
+
+impl ValueFunction for LookupColumn {
+    fn apply<'a>(&'a self, key: Scalar<'a>) -> Scalar<'a> {
+        let find_text = |text: &str| self.table.find_value(Id::parse(text), self.column_index);
+        let value = match key {
+            Scalar::Null => None,
+            Scalar::Text(text) => find_text(text),
+            Scalar::Boolean(value) => find_text(&value.to_string()),
+            Scalar::Number(amount) => match amount.to_integer() {
+                Some(integer @ 0..) => self.table.find_value(Id::Integer(integer as u64), self.column_index),
+                _ => find_text(&amount.to_string()),
+            },
+        };
+        value.unwrap_or(Scalar::Null)
+    }
+}

@@ -1,0 +1,96 @@
+//! Streams stored rows as a file.
+//!
+//! An error after the response has begun aborts the connection, so a client never mistakes a part for the whole.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use userseq_api::SNAPSHOT_HEADER;
+use userseq_cluster::Export;
+use userseq_formats::{EventWriter, Format, RowWriter};
+use userseq_model::{Error, EventBatch, Result};
+use userseq_runtime::Environment;
+
+use super::Api;
+
+/// Parses the parameter `format`, whose default is Parquet.
+pub(super) fn parse_file_format(name: Option<&str>) -> Result<Format> {
+    name.map_or(Ok(Format::Parquet), str::parse).map_err(Error::invalid_request)
+}
+
+/// The bytes that the writer has produced and the response has not yet taken.
+#[derive(Clone, Default)]
+pub(super) struct PendingOutput(Arc<Mutex<Vec<u8>>>);
+
+impl Write for PendingOutput {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(super) enum FileWriter {
+    Events(EventWriter<PendingOutput>),
+    Table(RowWriter<PendingOutput>),
+}
+
+impl FileWriter {
+    /// Writes `batch` or, without one, completes the file and returns no writer.
+    fn write_batch(mut self, batch: Option<EventBatch>) -> userseq_formats::Result<Option<Self>> {
+        let Some(batch) = batch else {
+            return match self {
+                Self::Events(writer) => writer.finish().map(|_| None),
+                Self::Table(writer) => writer.finish().map(|_| None),
+            };
+        };
+        match &mut self {
+            Self::Events(writer) => writer.write(&batch)?,
+            Self::Table(writer) => writer.write_table_rows(&batch)?,
+        }
+        Ok(Some(self))
+    }
+}
+
+struct Download {
+    environment: Environment,
+    export: Export,
+    /// `None` once the file is complete.
+    writer: Option<FileWriter>,
+    output: PendingOutput,
+}
+
+impl Download {
+    async fn encode_next_chunk(mut self) -> Result<Option<(Vec<u8>, Self)>> {
+        let Some(writer) = self.writer.take() else { return Ok(None) };
+        let batch = self.export.read_batch().await?;
+        self.writer = self.environment.run_blocking(move || writer.write_batch(batch)).await?;
+        let chunk = std::mem::take(&mut *self.output.0.lock());
+        Ok(Some((chunk, self)))
+    }
+}
+
+/// Returns the response whose body is what `writer` writes to `output` for the rows of `export`.
+pub(super) fn stream_export(
+    api: &Api,
+    export: Export,
+    format: Format,
+    writer: FileWriter,
+    output: PendingOutput,
+) -> Response {
+    let headers =
+        [(CONTENT_TYPE.as_str(), format.content_type().to_owned()), (SNAPSHOT_HEADER, export.snapshot().to_string())];
+    let download = Download { environment: api.environment.clone(), export, writer: Some(writer), output };
+    // An empty chunk would be an empty HTTP/2 frame, and clients close a connection that carries many of those.
+    let chunks = futures::stream::try_unfold(download, Download::encode_next_chunk)
+        .try_filter(|chunk| std::future::ready(!chunk.is_empty()))
+        .inspect_err(|error| tracing::warn!(%error, "an export failed after its response began"));
+    (headers, Body::from_stream(chunks)).into_response()
+}

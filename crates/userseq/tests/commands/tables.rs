@@ -1,0 +1,216 @@
+//! Lookup tables, user tables, audiences and computed properties.
+
+use std::fmt::Write;
+
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, assert_contains};
+
+const USER_COUNT: u32 = 3_000;
+
+fn get_advertiser(campaign: u32) -> String {
+    if campaign.is_multiple_of(7) { String::new() } else { format!("brand-{}", campaign % 5) }
+}
+
+fn get_country(user: u32) -> &'static str {
+    ["de", "fr", "", "jp"][user as usize % 4]
+}
+
+fn is_in_crm(user: u32) -> bool {
+    !user.is_multiple_of(3)
+}
+
+/// Returns the events `numbers`. Each column whose name starts with `joined_` has what a table or a computation gives.
+fn format_events(numbers: std::ops::Range<u32>) -> String {
+    let mut text =
+        "user_id,timestamp,event_type,event_id,campaign,creative,page,revenue,joined_advertiser,joined_budget,\
+                    joined_size,joined_country,joined_score,joined_member,joined_section,joined_band\n"
+            .to_owned();
+    for number in numbers {
+        let hash = number.wrapping_mul(2_654_435_761) >> 8;
+        let (user, creative, revenue) = (hash % USER_COUNT, hash / 7 % 50, hash / 11 % 100);
+        // Half of the users see one campaign only, which storage keeps once per user.
+        let campaign = if user % 2 == 0 { user % 40 } else { hash / 13 % 40 };
+        let event_type = ["impression", "impression", "click", "purchase"][hash as usize / 17 % 4];
+        let (time, section) = (1_790_000_000 + u64::from(number) * 20, ["shoes", "hats", ""][hash as usize / 19 % 3]);
+        let budget = if campaign < 30 { format!("{campaign}.0000001") } else { String::new() };
+        let advertiser = if campaign < 30 { get_advertiser(campaign) } else { String::new() };
+        let size = if creative % 2 == 0 { format!("size-{}", creative % 3) } else { String::new() };
+        let is_member = is_in_crm(user);
+        let (country, score) =
+            if is_member { (get_country(user), (user % 9).to_string()) } else { ("", String::new()) };
+        let band = ["< 10", "\"[10, 49.5)\"", ">= 49.5"][usize::from(revenue >= 10) + usize::from(revenue >= 50)];
+        writeln!(
+            text,
+            "u{user},{time},{event_type},{number},c{campaign},{creative},/{section}/{creative},{revenue},{advertiser},\
+             {budget},{size},{country},{score},{is_member},{section},{band}"
+        )
+        .unwrap();
+    }
+    text
+}
+
+fn put_tables(shell: &Shell) {
+    let campaigns = (0..30).map(|campaign| format!("c{campaign},{},{campaign}.0000001\n", get_advertiser(campaign)));
+    shell.write_file("campaigns.csv", "campaign,advertiser,budget\n".to_owned() + &String::from_iter(campaigns));
+    let creatives = (0..50).step_by(2).map(|creative| format!("size-{},{creative}\n", creative % 3));
+    shell.write_file("creatives.csv", "size,Creative\n".to_owned() + &String::from_iter(creatives));
+    let users = (0..USER_COUNT).filter(|user| is_in_crm(*user));
+    let users = users.map(|user| format!("u{user},{},{}\n", get_country(user), user % 9));
+    shell.write_file("crm.csv", "user_id,country,score\n".to_owned() + &String::from_iter(users));
+    assert_eq!(shell.run_json("table put ads campaigns campaigns.csv --key campaign")["row_count"], 30);
+    shell.run("table put ads creatives creatives.csv --key creative");
+    assert_eq!(shell.run_json("table put ads crm crm.csv --key user_id")["row_count"], 2_000);
+}
+
+/// Checks that queries of every type answer alike with derived fields and with the stored columns that equal them.
+fn check_derived_fields(shell: &Shell, dataset: &str) {
+    let test =
+        |property: &str, op: &str, value: Value| json!({"where": [{"property": property, "op": op, "value": value}]});
+    let (impression, click, purchase) =
+        (json!({"event": "impression"}), json!({"event": "click"}), json!({"event": "purchase"}));
+    let crm_filter = json!([test("crm.is_member", "eq", json!(true))]);
+    let queries = [
+        json!({"type": "count", "breakdown": ["campaigns.advertiser", "crm.country"], "sum": "campaigns.budget"}),
+        json!({"type": "count", "breakdown": ["creatives.size", "crm.score", "crm.is_member"], "sum": "crm.score"}),
+        json!({"type": "count", "breakdown": ["section", "band"], "events": test("campaigns.budget", "gt", json!(12))}),
+        json!({"type": "count", "breakdown": ["campaigns.budget"], "events": test("creatives.size", "regex", json!("[01]"))}),
+        json!({"type": "count", "user_filters": [test("crm.country", "ne", json!("de"))], "interval": "day"}),
+        json!({"type": "funnel", "steps": [impression, click], "hold_constant": {"property": "campaigns.advertiser"},
+               "breakdown": ["crm.country"], "user_filters": crm_filter}),
+        json!({"type": "funnel", "steps": [impression, click], "order": "any", "user_filters": crm_filter}),
+        json!({"type": "retention", "start": test("section", "eq", json!("hats")), "return": click, "periods": 3,
+               "breakdown": ["creatives.size"], "user_filters": crm_filter}),
+        json!({"type": "paths", "anchor": click, "label": "campaigns.advertiser", "depth": 2, "user_filters": crm_filter}),
+        json!({"type": "frequency", "breakdown": ["campaigns.advertiser"], "user_filters": crm_filter}),
+        json!({"type": "attribution", "conversion": purchase, "value": "campaigns.budget", "touches": [click],
+               "breakdown": ["campaigns.advertiser"], "models": ["last_touch", "linear", "markov"], "user_filters": crm_filter}),
+    ];
+    let stored_names = [
+        ("campaigns.advertiser", "advertiser"),
+        ("campaigns.budget", "budget"),
+        ("creatives.size", "size"),
+        ("crm.country", "country"),
+        ("crm.score", "score"),
+        ("crm.is_member", "member"),
+        ("section", "section"),
+        ("band", "band"),
+    ];
+    for mut query in queries {
+        let stored_json = stored_names.iter().fold(query.to_string(), |json, (derived, stored)| {
+            json.replace(&format!("\"{derived}\""), &format!("\"joined_{stored}\""))
+        });
+        let expected_rows = shell.query_rows(dataset, serde_json::from_str(&stored_json).unwrap());
+        assert_ne!(expected_rows, json!([]), "{query}");
+        query["computed"] = json!([{"name": "section", "property": "page", "extract": "^/([a-z]+)/"},
+                                   {"name": "band", "property": "revenue", "buckets": [10, 49.5]}]);
+        assert_eq!(shell.query_rows(dataset, query.clone()), expected_rows, "{query}");
+    }
+}
+
+fn count_users(shell: &Shell, filter: Value) -> u64 {
+    shell.query_rows("ads", json!({"type": "count", "user_filters": [filter]}))[0]["users"].as_u64().unwrap()
+}
+
+#[test]
+fn derived_fields_equal_stored_ones_through_deltas_compaction_and_a_restore() {
+    let shell = Shell::start_cluster(4);
+    shell.write_file("base.csv", format_events(0..40_000));
+    shell.write_file("live.csv", format_events(40_000..42_000));
+    shell.run("load ads base.csv");
+    put_tables(&shell);
+    check_derived_fields(&shell, "ads");
+    shell.run("ingest ads live.csv");
+    shell.run("erase ads u1 u2 --yes");
+    check_derived_fields(&shell, "ads");
+    shell.run("dataset compact ads");
+    check_derived_fields(&shell, "ads");
+
+    shell.run("backup ads backup --file-events 900");
+    shell.run("restore copy backup");
+    check_derived_fields(&shell, "copy");
+    let tables = shell.run_json("table list copy")["tables"].take();
+    assert_eq!(tables, shell.run_json("table list ads")["tables"]);
+    assert_eq!(
+        tables[2],
+        json!({"name": "crm", "key": "user_id", "columns": {"country": "string", "score": "integer"}, "row_count": 1_998})
+    );
+    assert_eq!(shell.run_json("dataset list")["datasets"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_table_is_part_of_the_snapshot_and_bad_ones_are_refused() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("events.csv", "user_id,timestamp,event_type,campaign,geo.city\n1,2026-11-01,click,a,Oslo\n");
+    shell.run("load ads events.csv");
+    let put_table = |rows: &str| {
+        shell.write_file("table.csv", rows);
+        "table put ads campaigns table.csv --key campaign"
+    };
+    let get_groups = |column: &str, snapshot: &Value| {
+        let query = json!({"type": "count", "breakdown": [format!("campaigns.{column}")], "snapshot": snapshot});
+        shell.query_rows("ads", query)[0]["group"].take()
+    };
+    shell.run(put_table("campaign,advertiser\na,acme\na,acme\n"));
+    let first_snapshot = shell.run_json("table list ads")["snapshot"].take();
+    assert_contains(
+        &shell.run_failing(put_table("campaign,agency\na,x\na,y\n")),
+        &["key \"a\"", "agency = \"y\"", "keep-first"],
+    );
+    assert_contains(&shell.run_failing(put_table("campaign,agency\na,x\n,y\n")), &["table.csv", "row 3", "campaign"]);
+    assert_contains(&shell.run_failing(put_table("id,agency\na,x\n")), &["no column campaign"]);
+    assert_contains(&shell.run_failing("table put ads campaigns table.csv --key id"), &["unknown property \"id\""]);
+    assert_contains(
+        &shell.run_failing("table put ads geo table.csv --key campaign --rename id=campaign"),
+        &["\"geo.city\""],
+    );
+    assert_contains(&shell.run_failing("dataset put ads campaigns.name=string"), &["clash"]);
+    assert_eq!(get_groups("advertiser", &Value::Null), json!(["acme"]));
+
+    shell.run(put_table("campaign,agency\na,7\n"));
+    assert_eq!(get_groups("agency", &Value::Null), json!([7]));
+    assert_eq!(shell.run("table export ads campaigns -"), "campaign,agency\na,7\n");
+    shell.run("table drop ads campaigns --yes");
+    assert_eq!(get_groups("advertiser", &first_snapshot), json!(["acme"]));
+    assert_contains(
+        &shell.run_failing(r#"query ads {"type":"count","breakdown":["campaigns.agency"]}"#),
+        &["unknown property"],
+    );
+    assert_eq!(shell.run_json("table list ads")["tables"], json!([]));
+}
+
+#[test]
+fn an_audience_is_saved_from_filters_or_a_cell_or_imported() {
+    let shell = Shell::start_cluster(3);
+    shell.write_file("events.csv", format_events(0..6_000));
+    shell.run("load ads events.csv");
+    let (all_count, buyer_filter) = (count_users(&shell, json!({})), json!({"event": "purchase"}));
+    let buyer_count = count_users(&shell, buyer_filter.clone());
+    let save_audience =
+        |name: &str, query: Value| shell.run_json(&format!("audience save ads {name} {query}"))["row_count"].take();
+    assert_eq!(
+        save_audience("buyers", json!({"type": "users", "user_filters": [buyer_filter], "limit": 1})),
+        buyer_count
+    );
+    assert_eq!(count_users(&shell, json!({"audience": "buyers"})), buyer_count);
+    assert_eq!(count_users(&shell, json!({"not_audience": "buyers"})), all_count - buyer_count);
+    assert_eq!(count_users(&shell, json!({"not_audience": "buyers", "event": "purchase"})), 0);
+
+    let mut funnel = json!({"type": "funnel", "steps": [{"event": "impression"}, {"event": "click"}]});
+    let users = shell.query_rows("ads", funnel.clone())[0]["users"].take();
+    let drop_out_count = users[0].as_u64().unwrap() - users[1].as_u64().unwrap();
+    funnel["sample"] = json!({"rows": [{"group": []}], "cell": "/users/0", "minus": "/users/1"});
+    assert_eq!(save_audience("lost", funnel.clone()), drop_out_count);
+    (funnel["sample"], funnel["user_filters"]) = (Value::Null, json!([{"audience": "lost"}]));
+    assert_eq!(shell.query_rows("ads", funnel)[0]["users"], json!([drop_out_count, 0]));
+    assert_eq!(save_audience("nobody", json!({"type": "users", "events": {"event": "refund"}})), 0);
+
+    shell.run("audience export ads buyers buyers.parquet");
+    assert_eq!(shell.run_json("audience import ads copy buyers.parquet")["row_count"], buyer_count);
+    assert_eq!(count_users(&shell, json!({"audience": "copy", "not_audience": "buyers"})), 0);
+    assert_eq!(shell.run_json("audience import ads everybody events.csv")["row_count"], all_count);
+    let first_buyer = shell.run("audience export ads buyers -").lines().nth(1).unwrap().to_owned();
+    shell.run(&format!("erase ads {first_buyer} --yes"));
+    shell.run("load ads events.csv");
+    assert_eq!(count_users(&shell, json!({"audience": "buyers"})), buyer_count - 1);
+}
