@@ -22,8 +22,8 @@ const CACHE_PRESSURE_PERIOD: Duration = Duration::from_secs(5);
 /// What a helper can take.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Offer {
-    /// The coalesced ranges that it stores.
-    stored_ranges: Vec<HashRange>,
+    /// The coalesced ranges that it has cached.
+    warm_ranges: Vec<HashRange>,
     max_width: u64,
     /// Its time per hash for this query.
     seconds_per_hash: f64,
@@ -72,10 +72,10 @@ impl ScanHistory {
     }
 
     /// Returns `None` unless this node has finished its own share of the query that arrived at `arrival_time`.
-    pub fn create_offer(&self, arrival_time: Duration, stored_ranges: Vec<HashRange>) -> Option<Offer> {
+    pub fn create_offer(&self, arrival_time: Duration, warm_ranges: Vec<HashRange>) -> Option<Offer> {
         let scan = self.scans.iter().filter(|scan| scan.arrival_time == arrival_time).max_by_key(|scan| scan.width)?;
         let max_width = (scan.width / MAX_WIDTH_DIVISOR) as u64;
-        Some(Offer { stored_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
+        Some(Offer { warm_ranges, max_width, seconds_per_hash: scan.seconds / scan.width as f64 })
     }
 }
 
@@ -84,7 +84,7 @@ impl Offer {
     /// helper accepts. The straggler has scanned for `own_seconds`, or with `None` cannot tell when it will finish.
     pub fn choose_units(&self, progress: ScanProgress, own_seconds: Option<f64>) -> (usize, u64) {
         let ScanProgress { visited_count, remaining_count, last_hash, remaining_width } = progress;
-        let Some(stored_range) = self.stored_ranges.iter().find(|range| range.contains(last_hash)) else {
+        let Some(warm_range) = self.warm_ranges.iter().find(|range| range.contains(last_hash)) else {
             return (0, 0);
         };
         let count = match own_seconds.filter(|_| visited_count > 0) {
@@ -97,7 +97,7 @@ impl Offer {
                 if is_worthwhile { (fraction * remaining_count as f64) as usize } else { 0 }
             }
         };
-        (count, stored_range.first.max(last_hash.saturating_sub(self.max_width)))
+        (count, warm_range.first.max(last_hash.saturating_sub(self.max_width)))
     }
 }
 
@@ -108,12 +108,12 @@ mod tests {
     const HALF_DONE: ScanProgress =
         ScanProgress { visited_count: 50, remaining_count: 50, last_hash: 1999, remaining_width: 500 };
 
-    /// Returns the offer of a node that stores `stored_range`, and has scanned 1,000 hashes in 0.1 s.
-    fn create_offer(stored_range: HashRange) -> Offer {
+    /// Returns the offer of a node that has cached `warm_range`, and has scanned 1,000 hashes in 0.1 s.
+    fn create_offer(warm_range: HashRange) -> Offer {
         let mut history = ScanHistory::default();
         history.add_scan(FinishedScan { arrival_time: Duration::ZERO, width: 1000, seconds: 0.1 });
         assert!(history.create_offer(Duration::from_secs(1), Vec::new()).is_none(), "another query is not finished");
-        history.create_offer(Duration::ZERO, vec![stored_range]).unwrap()
+        history.create_offer(Duration::ZERO, vec![warm_range]).unwrap()
     }
 
     #[test]
@@ -124,7 +124,7 @@ mod tests {
     }
 
     #[test]
-    fn a_helper_gets_only_hashes_that_it_stores() {
+    fn a_helper_gets_only_hashes_that_it_has_cached() {
         assert_eq!(create_offer(HashRange::new(1800, 3000)).choose_units(HALF_DONE, None), (50, 1800));
         assert_eq!(create_offer(HashRange::new(0, 1900)).choose_units(HALF_DONE, None).0, 0);
     }

@@ -10,12 +10,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+use userseq_catalog::DatasetId;
 use userseq_engine::{Engine, MemoryPool, Partial, PoolUsage, ScanControl, ScanError};
 use userseq_model::{CriticalPath, Error, ErrorCode, HashRange};
 use userseq_storage::Snapshot;
 
 use super::helping::{FinishedScan, Offer, ScanHistory};
-use super::plan::{Share, coalesce_ranges};
+use super::plan::{Share, coalesce_ranges, subtract_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots};
 use super::tables::TableReader;
@@ -84,17 +85,22 @@ impl Scanner {
         self.slots.count_running_scans()
     }
 
-    /// Returns what this node can take over for `round`, unless it has an older scan to do.
-    pub fn offer_help(&self, round: &Round) -> Option<Offer> {
-        if self.slots.count_scans_until(round.arrival_time) > 0 {
-            return None;
-        }
+    /// Returns the coalesced ranges of the dataset that this node stores and has cached.
+    pub fn list_warm_ranges(&self, dataset_id: DatasetId) -> Vec<HashRange> {
         let placement = &self.context.catalog.get_state().placement;
         let partitions =
             placement.partitions.iter().filter(|partition| partition.replicas.contains(&self.context.node_id()));
-        self.history
-            .lock()
-            .create_offer(round.arrival_time, coalesce_ranges(partitions.map(|partition| partition.range).collect()))
+        let stored_ranges = coalesce_ranges(partitions.map(|partition| partition.range).collect());
+        subtract_ranges(
+            &stored_ranges,
+            &subtract_ranges(&stored_ranges, &self.replicas.warm_up_requests.get_warm_ranges(dataset_id)),
+        )
+    }
+
+    /// Returns an offer to take over users of `warm_ranges` for `round`, unless this node has an older scan to do.
+    pub fn offer_help(&self, round: &Round, warm_ranges: Vec<HashRange>) -> Option<Offer> {
+        let is_free = self.slots.count_scans_until(round.arrival_time) == 0;
+        self.history.lock().create_offer(round.arrival_time, warm_ranges).filter(|_| is_free)
     }
 
     /// Returns the hashes that the scan has given up, if any.
@@ -107,7 +113,7 @@ impl Scanner {
     }
 
     /// Returns whether the cache is too small for the data that scans use.
-    pub fn has_cache_pressure(&self) -> bool {
+    fn has_cache_pressure(&self) -> bool {
         let statistics = self.context.settings().store.column_cache.get_statistics();
         self.history.lock().has_cache_pressure(statistics)
     }

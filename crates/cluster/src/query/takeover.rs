@@ -128,10 +128,12 @@ impl Tree {
     /// Returns the aggregate of what the straggler releases to this node, or `None` if that is nothing.
     pub(super) async fn take_over(&self, request: TakeOver) -> Result<Option<Aggregate>, Failure> {
         let TakeOver { round, straggler, scan_id, ranges } = request;
-        if self.scanner.has_cache_pressure() {
-            return Err(Failure::from_unavailable_node("the node's cache is too small for a takeover"));
+        // Reading from disk takes several times as long as a scan.
+        let warm_ranges = self.scanner.list_warm_ranges(round.dataset_id);
+        if subtract_ranges(&ranges, &warm_ranges) == ranges {
+            return Err(Failure::from_unavailable_node("the node has not cached the straggler's users"));
         }
-        let Some(offer) = self.scanner.offer_help(&round) else { return Ok(None) };
+        let Some(offer) = self.scanner.offer_help(&round, warm_ranges) else { return Ok(None) };
         let request = ShortenScan { scan_id, offer };
         let released = match straggler.id == self.context.node_id() {
             true => self.scanner.shorten_scan(&request),

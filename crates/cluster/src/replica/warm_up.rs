@@ -52,20 +52,27 @@ struct Request {
 pub(crate) struct WarmUpRequests {
     requests: Mutex<BTreeMap<DatasetId, Request>>,
     urgent_request: Notify,
+    /// The users that the latest pass over each dataset has reached.
+    warm_ranges: Mutex<BTreeMap<DatasetId, Vec<HashRange>>>,
 }
 
 impl WarmUpRequests {
     /// Notes that this node has scanned its share, `ranges`, of a dataset.
     pub fn record_scan(&self, dataset_id: DatasetId, ranges: &[HashRange], has_missed_cache: bool) {
         let request = Request { ranges: Some(ranges.to_vec()), remaining_pass_count: PASS_COUNT };
-        self.requests.lock().insert(dataset_id, request);
-        if has_missed_cache {
+        let is_new = self.requests.lock().insert(dataset_id, request).is_none_or(|previous| previous.ranges.is_none());
+        if is_new || has_missed_cache {
             self.urgent_request.notify_one();
         }
     }
 
     pub fn add_dataset(&self, dataset_id: DatasetId) {
         self.requests.lock().entry(dataset_id).or_default().remaining_pass_count = PASS_COUNT;
+    }
+
+    /// Returns the users whose used columns are cached, as far as this node stores them. The ranges may overlap.
+    pub fn get_warm_ranges(&self, dataset_id: DatasetId) -> Vec<HashRange> {
+        self.warm_ranges.lock().get(&dataset_id).cloned().unwrap_or_default()
     }
 
     /// Returns the datasets that need a pass, and counts it.
@@ -84,6 +91,30 @@ struct Target {
     share: Vec<HashRange>,
 }
 
+impl Target {
+    /// Returns the users of the first `step_count` steps.
+    fn list_ranges(&self, step_count: usize) -> Vec<HashRange> {
+        let Some(index) = step_count.checked_sub(1) else { return Vec::new() };
+        let Some(&quarter_count) = MARGIN_STEPS.get(index) else { return vec![HashRange::FULL] };
+        let widen_range = |&HashRange { first, last }: &HashRange| {
+            let width = ((last - first) / 4).saturating_mul(quarter_count);
+            HashRange::new(first.saturating_sub(width), last.saturating_add(width))
+        };
+        self.share.iter().map(widen_range).collect()
+    }
+
+    fn list_columns(&self, used_columns: &UsedColumns) -> BTreeSet<ColumnId> {
+        let keys = used_columns.keys().filter(|(dataset_id, _)| *dataset_id == self.dataset_id);
+        let columns = BTreeSet::from_iter(keys.map(|(_, column)| *column));
+        // Until the first query, the load has chosen the columns.
+        if columns.is_empty() {
+            self.stores.iter().flat_map(|store| store.list_cached_columns()).collect()
+        } else {
+            columns
+        }
+    }
+}
+
 pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
     wait_for(&replicas.changes, || replicas.is_started().then_some(())).await;
     let (environment, cache) = (replicas.context.environment(), &replicas.context.settings().store.column_cache);
@@ -97,18 +128,19 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
         capacities.push_back((Instant::now(), cache.take_min_capacity()));
         let capacity_bytes =
             capacities.iter().fold(usize::MAX, |min_bytes, (_, byte_count)| min_bytes.min(*byte_count));
-        let (context, targets) = (replicas.context.clone(), list_targets(&replicas));
+        let (owner, targets) = (replicas.clone(), list_targets(&replicas));
         if !targets.is_empty() {
             let run_pass = move || {
-                update_used_columns(&context, &targets, &mut used_columns);
-                // A scan or the scrub that meets the same damage has it repaired.
-                warm_up_targets(
-                    &targets,
-                    &used_columns,
-                    pass_number,
-                    capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR,
-                )
-                .unwrap_or_else(|error| tracing::warn!(%error, "a warm-up could not read a replica"));
+                update_used_columns(&owner.context, &targets, &mut used_columns);
+                let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
+                match warm_up_targets(&targets, &used_columns, pass_number, max_cache_bytes) {
+                    Ok(step_count) => {
+                        let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
+                        owner.warm_up_requests.warm_ranges.lock().extend(ranges);
+                    }
+                    // A scan or the scrub that meets the same damage has it repaired.
+                    Err(error) => tracing::warn!(%error, "a warm-up could not read a replica"),
+                }
                 used_columns
             };
             used_columns = environment.run_blocking_at(JobPriority::Low, run_pass).await;
@@ -149,51 +181,25 @@ fn update_used_columns(context: &Context, targets: &[Target], used_columns: &mut
 }
 
 /// Caches the shares of all `targets`, and then their margins, while they fit in `max_cache_bytes`. Nearer users
-/// displace more distant ones, and those of earlier passes. Blocks.
+/// displace more distant ones, and those of earlier passes. Returns the number of steps that it has completed. Blocks.
 fn warm_up_targets(
     targets: &[Target],
     used_columns: &UsedColumns,
-    pass_number: u64,
+    pass_number: usize,
     max_cache_bytes: usize,
-) -> Result<(), StorageError> {
-    let list_columns = |target: &Target| {
-        let keys = used_columns.keys().filter(|(dataset_id, _)| *dataset_id == target.dataset_id);
-        let columns = BTreeSet::from_iter(keys.map(|(_, column)| *column));
-        // Until the first query, the load has chosen the columns.
-        if columns.is_empty() {
-            target.stores.iter().flat_map(|store| store.list_cached_columns()).collect()
-        } else {
-            columns
-        }
-    };
-    let columns = Vec::from_iter(targets.iter().map(list_columns));
+) -> Result<usize, StorageError> {
+    let columns = Vec::from_iter(targets.iter().map(|target| target.list_columns(used_columns)));
     let step_count = MARGIN_STEPS.len() + 1;
     for step_index in 0..step_count {
-        let budget =
-            WarmUpBudget { priority: (pass_number + 1) * step_count as u64 - 1 - step_index as u64, max_cache_bytes };
+        let budget = WarmUpBudget { priority: (pass_number * step_count - step_index) as u64, max_cache_bytes };
         for (target, columns) in targets.iter().zip(&columns) {
-            let list_ranges = |index| {
-                MARGIN_STEPS.get(index).map_or(vec![HashRange::FULL], |step| widen_ranges(&target.share, *step))
-            };
-            let ranges = subtract_ranges(
-                &list_ranges(step_index),
-                &step_index.checked_sub(1).map(list_ranges).unwrap_or_default(),
-            );
+            let ranges = subtract_ranges(&target.list_ranges(step_index + 1), &target.list_ranges(step_index));
             for store in &target.stores {
                 if !store.warm_up_ranges(&ranges, columns, budget)? {
-                    return Ok(());
+                    return Ok(step_index);
                 }
             }
         }
     }
-    Ok(())
-}
-
-/// Adds `step` quarters of its width to each end of each range.
-fn widen_ranges(ranges: &[HashRange], step: u64) -> Vec<HashRange> {
-    let widen_range = |&HashRange { first, last }: &HashRange| {
-        let width = ((last - first) / 4).saturating_mul(step);
-        HashRange::new(first.saturating_sub(width), last.saturating_add(width))
-    };
-    ranges.iter().map(widen_range).collect()
+    Ok(step_count)
 }
