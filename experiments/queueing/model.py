@@ -136,7 +136,7 @@ class Simulation:
         self.end_times[slots[is_own], MACHINES[is_own]] = now
         for remaining in (self.own_work, self.taken_work):
             remaining[slots, MACHINES] = np.maximum(remaining[slots, MACHINES] - work, 0)
-        self.oldest_slots, self.total_speeds = slots, total_speeds.clip(1e-9).astype(np.float64)
+        self.oldest_slots, self.total_speeds[:] = slots, total_speeds.clip(1e-9)
 
     def take_over(self, now: float) -> None:
         policy, slots = self.policy, np.flatnonzero(self.slot_starts < np.inf)
@@ -149,13 +149,13 @@ class Simulation:
             remaining = self.own_work[slots][:, stragglers]
             if policy.sizes_takeovers:
                 own_seconds, helper_seconds = remaining / self.total_speeds[stragglers], remaining / self.total_speeds
-                fraction = (own_seconds - TAKEOVER_FIXED_SECONDS) / (own_seconds + helper_seconds + 1e-9)
+                fraction: Vector = (own_seconds - TAKEOVER_FIXED_SECONDS) / (own_seconds + helper_seconds + 1e-9)
                 fraction *= (fraction * own_seconds >= TAKEOVER_FIXED_SECONDS) & (fraction > 0)
                 fraction = np.where(self.oldest_slots[stragglers] == slots[:, None], fraction, 0.99)
                 fraction *= remaining > 0.02 * self.slot_costs[slots, None]
                 limit = self.initial_work[slots] / 2
             else:
-                fraction = 0.6 * (remaining > 0.1 * self.initial_work[slots][:, stragglers])
+                fraction = np.where(remaining > 0.1 * self.initial_work[slots][:, stragglers], 0.6, 0.0)
                 limit = self.initial_work[slots] / 2 - self.released_work[slots][:, stragglers]
             taken = is_free * np.minimum(fraction * remaining, limit).clip(0)
             self.taken_work[slots] += taken + (taken > 0) * TAKEOVER_FIXED_SECONDS / 2
