@@ -6,14 +6,17 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
+use fearless_simd::{Level, Simd, dispatch};
 use foldhash::HashMap;
 use userseq_model::Timestamp;
 
 use super::super::grow_to;
+use super::super::lists::{Columns, EventList, ListReader};
 use super::tier::Batch;
 use crate::control::get_heap_bytes;
-use crate::scan::{GroupSums, Grouper, ListedEvent, SortedRuns};
+use crate::scan::{GroupSums, Grouper, NEVER, Plan, Series};
 
 /// The journeys that start in a group, that convert after it, and that end after it without converting.
 pub(super) type JourneyEnds = [u64; 3];
@@ -23,11 +26,15 @@ pub(super) const LOST: usize = 2;
 
 /// The transitions between groups with lower numbers are counted in a matrix.
 const DENSE_GROUP_COUNT: u32 = 64;
+/// Consecutive transitions are often equal, so they take turns among this many counters instead of waiting for one.
+const COUNTERS_PER_CELL: usize = 4;
+const CELL_COUNT: usize = DENSE_GROUP_COUNT.pow(2) as usize;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Journeys {
     counts: Counts,
-    events: SortedRuns<ListedEvent>,
+    reader: ListReader,
+    touches: EventList,
 }
 
 #[derive(Clone, Default)]
@@ -35,7 +42,7 @@ struct Counts {
     /// Per group.
     ends: Vec<JourneyEnds>,
     /// Indexed by two groups below [`DENSE_GROUP_COUNT`], or empty.
-    dense_transitions: Vec<u64>,
+    dense_transitions: Vec<[u64; COUNTERS_PER_CELL]>,
     transitions: HashMap<(u32, u32), u64>,
     /// Per journey of the batch: its latest group, unless it is among [`Pass::open_journeys`].
     last_groups: Vec<Option<u32>>,
@@ -45,11 +52,25 @@ impl Counts {
     #[inline]
     fn add_transitions(&mut self, from: u32, to: u32, count: u64) {
         if from.max(to) < DENSE_GROUP_COUNT {
-            grow_to(&mut self.dense_transitions, DENSE_GROUP_COUNT.pow(2) as usize)
-                [(from * DENSE_GROUP_COUNT + to) as usize] += count;
+            grow_to(&mut self.dense_transitions, CELL_COUNT)[(from * DENSE_GROUP_COUNT + to) as usize][0] += count;
         } else {
             *self.transitions.entry((from, to)).or_default() += count;
         }
+    }
+
+    /// Adds `count` to the transition between each two consecutive `groups`, which are below `group_count`.
+    #[inline(always)]
+    fn add_sequence(&mut self, mut groups: &[u32], group_count: usize, count: u64) {
+        if group_count <= DENSE_GROUP_COUNT as usize {
+            let cells = &mut grow_to(&mut self.dense_transitions, CELL_COUNT)[..CELL_COUNT];
+            while let Some(block) = groups.first_chunk::<{ COUNTERS_PER_CELL + 1 }>() {
+                for (index, [from, to]) in block.array_windows().enumerate() {
+                    cells[(from * DENSE_GROUP_COUNT + to) as usize % CELL_COUNT][index] += count;
+                }
+                groups = &groups[COUNTERS_PER_CELL..];
+            }
+        }
+        groups.array_windows().for_each(|[from, to]| self.add_transitions(*from, *to, count));
     }
 
     fn add_end(&mut self, group: u32, kind: usize) {
@@ -72,13 +93,15 @@ struct Pass {
     open_journeys: Range<usize>,
     /// The one of them whose conversion the event is. A conversion does not serve itself.
     own_journey: Option<usize>,
+    /// The first conversion after the event, if a touch can be one.
+    next_conversion: usize,
 }
 
 impl Pass {
     /// Moves on to the `next` event.
     #[inline]
     fn advance(&mut self, next: Self, counts: &mut Counts) {
-        let Self { group, open_journeys, own_journey } = std::mem::replace(self, next);
+        let Self { group, open_journeys, own_journey, .. } = std::mem::replace(self, next);
         let ended_journeys = open_journeys.start..open_journeys.end.min(self.open_journeys.start);
         for journey in ended_journeys.filter(|journey| Some(*journey) != own_journey) {
             counts.last_groups[journey] = Some(group);
@@ -104,6 +127,10 @@ impl Pass {
 }
 
 impl Journeys {
+    pub fn new(plan: &Arc<Plan>) -> Self {
+        Self { counts: Counts::default(), reader: ListReader::new(plan), touches: EventList::default() }
+    }
+
     /// Adds the journey of each conversion of `batch`.
     pub fn add_conversions(&mut self, batch: Batch, grouper: &mut Grouper) {
         let Batch { conversions, tier, .. } = batch;
@@ -134,45 +161,70 @@ impl Journeys {
         get_times: impl Fn(usize) -> Range<Timestamp>,
     ) {
         let (series, journey_count) = (batch.get_touches(0..class_count), self.counts.last_groups.len());
-        let (mut pass, mut next_conversion) = (Pass::default(), 0);
-        // Until this time, no journey starts or ends and no conversion happens.
-        let mut next_change_time = Timestamp::MIN;
-        self.events.for_each_event(series, &(get_times(0).start..get_times(journey_count - 1).end), |event| {
-            if event.time < next_change_time {
-                if !pass.open_journeys.is_empty() {
-                    let group = grouper.get_group(&event.resolve(series)) as u32;
-                    self.counts.add_transitions(
-                        std::mem::replace(&mut pass.group, group),
-                        group,
-                        pass.open_journeys.len() as u64,
-                    );
-                }
-                return;
+        let has_type =
+            |type_id: u32| batch.conversion_series.pieces.iter().any(|piece| piece.source.type_id == type_id);
+        let may_convert =
+            !batch.conversions.is_empty() && series.pieces.iter().any(|piece| has_type(piece.source.type_id));
+        let (mut pass, mut times) = (Pass::default(), get_times(0).start..get_times(journey_count - 1).end);
+        while !times.is_empty() {
+            let part_times = times.start..series.find_part_end(times.clone());
+            self.reader.read_ordered_list(series, &mut self.touches, |reader, piece, has_ids| {
+                let columns = Columns { has_ids: has_ids || may_convert, grouper: Some(grouper), ..Columns::default() };
+                reader.add_rows(piece, piece.find_rows(&part_times), &mut { columns });
+            });
+            let (batch, group_count) = (may_convert.then_some((batch, series)), grouper.group_count());
+            dispatch!(Level::new(), simd => self.add_touches(simd, &mut pass, batch, group_count, &get_times));
+            times.start = part_times.end;
+            if pass.open_journeys.start == journey_count {
+                break;
             }
-            let (event, Range { mut start, mut end }) = (event.resolve(series), pass.open_journeys.clone());
-            start += (start..journey_count).take_while(|journey| get_times(*journey).end <= event.time).count();
+        }
+        pass.advance(Pass { open_journeys: journey_count..journey_count, ..Pass::default() }, &mut self.counts);
+    }
+
+    /// Advances `pass` over `touches`. If one of them can be a conversion, `batch` is given, with their series.
+    #[inline(always)]
+    fn add_touches<S: Simd>(
+        &mut self,
+        simd: S,
+        pass: &mut Pass,
+        batch: Option<(Batch, Series)>,
+        group_count: usize,
+        get_times: impl Fn(usize) -> Range<Timestamp>,
+    ) {
+        let (Self { counts, touches, .. }, mut index) = (self, 0);
+        let (conversions, journey_count) =
+            (batch.map_or(&[][..], |(batch, _)| batch.conversions), counts.last_groups.len());
+        while let Some(&time) = touches.times.get(index) {
+            let Range { mut start, mut end } = pass.open_journeys.clone();
+            start += (start..journey_count).take_while(|journey| get_times(*journey).end <= time).count();
             end = end.max(start);
-            end += (end..journey_count).take_while(|journey| get_times(*journey).start <= event.time).count();
-            let mut own_journey = None;
-            for conversion in batch.conversions[next_conversion..].iter().take_while(|next| next.time() <= event.time) {
-                match batch.get_event(conversion).compare(&event) {
-                    Ordering::Less => {}
-                    Ordering::Equal => own_journey = Some(next_conversion),
-                    Ordering::Greater => break,
+            end += (end..journey_count).take_while(|journey| get_times(*journey).start <= time).count();
+            let (mut own_journey, mut next_conversion) = (None, pass.next_conversion);
+            for conversion in conversions[next_conversion..].iter().take_while(|next| next.time() <= time) {
+                let tied_batch = batch.filter(|_| conversion.time() == time);
+                match tied_batch
+                    .map(|(batch, series)| batch.get_event(conversion).compare(&touches.get_event(index, series)))
+                {
+                    None | Some(Ordering::Less) => {}
+                    Some(Ordering::Equal) => own_journey = Some(next_conversion),
+                    Some(Ordering::Greater) => break,
                 }
                 next_conversion += 1;
             }
-            let group = if start < end { grouper.get_group(&event) as u32 } else { 0 };
-            pass.advance(Pass { group, open_journeys: start..end, own_journey }, &mut self.counts);
-            let change_times = [
-                own_journey.map(|_| event.time),
-                (start < journey_count).then(|| get_times(start).end),
-                (end < journey_count).then(|| get_times(end).start),
-                batch.conversions.get(next_conversion).map(|conversion| conversion.time()),
-            ];
-            next_change_time = change_times.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
-        });
-        pass.advance(Pass { open_journeys: journey_count..journey_count, ..Pass::default() }, &mut self.counts);
+            let next = Pass { group: touches.groups[index], open_journeys: start..end, own_journey, next_conversion };
+            pass.advance(next, counts);
+            // Until then, no journey starts or ends and no conversion happens.
+            let change_time = (own_journey.map_or(NEVER, |_| time))
+                .min(if start < journey_count { get_times(start).end } else { NEVER })
+                .min(if end < journey_count { get_times(end).start } else { NEVER })
+                .min(conversions.get(next_conversion).map_or(NEVER, |conversion| conversion.time()));
+            let next_index = touches.seek(simd, index + 1, change_time);
+            if start < end {
+                counts.add_sequence(&touches.groups[index..next_index], group_count, (end - start) as u64);
+            }
+            (pass.group, index) = (touches.groups[next_index - 1], next_index);
+        }
     }
 
     fn end_journeys(&mut self, kind: usize) {
@@ -188,15 +240,16 @@ impl Journeys {
     pub fn add_transitions_to_sums(&self, grouper: &Grouper, sums: &mut GroupSums) {
         let dense_transitions = (0..)
             .map(|index| (index / DENSE_GROUP_COUNT, index % DENSE_GROUP_COUNT))
-            .zip(&self.counts.dense_transitions);
-        let transitions = self.counts.transitions.iter().map(|(groups, count)| (*groups, count));
-        for ((from, to), count) in dense_transitions.chain(transitions).filter(|(_, count)| **count > 0) {
-            grouper.add_pair_to_sums([from as usize, to as usize], *count, sums);
+            .zip(self.counts.dense_transitions.iter().map(|counters| counters.iter().sum()));
+        let transitions = self.counts.transitions.iter().map(|(groups, count)| (*groups, *count));
+        for ((from, to), count) in dense_transitions.chain(transitions).filter(|(_, count)| *count > 0) {
+            grouper.add_pair_to_sums([from as usize, to as usize], count, sums);
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.events.memory_bytes()
+        self.reader.memory_bytes()
+            + self.touches.memory_bytes()
             + get_heap_bytes(&self.counts.last_groups)
             + get_heap_bytes(&self.counts.ends)
             + get_heap_bytes(&self.counts.dense_transitions)

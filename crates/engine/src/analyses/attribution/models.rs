@@ -46,8 +46,8 @@ impl Models {
             grouper: Grouper::for_breakdown(plan, attribution.models.len() * size_of::<FixedCredit>()),
             shares: Shares::new(attribution),
             time_decay: TimeDecay::new(attribution.half_life),
-            shapley: Shapley::default(),
-            journeys: attribution.models.contains(&AttributionModel::Markov).then(Journeys::default),
+            shapley: Shapley::new(plan),
+            journeys: attribution.models.contains(&AttributionModel::Markov).then(|| Journeys::new(plan)),
             tables: attribution
                 .models
                 .iter()
@@ -99,6 +99,7 @@ impl Models {
     fn run_models(&mut self, batch: Batch) {
         let Self { grouper, shares, time_decay, shapley, tables, totals, .. } = self;
         // Every model attributes the same conversions.
+        let has_other_model = tables.len() > 1;
         let mut attributed = FixedCredit::default();
         for (model, table) in tables {
             attributed = match model {
@@ -106,6 +107,7 @@ impl Models {
                     credit_one_touch(batch, *model, |touch, credit| table.add(grouper.get_group(touch), credit))
                 }
                 // Its shares are known only once all journeys are counted.
+                AttributionModel::Markov if has_other_model => continue,
                 AttributionModel::Markov => credit_one_touch(batch, AttributionModel::LastTouch, |_, _| ()),
                 AttributionModel::Shapley => shapley.share_credit(batch, grouper, table),
                 AttributionModel::Linear => shares.share_equally(batch, grouper, table),

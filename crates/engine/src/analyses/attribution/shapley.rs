@@ -5,21 +5,22 @@
 //! enters the window and added when it leaves, which costs nothing per pair of group and conversion.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use fearless_simd::{Level, Simd, dispatch};
 use userseq_model::Timestamp;
 
 use super::super::grow_to;
+use super::super::lists::{Column, Columns, EventList, ListReader};
 use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
 use super::tier::Batch;
 use crate::control::get_heap_bytes;
-use crate::scan::{ChunkBuffer, Grouper, Series, SortedRuns};
+use crate::scan::{Grouper, Groups, NEVER, Plan, Series};
 
-/// The time and group of a touch.
-type Touch = (Timestamp, u32);
-
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Shapley {
+    reader: ListReader,
     /// Per class: the touches that have yet to enter the window, and those that have yet to leave it.
     classes: Vec<[TouchQueue; 2]>,
     window: Window,
@@ -28,42 +29,48 @@ pub(super) struct Shapley {
 /// The touches of a series in time order, decoded one part at a time.
 #[derive(Clone, Default)]
 struct TouchQueue {
-    part: SortedRuns<Touch>,
+    part: EventList,
     /// The number of touches of `part` that have been removed.
     removed_count: usize,
     /// The times after `part`.
     unread_times: Range<Timestamp>,
-    timestamps: ChunkBuffer<Timestamp>,
 }
 
+/// What decodes the touches of one class.
+type TouchSource<'a, 'b> = (Series<'a>, &'b mut ListReader, &'b mut Grouper);
+
 impl TouchQueue {
-    fn read_part(&mut self, series: Series, grouper: &mut Grouper) {
+    fn read_part(&mut self, (series, reader, grouper): &mut TouchSource) {
         let times = self.unread_times.start..series.find_part_end(self.unread_times.clone());
         (self.removed_count, self.unread_times.start) = (0, times.end);
-        self.part.clear();
-        for piece in series.pieces {
-            piece.for_each_chunk(piece.find_rows(&times), |chunk| {
-                let groups = grouper.read_groups(chunk).as_slice();
-                self.part
-                    .extend(chunk.read_timestamps(&mut self.timestamps).iter().copied().zip(groups.iter().copied()));
-            });
-            self.part.end_run();
-        }
-        self.part.merge(|touch| touch.0);
+        reader.read_list(*series, &times, Columns { grouper: Some(grouper), ..Columns::default() }, &mut self.part);
+    }
+
+    /// Returns a time that is after all removed touches and not after any other.
+    #[inline]
+    fn get_next_time(&self) -> Timestamp {
+        self.part.times.get_padded()[self.removed_count].min(self.unread_times.start)
     }
 
     /// Removes the touches before `time`, and passes their groups to `visit`.
-    #[inline]
-    fn remove_before(&mut self, time: Timestamp, series: Series, grouper: &mut Grouper, mut visit: impl FnMut(usize)) {
+    #[inline(always)]
+    fn remove_before<S: Simd>(
+        &mut self,
+        simd: S,
+        time: Timestamp,
+        source: &mut TouchSource,
+        mut visit: impl FnMut(Groups),
+    ) {
         loop {
-            for (_, group) in self.part.as_slice()[self.removed_count..].iter().take_while(|touch| touch.0 < time) {
-                visit(*group as usize);
-                self.removed_count += 1;
+            let indexes = self.removed_count..self.part.seek(simd, self.removed_count, time);
+            if !indexes.is_empty() {
+                self.removed_count = indexes.end;
+                visit(Groups::new(&self.part.groups[indexes], source.2.group_count()));
             }
             if self.unread_times.start >= time.min(self.unread_times.end) {
                 return;
             }
-            self.read_part(series, grouper);
+            self.read_part(source);
         }
     }
 }
@@ -74,54 +81,82 @@ struct Window {
     touch_counts: Vec<u32>,
     group_count: usize,
     total_share: FixedCredit,
+    /// The groups that are entering or leaving.
+    moved_groups: Column<u32>,
 }
 
 impl Window {
+    /// Adds touches of `groups` to the window, or removes them.
     #[inline]
-    fn add_touch(&mut self, group: usize, table: &mut CreditTable) {
-        let touch_count = &mut grow_to(&mut self.touch_counts, group + 1)[group];
-        if *touch_count == 0 {
-            self.group_count += 1;
-            table.add(group, -self.total_share);
+    fn move_touches<const IS_ENTERING: bool>(&mut self, groups: Groups, table: &mut CreditTable) {
+        let touch_counts = grow_to(&mut self.touch_counts, groups.group_count);
+        let (moved_groups, mut len) = (self.moved_groups.reset(groups.as_slice().len()), 0);
+        groups.for_each_counted(|group, count| {
+            let old_count = touch_counts[group];
+            touch_counts[group] = if IS_ENTERING { old_count + count as u32 } else { old_count - count as u32 };
+            moved_groups[len] = group as u32;
+            len += usize::from(old_count.min(touch_counts[group]) == 0);
+        });
+        self.group_count = if IS_ENTERING { self.group_count + len } else { self.group_count - len };
+        if self.total_share != FixedCredit::default() {
+            let credit = if IS_ENTERING { -self.total_share } else { self.total_share };
+            table.add_equal(Groups::new(&moved_groups[..len], groups.group_count), credit);
         }
-        *touch_count += 1;
-    }
-
-    #[inline]
-    fn remove_touch(&mut self, group: usize, table: &mut CreditTable) {
-        self.touch_counts[group] -= 1;
-        if self.touch_counts[group] == 0 {
-            self.group_count -= 1;
-            table.add(group, self.total_share);
+        if self.group_count == 0 {
+            self.total_share = FixedCredit::default();
         }
     }
 }
 
 impl Shapley {
+    pub fn new(plan: &Arc<Plan>) -> Self {
+        Self { reader: ListReader::new(plan), classes: Vec::new(), window: Window::default() }
+    }
+
     /// Adds the batch's credit to `table`, and returns that of the conversions that have touches.
     pub fn share_credit(&mut self, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) -> FixedCredit {
         self.begin_batch(batch, grouper);
-        let (window, mut attributed) = (&mut self.window, FixedCredit::default());
+        dispatch!(Level::new(), simd => self.slide_window(simd, batch, grouper, table))
+    }
+
+    #[inline(always)]
+    fn slide_window<S: Simd>(
+        &mut self,
+        simd: S,
+        batch: Batch,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) -> FixedCredit {
+        let (Self { reader, classes, window }, mut attributed) = (self, FixedCredit::default());
         for conversion in batch.conversions {
             let (event, mut own_group) = (batch.get_event(conversion), None);
-            for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
-                let times = conversion.get_window(lookback);
-                entering.remove_before(times.end, series, grouper, |group| window.add_touch(group, table));
-                leaving.remove_before(times.start, series, grouper, |group| window.remove_touch(group, table));
+            for ([entering, leaving], (series, lookback)) in classes.iter_mut().zip(batch.iter_classes()) {
+                let (times, source) = (conversion.get_window(lookback), &mut (series, &mut *reader, &mut *grouper));
+                // Touches that are older than the window never enter it.
+                if entering.get_next_time() < times.start {
+                    let end_time = entering.get_next_time();
+                    leaving.remove_before(simd, end_time, source, |groups| window.move_touches::<false>(groups, table));
+                    entering.remove_before(simd, times.start, source, |_| {});
+                    leaving.remove_before(simd, times.start, source, |_| {});
+                }
+                entering.remove_before(simd, times.end, source, |groups| window.move_touches::<true>(groups, table));
+                leaving.remove_before(simd, times.start, source, |groups| window.move_touches::<false>(groups, table));
                 if !times.is_empty() && series.contains(&event) {
-                    own_group = Some(grouper.get_group(&event));
+                    own_group = Some([grouper.get_group(&event) as u32]);
                 }
             }
             // A conversion does not serve itself.
-            own_group.inspect(|group| window.remove_touch(*group, table));
+            let own_groups = own_group.as_ref().map(|groups| Groups::new(groups, grouper.group_count()));
+            own_groups.inspect(|groups| window.move_touches::<false>(*groups, table));
             if window.group_count > 0 {
                 window.total_share += FixedCredit::from_conversion(conversion.value).divide(window.group_count);
                 attributed += FixedCredit::from_conversion(conversion.value);
             }
-            own_group.inspect(|group| window.add_touch(*group, table));
+            own_groups.inspect(|groups| window.move_touches::<true>(*groups, table));
         }
-        for ([_, leaving], (series, _)) in self.classes.iter_mut().zip(batch.iter_classes()) {
-            leaving.remove_before(Timestamp::MAX, series, grouper, |group| window.remove_touch(group, table));
+        for ([_, leaving], (series, _)) in classes.iter_mut().zip(batch.iter_classes()) {
+            let source = &mut (series, &mut *reader, &mut *grouper);
+            leaving.remove_before(simd, NEVER, source, |groups| window.move_touches::<false>(groups, table));
         }
         attributed
     }
@@ -131,15 +166,16 @@ impl Shapley {
         grow_to(&mut self.classes, batch.tier.lookbacks.len());
         for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {
             entering.unread_times = first.get_window(lookback).start..last.time() + 1;
-            entering.read_part(series, grouper);
-            leaving.part.clear();
-            leaving.part.add_run(entering.part.as_slice().iter().copied());
+            entering.read_part(&mut (series, &mut self.reader, &mut *grouper));
+            leaving.part.copy_from(&entering.part);
             (leaving.removed_count, leaving.unread_times) = (0, entering.unread_times.clone());
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.classes.iter().flatten().map(|queue| queue.part.memory_bytes()).sum::<usize>()
+            + self.reader.memory_bytes()
             + get_heap_bytes(&self.window.touch_counts)
+            + self.window.moved_groups.memory_bytes()
     }
 }

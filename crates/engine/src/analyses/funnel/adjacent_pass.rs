@@ -33,7 +33,7 @@ impl AdjacentPass {
             || compute_depths(steps, events, depths),
         );
         counts.add_user(ChainColumns {
-            groups: &events.groups.get_padded()[steps.breakdown_step..],
+            groups: events.groups.get_padded().get(steps.breakdown_step..).unwrap_or_default(),
             depths,
             starts: &events.times,
             finishes: &events.times.get_padded()[steps.count - 1..],

@@ -37,7 +37,7 @@ impl Chain {
 
 /// Chains of one user, by their start. `finishes` matters only where the depth is complete.
 pub(super) struct ChainColumns<'a> {
-    /// It has the padding of a [`Column`].
+    /// It has the padding of a [`Column`], or is empty if all are in group 0.
     pub groups: &'a [u32],
     pub depths: &'a Column<u32>,
     pub starts: &'a [Timestamp],
@@ -140,7 +140,10 @@ impl FunnelCounts {
     fn count_groups<S: Simd>(&mut self, simd: S, chains: &ChainColumns, depth: usize) {
         let (width, user_number, group_count) = (self.step_count + 1, self.user_number, self.grouper.group_count());
         let load_groups = |index: usize| u32x16::from_slice(simd, &chains.groups[index..][..LANE_COUNT]);
-        select_by_depth(simd, chains.depths, depth, load_groups, &mut self.depth_groups);
+        match self.grouper.is_trivial() {
+            true => self.depth_groups.reset(1)[0] = 0,
+            false => select_by_depth(simd, chains.depths, depth, load_groups, &mut self.depth_groups),
+        }
         let user_counts = grow_to(&mut self.user_counts, group_count * width);
         Groups::new(&self.depth_groups, group_count).for_each_distinct(
             #[inline(always)]
@@ -151,25 +154,35 @@ impl FunnelCounts {
         );
     }
 
-    /// Records the earliest complete chains of each group, for their durations.
+    /// Like [`Self::count_groups`], for the complete chains. It counts the duration of the earliest in each group too.
     #[inline(always)]
     fn add_complete_chains<S: Simd>(&mut self, simd: S, chains: &ChainColumns) {
-        let (width, user_number) = (self.step_count + 1, self.user_number);
+        let (width, user_number, step_count) = (self.step_count + 1, self.user_number, self.step_count);
         let (lanes, mut indexes) = (u32x16::from_fn(simd, |lane| lane as u32), std::mem::take(&mut self.depth_groups));
-        select_by_depth(simd, chains.depths, self.step_count, |index| lanes + index as u32, &mut indexes);
-        let user_counts = grow_to(&mut self.user_counts, self.grouper.group_count() * width);
-        let (slots, mut len, mut last_start) = (&mut *indexes, 0, Timestamp::MIN);
-        for slot in 0..slots.len() {
-            let index = slots[slot] as usize;
-            let last_user = std::mem::replace(&mut user_counts[chains.groups[index] as usize * width], user_number);
-            // A start of the same time can finish earlier.
-            let is_tied = std::mem::replace(&mut last_start, chains.starts[index]) == chains.starts[index];
-            slots[len] = index as u32;
-            len += usize::from((last_user != user_number) | is_tied);
+        select_by_depth(simd, chains.depths, step_count, |index| lanes + index as u32, &mut indexes);
+        let is_trivial = self.grouper.is_trivial();
+        let get_group = |index: u32| if is_trivial { 0 } else { chains.groups[index as usize] as usize };
+        let get_times = |index: u32| (chains.starts[index as usize], chains.finishes[index as usize]);
+        if is_trivial {
+            let len = indexes.iter().take_while(|index| get_times(**index).0 == get_times(indexes[0]).0).count();
+            indexes.truncate(len);
         }
-        for index in slots[..len].iter().map(|index| *index as usize) {
-            let chain = Chain { depth: self.step_count, start: chains.starts[index], finish: chains.finishes[index] };
-            self.add_chain(chains.groups[index] as usize, chain);
+        // A start of the same time can finish earlier.
+        if !indexes.is_sorted_by_key(|index| get_times(*index)) {
+            indexes.sort_by_key(|index| get_times(*index));
+        }
+        let (user_counts, mut len) = (grow_to(&mut self.user_counts, self.grouper.group_count() * width), 0);
+        for slot in 0..indexes.len() {
+            let (index, row) = (indexes[slot], get_group(indexes[slot]) * width);
+            let is_new = std::mem::replace(&mut user_counts[row], user_number) != user_number;
+            user_counts[row + step_count] += u32::from(is_new);
+            indexes[len] = index;
+            len += usize::from(is_new);
+        }
+        if let Some(durations) = &mut self.durations {
+            let get_duration = |(start, finish): (Timestamp, Timestamp)| finish - start;
+            let chains = indexes[..len].iter().map(|index| (get_group(*index), get_duration(get_times(*index))));
+            durations.count_durations(self.grouper.group_count(), chains);
         }
         self.depth_groups = indexes;
     }

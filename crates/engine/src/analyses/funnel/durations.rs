@@ -2,19 +2,20 @@
 
 use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
 
-use super::super::{grow_to, swap_states};
+use super::super::grow_to;
 use super::counts::swap_rows;
 use crate::control::get_heap_bytes;
+
+/// They hold the sum of as many durations as a counter of users can count.
+const SUM_WORD_COUNT: usize = 3;
 
 #[derive(Clone)]
 pub(super) struct Durations {
     bounds: Vec<i64>,
     /// Per group: the current user's earliest complete chain.
     chains: Vec<ChainTimes>,
-    /// Per group: the sum of the durations.
-    sums: Vec<i128>,
-    /// Per group and bucket: the users.
-    user_counts: Vec<u32>,
+    /// Per group: the sum of the durations in [`SUM_WORD_COUNT`] words from the lowest, then the users in each bucket.
+    rows: Vec<u32>,
 }
 
 /// The start and the finish. The default is later than any chain.
@@ -29,15 +30,15 @@ impl Default for ChainTimes {
 
 impl Durations {
     pub fn new(bounds: Vec<i64>) -> Self {
-        Self { bounds, chains: Vec::new(), sums: Vec::new(), user_counts: Vec::new() }
+        Self { bounds, chains: Vec::new(), rows: Vec::new() }
     }
 
-    fn count_buckets(&self) -> usize {
-        self.bounds.len() + 1
+    fn count_row_words(&self) -> usize {
+        SUM_WORD_COUNT + self.bounds.len() + 1
     }
 
     pub fn count_group_bytes(&self) -> usize {
-        size_of::<ChainTimes>() + size_of::<i128>() + self.count_buckets() * size_of::<u32>()
+        size_of::<ChainTimes>() + self.count_row_words() * size_of::<u32>()
     }
 
     /// Records a complete chain of the current user.
@@ -49,32 +50,49 @@ impl Durations {
 
     /// Counts the current user in `groups`, which must be all those that have a complete chain.
     pub fn end_user(&mut self, groups: impl Iterator<Item = usize>) {
-        let bucket_count = self.count_buckets();
-        let sums = grow_to(&mut self.sums, self.chains.len());
-        let user_counts = grow_to(&mut self.user_counts, self.chains.len() * bucket_count);
-        for group in groups {
-            let ChainTimes(start, finish) = std::mem::take(&mut self.chains[group]);
-            sums[group] += i128::from(finish - start);
-            user_counts[group * bucket_count + self.bounds.partition_point(|bound| *bound <= finish - start)] += 1;
+        let (group_count, mut chains) = (self.chains.len(), std::mem::take(&mut self.chains));
+        let take_duration = |group: usize| {
+            let ChainTimes(start, finish) = std::mem::take(&mut chains[group]);
+            (group, finish - start)
+        };
+        self.count_durations(group_count, groups.map(take_duration));
+        self.chains = chains;
+    }
+
+    /// Counts one user for each of `durations`, which come with their groups. Those are below `group_count`.
+    #[inline(always)]
+    pub fn count_durations(&mut self, group_count: usize, durations: impl Iterator<Item = (usize, i64)>) {
+        let width = self.count_row_words();
+        let rows = grow_to(&mut self.rows, group_count * width);
+        for (group, duration) in durations {
+            let (row, bucket) =
+                (&mut rows[group * width..][..width], self.bounds.partition_point(|bound| *bound <= duration));
+            let sum = read_sum(row) + i128::from(duration);
+            row[..SUM_WORD_COUNT].copy_from_slice(&[sum as u32, (sum >> 32) as u32, (sum >> 64) as u32]);
+            row[SUM_WORD_COUNT + bucket] += 1;
         }
     }
 
     /// Exchanges the counters of two groups between two users.
     pub fn swap_groups(&mut self, left: usize, right: usize) {
-        let bucket_count = self.count_buckets();
-        swap_states(&mut self.sums, left, right);
-        swap_rows(&mut self.user_counts, bucket_count, left, right);
+        let width = self.count_row_words();
+        swap_rows(&mut self.rows, width, left, right);
     }
 
     /// Iterates over the sum of `group`, in which a user has converted, and then the users in each of its buckets.
     pub fn iter_counters(&self, group: usize) -> impl Iterator<Item = i128> {
-        let user_counts = &self.user_counts[group * self.count_buckets()..][..self.count_buckets()];
-        std::iter::once(self.sums[group]).chain(user_counts.iter().map(|count| i128::from(*count)))
+        let row = &self.rows[group * self.count_row_words()..][..self.count_row_words()];
+        std::iter::once(read_sum(row)).chain(row[SUM_WORD_COUNT..].iter().map(|count| i128::from(*count)))
     }
 
     pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.chains) + get_heap_bytes(&self.sums) + get_heap_bytes(&self.user_counts)
+        get_heap_bytes(&self.chains) + get_heap_bytes(&self.rows)
     }
+}
+
+#[inline(always)]
+fn read_sum(row: &[u32]) -> i128 {
+    row[..SUM_WORD_COUNT].iter().rfold(0, |sum, word| sum << u32::BITS | i128::from(*word))
 }
 
 /// Builds the distribution from the counters that follow those of the depths. Missing ones are 0.

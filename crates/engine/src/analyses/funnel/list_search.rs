@@ -30,8 +30,8 @@ const SEARCHES_PER_EXCLUSION_PIECE: usize = 3;
 
 #[derive(Clone, Default)]
 pub(super) struct ListSearch {
-    /// Per held value: the last round that tried it.
-    value_rounds: Vec<u64>,
+    /// Per held value: the last round that tried it, and a superset of the groups that have it in that user.
+    value_states: Vec<(u64, GroupSet)>,
     /// Numbers the pairs of user and depth from 1.
     round: u64,
     /// The current user's chains, with their groups.
@@ -56,6 +56,7 @@ struct Query<'a, S> {
     lists: &'a StepLists,
     bounds: &'a mut Bounds,
     budget: usize,
+    has_one_group: bool,
     depth: usize,
     /// `None` if the chain has fewer than two held steps.
     value: Option<u32>,
@@ -84,14 +85,18 @@ impl ListSearch {
         lists: &StepLists,
         has_durations: bool,
     ) -> Option<()> {
-        let groups = &lists.get_list(steps.breakdown_step).groups[..lists.count_events(steps.breakdown_step)];
+        let (grouped, grouped_count) = (lists.get_list(steps.breakdown_step), lists.count_events(steps.breakdown_step));
+        let groups = grouped.groups.get(..grouped_count).unwrap_or(&[0]);
         let mut open_groups = groups.iter().fold(0, |set, group| set | (1 as GroupSet).wrapping_shl(*group));
+        let has_one_group = open_groups.count_ones() == 1;
         let event_count: usize = (0..lists.max_depth).map(|step| lists.count_events(step)).sum();
         let budget = event_count / EVENTS_PER_SEARCH + SEARCHES_PER_PASS * lists.max_depth;
         budget.checked_sub(2 * open_groups.count_ones() as usize * lists.max_depth)?;
-        let Self { value_rounds, round, chains, bounds } = self;
-        let value_rounds = grow_to(value_rounds, lists.reader.key_grouper.group_count());
-        let mut query = Query { simd, steps, user, lists, bounds, budget, depth: 0, value: None, sought_groups: 0 };
+        let Self { value_states, round, chains, bounds } = self;
+        let value_states = grow_to(value_states, lists.reader.key_grouper.group_count());
+        let first_round = *round + 1;
+        let mut query =
+            Query { simd, steps, user, lists, bounds, budget, has_one_group, depth: 0, value: None, sought_groups: 0 };
         for depth in (steps.breakdown_step.max(1) + 1..=lists.max_depth).rev() {
             // Another value can have an earlier chain.
             let is_exhaustive = has_durations && depth == steps.count;
@@ -104,15 +109,29 @@ impl ListSearch {
             };
             *round += 1;
             for &value in values {
-                if is_held && std::mem::replace(&mut value_rounds[value as usize], *round) == *round {
-                    continue;
+                query.sought_groups = if is_exhaustive { sought_groups } else { open_groups };
+                if is_held {
+                    let (last_round, value_groups) = &mut value_states[value as usize];
+                    if *last_round == *round {
+                        continue;
+                    }
+                    if std::mem::replace(last_round, *round) < first_round {
+                        *value_groups = GroupSet::MAX;
+                        if !has_one_group && steps.held.contains(&steps.breakdown_step) {
+                            query.budget = query.budget.checked_sub(grouped_count / SKIPPED_EVENTS_PER_SEARCH)?;
+                            let get_bit =
+                                |(group, other): (&u32, &u32)| GroupSet::from(*other == value).wrapping_shl(*group);
+                            *value_groups =
+                                groups.iter().zip(&*grouped.values).map(get_bit).fold(0, |set, bit| set | bit);
+                        }
+                    }
+                    query.sought_groups &= *value_groups;
                 }
                 (query.depth, query.value) = (depth, is_held.then_some(value));
-                query.sought_groups = if is_exhaustive { sought_groups } else { open_groups };
                 query.bounds.min_indexes[..depth].fill(0);
                 while query.sought_groups != 0 && query.find_chain()? {
                     let events = &query.bounds.events;
-                    let group = groups[events[steps.breakdown_step].1];
+                    let group = groups[if has_one_group { 0 } else { events[steps.breakdown_step].1 }];
                     chains.push((group as usize, Chain { depth, start: events[0].0, finish: events[depth - 1].0 }));
                     (query.sought_groups, open_groups) =
                         (query.sought_groups & !(1 << group), open_groups & !(1 << group));
@@ -133,7 +152,7 @@ impl ListSearch {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.value_rounds) + get_heap_bytes(&self.chains)
+        get_heap_bytes(&self.value_states) + get_heap_bytes(&self.chains)
     }
 }
 
@@ -208,7 +227,7 @@ impl<S: Simd> Query<'_, S> {
     fn find_match(&self, step: usize, mut index: usize) -> usize {
         let (simd, list) = (self.simd, self.lists.get_list(step));
         let value = self.value.filter(|_| self.steps.held.contains(&step));
-        let is_grouped = step == self.steps.breakdown_step;
+        let is_grouped = step == self.steps.breakdown_step && !self.has_one_group;
         let [low_groups, high_groups] = [0, 32].map(|shift| u32x16::splat(simd, (self.sought_groups >> shift) as u32));
         while index < list.len() {
             let mut matches = u64::MAX;

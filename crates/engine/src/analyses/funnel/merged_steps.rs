@@ -34,7 +34,8 @@ impl MergedSteps {
                 (true, _) => NEVER,
             };
             let has_values = build_step_set(steps.held.clone()) != 0;
-            let columns = &mut Columns { has_ids, has_values, grouper: Some(&mut *grouper), grouped_until };
+            let grouper = (!grouper.is_trivial()).then_some(&mut *grouper);
+            let columns = &mut Columns { has_ids, has_values, grouper, grouped_until };
             let list = reader.add_rows(piece, piece.find_rows(times), columns);
             let count = list.len() - list.tags.len();
             mark_steps(steps, user, (piece, piece.find_rows(times)), rows, &mut list.tags.append(count)[..count]);

@@ -21,9 +21,9 @@ use crate::scan::{Batch, EventRef, GroupSums, Plan, Scanner, User};
 /// With more starts for each event that searches among them, most of their cache lines are never read.
 const MAX_PREFETCHED_STARTS_PER_SEARCH: usize = 128;
 
-/// Takes funnels of up to `N` steps.
+/// Takes funnels of up to `N` steps, of which up to `M` follow the first.
 #[derive(Clone)]
-pub(crate) struct FunnelScanner<const N: usize> {
+pub(crate) struct FunnelScanner<const N: usize, const M: usize = N> {
     steps: Arc<Steps>,
     attempts: Attempts,
     /// Whether a user has a single chain that matters, with no held value.
@@ -34,14 +34,14 @@ pub(crate) struct FunnelScanner<const N: usize> {
     lists: StepLists,
     /// Each of these is present if the strategy and the options allow it.
     list_search: Option<ListSearch>,
-    passes: Option<StepPasses<N>>,
+    passes: Option<StepPasses<M>>,
     adjacent_pass: Option<AdjacentPass>,
     any_order_pass: Option<AnyOrderPass>,
     sweep: Sweep<N>,
     any_order: AnyOrderSearch,
 }
 
-impl<const N: usize> FunnelScanner<N> {
+impl<const N: usize, const M: usize> FunnelScanner<N, M> {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, strategy: Strategy) -> Self {
         let omits_first_step = strategy == Strategy::HeldStarts;
         let (uses_lists, counts) = (strategy != Strategy::General, FunnelCounts::new(plan, funnel, omits_first_step));
@@ -107,7 +107,7 @@ impl<const N: usize> FunnelScanner<N> {
     }
 }
 
-impl<const N: usize> Scanner for FunnelScanner<N> {
+impl<const N: usize, const M: usize> Scanner for FunnelScanner<N, M> {
     type Output = GroupSums;
 
     fn narrow_batch(&self, batch: &mut Batch) {

@@ -21,7 +21,7 @@ pub(super) struct Transition<'a> {
 /// The chains through the events of one step. A last row, which reaches no step, stands for a missing event.
 #[derive(Clone, Default)]
 pub(super) struct StepChains<const N: usize> {
-    /// Per event: when its chains first reach each step.
+    /// Per event: when its chains first reach each step but the first.
     times: Column<StepTimes<N>>,
     /// For each of those times, when its chain enters the step. Only a move with deadlines needs it.
     entry_times: Column<StepTimes<N>>,
@@ -66,7 +66,7 @@ impl<const N: usize> StepChains<N> {
     /// Sets `outputs` to the chains through the events of the previous step, which are at `event_times`.
     pub fn extend_chains(&self, transition: Transition, event_times: &[Timestamp], outputs: &mut Self) {
         let own_step =
-            StepTimes::<N>::from_fn(|step| if step == transition.step { Timestamp::MIN } else { UNREACHABLE });
+            StepTimes::<N>::from_fn(|step| if step + 1 == transition.step { Timestamp::MIN } else { UNREACHABLE });
         let outputs = outputs.times.reset(event_times.len() + 1);
         outputs[event_times.len()] = StepTimes::default();
         let items = outputs.iter_mut().zip(event_times);
@@ -106,7 +106,7 @@ impl<const N: usize> StepChains<N> {
     /// Sets `finishes` to when the chains through `successors` first reach `last_step`, whatever the deadlines.
     pub fn list_finishes(&self, successors: &[u32], last_step: usize, finishes: &mut Column<Timestamp>) {
         let times = &*self.times;
-        finishes.assign(successors.iter().map(|successor| times[*successor as usize].0[last_step % N]));
+        finishes.assign(successors.iter().map(|successor| times[*successor as usize].0[(last_step - 1) % N]));
     }
 
     /// Passes each of `items` to `visit`, with the times of the chains that its event can continue.

@@ -7,6 +7,7 @@ use userseq_model::query::{Attempts, Funnel};
 use super::super::lists::{Columns, EventList, ListReader};
 use super::Steps;
 use super::held_starts::find_held_starts;
+use super::steps::list_selections;
 use crate::scan::{EventRef, Grouper, NEVER, Plan, User};
 
 #[derive(Clone)]
@@ -18,6 +19,8 @@ pub(super) struct StepLists {
     list_indexes: Vec<usize>,
     /// Per step: whether its list can share an event with another list.
     needs_ids: Vec<bool>,
+    /// Per step but the first: itself or the step before it, if that has all the events of both.
+    outer_steps: Vec<Option<usize>>,
     /// The number of events in the first list that are starts.
     start_count: usize,
     /// The number of steps before the first that has no events.
@@ -35,7 +38,23 @@ impl StepLists {
             list_indexes[step] != list_indexes[other]
                 && plan.may_overlap(steps.selections[step], steps.selections[other])
         };
+        let matchers = list_selections(funnel);
+        let includes = |outer: usize, inner: usize| {
+            let [outer_matcher, inner_matcher] = [outer, inner].map(|step| &matchers[steps.selections[step]].0);
+            let accepts_type = |step: usize, type_id: u32| plan.accepts_type(steps.selections[step], type_id);
+            (outer > 0 || funnel.attempts == Attempts::All)
+                && outer_matcher.conditions.iter().all(|condition| inner_matcher.conditions.contains(condition))
+                && (1..=plan.event_types.len() as u32).all(|id| accepts_type(outer, id) || !accepts_type(inner, id))
+        };
+        let find_outer_step = |step: usize| {
+            let previous = step.checked_sub(1)?;
+            [(step, previous), (previous, step)]
+                .into_iter()
+                .find(|(outer, inner)| includes(*outer, *inner))
+                .map(|(outer, _)| outer)
+        };
         Self {
+            outer_steps: (0..steps.count).map(find_outer_step).collect(),
             reader: ListReader::new(plan),
             lists: vec![EventList::default(); steps.count],
             needs_ids: (0..steps.count)
@@ -65,7 +84,8 @@ impl StepLists {
             let columns = Columns {
                 has_ids: self.needs_ids[step],
                 has_values: steps.held.contains(&step),
-                grouper: (step == self.list_indexes[steps.breakdown_step]).then_some(&mut *grouper),
+                grouper: (step == self.list_indexes[steps.breakdown_step] && !grouper.is_trivial())
+                    .then_some(&mut *grouper),
                 grouped_until: if step + steps.breakdown_step == 0 { steps.start_times.end } else { NEVER },
             };
             let list = &mut self.lists[step];
@@ -104,6 +124,11 @@ impl StepLists {
     #[inline]
     pub fn repeats_list(&self, step: usize) -> bool {
         self.list_indexes[step] == self.list_indexes[step - 1]
+    }
+
+    /// Returns true only if an event of `step` and one of the step before it are the same whenever their times are.
+    pub fn has_unique_times(&self, step: usize) -> bool {
+        self.outer_steps[step].is_some_and(|outer_step| !self.get_list(outer_step).has_ties())
     }
 
     /// Returns a function from an index in the list of `step` to a number that identifies the event in all lists.

@@ -19,7 +19,7 @@ use super::successors::{Linker, check_ties};
 use crate::scan::User;
 use crate::scan::simd::vectorize;
 
-/// Takes sequential funnels of up to `N` steps.
+/// Takes sequential funnels of up to `N` steps after the first.
 #[derive(Clone, Default)]
 pub(super) struct StepPasses<const N: usize> {
     linker: Linker,
@@ -108,14 +108,20 @@ impl<const N: usize> StepPasses<N> {
         if has_deadlines {
             self.find_deadlines(steps, user, lists, step);
         }
-        // Otherwise the earliest successor has the best chains.
-        if step < steps.held.start || (step + 1..lists.max_depth).any(|step| steps.restricts_entry(step)) {
-            let is_held = steps.continues_hold(step + 1);
-            if is_held {
-                self.linker.link_equal_values(lists, step + 1, &mut self.ranks);
+        let next_events = lists.get_list(step + 1);
+        if step >= steps.held.start && !(step + 2..lists.max_depth).any(|step| steps.restricts_entry(step)) {
+            // The earliest successor has the best chains.
+            let (times, end) = (next_events.times.get_padded(), next_events.len() as u32);
+            for (successor, deadline) in self.successors.iter_mut().zip(&*self.bounds).take_while(|_| has_deadlines) {
+                *successor = select_unpredictable(times[*successor as usize] <= *deadline, *successor, end);
             }
-            self.chains[0].accumulate(&lists.get_list(step + 1).times, is_held.then_some(&self.ranks), has_deadlines);
+            return Some(false);
         }
+        let is_held = steps.continues_hold(step + 1);
+        if is_held {
+            self.linker.link_equal_values(lists, step + 1, &mut self.ranks);
+        }
+        self.chains[0].accumulate(&next_events.times, is_held.then_some(&self.ranks), has_deadlines);
         Some(has_deadlines)
     }
 
@@ -163,7 +169,7 @@ impl<const N: usize> StepPasses<N> {
         }
         let (previous, may_repeat_event) = (lists.get_list(step - 1), steps.may_repeat_event[step]);
         previous.rank_events(lists.get_list(step), count, i64::from(!may_repeat_event), &mut self.ranks);
-        if may_repeat_event {
+        if may_repeat_event && !lists.has_unique_times(step) {
             check_ties::<false>(lists, [step, step - 1], &mut self.ranks)?;
         }
         let previous_times = &previous.times[..lists.count_events(step - 1)];

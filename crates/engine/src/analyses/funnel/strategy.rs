@@ -95,7 +95,8 @@ impl Strategy {
             (Self::ForwardJoin, _) => self.run_scanner(funnel, scan, ForwardJoinScanner::new(plan, funnel)),
             (Self::StartSearch, _) => self.run_scanner(funnel, scan, StartSearchScanner::new(plan, funnel)),
             (_, ..=4) => self.run_scanner(funnel, scan, FunnelScanner::<4>::new(plan, funnel, self)),
-            (_, 5..=8) => self.run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, self)),
+            (_, 5) => self.run_scanner(funnel, scan, FunnelScanner::<8, 4>::new(plan, funnel, self)),
+            (_, 6..=8) => self.run_scanner(funnel, scan, FunnelScanner::<8>::new(plan, funnel, self)),
             _ => self.run_scanner(funnel, scan, FunnelScanner::<MAX_FUNNEL_STEPS>::new(plan, funnel, self)),
         }
     }

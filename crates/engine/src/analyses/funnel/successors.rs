@@ -32,8 +32,9 @@ impl Linker {
             return Some(());
         }
         let (events, next_events) = (lists.get_list(step), lists.get_list(step + 1));
-        next_events.rank_events(events, count, 0, successors);
-        if steps.may_repeat_event[step + 1] {
+        let skips_ties = steps.may_repeat_event[step + 1] && lists.has_unique_times(step + 1);
+        next_events.rank_events(events, count, i64::from(skips_ties), successors);
+        if steps.may_repeat_event[step + 1] && !skips_ties {
             check_ties::<true>(lists, [step, step + 1], successors)?;
         }
         if is_held {

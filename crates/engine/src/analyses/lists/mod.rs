@@ -9,8 +9,8 @@ use userseq_model::Timestamp;
 
 pub(super) use self::column::{Column, PADDING};
 pub(super) use self::reader::{Columns, ListReader};
-use crate::scan::NEVER;
 use crate::scan::simd::vectorize;
+use crate::scan::{EventRef, NEVER, Series};
 
 /// The columns that were not asked for are empty.
 #[derive(Clone, Default)]
@@ -48,6 +48,21 @@ impl EventList {
             #[inline(always)]
             || pairs.fold(false, |has_ties, (left, right)| has_ties | (left == right)),
         )
+    }
+
+    /// Returns the event at `index`, given its id and the `series` that it was read from.
+    pub fn get_event<'a>(&self, index: usize, series: Series<'a>) -> EventRef<'a> {
+        let (section_id, row) = ((self.ids[index] >> u32::BITS) as u32, self.ids[index] as u32 as usize);
+        let piece = series.pieces.iter().find(|piece| piece.source.section_id == section_id);
+        EventRef { source: piece.expect("the series holds the event").source, row, time: self.times[index] }
+    }
+
+    /// Takes the times and the groups of `other`.
+    pub fn copy_from(&mut self, other: &Self) {
+        self.clear();
+        self.times.extend_from_slice(&other.times);
+        self.groups.extend_from_slice(&other.groups);
+        self.pad_times();
     }
 
     #[inline]

@@ -8,16 +8,20 @@ use userseq_model::Timestamp;
 
 use super::{Column, EventList, PADDING};
 use crate::scan::rank_times;
+use crate::scan::simd::vectorize;
 
 const LANE_COUNT: usize = 8;
-/// With more events than this for each target, binary searches cost less than a merge.
-const MAX_MERGED_EVENTS_PER_TARGET: usize = 16;
+/// If one list is this many times longer than the other, binary searches cost less than a merge.
+const MAX_MERGED_RATIO: usize = 16;
 
 impl EventList {
     /// Sets `ranks` to the number of events before each of the first `count` times of `targets` plus `offset`.
     pub fn rank_events(&self, targets: &Self, count: usize, offset: i64, ranks: &mut Column<u32>) {
+        if self.len() * MAX_MERGED_RATIO < count {
+            return self.rank_dense_events(&targets.times[..count], offset, ranks);
+        }
         let ranks = ranks.reset(count);
-        if count * MAX_MERGED_EVENTS_PER_TARGET <= self.len() {
+        if count * MAX_MERGED_RATIO <= self.len() {
             return rank_times(&self.times, &targets.times[..count], |time| time + offset, ranks);
         }
         let (times, targets) = (self.times.get_padded(), targets.times.get_padded());
@@ -42,6 +46,30 @@ impl EventList {
                 counts = restarted_lanes.select(i64x8::splat(simd, index as i64), counts);
             }
         });
+    }
+
+    /// Like [`Self::rank_events`], for many `targets` between two events.
+    fn rank_dense_events(&self, targets: &[Timestamp], offset: i64, ranks: &mut Column<u32>) {
+        let (slots, starts) = ranks.reset(targets.len() + self.len() + PADDING).split_at_mut(targets.len() + PADDING);
+        rank_times(targets, &self.times, |time| time + 1 - offset, starts);
+        starts[self.len()] = targets.len() as u32;
+        vectorize(
+            #[inline(always)]
+            || {
+                let mut start = 0;
+                for (&end, rank) in starts[..=self.len()].iter().zip(0..) {
+                    loop {
+                        slots[start..][..PADDING].fill(rank);
+                        start += PADDING;
+                        if start >= end as usize {
+                            break;
+                        }
+                    }
+                    start = end as usize;
+                }
+            },
+        );
+        ranks.truncate(targets.len());
     }
 
     /// Returns the index of the first event from `index` on that is not before `time`.
@@ -72,7 +100,7 @@ mod tests {
     #[test]
     fn ranks_equal_those_of_a_plain_search() {
         let mut ranks = Column::default();
-        for (len, target_count, offset) in (0..5_000).map(|index| (index % 71, index % 37, index % 2)) {
+        for (len, target_count, offset) in (0..5_000).map(|index| (index % 71, index % 137, index % 2)) {
             let (list, targets) = (create_list(len, 2), create_list(target_count + 5, 1 + len % 5));
             list.rank_events(&targets, target_count as usize, offset, &mut ranks);
             let expected = targets.times.iter().map(|time| list.count_before(time + offset) as u32);

@@ -140,26 +140,19 @@ fn sort_ties(list: &mut EventList, series: Series) {
             column[start..][..order.len()].copy_from_slice(&values);
         }
     }
-    let (EventList { times, ids, values, groups, tags }, mut end) = (list, 0);
-    for tied_times in times.chunk_by(|left, right| left == right) {
-        let (start, time) = (end, tied_times[0]);
-        end += tied_times.len();
-        let get_section = |index: usize| ids[index] >> u32::BITS;
-        if (start + 1..end).all(|index| get_section(index) == get_section(start)) {
-            continue;
-        }
-        let resolve = |index: usize| {
-            let piece = series.pieces.iter().find(|piece| i64::from(piece.source.section_id) == get_section(index));
-            EventRef {
-                source: piece.expect("the series holds the event").source,
-                row: ids[index] as u32 as usize,
-                time,
+    let mut end = 0;
+    while let Some(&time) = list.times.get(end) {
+        let start = end;
+        end += list.times[start..].iter().take_while(|other| **other == time).count();
+        let ids = &list.ids[start..end];
+        if !ids.is_sorted() || ids[0] >> u32::BITS != ids[ids.len() - 1] >> u32::BITS {
+            let mut events = Vec::from_iter((start..end).map(|index| (list.get_event(index, series), index)));
+            events.sort_by(|left, right| left.0.compare(&right.0));
+            let order = Vec::from_iter(events.into_iter().map(|(_, index)| index));
+            permute(&mut list.ids, start, &order);
+            for column in [&mut list.values, &mut list.groups, &mut list.tags] {
+                permute(column, start, &order);
             }
-        };
-        let mut events = Vec::from_iter((start..end).map(|index| (resolve(index), index)));
-        events.sort_by(|left, right| left.0.compare(&right.0));
-        let order = Vec::from_iter(events.into_iter().map(|(_, index)| index));
-        permute(ids, start, &order);
-        [&mut *values, groups, tags].into_iter().for_each(|column| permute(column, start, &order));
+        }
     }
 }
