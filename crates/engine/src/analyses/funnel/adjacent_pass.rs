@@ -1,13 +1,17 @@
-//! Funnels whose steps are consecutive events, with one flat pass per step over a user's merged events.
+//! Funnels whose steps are consecutive events, with one vector pass over a user's merged events.
 
 use std::sync::Arc;
+
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i64x8, mask32x16, u32x16};
 
 use super::super::lists::{Column, EventList};
 use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
 use super::merged_steps::MergedSteps;
-use crate::scan::simd::vectorize;
 use crate::scan::{Plan, User};
+
+const LANE_COUNT: usize = 16;
 
 #[derive(Clone)]
 pub(super) struct AdjacentPass {
@@ -28,15 +32,13 @@ impl AdjacentPass {
         if events.len() <= steps.breakdown_step {
             return;
         }
-        vectorize(
-            #[inline(always)]
-            || compute_depths(steps, events, depths),
-        );
+        dispatch!(Level::new(), simd => compute_depths(simd, steps, events, depths));
         counts.add_user(ChainColumns {
             groups: events.groups.get_padded().get(steps.breakdown_step..).unwrap_or_default(),
             depths,
             starts: &events.times,
-            finishes: &events.times.get_padded()[steps.count - 1..],
+            get_finish: |index: usize| events.times[index + steps.count - 1],
+            has_unordered_finishes: false,
         });
     }
 
@@ -46,31 +48,55 @@ impl AdjacentPass {
 }
 
 #[inline(always)]
-fn compute_depths(steps: &Steps, events: &EventList, depths: &mut Column<u32>) {
+fn compute_depths<S: Simd>(simd: S, steps: &Steps, events: &EventList, depths: &mut Column<u32>) {
     let start_count = events.count_before(steps.start_times.end).min(events.len() - steps.breakdown_step);
-    depths.assign(events.tags[..start_count].iter().map(|steps| steps & 1));
-    for step in 1..steps.count.min(events.len()) {
-        let len = start_count.min(events.len() - step);
-        let (window, limit) = (steps.window, steps.limits[step].unwrap_or(steps.window));
-        let (depths, matched_steps) = (&mut depths[..len], &events.tags[step..][..len]);
-        let [starts, previous_times, times] = [0, step - 1, step].map(|offset| &events.times[offset..][..len]);
-        let [previous_values, values] = match steps.continues_hold(step) {
-            true => [step - 1, step].map(|offset| &events.values[offset..][..len]),
-            false => [matched_steps; 2],
-        };
-        let mut is_any_reached = false;
-        for index in 0..len {
-            let is_reached = (depths[index] == step as u32)
-                & (matched_steps[index] >> step & 1 != 0)
-                & (times[index] - starts[index] <= window)
-                & (times[index] - previous_times[index] <= limit)
-                & (values[index] == previous_values[index]);
-            depths[index] += u32::from(is_reached);
-            is_any_reached |= is_reached;
+    let (times, tags, values) = (events.times.get_padded(), events.tags.get_padded(), events.values.get_padded());
+    let vectors = depths.reset(start_count)[..start_count.next_multiple_of(LANE_COUNT)].chunks_exact_mut(LANE_COUNT);
+    for (vector, index) in vectors.zip((0..).step_by(LANE_COUNT)) {
+        let (mut chains, mut counts) = (match_step(simd, &tags[index..], 0), u32x16::splat(simd, 0));
+        for step in 1..=steps.count {
+            if step > steps.breakdown_step {
+                counts = mask32x16::from_bitmask(simd, chains).select(u32x16::splat(simd, step as u32), counts);
+            }
+            if step == steps.count || index + step >= events.len() {
+                break;
+            }
+            chains &= match_step(simd, &tags[index..], step);
+            if chains == 0 {
+                break;
+            }
+            chains &= match_times(simd, &times[index..], step, steps.window);
+            if let Some(limit) = steps.limits[step] {
+                chains &= match_times(simd, &times[index + step - 1..], 1, limit);
+            }
+            if steps.continues_hold(step) {
+                chains &=
+                    load(simd, &values[index + step - 1..]).simd_eq(load(simd, &values[index + step..])).to_bitmask();
+            }
         }
-        if !is_any_reached {
-            break;
-        }
+        counts.store_slice(vector);
     }
-    depths.iter_mut().for_each(|depth| *depth *= u32::from(*depth as usize > steps.breakdown_step));
+}
+
+#[inline(always)]
+fn load<S: Simd>(simd: S, values: &[u32]) -> u32x16<S> {
+    u32x16::from_slice(simd, &values[..LANE_COUNT])
+}
+
+/// Returns a bit for each of the first events: whether the one that is `step` events later matches `step`.
+#[inline(always)]
+fn match_step<S: Simd>(simd: S, tags: &[u32], step: usize) -> u64 {
+    (load(simd, &tags[step..]) & 1 << step).simd_ne(0).to_bitmask()
+}
+
+/// Returns a bit for each of the first `times`: whether the one that is `offset` later is within `limit` of it.
+#[inline(always)]
+fn match_times<S: Simd>(simd: S, times: &[i64], offset: usize, limit: i64) -> u64 {
+    let mut bits = 0;
+    for index in [0, 8] {
+        let gaps =
+            i64x8::from_slice(simd, &times[index + offset..][..8]) - i64x8::from_slice(simd, &times[index..][..8]);
+        bits |= gaps.simd_le(limit).to_bitmask() << index;
+    }
+    bits
 }

@@ -8,10 +8,9 @@ use userseq_model::Timestamp;
 
 use super::super::lists::Column;
 use super::Steps;
-use super::any_order_automaton::{Automaton, EMPTY_STATE, UNKNOWN_STATE};
+use super::any_order_automaton::{Automaton, EMPTY_STATE, LANE_COUNT, UNKNOWN_STATE};
 use super::counts::{ChainColumns, FunnelCounts};
 use super::merged_steps::MergedSteps;
-use super::steps::build_step_set;
 use crate::scan::{NEVER, Plan, User};
 
 #[derive(Clone)]
@@ -20,13 +19,14 @@ pub(super) struct AnyOrderPass {
     automaton: Automaton,
     /// Per event: those of the chain that starts at it.
     depths: Column<u32>,
-    finishes: Column<Timestamp>,
+    /// The times of its events, if there are durations.
+    step_times: Column<[Timestamp; LANE_COUNT]>,
 }
 
 impl AnyOrderPass {
     pub fn new(plan: &Arc<Plan>, steps: &Steps) -> Self {
-        let (depths, finishes) = Default::default();
-        Self { merged: MergedSteps::new(plan), automaton: Automaton::new(steps), depths, finishes }
+        let (depths, step_times) = Default::default();
+        Self { merged: MergedSteps::new(plan), automaton: Automaton::new(steps), depths, step_times }
     }
 
     /// Records the chains of `user`.
@@ -35,16 +35,22 @@ impl AnyOrderPass {
         self.merged.read_user(steps, user, &times, &mut counts.grouper);
         let has_durations = counts.has_durations();
         while dispatch!(Level::new(), simd => self.compute_chains(simd, steps, has_durations)).is_none() {}
-        let (events, depths, finishes) = (&self.merged.events, &mut self.depths, &mut self.finishes);
+        let (events, depths, step_times) = (&self.merged.events, &mut self.depths, &mut *self.step_times);
         depths.truncate(events.count_before(steps.start_times.end));
         // Any event of a tie can replace one that the chain of the first has at that time.
         if events.has_ties() {
             for index in (1..depths.len()).filter(|index| events.times[index - 1] == events.times[*index]) {
-                (depths[index], finishes[index]) = (depths[index - 1], finishes[index - 1]);
+                depths[index] = depths[index - 1];
+                if has_durations {
+                    step_times[index] = step_times[index - 1];
+                }
             }
         }
         depths.iter_mut().zip(&*events.tags).for_each(|(depth, steps)| *depth *= u32::from(*steps != 0));
-        counts.add_user(ChainColumns { groups: events.groups.get_padded(), depths, starts: &events.times, finishes });
+        let get_finish =
+            |index: usize| step_times[index][..steps.count].iter().fold(Timestamp::MIN, |max, time| max.max(*time));
+        let (groups, starts) = (events.groups.get_padded(), &events.times);
+        counts.add_user(ChainColumns { groups, depths, starts, get_finish, has_unordered_finishes: false });
     }
 
     /// Returns `None` if it must be called again.
@@ -52,8 +58,8 @@ impl AnyOrderPass {
     fn compute_chains<S: Simd>(&mut self, simd: S, steps: &Steps, has_durations: bool) -> Option<()> {
         let (events, len, window) = (&self.merged.events, self.merged.events.len(), steps.window);
         let (times, tags) = (&events.times[..len], &events.tags[..len]);
-        let (depths, finishes) = (&mut self.depths.reset(len)[..len], &mut self.finishes.reset(len)[..len]);
-        let used_lanes = mask64x8::from_bitmask(simd, build_step_set(0..steps.count).into());
+        let (depths, step_times) =
+            (&mut self.depths.reset(len)[..len], self.step_times.reset(if has_durations { len } else { 0 }));
         let (mut state, mut lanes) = (EMPTY_STATE, i64x8::splat(simd, NEVER));
         let mut transitions = &self.automaton.transitions[..];
         for index in (0..len).rev() {
@@ -70,7 +76,7 @@ impl AnyOrderPass {
             state = transition.next_state;
             depths[index] = lanes.simd_le(time + window).to_bitmask().count_ones();
             if has_durations {
-                finishes[index] = used_lanes.select(lanes, time).reduce_max();
+                lanes.store_array(&mut step_times[index]);
             }
         }
         Some(())
@@ -80,6 +86,6 @@ impl AnyOrderPass {
         self.merged.memory_bytes()
             + self.automaton.memory_bytes()
             + self.depths.memory_bytes()
-            + self.finishes.memory_bytes()
+            + self.step_times.memory_bytes()
     }
 }

@@ -35,13 +35,16 @@ impl Chain {
     }
 }
 
-/// Chains of one user, by their start. `finishes` matters only where the depth is complete.
-pub(super) struct ChainColumns<'a> {
+/// Chains of one user, ordered by their start.
+pub(super) struct ChainColumns<'a, F: Fn(usize) -> Timestamp> {
     /// It has the padding of a [`Column`], or is empty if all are in group 0.
     pub groups: &'a [u32],
     pub depths: &'a Column<u32>,
     pub starts: &'a [Timestamp],
-    pub finishes: &'a [Timestamp],
+    /// Takes the index of a complete chain.
+    pub get_finish: F,
+    /// Whether a chain can finish before an earlier one that has the same start time.
+    pub has_unordered_finishes: bool,
 }
 
 #[derive(Clone)]
@@ -54,8 +57,8 @@ pub(super) struct FunnelCounts {
     user_counts: Vec<u32>,
     /// Numbers the users of [`Self::add_user`] from 1.
     user_number: u32,
-    /// The groups of the chains of one depth.
-    depth_groups: Column<u32>,
+    /// The groups or the indexes of the chains of one depth.
+    selection: Column<u32>,
     /// The groups in which the current user may still get deeper, once [`Self::is_user_final`] has listed them.
     open_groups: Option<u64>,
     durations: Option<Durations>,
@@ -86,7 +89,7 @@ impl FunnelCounts {
             user_depths,
             user_counts,
             user_number: 0,
-            depth_groups: Column::default(),
+            selection: Column::default(),
             open_groups: None,
             durations,
             timestamps,
@@ -120,71 +123,73 @@ impl FunnelCounts {
     }
 
     /// Records all chains of the current user. The deepest go first, so a group counts where it first occurs.
-    pub fn add_user(&mut self, chains: ChainColumns) {
+    pub fn add_user(&mut self, chains: ChainColumns<impl Fn(usize) -> Timestamp>) {
         self.user_number += 1;
+        grow_to(&mut self.user_counts, self.grouper.group_count() * (self.step_count + 1));
         dispatch!(Level::new(), simd => {
-            let get_bit = |depth: &u32| u32::from(*depth > 0).wrapping_shl(depth.wrapping_sub(1));
-            let mut depths = chains.depths.iter().map(get_bit).fold(0, |set, bit| set | bit);
-            while let Some(depth) = depths.checked_ilog2().map(|step| step as usize + 1) {
-                depths ^= 1 << (depth - 1);
-                match depth == self.step_count && self.has_durations() {
-                    true => self.add_complete_chains(simd, &chains),
-                    false => self.count_groups(simd, &chains, depth),
+            let mut depth = find_max_below(simd, chains.depths, u32::MAX);
+            while depth > 0 {
+                match depth as usize == self.step_count && self.has_durations() {
+                    true => self.count_complete_chains(simd, &chains),
+                    false => self.count_groups(simd, chains.groups, chains.depths, depth),
                 }
+                depth = if self.grouper.is_trivial() { 0 } else { find_max_below(simd, chains.depths, depth) };
             }
         });
     }
 
     /// Counts the current user at `depth` in the groups that have a chain of that depth, and no deeper one.
     #[inline(always)]
-    fn count_groups<S: Simd>(&mut self, simd: S, chains: &ChainColumns, depth: usize) {
-        let (width, user_number, group_count) = (self.step_count + 1, self.user_number, self.grouper.group_count());
-        let load_groups = |index: usize| u32x16::from_slice(simd, &chains.groups[index..][..LANE_COUNT]);
-        match self.grouper.is_trivial() {
-            true => self.depth_groups.reset(1)[0] = 0,
-            false => select_by_depth(simd, chains.depths, depth, load_groups, &mut self.depth_groups),
+    fn count_groups<S: Simd>(&mut self, simd: S, groups: &[u32], depths: &Column<u32>, depth: u32) {
+        let (width, user_number, user_counts) = (self.step_count + 1, self.user_number, &mut self.user_counts[..]);
+        if self.grouper.is_trivial() {
+            return user_counts[depth as usize] += 1;
         }
-        let user_counts = grow_to(&mut self.user_counts, group_count * width);
-        Groups::new(&self.depth_groups, group_count).for_each_distinct(
+        let load_groups = |index: usize| u32x16::from_slice(simd, &groups[index..][..LANE_COUNT]);
+        select_by_depth::<_, true>(simd, depths, depth, load_groups, &mut self.selection);
+        Groups::new(&self.selection, self.grouper.group_count()).for_each_distinct(
             #[inline(always)]
-            |group| {
-                let is_new = std::mem::replace(&mut user_counts[group * width], user_number) != user_number;
-                user_counts[group * width + depth] += u32::from(is_new);
-            },
+            |group| _ = count_user(&mut user_counts[group * width..=group * width + depth as usize], user_number),
         );
     }
 
     /// Like [`Self::count_groups`], for the complete chains. It counts the duration of the earliest in each group too.
     #[inline(always)]
-    fn add_complete_chains<S: Simd>(&mut self, simd: S, chains: &ChainColumns) {
-        let (width, user_number, step_count) = (self.step_count + 1, self.user_number, self.step_count);
-        let (lanes, mut indexes) = (u32x16::from_fn(simd, |lane| lane as u32), std::mem::take(&mut self.depth_groups));
-        select_by_depth(simd, chains.depths, step_count, |index| lanes + index as u32, &mut indexes);
-        let is_trivial = self.grouper.is_trivial();
-        let get_group = |index: u32| if is_trivial { 0 } else { chains.groups[index as usize] as usize };
-        let get_times = |index: u32| (chains.starts[index as usize], chains.finishes[index as usize]);
+    fn count_complete_chains<S: Simd>(&mut self, simd: S, chains: &ChainColumns<impl Fn(usize) -> Timestamp>) {
+        let Self { grouper, selection, user_counts, user_number, step_count, .. } = self;
+        let lanes = u32x16::from_fn(simd, |lane| lane as u32);
+        select_by_depth::<_, false>(simd, chains.depths, *step_count as u32, |index| lanes + index as u32, selection);
+        let is_trivial = grouper.is_trivial();
+        let get_group = |index: u32| if is_trivial { 0 } else { chains.groups[index as usize] };
+        let (get_start, get_finish) =
+            (|index: u32| chains.starts[index as usize], |index: u32| (chains.get_finish)(index as usize));
         if is_trivial {
-            let len = indexes.iter().take_while(|index| get_times(**index).0 == get_times(indexes[0]).0).count();
-            indexes.truncate(len);
+            selection
+                .truncate(selection.iter().take_while(|index| get_start(**index) == get_start(selection[0])).count());
         }
-        // A start of the same time can finish earlier.
-        if !indexes.is_sorted_by_key(|index| get_times(*index)) {
-            indexes.sort_by_key(|index| get_times(*index));
+        if chains.has_unordered_finishes {
+            for tied in selection.chunk_by_mut(|left, right| get_start(*left) == get_start(*right)) {
+                tied.sort_unstable_by_key(|index| get_finish(*index));
+            }
         }
-        let (user_counts, mut len) = (grow_to(&mut self.user_counts, self.grouper.group_count() * width), 0);
-        for slot in 0..indexes.len() {
-            let (index, row) = (indexes[slot], get_group(indexes[slot]) * width);
-            let is_new = std::mem::replace(&mut user_counts[row], user_number) != user_number;
-            user_counts[row + step_count] += u32::from(is_new);
-            indexes[len] = index;
-            len += usize::from(is_new);
+        let (user_counts, width, mut len) = (&mut user_counts[..], *step_count + 1, 0);
+        // Listing the new groups after each block keeps the address of every store independent of the counters.
+        for start in (0..selection.len()).step_by(u64::BITS as usize) {
+            let (block, mut are_new) = (&selection[start..selection.len().min(start + u64::BITS as usize)], 0u64);
+            for (index, offset) in block.iter().zip(0..) {
+                let row = &mut user_counts[get_group(*index) as usize * width..][..width];
+                are_new |= u64::from(count_user(row, *user_number)) << offset;
+            }
+            while are_new != 0 {
+                selection[len] = selection[start + are_new.trailing_zeros() as usize];
+                (are_new, len) = (are_new & (are_new - 1), len + 1);
+            }
         }
+        let indexes = &selection[..len];
         if let Some(durations) = &mut self.durations {
-            let get_duration = |(start, finish): (Timestamp, Timestamp)| finish - start;
-            let chains = indexes[..len].iter().map(|index| (get_group(*index), get_duration(get_times(*index))));
-            durations.count_durations(self.grouper.group_count(), chains);
+            let chains = indexes.iter().map(|index| (get_group(*index), get_finish(*index) - get_start(*index)));
+            durations.count_durations(grouper.group_count(), chains);
         }
-        self.depth_groups = indexes;
     }
 
     /// Records a chain of `depth` that ends at `finish` for every match among `rows`.
@@ -248,7 +253,7 @@ impl FunnelCounts {
             + get_heap_bytes(&self.user_depths.depths)
             + get_heap_bytes(&self.user_depths.groups)
             + get_heap_bytes(&self.user_counts)
-            + self.depth_groups.memory_bytes()
+            + self.selection.memory_bytes()
             + self.durations.as_ref().map_or(0, Durations::memory_bytes)
     }
 
@@ -270,20 +275,43 @@ impl FunnelCounts {
     }
 }
 
-/// Sets `outputs` to a value for each of `depths` that equals `depth`. `load_values` gives those from an index on.
+/// Counts a user in the last element of `row`, unless its first shows that it has the user already. Returns whether it did.
 #[inline(always)]
-fn select_by_depth<S: Simd>(
+fn count_user(row: &mut [u32], user_number: u32) -> bool {
+    let is_new = std::mem::replace(&mut row[0], user_number) != user_number;
+    row[row.len() - 1] += u32::from(is_new);
+    is_new
+}
+
+/// Returns the greatest of `depths` that is below `bound`, or 0.
+#[inline(always)]
+fn find_max_below<S: Simd>(simd: S, depths: &Column<u32>, bound: u32) -> u32 {
+    let mut maxima = u32x16::splat(simd, 0);
+    for (_, depths, is_element) in depths.iter_vectors(simd) {
+        maxima = (is_element & depths.simd_lt(bound)).select(maxima.max(depths), maxima);
+    }
+    maxima.reduce_max()
+}
+
+/// Sets `outputs` to a value for each of `depths` that equals `depth`. `load_values` gives those from an index on.
+/// If `DROPS_REPEATS`, it leaves out most values that equal the one before.
+#[inline(always)]
+fn select_by_depth<S: Simd, const DROPS_REPEATS: bool>(
     simd: S,
     depths: &Column<u32>,
-    depth: usize,
+    depth: u32,
     load_values: impl Fn(usize) -> u32x16<S>,
     outputs: &mut Column<u32>,
 ) {
-    let (slots, lanes, mut len) = (outputs.reset(depths.len()), u32x16::from_fn(simd, |lane| lane as u32), 0);
-    for index in (0..depths.len()).step_by(LANE_COUNT) {
-        let is_selected = u32x16::from_slice(simd, &depths.get_padded()[index..][..LANE_COUNT]).simd_eq(depth as u32)
-            & lanes.simd_lt((depths.len() - index) as u32);
-        load_values(index).compress(is_selected).store_slice(&mut slots[len..][..LANE_COUNT]);
+    let (slots, mut len) = (outputs.reset(depths.len()), 0);
+    for (index, depths, is_element) in depths.iter_vectors(simd) {
+        let (values, mut is_selected) = (load_values(index), is_element & depths.simd_eq(depth));
+        if DROPS_REPEATS {
+            let previous_values =
+                is_selected.select(values, u32x16::splat(simd, u32::MAX)).shift_elements_right::<1>(u32::MAX);
+            is_selected &= values.simd_ne(previous_values);
+        }
+        values.compress(is_selected).store_slice(&mut slots[len..][..LANE_COUNT]);
         len += is_selected.to_bitmask().count_ones() as usize;
     }
     outputs.truncate(len);

@@ -5,9 +5,11 @@ use userseq_model::{Amount, DurationBucket, TimeToConvert, Timestamp};
 use super::super::grow_to;
 use super::counts::swap_rows;
 use crate::control::get_heap_bytes;
+use crate::scan::simd::prefetch_address;
 
 /// They hold the sum of as many durations as a counter of users can count.
 const SUM_WORD_COUNT: usize = 3;
+const BLOCK_LEN: usize = 16;
 
 #[derive(Clone)]
 pub(super) struct Durations {
@@ -50,10 +52,13 @@ impl Durations {
 
     /// Counts the current user in `groups`, which must be all those that have a complete chain.
     pub fn end_user(&mut self, groups: impl Iterator<Item = usize>) {
+        if self.chains.is_empty() {
+            return;
+        }
         let (group_count, mut chains) = (self.chains.len(), std::mem::take(&mut self.chains));
         let take_duration = |group: usize| {
             let ChainTimes(start, finish) = std::mem::take(&mut chains[group]);
-            (group, finish - start)
+            (group as u32, finish - start)
         };
         self.count_durations(group_count, groups.map(take_duration));
         self.chains = chains;
@@ -61,15 +66,28 @@ impl Durations {
 
     /// Counts one user for each of `durations`, which come with their groups. Those are below `group_count`.
     #[inline(always)]
-    pub fn count_durations(&mut self, group_count: usize, durations: impl Iterator<Item = (usize, i64)>) {
+    pub fn count_durations(&mut self, group_count: usize, mut durations: impl Iterator<Item = (u32, i64)>) {
         let width = self.count_row_words();
         let rows = grow_to(&mut self.rows, group_count * width);
-        for (group, duration) in durations {
-            let (row, bucket) =
-                (&mut rows[group * width..][..width], self.bounds.partition_point(|bound| *bound <= duration));
-            let sum = read_sum(row) + i128::from(duration);
-            row[..SUM_WORD_COUNT].copy_from_slice(&[sum as u32, (sum >> 32) as u32, (sum >> 64) as u32]);
-            row[SUM_WORD_COUNT + bucket] += 1;
+        loop {
+            // The rows of a block are loaded while its buckets are found, in vectors.
+            let (mut offsets, mut values, mut buckets, mut len) = ([0; BLOCK_LEN], [0; BLOCK_LEN], [0; BLOCK_LEN], 0);
+            for (group, duration) in durations.by_ref().take(BLOCK_LEN) {
+                (offsets[len], values[len], len) = (group as usize * width, duration, len + 1);
+                prefetch_address(rows.as_ptr().wrapping_add(group as usize * width).cast());
+            }
+            for bound in self.bounds.iter().take_while(|_| len > 0) {
+                buckets.iter_mut().zip(values).for_each(|(bucket, value)| *bucket += usize::from(*bound <= value));
+            }
+            for index in 0..len {
+                let row = &mut rows[offsets[index]..][..width];
+                let sum = read_sum(row) + i128::from(values[index]);
+                row[..SUM_WORD_COUNT].copy_from_slice(&[sum as u32, (sum >> 32) as u32, (sum >> 64) as u32]);
+                row[SUM_WORD_COUNT + buckets[index]] += 1;
+            }
+            if len < BLOCK_LEN {
+                return;
+            }
         }
     }
 

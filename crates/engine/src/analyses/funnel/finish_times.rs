@@ -2,8 +2,6 @@
 
 use std::hint::select_unpredictable;
 
-use fearless_simd::i64x4;
-use fearless_simd::prelude::*;
 use userseq_model::Timestamp;
 
 use super::super::grow_to;
@@ -47,16 +45,6 @@ impl<const N: usize> StepTimes<N> {
     #[inline(always)]
     pub fn count_until(&self, max_time: Timestamp) -> usize {
         self.0.iter().map(|time| usize::from(*time <= max_time)).sum()
-    }
-
-    /// Like [`Self::count_until`], with one comparison for four steps.
-    #[inline(always)]
-    pub fn count_in_vectors<S: Simd>(&self, simd: S, max_time: Timestamp) -> usize {
-        let mut count = 0;
-        for times in self.0.as_chunks().0 {
-            count += i64x4::load_array_ref(simd, times).simd_le(max_time).to_bitmask().count_ones();
-        }
-        count as usize
     }
 
     /// Returns the chain from `start` that has those of these times that lie in its window.

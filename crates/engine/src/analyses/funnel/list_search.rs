@@ -67,13 +67,21 @@ impl ListSearch {
     /// Records the chains of `user`. Returns false, having recorded nothing, if there are too many groups, if flat
     /// passes are cheaper, or if tied events need a matching.
     pub fn add_chains(&mut self, steps: &Steps, user: User, lists: &StepLists, counts: &mut FunnelCounts) -> bool {
-        if counts.grouper.group_count() > MAX_GROUPS {
-            return false;
-        }
+        let groups = lists.get_list(steps.breakdown_step).groups.get(..lists.count_events(steps.breakdown_step));
+        // The groups of a user with only one are numbered from it, since many properties are constant per user.
+        let first_group = groups.map_or(0, |groups| groups[0]);
         let has_durations = counts.has_durations();
+        let user_groups = match groups {
+            Some(groups) if counts.grouper.group_count() <= MAX_GROUPS => Some(groups),
+            Some(groups) if groups.iter().any(|group| *group != first_group) => return false,
+            _ => None,
+        };
+        let group_offset = if user_groups.is_some() { 0 } else { first_group as usize };
         self.chains.clear();
-        let outcome = dispatch!(Level::new(), simd => self.find_chains(simd, steps, user, lists, has_durations));
-        outcome.inspect(|()| self.chains.iter().for_each(|(group, chain)| counts.add_chain(*group, *chain))).is_some()
+        let outcome = dispatch!(Level::new(), simd => self.find_chains(simd, steps, user, (lists, user_groups.unwrap_or(&[0])), has_durations));
+        outcome
+            .inspect(|()| self.chains.iter().for_each(|(group, chain)| counts.add_chain(group_offset + group, *chain)))
+            .is_some()
     }
 
     #[inline(always)]
@@ -82,11 +90,10 @@ impl ListSearch {
         simd: S,
         steps: &Steps,
         user: User,
-        lists: &StepLists,
+        (lists, groups): (&StepLists, &[u32]),
         has_durations: bool,
     ) -> Option<()> {
         let (grouped, grouped_count) = (lists.get_list(steps.breakdown_step), lists.count_events(steps.breakdown_step));
-        let groups = grouped.groups.get(..grouped_count).unwrap_or(&[0]);
         let mut open_groups = groups.iter().fold(0, |set, group| set | (1 as GroupSet).wrapping_shl(*group));
         let has_one_group = open_groups.count_ones() == 1;
         let event_count: usize = (0..lists.max_depth).map(|step| lists.count_events(step)).sum();

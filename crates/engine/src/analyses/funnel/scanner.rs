@@ -97,6 +97,12 @@ impl<const N: usize, const M: usize> FunnelScanner<N, M> {
     /// Returns `None`, having recorded nothing, if `user` needs the sweep.
     fn add_listed_chains(&mut self, user: User, only_start: Option<EventRef>) -> Option<()> {
         let Self { steps, counts, lists, .. } = self;
+        if steps.selections[1] == 0 && steps.breakdown_step == 0 && user.get_series(0).count_rows() == 1 {
+            // One event cannot fill both steps.
+            let piece = &user.get_series(0).pieces[0];
+            counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0);
+            return Some(());
+        }
         steps.fits_lists(user).then(|| lists.read_user(steps, user, only_start, &mut counts.grouper))?;
         if lists.max_depth <= steps.breakdown_step
             || self.list_search.as_mut().is_some_and(|search| search.add_chains(steps, user, lists, counts))

@@ -2,10 +2,11 @@
 
 use std::hint::select_unpredictable;
 
-use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, i64x4};
 use userseq_model::Timestamp;
 
-use super::super::lists::Column;
+use super::super::lists::{Column, visit_unrolled};
 use super::finish_times::{StepTimes, UNREACHABLE};
 use crate::scan::simd::vectorize;
 
@@ -69,16 +70,17 @@ impl<const N: usize> StepChains<N> {
             StepTimes::<N>::from_fn(|step| if step + 1 == transition.step { Timestamp::MIN } else { UNREACHABLE });
         let outputs = outputs.times.reset(event_times.len() + 1);
         outputs[event_times.len()] = StepTimes::default();
-        let items = outputs.iter_mut().zip(event_times);
+        let len = transition.successors.len();
+        let (outputs, event_times) = (&mut outputs[..len], &event_times[..len]);
         vectorize(
             #[inline(always)]
             || {
                 self.visit_successors(
                     transition,
-                    items,
                     #[inline(always)]
-                    |(output, time), times| {
-                        *output = StepTimes::from_fn(|step| times.0[step].min(own_step.0[step].max(*time)))
+                    |index, times| {
+                        let time = event_times[index];
+                        outputs[index] = StepTimes::from_fn(|step| times.0[step].min(own_step.0[step].max(time)));
                     },
                 )
             },
@@ -93,42 +95,45 @@ impl<const N: usize> StepChains<N> {
 
     #[inline(always)]
     fn count_steps<S: Simd>(&self, simd: S, transition: Transition, starts: &[i64], window: i64, depths: &mut [u32]) {
+        let len = transition.successors.len();
+        let (starts, depths, window) = (&starts[..len], &mut depths[..len], i64x4::splat(simd, window));
         self.visit_successors(
             transition,
-            depths.iter_mut().zip(starts),
             #[inline(always)]
-            |(depth, start), times| {
-                *depth = (transition.step + 1 + times.count_in_vectors(simd, start + window)) as u32
+            |index, times| {
+                let mut count = 0;
+                for times in times.0.as_chunks().0 {
+                    count +=
+                        (i64x4::load_array_ref(simd, times) - window).simd_le(starts[index]).to_bitmask().count_ones();
+                }
+                depths[index] = count;
             },
         );
+        depths.iter_mut().for_each(|depth| *depth += transition.step as u32 + 1);
     }
 
-    /// Sets `finishes` to when the chains through `successors` first reach `last_step`, whatever the deadlines.
-    pub fn list_finishes(&self, successors: &[u32], last_step: usize, finishes: &mut Column<Timestamp>) {
-        let times = &*self.times;
-        finishes.assign(successors.iter().map(|successor| times[*successor as usize].0[(last_step - 1) % N]));
-    }
-
-    /// Passes each of `items` to `visit`, with the times of the chains that its event can continue.
+    /// Returns when the chains through the event `index` first reach `step`.
     #[inline(always)]
-    fn visit_successors<T>(
-        &self,
-        Transition { successors, deadlines, .. }: Transition,
-        items: impl Iterator<Item = T>,
-        mut visit: impl FnMut(T, StepTimes<N>),
-    ) {
-        let (times, items) = (&*self.times, items.zip(successors));
-        let Some(deadlines) = deadlines else {
-            for (item, successor) in items {
-                visit(item, times[*successor as usize]);
-            }
-            return;
+    pub fn get_time(&self, index: u32, step: usize) -> Timestamp {
+        self.times[index as usize].0[(step - 1) % N]
+    }
+
+    /// Passes the index of each event to `visit`, with the times of the chains that it can continue.
+    #[inline(always)]
+    fn visit_successors(&self, transition: Transition, mut visit: impl FnMut(usize, StepTimes<N>)) {
+        let (times, successors) = (&*self.times, transition.successors);
+        let Some(deadlines) = transition.deadlines else {
+            return visit_unrolled(
+                successors.len(),
+                #[inline(always)]
+                |index| visit(index, times[successors[index] as usize]),
+            );
         };
         let entry_times = &self.entry_times[..times.len()];
-        for ((item, &successor), &deadline) in items.zip(deadlines) {
+        for (index, (&successor, &deadline)) in successors.iter().zip(deadlines).enumerate() {
             let (times, entry_times) = (times[successor as usize].0, entry_times[successor as usize].0);
             let select = |step: usize| select_unpredictable(entry_times[step] <= deadline, times[step], UNREACHABLE);
-            visit(item, StepTimes::from_fn(select));
+            visit(index, StepTimes::from_fn(select));
         }
     }
 

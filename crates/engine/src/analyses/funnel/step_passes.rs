@@ -2,14 +2,14 @@
 //!
 //! It computes what the [`sweep`](super::sweep) does, several times faster, since it never merges the steps into one
 //! list. In exchange it holds a user's events in memory, and cannot decide which steps tied events fill if they compete
-//! for steps with different matchers.
+//! for three or more steps that do not all have the same matcher.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use userseq_model::Timestamp;
 
-use super::super::lists::{Column, Columns, EventList};
+use super::super::lists::{Column, Columns, EventList, visit_unrolled};
 use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
 use super::latest_starts::NO_START;
@@ -36,7 +36,8 @@ pub(super) struct StepPasses<const N: usize> {
     successors: Column<u32>,
     ranks: Column<u32>,
     depths: Column<u32>,
-    finishes: Column<Timestamp>,
+    /// Whether the last call of [`Linker::link_step`] returned true.
+    has_unequal_ties: bool,
 }
 
 impl<const N: usize> StepPasses<N> {
@@ -53,6 +54,7 @@ impl<const N: usize> StepPasses<N> {
             self.find_starts(steps, user, lists, step)?;
         }
         self.chains[0].clear();
+        self.has_unequal_ties = false;
         for step in (steps.breakdown_step..lists.max_depth).rev() {
             let has_deadlines = self.link_step(steps, user, lists, step)?;
             let times = &lists.get_list(step).times[..lists.count_events(step)];
@@ -73,28 +75,27 @@ impl<const N: usize> StepPasses<N> {
 
     /// Records the chains of `depths`.
     fn count_chains(&mut self, steps: &Steps, lists: &StepLists, counts: &mut FunnelCounts) {
-        let (Self { chains, starts, successors, depths, finishes, .. }, step) = (&mut *self, steps.breakdown_step);
+        let (Self { chains, starts, successors, ranks, depths, .. }, step) = (self, steps.breakdown_step);
         let events = lists.get_list(step);
         if step > 0 {
             let chains = depths.iter_mut().zip(&**starts).zip(&*events.times);
             chains.for_each(|((depth, start), time)| *depth *= u32::from(*time <= start + steps.window));
         }
-        if counts.has_durations() && lists.max_depth == steps.count {
-            chains[0].list_finishes(successors, steps.count - 1, finishes);
-        }
+        let repeats_list = step + 1 < lists.max_depth && lists.repeats_list(step + 1);
+        let has_ties = (repeats_list || counts.has_durations()) && events.has_ties();
         // Tied events of one list and value are interchangeable, so each has the chain of the first.
-        if step + 1 < lists.max_depth && lists.repeats_list(step + 1) && events.has_ties() {
+        if repeats_list && has_ties {
             let times = events.times.get_padded();
-            for (index, successor) in successors.iter().map(|successor| *successor as usize).enumerate() {
-                if times[index] == times[successor] {
-                    depths[successor] = depths[index];
-                    if depths[index] as usize == steps.count && counts.has_durations() {
-                        finishes[successor] = finishes[index];
-                    }
+            ranks.assign(successors.iter().copied());
+            for (index, next_index) in ranks.iter().map(|next_index| *next_index as usize).enumerate() {
+                if times[index] == times[next_index] && next_index < depths.len() {
+                    (depths[next_index], successors[next_index]) = (depths[index], successors[index]);
                 }
             }
         }
-        counts.add_user(ChainColumns { groups: events.groups.get_padded(), depths, starts: &events.times, finishes });
+        let get_finish = |index: usize| chains[0].get_time(successors[index], steps.count - 1);
+        let (groups, starts) = (events.groups.get_padded(), &events.times);
+        counts.add_user(ChainColumns { groups, depths, starts, get_finish, has_unordered_finishes: has_ties });
     }
 
     /// Sets `successors` for `step`, and prepares the chains of the next step. Returns whether `bounds` has deadlines.
@@ -103,17 +104,23 @@ impl<const N: usize> StepPasses<N> {
             self.successors.reset(lists.count_events(step)).fill(0);
             return Some(false);
         }
-        self.linker.link_step(steps, lists, step, &mut self.successors)?;
+        let has_unequal_ties = self.linker.link_step(steps, lists, step, &mut self.successors)?;
+        let is_earliest_best = !std::mem::replace(&mut self.has_unequal_ties, has_unequal_ties)
+            && step >= steps.held.start
+            && !(step + 2..lists.max_depth).any(|step| steps.restricts_entry(step));
         let has_deadlines = steps.restricts_entry(step + 1);
         if has_deadlines {
             self.find_deadlines(steps, user, lists, step);
         }
         let next_events = lists.get_list(step + 1);
-        if step >= steps.held.start && !(step + 2..lists.max_depth).any(|step| steps.restricts_entry(step)) {
-            // The earliest successor has the best chains.
-            let (times, end) = (next_events.times.get_padded(), next_events.len() as u32);
-            for (successor, deadline) in self.successors.iter_mut().zip(&*self.bounds).take_while(|_| has_deadlines) {
-                *successor = select_unpredictable(times[*successor as usize] <= *deadline, *successor, end);
+        if is_earliest_best {
+            if has_deadlines {
+                let (times, end) = (next_events.times.get_padded(), next_events.len() as u32);
+                let (deadlines, successors) = (&self.bounds[..self.successors.len()], &mut *self.successors);
+                visit_unrolled(successors.len(), |index| {
+                    let is_open = times[successors[index] as usize] <= deadlines[index];
+                    successors[index] = select_unpredictable(is_open, successors[index], end);
+                });
             }
             return Some(false);
         }
@@ -135,8 +142,9 @@ impl<const N: usize> StepPasses<N> {
         );
         if self.read_exclusions(steps, user, lists, step, times[0] + 1..times[count - 1] + limit) {
             self.exclusions.rank_events(lists.get_list(step), count, 1, &mut self.ranks);
-            let (exclusions, pairs) = (self.exclusions.times.get_padded(), self.bounds.iter_mut().zip(&*self.ranks));
-            pairs.for_each(|(deadline, rank)| *deadline = exclusions[*rank as usize].min(*deadline));
+            let (exclusions, ranks) = (self.exclusions.times.get_padded(), &self.ranks[..count]);
+            let deadlines = &mut self.bounds[..count];
+            visit_unrolled(count, |index| deadlines[index] = exclusions[ranks[index] as usize].min(deadlines[index]));
         }
     }
 
@@ -167,9 +175,17 @@ impl<const N: usize> StepPasses<N> {
                 *bound = exclusion.map_or(*bound, |time| *time.max(bound));
             }
         }
-        let (previous, may_repeat_event) = (lists.get_list(step - 1), steps.may_repeat_event[step]);
-        previous.rank_events(lists.get_list(step), count, i64::from(!may_repeat_event), &mut self.ranks);
-        if may_repeat_event && !lists.has_unique_times(step) {
+        let previous = lists.get_list(step - 1);
+        let may_be_own = steps.may_repeat_event[step] && !lists.has_unique_times(step);
+        let is_pair = may_be_own && steps.is_overlapping_pair(step);
+        let includes_ties = is_pair || !steps.may_repeat_event[step];
+        previous.rank_events(lists.get_list(step), count, includes_ties.into(), &mut self.ranks);
+        if is_pair {
+            let [get_previous_id, get_id] = [step - 1, step].map(|step| lists.build_identifier(step));
+            for (index, rank) in self.ranks.iter_mut().enumerate() {
+                *rank -= u32::from((*rank > 0) & (get_previous_id(rank.saturating_sub(1) as usize) == get_id(index)));
+            }
+        } else if may_be_own {
             check_ties::<false>(lists, [step, step - 1], &mut self.ranks)?;
         }
         let previous_times = &previous.times[..lists.count_events(step - 1)];
@@ -192,7 +208,7 @@ impl<const N: usize> StepPasses<N> {
             + self.exclusions.memory_bytes()
             + self.chains.iter().map(StepChains::memory_bytes).sum::<usize>()
             + self.reached.memory_bytes()
-            + [&self.starts, &self.bounds, &self.finishes].into_iter().map(Column::memory_bytes).sum::<usize>()
+            + [&self.starts, &self.bounds].into_iter().map(Column::memory_bytes).sum::<usize>()
             + [&self.successors, &self.ranks, &self.depths].into_iter().map(Column::memory_bytes).sum::<usize>()
     }
 }

@@ -216,6 +216,15 @@ impl Steps {
         self.get_exclusions(user, step).find_last(min_time..next_time).map_or(min_time, |exclusion| exclusion.time)
     }
 
+    /// Returns whether `step` and the one before it can compete for an event with each other, but with no other step.
+    /// Of tied events, any that is not the one of the other step then does as well as the rest.
+    #[inline]
+    pub fn is_overlapping_pair(&self, step: usize) -> bool {
+        self.may_repeat_event[step]
+            && !self.may_repeat_event[step - 1]
+            && self.may_repeat_event.get(step + 1) != Some(&true)
+    }
+
     /// Returns whether `step` and the one before it share the held value.
     #[inline]
     pub fn continues_hold(&self, step: usize) -> bool {

@@ -1,5 +1,7 @@
 //! Links each event of a step to the first event that can follow it at the next step.
 
+use std::hint::select_unpredictable;
+
 use super::super::grow_to;
 use super::super::lists::Column;
 use super::Steps;
@@ -10,18 +12,19 @@ use crate::control::get_heap_bytes;
 pub(super) struct Linker {
     /// Per held value: how far its first event so far is from the end of its list. All are 0 between two passes.
     distances: Vec<u32>,
+    links: Column<u32>,
 }
 
 impl Linker {
-    /// Sets `successors` to indexes in the list of the step after `step`, with its length for none. Returns `None` if
-    /// distinct events of one timestamp compete for the two steps, unless both have the same list.
+    /// Sets `successors` to indexes in the list of the step after `step`, with its length for none. Returns whether
+    /// tied events of `step` can have different successors although they have one value, or `None` if they need a matching.
     pub fn link_step(
         &mut self,
         steps: &Steps,
         lists: &StepLists,
         step: usize,
         successors: &mut Column<u32>,
-    ) -> Option<()> {
+    ) -> Option<bool> {
         let (count, is_held) = (lists.count_events(step), steps.continues_hold(step + 1));
         if lists.repeats_list(step + 1) {
             match is_held {
@@ -29,12 +32,15 @@ impl Linker {
                 false => successors.assign(1..count as u32 + 1),
             }
             successors.truncate(count);
-            return Some(());
+            return Some(false);
         }
         let (events, next_events) = (lists.get_list(step), lists.get_list(step + 1));
         let skips_ties = steps.may_repeat_event[step + 1] && lists.has_unique_times(step + 1);
         next_events.rank_events(events, count, i64::from(skips_ties), successors);
-        if steps.may_repeat_event[step + 1] && !skips_ties {
+        let may_be_own = steps.may_repeat_event[step + 1] && !skips_ties;
+        // The best of the tied events that begin a hold can be any of them.
+        let is_pair = steps.is_overlapping_pair(step + 1) && steps.held.start != step + 1;
+        if may_be_own && !is_pair {
             check_ties::<true>(lists, [step, step + 1], successors)?;
         }
         if is_held {
@@ -49,21 +55,43 @@ impl Linker {
             }
             clear_distances(distances, &next_values[index..]);
         }
-        Some(())
+        if may_be_own && is_pair {
+            let mut links = std::mem::take(&mut self.links);
+            if is_held {
+                self.link_equal_values(lists, step + 1, &mut links);
+            }
+            let [get_id, get_next_id] = [step, step + 1].map(|step| lists.build_identifier(step));
+            for (index, successor) in successors.iter_mut().enumerate() {
+                let following = if is_held { links.get_padded()[*successor as usize] } else { *successor + 1 };
+                *successor =
+                    select_unpredictable(get_id(index) == get_next_id(*successor as usize), following, *successor);
+            }
+            self.links = links;
+        }
+        Some(may_be_own && is_pair)
     }
 
     /// Sets `links` to the next event that has the same held value, for each in the list of `step`.
     pub fn link_equal_values(&mut self, lists: &StepLists, step: usize, links: &mut Column<u32>) {
         let values = &*lists.get_list(step).values;
         let (distances, len) = (grow_to(&mut self.distances, lists.reader.key_grouper.group_count()), values.len());
-        for ((link, value), distance) in links.reset(len)[..len].iter_mut().zip(values).rev().zip(1..) {
-            *link = len as u32 - std::mem::replace(&mut distances[*value as usize], distance);
+        let (mut distance, links) = (0, &mut links.reset(len)[..len]);
+        let mut link = |value: u32| {
+            distance += 1;
+            len as u32 - std::mem::replace(&mut distances[value as usize], distance)
+        };
+        // Each block is copied, so that its loads do not wait for the addresses of its stores.
+        let ((first_values, blocks), (first_links, link_blocks)) =
+            (values.as_rchunks::<8>(), links.as_rchunks_mut::<8>());
+        for (&block, links) in blocks.iter().zip(link_blocks).rev() {
+            (0..8).rev().for_each(|index| links[index] = link(block[index]));
         }
+        first_links.iter_mut().zip(first_values).rev().for_each(|(output, value)| *output = link(*value));
         clear_distances(distances, values);
     }
 
     pub fn memory_bytes(&self) -> usize {
-        get_heap_bytes(&self.distances)
+        get_heap_bytes(&self.distances) + self.links.memory_bytes()
     }
 }
 

@@ -2,6 +2,9 @@
 
 use std::ops::{Deref, DerefMut};
 
+use fearless_simd::prelude::*;
+use fearless_simd::{mask32x16, u32x16};
+
 use super::super::grow_to;
 use crate::control::get_heap_bytes;
 
@@ -54,6 +57,36 @@ impl<T: Copy + Default> Column<T> {
 
     pub fn memory_bytes(&self) -> usize {
         get_heap_bytes(&self.buffer)
+    }
+}
+
+impl Column<u32> {
+    /// Iterates over vectors of the elements, each with its first index and the lanes that are not padding.
+    #[inline(always)]
+    pub fn iter_vectors<S: Simd>(&self, simd: S) -> impl Iterator<Item = (usize, u32x16<S>, mask32x16<S>)> {
+        let (lanes, len) = (u32x16::from_fn(simd, |lane| lane as u32), self.len);
+        self.buffer[..len.next_multiple_of(16)].as_chunks().0.iter().enumerate().map(
+            #[inline(always)]
+            move |(index, values)| {
+                (16 * index, u32x16::load_array_ref(simd, values), lanes.simd_lt((len - 16 * index) as u32))
+            },
+        )
+    }
+}
+
+/// Calls `visit` with each index below `len`, four to an iteration. The control of a loop is a third of a short body.
+#[inline(always)]
+pub(crate) fn visit_unrolled(len: usize, mut visit: impl FnMut(usize)) {
+    let mut index = 0;
+    while index < len.saturating_sub(3) {
+        visit(index);
+        visit(index + 1);
+        visit(index + 2);
+        visit(index + 3);
+        index += 4;
+    }
+    for index in index..len {
+        visit(index);
     }
 }
 

@@ -1,5 +1,7 @@
 //! Merges sorted lists a vector at a time.
 
+use std::hint::select_unpredictable;
+
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x8, mask32x16, mask64x8, u32x16};
 
@@ -82,9 +84,13 @@ impl Runs {
         long.rank_events(short, short.len(), offset, &mut self.ranks);
         let origins = self.origins.reset((short.len() + long.len()).div_ceil(16));
         origins.fill(0);
+        // Reading a word back would make each event wait for the store of the one before it.
+        let (mut word, mut word_index) = (0, 0);
         for (short_index, rank) in self.ranks.iter().enumerate() {
             let index = short_index + *rank as usize;
-            origins[index / 16] |= 1 << (index % 16);
+            word = select_unpredictable(index / 16 == word_index, word, 0) | 1 << (index % 16);
+            word_index = index / 16;
+            origins[word_index] = word;
         }
         dispatch!(Level::new(), simd => {
             interleave_wide(simd, origins, [&short.times, &long.times], &mut output.times);

@@ -7,7 +7,7 @@ mod reader;
 
 use userseq_model::Timestamp;
 
-pub(super) use self::column::{Column, PADDING};
+pub(super) use self::column::{Column, PADDING, visit_unrolled};
 pub(super) use self::reader::{Columns, ListReader};
 use crate::scan::simd::vectorize;
 use crate::scan::{EventRef, NEVER, Series};

@@ -7,6 +7,7 @@ use userseq_model::Timestamp;
 
 use super::EventList;
 use super::merge::Runs;
+use crate::scan::simd::vectorize;
 use crate::scan::{ChunkBuffer, EventRef, Grouper, NEVER, Piece, Plan, Series};
 
 /// The optional columns of an [`EventList`].
@@ -83,7 +84,10 @@ impl ListReader {
                 if columns.has_ids {
                     let first_id = EventRef { source: chunk.source, row: 0, time: 0 }.id() as i64;
                     let pairs = list.ids.append(chunk.len()).iter_mut().zip(chunk.read_rows(0, &mut self.rows));
-                    pairs.for_each(|(id, row)| *id = first_id + i64::from(*row));
+                    vectorize(
+                        #[inline(always)]
+                        || pairs.for_each(|(id, row)| *id = first_id + i64::from(*row)),
+                    );
                 }
                 if columns.has_values {
                     list.values.extend_from_slice(self.key_grouper.read_groups(chunk).as_slice());

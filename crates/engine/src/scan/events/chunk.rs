@@ -204,7 +204,10 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
     #[inline]
     fn is_dense(&self) -> bool {
         const ROWS_PER_GATHERED_VALUE: usize = 24;
-        self.listed_rows.is_empty() && self.len * ROWS_PER_GATHERED_VALUE >= self.rows.len()
+        /// So many values cost less than preparing the vectors.
+        const FREE_GATHERED_VALUES: usize = 3;
+        self.listed_rows.is_empty()
+            && self.len.saturating_sub(FREE_GATHERED_VALUES) * ROWS_PER_GATHERED_VALUE >= self.rows.len()
     }
 
     #[inline(never)]

@@ -57,7 +57,12 @@ impl<'a> Groups<'a> {
     #[inline(always)]
     pub fn for_each(self, mut visit: impl FnMut(usize)) {
         let (blocks, rest) = self.groups.as_chunks::<8>();
-        blocks.iter().for_each(|block| block.iter().for_each(|group| visit(*group as usize)));
+        // Each block is copied, so that its loads do not wait for the addresses of the stores that `visit` makes.
+        for &block in blocks {
+            for group in block {
+                visit(group as usize);
+            }
+        }
         rest.iter().for_each(|group| visit(*group as usize));
     }
 
