@@ -12,9 +12,10 @@ use super::{SharedDictionary, Strings};
 use crate::memory::{abort_scan, charge_shared_growth};
 
 /// Consecutive codes cost several times less each than scattered ones. So once one code in this many has been asked
-/// for, a code is translated with its whole block.
-const BLOCK_TRANSLATION_DIVISOR: usize = 16;
-const BLOCK_CODE_COUNT: usize = 1024;
+/// for, all are translated.
+const FULL_TRANSLATION_DIVISOR: usize = 32;
+/// The codes that are interned together. With fewer, threads spend their time handing over the dictionary's lock.
+const BLOCK_CODE_COUNT: usize = 8192;
 
 pub(crate) struct CodeMap {
     ids: Ids,
@@ -159,12 +160,12 @@ impl LazyCodeMap {
     fn translate_new_codes(&self, codes: &mut [u32]) {
         let is_new = |code: &usize| self.find_id(*code).is_none();
         let mut new_codes = Vec::from_iter(codes.iter().map(|code| *code as usize).filter(is_new));
-        if self.translated_count.load(Ordering::Relaxed) * BLOCK_TRANSLATION_DIVISOR < self.entries.len() {
+        if self.translated_count.load(Ordering::Relaxed) * FULL_TRANSLATION_DIVISOR < self.entries.len() {
             new_codes.sort_unstable();
             new_codes.dedup();
             self.add_entries(Codes::Scattered(new_codes));
         } else {
-            new_codes.into_iter().for_each(|code| self.translate_block_of(code));
+            self.translate_all();
         }
         codes.iter_mut().for_each(|code| *code = self.find_id(*code as usize).expect("the code was translated above"));
     }

@@ -15,7 +15,7 @@ use crate::scan::simd::prefetch_address;
 const ENTRY_BYTES: usize = size_of::<(usize, u32)>() + 3 * size_of::<Slot>();
 const MIN_SLOT_COUNT: usize = 16;
 /// How many strings ahead a slot is prefetched.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 32;
 
 pub(crate) type SharedDictionary = Arc<RwLock<Strings>>;
 
@@ -70,14 +70,13 @@ impl Strings {
     pub fn intern_all(dictionary: &RwLock<Self>, texts: &TextColumn) -> Vec<u32> {
         let strings = dictionary.read();
         let tags = Vec::from_iter(texts.iter().map(|text| strings.compute_tag(text)));
+        tags.iter().take(PREFETCH_DISTANCE).for_each(|tag| strings.prefetch_slot(*tag));
         let find_tag = |(index, tag): (usize, &u32)| {
             tags.get(index + PREFETCH_DISTANCE).inspect(|tag| strings.prefetch_slot(**tag));
             strings.find_slot(*tag, |_| true).unwrap_or(0)
         };
         let mut ids = Vec::from_iter(tags.iter().enumerate().map(find_tag));
-        for id in ids.iter().filter(|id| **id != 0) {
-            prefetch_address(strings.entries.get(*id as usize - 1).as_ptr());
-        }
+        strings.entries.load_into_cache(ids.iter().filter(|id| **id != 0).map(|id| *id as usize - 1));
         let is_found =
             |index: usize| ids[index] != 0 && strings.entries.get(ids[index] as usize - 1) == texts.get(index);
         let new_indexes = Vec::from_iter((0..ids.len()).filter(|index| !is_found(*index)));
@@ -85,7 +84,10 @@ impl Strings {
         if !new_indexes.is_empty() {
             charge_shared_growth(new_indexes.iter().map(|index| texts.get(*index).len() + ENTRY_BYTES).sum());
             let mut strings = dictionary.write();
-            new_indexes.into_iter().for_each(|index| ids[index] = strings.intern_tagged(texts.get(index), tags[index]));
+            for (position, &index) in new_indexes.iter().enumerate() {
+                new_indexes.get(position + PREFETCH_DISTANCE).inspect(|index| strings.prefetch_slot(tags[**index]));
+                ids[index] = strings.intern_tagged(texts.get(index), tags[index]);
+            }
         }
         ids
     }
