@@ -11,6 +11,9 @@ use crate::group_table::GroupTable;
 use crate::tasks::Tasks;
 use crate::{Reservation, ScanError};
 
+/// However few groups a node seems to have, it ranks them if it has this many rows for each that the result needs.
+const MAX_UNRANKED_FACTOR: usize = 8;
+
 /// Scans again, for the complete rows of at least the groups that pass a filter, or else of all groups.
 type SecondPass = Box<dyn Fn(Tasks, Option<Arc<GroupFilter>>) -> Result<Arc<GroupRows>, ScanError> + Send + Sync>;
 
@@ -72,6 +75,14 @@ impl GroupOutput {
             return select_all();
         }
         if self.has_all_users {
+            // Ranking here only saves the coordinator some rows.
+            let is_small = |ranking| self.rows.estimate_group_count(ranking) <= search.needed_count;
+            if self.second_pass.is_none()
+                && self.rows.row_count() <= MAX_UNRANKED_FACTOR * search.needed_count
+                && tasks.run_charged(|| search.rankings.iter().all(is_small))?
+            {
+                return select_all();
+            }
             let find_top = |ranking| self.rows.find_top(tasks, ranking, search.needed_count);
             let tops: Vec<_> = search.rankings.iter().map(find_top).collect::<Result<_, _>>()?;
             let filter = GroupFilter::new(tops.iter().flat_map(TopGroups::iter_hashes), u64::MAX);

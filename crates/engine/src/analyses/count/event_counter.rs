@@ -24,6 +24,8 @@ const PREFETCH_DISTANCE: usize = 4;
 const PREFETCHED_ROWS: usize = 128;
 /// The slots of a section are computed only for a query that may count one of its rows in this many.
 const MAX_SECTION_ROWS_PER_EVENT: usize = 16;
+/// Matches are listed if a section probably has this many rows for each.
+const MIN_ROWS_PER_LISTED_EVENT: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct EventCounter {
@@ -101,6 +103,17 @@ impl EventCounter {
             users.take_single_entries(0, source, (times, usize::MAX), |entries| {
                 slots.visit_entries(entries, slot_buffers, |chunk, event_counts| {
                     counts.add_distinct_users(grouper.read_groups(chunk), event_counts);
+                });
+            })?;
+        } else if !is_unfiltered
+            && self.selector.is_none()
+            && event_count * MIN_ROWS_PER_LISTED_EVENT <= section.row_count()
+        {
+            let Self { grouper, counts, sums, .. } = self;
+            counts.begin_batch(section.entry_count());
+            users.take_single_entries(0, source, (times, usize::MAX), |entries| {
+                entries.visit_matches(|chunk, users| {
+                    group_events(chunk, grouper, &mut None, sums, |_, groups| counts.add_small_users(groups, users));
                 });
             })?;
         } else if section.row_count() <= MAX_SMALL_USER_ROWS * section.entry_count() {

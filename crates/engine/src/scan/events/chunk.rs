@@ -47,7 +47,7 @@ pub(crate) struct Chunk<'a, 'mask> {
     /// One bit per row; `None` if all match.
     mask: Option<&'mask [u64]>,
     /// Unless it is empty, it lists the matches instead of `mask`, and they can be any distance apart.
-    listed_rows: &'a [u32],
+    listed_rows: &'mask [u32],
     len: usize,
     /// If so, the events are sorted by time.
     pub has_one_user: bool,
@@ -102,6 +102,13 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
             mask.iter_mut().zip(matches).for_each(|(word, matches)| *word &= matches);
         }
         Self::from_mask(source, rows, mask, false)
+    }
+
+    /// Returns the events at the ascending `rows`, of any users. There must be one at least, and a chunk at most.
+    #[inline]
+    pub fn from_rows(source: &'a Source<'a>, rows: &'mask [u32]) -> Self {
+        let span = rows[0] as usize..rows[rows.len() - 1] as usize + 1;
+        Self { source, rows: span, mask: None, listed_rows: rows, len: rows.len(), has_one_user: false }
     }
 
     #[inline]
@@ -212,6 +219,14 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
 
     #[inline(never)]
     fn gather_values<T>(&self, buffer: &mut ChunkBuffer<T>, get_value: impl Fn(usize) -> T) {
+        if !self.listed_rows.is_empty() {
+            return buffer
+                .0
+                .0
+                .iter_mut()
+                .zip(self.listed_rows)
+                .for_each(|(value, row)| *value = get_value(*row as usize));
+        }
         buffer.0.0.iter_mut().zip(self.iter_rows()).for_each(|(value, row)| *value = get_value(row));
     }
 

@@ -153,7 +153,9 @@ impl Source<'_> {
 }
 
 impl RowTest<'_> {
-    fn prefetch(&self, rows: Range<usize>) {
+    /// Prepares for testing `rows`.
+    #[inline]
+    pub fn prefetch(&self, rows: Range<usize>) {
         self.for_each_column(&|column| prefetch_rows(column, rows.clone()));
     }
 

@@ -55,7 +55,8 @@ pub(crate) fn find_partitions(hashes: &Range<u64>) -> Range<usize> {
 impl GroupSums {
     /// Adds the rows that `tables` will have once all threads have finished.
     pub fn add_id_tables(&mut self, tables: Arc<SharedIdTables>) {
-        assert!(self.id_tables.replace(tables).is_none(), "an analysis has one set of tables by id");
+        let own_tables = self.id_tables.get_or_insert_with(|| tables.clone());
+        assert!(Arc::ptr_eq(own_tables, &tables), "an analysis has one set of tables by id");
     }
 
     /// Moves the row of `id` in `table`, if it has one, to these sums.

@@ -1,10 +1,11 @@
 //! Gives 64-bit keys consecutive indexes in the order in which they occur.
 
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 
 use crate::control::get_heap_bytes;
 use crate::memory::reserve_charged;
-use crate::scan::simd::{MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_elements, vectorize};
+use crate::scan::simd::{MAX_CACHED_TABLE_BYTES, prefetch_address, vectorize};
 
 /// How many keys ahead a slot is prefetched.
 const PREFETCH_DISTANCE: usize = 32;
@@ -58,10 +59,7 @@ impl KeyTable {
     /// Sets each of `indexes` to the index of its element of `keys`.
     #[inline]
     pub fn intern_keys<T: Copy>(&mut self, keys: &[T], to_key: impl Fn(T) -> u64, indexes: &mut [u32]) {
-        if self.array.is_empty() && size_of_val(&self.slots[..]) <= MAX_CACHED_TABLE_BYTES {
-            return indexes.iter_mut().zip(keys).for_each(|(index, key)| *index = self.intern_key(to_key(*key)));
-        }
-        if self.array.is_empty() {
+        if size_of_val(&self.slots[..]) > MAX_CACHED_TABLE_BYTES {
             keys.iter().take(PREFETCH_DISTANCE).for_each(|key| self.prefetch_slot(to_key(*key)));
             for (position, index) in indexes.iter_mut().enumerate() {
                 keys.get(position + PREFETCH_DISTANCE).inspect(|key| self.prefetch_slot(to_key(**key)));
@@ -69,11 +67,16 @@ impl KeyTable {
             }
             return;
         }
-        // A branch on each index would be mispredicted at every new key, and then the cache misses could not overlap.
-        let (array, first_key) = (&self.array[..], self.first_key);
-        prefetch_elements(array, keys.iter().map(|key| to_key(*key).wrapping_sub(first_key) as usize));
-        for (index, key) in indexes.iter_mut().zip(keys) {
-            *index = *array.get(to_key(*key).wrapping_sub(first_key) as usize).unwrap_or(&ABSENT);
+        // A branch on each index would be mispredicted at every new or displaced key, and cache misses could not overlap.
+        let pairs = indexes.iter_mut().zip(keys.iter().map(|key| to_key(*key)));
+        if self.slots.is_empty() {
+            let (array, first_key) = (&self.array[..], self.first_key);
+            pairs.for_each(|(index, key)| *index = *array.get(key.wrapping_sub(first_key) as usize).unwrap_or(&ABSENT));
+        } else {
+            for (index, key) in pairs {
+                let slot = self.slots[self.get_home_position(key)];
+                *index = select_unpredictable(slot.key == key, slot.index, ABSENT);
+            }
         }
         vectorize(
             #[inline(always)]

@@ -7,6 +7,7 @@ mod numbering;
 pub(super) mod single_entries;
 pub(super) mod small_users;
 pub(super) mod sources;
+mod sparse_matches;
 mod user_filter;
 pub(super) mod user_set;
 

@@ -22,7 +22,8 @@ use crate::tasks::Tasks;
 
 /// Fewer rows are processed in less time than handing them to the scan threads takes.
 const MIN_PARALLEL_ROW_COUNT: usize = 16_384;
-const MIN_PARALLEL_STATE_BYTES: usize = 256 << 10;
+/// Scanners are finished by one thread for each this many bytes of their state.
+const TASK_STATE_BYTES: usize = 512 << 10;
 
 pub(super) const ALL_HASHES: Range<u64> = 0..1 << u32::BITS;
 
@@ -60,16 +61,16 @@ impl GroupRows {
         empty_scanner: S,
     ) -> Result<Arc<Self>, ScanError> {
         let scanners = run_scanners(tasks.pool, plan, tasks.control, empty_scanner)?;
-        let state_bytes = scanners.iter().map(S::memory_bytes).sum();
-        let (indexes, scanners) = (0..scanners.len(), Mutex::new(scanners));
-        let shared_plan = plan.clone();
-        let finish_scanner = move |_| {
-            let (scanner, mut sums) = (scanners.lock().pop().expect("each task has a scanner"), GroupSums::default());
-            scanner.finish(&mut sums);
+        let state_bytes: usize = scanners.iter().map(S::memory_bytes).sum();
+        let task_count = state_bytes.div_ceil(TASK_STATE_BYTES).clamp(1, scanners.len().max(1));
+        let (scanners, shared_plan) = (Mutex::new(scanners), plan.clone());
+        let finish_scanners = move |_| {
+            let mut sums = GroupSums::default();
+            std::iter::from_fn(|| scanners.lock().pop()).for_each(|scanner| scanner.finish(&mut sums));
             sums.flush(&shared_plan);
             sums
         };
-        let threads = tasks.map_indexes(indexes, state_bytes >= MIN_PARALLEL_STATE_BYTES, finish_scanner)?;
+        let threads = tasks.map_indexes(0..task_count, task_count > 1, finish_scanners)?;
         tasks.control.release_memory(state_bytes);
         tasks.run_charged(|| Arc::new(Self::new(plan, threads)))
     }
@@ -106,6 +107,12 @@ impl GroupRows {
     pub(super) fn get_max_group_count(&self) -> usize {
         let id_counts = self.plan.breakdown.iter().map(|field| field.id_count().unwrap_or(usize::MAX));
         id_counts.fold(1, usize::saturating_mul).min(self.row_count())
+    }
+
+    /// Estimates the number of groups that have a size under `ranking`, from one partition.
+    pub(super) fn estimate_group_count(&self, ranking: &Ranking) -> usize {
+        let _charge = TemporaryCharge::begin();
+        self.sum_sizes(0, ranking).len() * PARTITION_COUNT + self.id_table.id_count()
     }
 
     /// Assumes that the threads have the same groups, so it may be several times too low.
