@@ -16,6 +16,9 @@ pub(crate) use self::pool::describe_exceeded_budget;
 pub use self::pool::{MemoryPool, Reservation};
 use crate::{ScanControl, ScanError};
 
+/// A vector starts with this capacity, since each growth is an allocation and a charge.
+const MIN_RESERVED_BYTES: usize = 512;
+
 thread_local! {
     static CURRENT_ACCOUNT: RefCell<Option<MemoryAccount>> = const { RefCell::new(None) };
 }
@@ -119,7 +122,7 @@ pub(crate) fn write_charged(bytes: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>
 #[inline]
 pub(crate) fn reserve_charged<T>(vector: &mut Vec<T>, len: usize) {
     if len > vector.capacity() {
-        let capacity = len.max(2 * vector.capacity());
+        let capacity = len.max(2 * vector.capacity()).max(MIN_RESERVED_BYTES / size_of::<T>().max(1));
         charge_growth((capacity - vector.capacity()) * size_of::<T>());
         vector.reserve_exact(capacity - vector.len());
     }

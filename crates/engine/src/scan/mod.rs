@@ -36,6 +36,7 @@ pub(crate) use grouping::group_selector::GroupSelector;
 pub(crate) use grouping::group_sums::{GroupSums, PARTITION_COUNT, Row, find_partitions};
 pub(crate) use grouping::grouper::Grouper;
 pub(crate) use grouping::groups::Groups;
+pub(crate) use grouping::id_layout::IdLayout;
 pub(crate) use grouping::id_table::{IdTable, SharedIdTables};
 pub(crate) use grouping::key_split::KeySplit;
 pub(crate) use grouping::local_key::{KeyReader, MAX_VALUE_WORD_COUNT};

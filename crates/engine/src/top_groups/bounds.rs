@@ -6,6 +6,10 @@ use super::Ranking;
 use crate::group_key::{hash_group, split_key};
 use crate::group_table::GroupTable;
 
+/// Ranges are widened to multiples of a unit that is this many bits below the largest unlisted size. That adds little
+/// to the uncertainty of a sum, and leaves a byte or two of a fractional credit to send.
+const PRECISION_BITS: u32 = 6;
+
 /// The least and the greatest size that a group can have.
 type SizeRange = [i128; 2];
 
@@ -32,8 +36,8 @@ impl Bounds {
         let is_truncated = sizes.row_count() < group_count;
         let last_size = sizes.iter().map(|(_, counters)| counters[0]).min().unwrap_or(0);
         let unlisted = if is_truncated { [min_size.min(0), last_size.max(0)] } else { [0; 2] };
-        let ranges = sizes.iter().map(|(key, counters)| (key, [counters[0]; 2]));
-        Self { listed: build_list(ranges, unlisted), unlisted, is_truncated, group_count: group_count as u64 }
+        let (listed, unlisted) = build_list(sizes.iter().map(|(key, counters)| (key, [counters[0]; 2])), unlisted);
+        Self { listed, unlisted, is_truncated, group_count: group_count as u64 }
     }
 
     /// Lists every group of `table`, whose keys start with `field_count` values.
@@ -46,7 +50,7 @@ impl Bounds {
                 (values, _) => sizes.push((values, size)),
             }
         }
-        let listed = build_list(sizes.iter().map(|(key, size)| (*key, [*size; 2])), [0; 2]);
+        let (listed, _) = build_list(sizes.iter().map(|(key, size)| (*key, [*size; 2])), [0; 2]);
         Self { listed, group_count: sizes.len() as u64, ..Self::default() }
     }
 
@@ -79,12 +83,12 @@ impl Bounds {
 
     /// Keeps at most `len` groups, those that can be the largest.
     pub fn truncate(&mut self, len: usize) {
-        let Some(max_dropped_size) = self.find_size_at(len, 1) else { return };
-        let is_kept = |(_, range): &(&[u8], SizeRange)| range[1] > max_dropped_size;
+        let max_dropped_size = self.find_size_at(len, 1);
+        let is_kept = |(_, range): &(&[u8], SizeRange)| max_dropped_size.is_none_or(|size| range[1] > size);
         let widen = |[min, max]: SizeRange, (_, range): (_, SizeRange)| [min.min(range[0]), max.max(range[1])];
         let unlisted = self.iter_ranges().filter(|group| !is_kept(group)).fold(self.unlisted, widen);
-        self.listed = build_list(self.iter_ranges().filter(is_kept), unlisted);
-        (self.unlisted, self.is_truncated) = (unlisted, true);
+        (self.listed, self.unlisted) = build_list(self.iter_ranges().filter(is_kept), unlisted);
+        self.is_truncated |= max_dropped_size.is_some();
     }
 
     /// Returns the hashes of the groups that can be among the first `len`, unless an unlisted one can.
@@ -97,9 +101,13 @@ impl Bounds {
     }
 }
 
-/// `ranges` must be sorted by key.
-fn build_list<'a>(ranges: impl Iterator<Item = (&'a [u8], SizeRange)>, unlisted: SizeRange) -> GroupTable {
-    GroupTable::from_sorted_rows(ranges.map(|(key, range)| (key, combine_ranges(range, unlisted, i128::wrapping_sub))))
+/// Returns the list of `ranges`, which must be sorted by key, and `unlisted`. All are widened to a common unit.
+fn build_list<'a>(ranges: impl Iterator<Item = (&'a [u8], SizeRange)>, unlisted: SizeRange) -> (GroupTable, SizeRange) {
+    let low_bits = (1 << (unlisted[1] >> PRECISION_BITS).checked_ilog2().unwrap_or(0)) - 1;
+    let widen = |[min, max]: SizeRange| [min & !low_bits, max.checked_add(low_bits).map_or(max, |max| max & !low_bits)];
+    let unlisted = widen(unlisted);
+    let rows = ranges.map(|(key, range)| (key, combine_ranges(widen(range), unlisted, i128::wrapping_sub)));
+    (GroupTable::from_sorted_rows(rows), unlisted)
 }
 
 #[cfg(test)]
@@ -116,12 +124,23 @@ mod tests {
     }
 
     #[test]
+    fn a_listed_fractional_size_takes_few_bytes() {
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        let draw_size = |group| (encode_group(group), [random.random_range(1i128 << 64..1 << 68)]);
+        let bounds = Bounds::from_top_sizes(&(0..10_000).map(draw_size).collect(), 20_000, 0);
+        let byte_count = postcard::to_vec(&bounds).unwrap().len();
+        assert!(byte_count < 60_000, "the bounds take {byte_count} bytes");
+    }
+
+    #[test]
     fn candidates_include_the_top_groups_of_signed_sizes_through_truncations() {
         let (mut random, mut conclusive_count) = (rand::rngs::StdRng::seed_from_u64(1), 0);
         for _ in 0..500 {
             let (mut merged, mut totals, noise) = (Bounds::default(), [0; 40], random.random_range(1..60));
+            let scale = if random.random_bool(0.5) { 1 } else { 1 << 40 };
             for _ in 0..random.random_range(1..5) {
-                let draw_size = |group: usize| (200 / (group as i128 + 1) + random.random_range(-noise..noise), group);
+                let mut draw_noise = || random.random_range(-noise * scale..noise * scale);
+                let draw_size = |group: usize| (200 * scale / (group as i128 + 1) + draw_noise(), group);
                 let mut sizes = Vec::from_iter((0..totals.len()).map(draw_size));
                 sizes.iter().for_each(|(size, group)| totals[*group] += size);
                 sizes.sort_unstable_by(|left, right| right.cmp(left));

@@ -10,6 +10,7 @@ mod lookups;
 mod memory_budget;
 mod packed_widths;
 mod rare_groups;
+mod run_codes;
 mod scatter;
 mod sparse_logs;
 mod top_groups;

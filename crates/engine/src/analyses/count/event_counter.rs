@@ -1,6 +1,6 @@
 //! Counts the events and the distinct users of one selection by group and period, and may sum their operand.
 //!
-//! If the breakdown is one text field with many values, and the events are numerous enough, the groups are the codes of
+//! If the breakdown has a text field with many values, and the events are numerous enough, the groups are the codes of
 //! the run being scanned. Their counts move to a table by id, which the threads share, whenever the run changes.
 
 use std::ops::Range;
@@ -13,8 +13,8 @@ use super::group_counts::{GroupCounts, split_counts};
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    Batch, Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, Groups, IdTable, MAX_SMALL_USER_ROWS, Plan, RowUsers,
-    Series, SharedIdTables, SlotBuffers, Slots, Source, UserSet,
+    Batch, Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, Groups, IdLayout, IdTable, MAX_SMALL_USER_ROWS, Plan,
+    RowUsers, Series, SharedIdTables, SlotBuffers, Slots, Source, UserSet,
 };
 use crate::top_groups::GroupFilter;
 
@@ -36,8 +36,8 @@ pub(crate) struct EventCounter {
     sums: Option<Sums>,
     /// Whether a row of the output has only the users, instead of the events, the users and any sum.
     has_only_users: bool,
-    /// All clones share them.
-    id_tables: Arc<SharedIdTables>,
+    /// All clones share them. Absent if the breakdown has no [layout](IdLayout).
+    id_tables: Option<Arc<SharedIdTables>>,
     users: ChunkBuffer<u32>,
     slot_buffers: SlotBuffers,
 }
@@ -72,7 +72,8 @@ impl EventCounter {
     }
 
     fn with_grouper(plan: &Arc<Plan>, grouper: Grouper) -> Self {
-        let (selector, counts, sums, has_only_users, id_tables, users, slot_buffers) = Default::default();
+        let (selector, counts, sums, has_only_users, users, slot_buffers) = Default::default();
+        let id_tables = IdLayout::new(plan).map(|layout| Arc::new(SharedIdTables::new(layout)));
         Self { plan: plan.clone(), grouper, selector, counts, sums, has_only_users, id_tables, users, slot_buffers }
     }
 
@@ -137,9 +138,11 @@ impl EventCounter {
 
     /// Numbers the groups by the codes of the run of `source`, if that pays for about `event_count` events.
     fn enter_run(&mut self, source: &Source, event_count: usize) {
-        if let Some(code_map) = self.grouper.choose_run_codes(source, event_count) {
-            self.share_counts();
-            self.grouper.number_by_codes(code_map);
+        if let Some(tables) = self.id_tables.clone()
+            && let Some(code_map) = self.grouper.choose_run_codes(&tables.layout, source, event_count)
+        {
+            self.share_counts(&tables);
+            self.grouper.number_by_codes(&tables.layout, code_map);
         }
     }
 
@@ -214,15 +217,15 @@ impl EventCounter {
         usize::from(self.has_only_users)..2
     }
 
-    /// Moves all counts to the shared tables. The groups must be the values of one text field.
-    fn share_counts(&mut self) {
+    /// Moves all counts to `tables`.
+    fn share_counts(&mut self, tables: &SharedIdTables) {
         if self.grouper.group_count() == 0 {
             return;
         }
-        let (row_counts, id_count) = (self.get_row_counts(), self.grouper.prepare_ids());
+        let (row_counts, id_count) = (self.get_row_counts(), self.grouper.prepare_indexes(&tables.layout));
         let Self { grouper, counts, sums, has_only_users, .. } = self;
         let width = row_counts.len() + usize::from(sums.is_some());
-        let mut table = self.id_tables.lock_table(width, id_count);
+        let mut table = tables.lock_table(width, id_count);
         let mut groups = Vec::new();
         let mut add_sums = |table: &mut IdTable, groups: &[u32], ids: &[u32]| {
             let Some(Sums { by_group, factor, .. }) = sums else { return };
@@ -233,7 +236,7 @@ impl EventCounter {
         counts.drain_cells(|ids, counts| {
             groups.clear();
             groups.extend_from_slice(ids);
-            grouper.translate_groups(ids);
+            grouper.translate_groups(&tables.layout, ids);
             let counts = counts.iter().map(|counts| split_counts(*counts));
             match has_only_users {
                 true => table.add_rows(ids, counts.map(|[_, user_count]| [user_count])),
@@ -244,7 +247,7 @@ impl EventCounter {
         let other_counts = counts.take_other_counts();
         let groups = Vec::from_iter(other_counts.iter().map(|(group, _)| *group as u32));
         let mut ids = groups.clone();
-        grouper.translate_groups(&mut ids);
+        grouper.translate_groups(&tables.layout, &mut ids);
         for (id, (_, counts)) in ids.iter().zip(other_counts) {
             (counts[row_counts.clone()].iter().zip(0..))
                 .for_each(|(count, offset)| table.add_counter(*id, offset, (*count).into()));
@@ -254,9 +257,9 @@ impl EventCounter {
 
     /// Adds to `output` the row of each group that has events.
     pub fn finish(mut self, output: &mut GroupSums) {
-        if self.grouper.has_run_codes() {
-            self.share_counts();
-            return output.add_id_tables(self.id_tables);
+        if let Some(tables) = self.id_tables.take().filter(|_| self.grouper.has_run_codes()) {
+            self.share_counts(&tables);
+            return output.add_id_tables(tables);
         }
         let (row_counts, mut row) = (self.get_row_counts(), Vec::new());
         self.counts.finish(|group, counts| {

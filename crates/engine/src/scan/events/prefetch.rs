@@ -138,6 +138,16 @@ impl Source<'_> {
         self.test.prefetch_row(row);
     }
 
+    /// Loads the fields of scattered `rows`.
+    #[inline]
+    pub fn prefetch_listed_values(&self, rows: &[u32]) {
+        for field in &*self.fields {
+            if let FieldColumn::Text { codes: column, .. } | FieldColumn::Numbers { values: column, .. } = field {
+                rows.iter().for_each(|row| prefetch_row(column, *row as usize));
+            }
+        }
+    }
+
     /// Loads the fields of `rows`, and the columns that decide whether they match.
     #[inline]
     pub fn prefetch_values(&self, rows: Range<usize>) {

@@ -59,11 +59,14 @@ impl GroupSums {
         assert!(Arc::ptr_eq(own_tables, &tables), "an analysis has one set of tables by id");
     }
 
-    /// Moves the row of `id` in `table`, if it has one, to these sums.
-    pub fn take_id_row(&mut self, plan: &Plan, table: &mut IdTable, id: u32, row: &mut Vec<i128>) {
-        if table.read_row(id as usize, row) {
-            table.remove_row(id as usize);
-            self.add_row(plan, &LocalKey::from_id(id), 0, row);
+    /// Moves the row of the group with `ids` in `table`, if it has one, to these sums. `row` is a buffer.
+    pub fn take_id_row(&mut self, plan: &Plan, table: &mut IdTable, ids: &[u32], row: &mut Vec<i128>) {
+        let packed_ids = table.layout.pack_ids(|index| ids[index]) as usize;
+        if table.read_row(packed_ids, row) {
+            table.remove_row(packed_ids);
+            let mut key = LocalKey::default();
+            ids.iter().enumerate().for_each(|(index, id)| key.set_value(index, (*id).into()));
+            self.add_row(plan, &key, 0, row);
         }
     }
 

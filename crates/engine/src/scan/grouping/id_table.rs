@@ -1,4 +1,4 @@
-//! The node's counters for a breakdown by one text field with many values, in an array by id.
+//! The node's counters for a breakdown with many groups, in an array by their [packed ids](super::id_layout).
 //!
 //! Threads add to a few shared tables, so neither the memory nor the cost of merging grows with their number.
 
@@ -8,6 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::control::get_heap_bytes;
 use crate::memory::charge_shared_growth;
+use crate::scan::IdLayout;
 use crate::scan::simd::{prefetch_address, vectorize};
 
 /// A thread adds to a table for about a quarter of its time.
@@ -19,13 +20,15 @@ const PREFETCH_DISTANCE: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct SharedIdTables {
+    pub layout: IdLayout,
     tables: [Mutex<IdTable>; MAX_TABLE_COUNT],
     wait_count: AtomicUsize,
 }
 
-/// A row of counters per id. A row of zeros is absent.
+/// A row of counters per packed id. A row of zeros is absent.
 #[derive(Default)]
 pub(crate) struct IdTable {
+    pub layout: IdLayout,
     /// The number of counters in a row.
     width: usize,
     narrow: Vec<u32>,
@@ -34,6 +37,10 @@ pub(crate) struct IdTable {
 }
 
 impl SharedIdTables {
+    pub fn new(layout: IdLayout) -> Self {
+        Self { layout, ..Self::default() }
+    }
+
     /// Returns a table with rows of `width` counters for at least `id_count` ids.
     pub fn lock_table(&self, width: usize, id_count: usize) -> MutexGuard<'_, IdTable> {
         let tables = &self.tables[..(MAX_TOTAL_ID_COUNT / id_count.max(1)).clamp(1, MAX_TABLE_COUNT)];
@@ -49,7 +56,7 @@ impl SharedIdTables {
         tables.sort_by_key(|table| table.narrow.len());
         let mut sum = tables.pop().expect("there are tables");
         tables.iter().for_each(|table| sum.add_table(table));
-        sum
+        IdTable { layout: self.layout, ..sum }
     }
 }
 
@@ -82,7 +89,12 @@ impl IdTable {
     }
 
     pub fn count_rows(&self) -> usize {
-        (0..self.id_count()).filter(|id| (0..self.width).any(|offset| self.get_counter(*id, offset) != 0)).count()
+        (0..self.id_count()).filter(|id| self.has_row(*id)).count()
+    }
+
+    #[inline]
+    pub fn has_row(&self, id: usize) -> bool {
+        (0..self.width).any(|offset| self.get_counter(id, offset) != 0)
     }
 
     pub fn memory_bytes(&self) -> usize {

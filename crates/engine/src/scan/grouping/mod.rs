@@ -6,6 +6,7 @@ pub(super) mod group_sums;
 pub(super) mod grouper;
 pub(super) mod groups;
 pub(super) mod hashed_groups;
+pub(super) mod id_layout;
 pub(super) mod id_table;
 pub(super) mod key_split;
 mod key_table;

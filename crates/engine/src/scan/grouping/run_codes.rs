@@ -1,52 +1,76 @@
-//! Numbers the values of a text field by the codes of one run, so that reading the groups of its rows needs no lookup.
+//! Numbers groups by the codes that one run gives the main field, so that reading its rows needs no lookup.
+//!
+//! A group has the [layout](IdLayout) of an index, with a code in place of the id of the main field.
 
 use std::sync::Arc;
 
+use super::code_order::CodeOrder;
 use super::key_table::KeyTable;
 use crate::dictionary::CodeMap;
 use crate::scan::events::source::FieldColumn;
-use crate::scan::{Chunk, ChunkBuffer};
+use crate::scan::{Chunk, ChunkBuffer, IdLayout, simd};
 
 #[derive(Clone)]
 pub(super) struct RunCodes {
     pub code_map: Arc<CodeMap>,
-    /// The values that only other runs have. Their groups follow the codes.
+    layout: IdLayout,
+    /// The values that only other runs have. Their codes follow those of the run.
     other_ids: KeyTable,
 }
 
 impl RunCodes {
-    pub fn new(code_map: Arc<CodeMap>) -> Self {
-        Self { code_map, other_ids: KeyTable::default() }
+    pub fn new(code_map: Arc<CodeMap>, layout: IdLayout) -> Self {
+        Self { code_map, layout, other_ids: KeyTable::default() }
     }
 
     #[inline]
     pub fn group_count(&self) -> usize {
-        self.code_map.code_count() + self.other_ids.keys().len()
+        (self.code_map.code_count() + self.other_ids.keys().len()) * self.layout.minor_count as usize
     }
 
     #[inline]
-    pub fn get_group(&mut self, id: u32) -> u32 {
+    fn get_code(&mut self, id: u32) -> u32 {
         let code = self.code_map.find_code(id);
         code.unwrap_or_else(|| self.code_map.code_count() as u32 + self.other_ids.intern_key(id.into()))
     }
 
+    pub fn get_group(&mut self, fields: &[FieldColumn], row: usize) -> u32 {
+        let (main_index, code) = (self.layout.main_index, self.get_code(fields[self.layout.main_index].get_id(row)));
+        self.layout.pack_ids(|index| if index == main_index { code } else { fields[index].get_id(row) })
+    }
+
     #[inline]
-    pub fn read_groups(&mut self, field: &FieldColumn, chunk: &Chunk, groups: &mut ChunkBuffer<u32>) {
-        match field {
+    pub fn read_groups(&mut self, fields: &[FieldColumn], chunk: &Chunk, [groups, ids]: [&mut ChunkBuffer<u32>; 2]) {
+        match &fields[self.layout.main_index] {
             FieldColumn::Text { codes, ids } if std::ptr::eq(*ids, &*self.code_map) => {
                 chunk.read_codes(codes, groups);
             }
-            FieldColumn::ConstantText(id) => groups.get_slice(chunk).fill(self.get_group(*id)),
-            _ => chunk.read_ids(field, groups).iter_mut().for_each(|id| *id = self.get_group(*id)),
+            FieldColumn::ConstantText(id) => groups.get_slice(chunk).fill(self.get_code(*id)),
+            field => chunk.read_ids(field, groups).iter_mut().for_each(|id| *id = self.get_code(*id)),
+        }
+        for (field, radix) in fields.iter().zip(self.layout.radixes).filter(|(_, radix)| *radix > 1) {
+            let pairs = groups.get_slice(chunk).iter_mut().zip(&*chunk.read_digits(field, &CodeOrder::default(), ids));
+            simd::vectorize(
+                #[inline(always)]
+                || pairs.for_each(|(group, id)| *group = *group * radix + *id),
+            );
         }
     }
 
-    /// Replaces each of the ascending `groups` by its id.
+    /// Replaces each of `groups` by its index.
     pub fn translate_groups(&self, groups: &mut [u32]) {
-        let code_count = self.code_map.code_count();
-        let (codes, others) = groups.split_at_mut(groups.partition_point(|group| (*group as usize) < code_count));
-        self.code_map.translate_codes(codes);
-        others.iter_mut().for_each(|group| *group = self.other_ids.keys()[*group as usize - code_count] as u32);
+        let (code_count, minor_count) = (self.code_map.code_count() as u32, self.layout.minor_count);
+        let get_id = |code: u32| match code.checked_sub(code_count) {
+            Some(index) => self.other_ids.keys()[index as usize] as u32,
+            None => self.code_map.get_id(code as usize),
+        };
+        if minor_count == 1 && self.other_ids.keys().is_empty() {
+            self.code_map.translate_codes(groups);
+        } else {
+            groups
+                .iter_mut()
+                .for_each(|group| *group = get_id(*group / minor_count) * minor_count + *group % minor_count);
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {

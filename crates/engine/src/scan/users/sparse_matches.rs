@@ -36,6 +36,7 @@ impl<'a> SingleEntries<'a, '_> {
             let mask = &mut mask[..rows.len().div_ceil(MASK_ROWS)];
             test.match_rows(rows.clone(), mask);
             let count = simd::list_set_bits(mask, rows.start as u32, &mut matches[match_count..]);
+            self.source.prefetch_listed_values(&matches[match_count..][..count]);
             entries[match_count..][..count].fill(entry);
             match_count += count;
             if match_count >= CHUNK_ROWS {

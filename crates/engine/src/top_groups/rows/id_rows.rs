@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use userseq_model::query::MAX_BREAKDOWN_FIELDS;
 
 use super::{GroupRows, SummedRows, ValueWords};
 use crate::ScanError;
@@ -49,7 +50,7 @@ impl GroupRows {
                     (group_count, min_size) = (group_count + 1, size.min(min_size));
                     if size >= min_kept_size {
                         let mut values = ValueWords::default();
-                        values[0] = id as u32;
+                        values[..MAX_BREAKDOWN_FIELDS].copy_from_slice(&table.layout.unpack_ids(id as u32));
                         kept_groups.push(SizedGroup { size, hash: reader.hash_values(&values), values });
                     }
                 }
@@ -69,16 +70,23 @@ impl GroupRows {
         self.map_id_ranges(tasks, move |rows, ids| {
             let (mut summed, mut row, reader) = (SummedRows::default(), Vec::new(), KeyReader::new(&rows.plan));
             let SummedRows { keys, ranges, counters } = &mut summed;
-            reader.visit_id_hashes(ids, |id, hash| {
-                if is_selected(hash) && rows.id_table.read_row(id, &mut row) {
+            let table = &rows.id_table;
+            let mut add_if_selected = |id: usize, hash: u32| {
+                if is_selected(hash) && table.read_row(id, &mut row) {
                     let (key_start, counter_start) = (keys.len(), counters.len());
-                    write_charged(keys, |keys| reader.encode_values(&[id as u32], keys));
+                    write_charged(keys, |keys| reader.encode_values(&table.layout.unpack_ids(id as u32), keys));
                     reserve_charged(counters, counter_start + row.len());
                     counters.extend_from_slice(&row);
                     reserve_charged(ranges, ranges.len() + 1);
                     ranges.push((key_start..keys.len(), counter_start..counters.len()));
                 }
-            });
+            };
+            if rows.plan.breakdown.len() == 1 {
+                reader.visit_id_hashes(ids, add_if_selected);
+            } else {
+                let hash_group = |id: usize| reader.hash_values(&table.layout.unpack_ids(id as u32));
+                ids.filter(|id| table.has_row(*id)).for_each(|id| add_if_selected(id, hash_group(id)));
+            }
             summed
         })
     }

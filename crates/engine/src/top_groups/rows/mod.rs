@@ -86,7 +86,7 @@ impl GroupRows {
         let mut rows = Self { plan: plan.clone(), threads, id_table: IdTable::default() };
         if id_table.id_count() > 0 {
             let (mut moved_sums, mut counters) = (GroupSums::default(), Vec::new());
-            let mut move_row = |row: Row| moved_sums.take_id_row(plan, &mut id_table, row.values()[0], &mut counters);
+            let mut move_row = |row: Row| moved_sums.take_id_row(plan, &mut id_table, row.values(), &mut counters);
             (0..PARTITION_COUNT).for_each(|index| rows.visit_partition(index, &mut move_row));
             moved_sums.flush(plan);
             rows.threads.push(moved_sums);

@@ -1,5 +1,6 @@
 //! Gives each combination of field values and period a small integer, so that analyses count in arrays.
 
+mod by_run;
 mod renumbering;
 
 use std::ops::Range;
@@ -49,7 +50,7 @@ enum Numbering {
     Hashed(HashedGroups),
     /// The group is the id of the only field, whose dictionary may grow. It replaces `Hashed` once many ids occur.
     Ids { group_count: usize },
-    /// The group is the code of the only field in one run. It replaces `Hashed` on request.
+    /// The group is made of the codes of one run. It replaces `Hashed` on request.
     Codes(RunCodes),
 }
 
@@ -194,7 +195,7 @@ impl Grouper {
             (Numbering::Ids { group_count }, [field]) => {
                 cover_ids(group_count, chunk.read_ids(field, &mut self.groups));
             }
-            (Numbering::Codes(codes), [field]) => codes.read_groups(field, chunk, &mut self.groups),
+            (Numbering::Codes(codes), fields) => codes.read_groups(fields, chunk, [&mut self.groups, &mut self.ids]),
             _ => self.combine_fields(chunk),
         }
         let group_count = self.group_count();
@@ -294,11 +295,7 @@ impl Grouper {
         match &self.numbering {
             Numbering::Hashed(groups) => groups.get_key(group),
             Numbering::Ids { .. } => LocalKey::from_id(group as u32),
-            Numbering::Codes(codes) => {
-                let mut ids = [group as u32];
-                codes.translate_groups(&mut ids);
-                LocalKey::from_id(ids[0])
-            }
+            Numbering::Codes(_) => unreachable!("groups of codes are translated in bulk"),
             Numbering::Direct { radixes, .. } => {
                 LocalKey::from_digits(self.restore_id_order(group), radixes, self.fields.len())
             }
@@ -338,7 +335,7 @@ impl Numbering {
                 radixes.get(fields.len()).map_or(group, |radix| group * radix + period)
             }
             Self::Hashed(groups) => groups.get_group(fields, row, period),
-            Self::Codes(codes) => codes.get_group(fields[0].get_id(row)),
+            Self::Codes(codes) => codes.get_group(fields, row),
             Self::Ids { group_count } => {
                 let id = fields[0].get_id(row);
                 *group_count = (*group_count).max(id as usize + 1);

@@ -1,11 +1,8 @@
 //! Renumbers the groups during a scan, once the data has shown that other numbers are cheaper to read.
 
-use std::sync::Arc;
-
-use super::{Grouper, Numbering, RunCodes};
-use crate::dictionary::CodeMap;
+use super::{Grouper, Numbering};
+use crate::scan::Series;
 use crate::scan::events::source::FieldColumn;
-use crate::scan::{Series, Source};
 
 /// Groups are renumbered to ids once one id in this many has occurred, if their counters then take at most so many bytes.
 const MAX_IDS_PER_GROUP: usize = 32;
@@ -13,8 +10,6 @@ const MAX_ID_NUMBERING_BYTES: usize = 128 << 20;
 pub(super) const FIRST_DENSITY_CHECK: usize = 64;
 /// Translating this many codes costs about as much as moving the state of one group.
 const ROWS_PER_SWAP: usize = 4;
-/// Groups are numbered by code once a unit has one event, or a thread one group, for this many codes of a run.
-const MAX_CODES_PER_EVENT: usize = 32;
 
 impl Grouper {
     /// May renumber the groups, so that reading those of most events of `series` and of the following users needs no
@@ -56,7 +51,9 @@ impl Grouper {
         let group_count = self.group_count();
         self.next_density_check = 2 * group_count;
         let max_id_count = (MAX_IDS_PER_GROUP * group_count).min(MAX_ID_NUMBERING_BYTES / self.bytes_per_group);
-        let Some(id_count) = self.count_ids().filter(|id_count| *id_count <= max_id_count) else { return };
+        let Some(id_count) = self.count_ids(self.fields.start).filter(|id_count| *id_count <= max_id_count) else {
+            return;
+        };
         // This gives the states their final size at once.
         swap_groups(id_count - 1, id_count - 1);
         // The id whose state is at each of the old numbers, if any.
@@ -70,50 +67,9 @@ impl Grouper {
         }
     }
 
-    /// Returns the code map for [`Self::number_by_codes`], if about `event_count` events of `source` are next, and
-    /// numbering the groups by its codes is cheaper than the current numbering.
-    pub fn choose_run_codes(&self, source: &Source, event_count: usize) -> Option<Arc<CodeMap>> {
-        let [FieldColumn::Text { ids, .. }] = &source.fields[self.fields.clone()] else { return None };
-        let code_maps = &self.plan.iter_fields().nth(self.fields.start)?.code_maps;
-        let is_cheaper = match &self.numbering {
-            Numbering::Codes(codes) => !std::ptr::eq(&*codes.code_map, *ids),
-            Numbering::Hashed(groups) if !self.has_period => {
-                let max_code_count = code_maps.iter().map(|code_map| code_map.code_count()).max()?;
-                event_count.max(groups.group_count()) * MAX_CODES_PER_EVENT >= max_code_count
-            }
-            _ => false,
-        };
-        code_maps.iter().find(|code_map| is_cheaper && std::ptr::eq(&***code_map, *ids)).cloned()
-    }
-
-    /// Forgets all groups, and numbers the following ones by the codes of `code_map`.
-    pub fn number_by_codes(&mut self, code_map: Arc<CodeMap>) {
-        self.numbering = Numbering::Codes(RunCodes::new(code_map));
-    }
-
-    pub fn has_run_codes(&self) -> bool {
-        matches!(self.numbering, Numbering::Codes(_))
-    }
-
-    /// Must precede [`Self::translate_groups`]. Returns a bound on the ids that it gives.
-    pub fn prepare_ids(&self) -> usize {
-        if let Numbering::Codes(codes) = &self.numbering {
-            codes.code_map.translate_all();
-        }
-        self.count_ids().expect("the only field is text")
-    }
-
-    /// Replaces each of the ascending `groups` by the id of its only field, which must be text.
-    pub fn translate_groups(&self, groups: &mut [u32]) {
-        match &self.numbering {
-            Numbering::Codes(codes) => codes.translate_groups(groups),
-            _ => groups.iter_mut().for_each(|group| *group = self.get_key(*group as usize).values[0] as u32),
-        }
-    }
-
-    /// Returns a bound on the ids so far of the first field, if it is text.
-    fn count_ids(&self) -> Option<usize> {
-        Some(self.plan.iter_fields().nth(self.fields.start)?.dictionary()?.read().entries().len() + 1)
+    /// Returns a bound on the ids so far of the plan's field `field_index`, if it is text.
+    pub(super) fn count_ids(&self, field_index: usize) -> Option<usize> {
+        Some(self.plan.iter_fields().nth(field_index)?.dictionary()?.read().entries().len() + 1)
     }
 
     /// Returns the number that `group` had before any [`Self::align_codes`].

@@ -1,0 +1,63 @@
+//! Packs the ids of a breakdown of text fields into one index, if at most one field has a large dictionary.
+//!
+//! ```text
+//! index = id of the main field * minor_count + the mixed-radix number of the ids of the other fields
+//! ```
+
+use userseq_model::query::MAX_BREAKDOWN_FIELDS;
+
+use crate::scan::Plan;
+
+/// The most counters that a thread keeps for the codes of one run, unless there is only one field.
+const MAX_RUN_INDEX_COUNT: usize = 4 << 20;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct IdLayout {
+    /// The index in the breakdown of the field with the most values.
+    pub main_index: usize,
+    /// The number of ids of each other field, and 1 for the main one and for absent ones.
+    pub radixes: [u32; MAX_BREAKDOWN_FIELDS],
+    /// The product of `radixes`.
+    pub minor_count: u32,
+    /// The most indexes that the codes of one run make.
+    pub max_run_index_count: usize,
+}
+
+impl IdLayout {
+    /// Returns the layout of the breakdown of `plan`, unless it has none or the indexes would be too many.
+    pub fn new(plan: &Plan) -> Option<Self> {
+        let fields = plan.breakdown.iter().enumerate();
+        let (main_index, main_field) =
+            fields.clone().max_by_key(|(_, field)| field.id_count().unwrap_or(usize::MAX))?;
+        let mut radixes = [1; MAX_BREAKDOWN_FIELDS];
+        for (index, field) in fields.filter(|(index, _)| *index != main_index) {
+            radixes[index] = field.id_count()?.try_into().ok()?;
+        }
+        let minor_count = radixes.into_iter().try_fold(1, u32::checked_mul)?;
+        let code_counts = main_field.code_maps.iter().map(|code_map| code_map.code_count());
+        let max_run_index_count = code_counts.clone().max()? * minor_count as usize;
+        // Other scans may add their strings to the dictionary at any time, which this leaves room for.
+        let max_id_count = 4 * (main_field.dictionary()?.read().entries().len() + code_counts.sum::<usize>());
+        let fits =
+            max_run_index_count <= MAX_RUN_INDEX_COUNT && u32::try_from(max_id_count * minor_count as usize).is_ok();
+        (minor_count == 1 || fits).then_some(Self { main_index, radixes, minor_count, max_run_index_count })
+    }
+
+    /// `get_id` returns the id of the field at an index of the breakdown.
+    #[inline]
+    pub fn pack_ids(&self, get_id: impl Fn(usize) -> u32) -> u32 {
+        let minor_fields = self.radixes.iter().enumerate().filter(|(_, radix)| **radix > 1);
+        minor_fields.fold(get_id(self.main_index), |index, (field_index, radix)| index * radix + get_id(field_index))
+    }
+
+    /// Returns the id of each field.
+    #[inline]
+    pub fn unpack_ids(&self, mut index: u32) -> [u32; MAX_BREAKDOWN_FIELDS] {
+        let mut ids = [0; MAX_BREAKDOWN_FIELDS];
+        for (id, radix) in ids.iter_mut().zip(self.radixes).rev().filter(|(_, radix)| *radix > 1) {
+            (*id, index) = (index % radix, index / radix);
+        }
+        ids[self.main_index] = index;
+        ids
+    }
+}
