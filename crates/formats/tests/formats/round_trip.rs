@@ -5,7 +5,10 @@ use std::io::{self, Read};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use userseq_formats::{Format, ReadOptions, WriteOptions, encode_batches, read_body, read_stream};
-use userseq_model::{Event, EventBatch, MAX_TIMESTAMP, MIN_TIMESTAMP, OwnedId, PropertyType, Schema, Value};
+use userseq_model::{
+    Event, EventBatch, MAX_TIMESTAMP, MIN_TIMESTAMP, OwnedId, PropertyColumn, PropertyType, Schema, Value,
+    fingerprint_events,
+};
 
 use crate::support::*;
 
@@ -76,6 +79,22 @@ proptest! {
             let body = read_body(encode_events(&events, format).into(), format, &build_schema()).unwrap();
             prop_assert!(body.has_occurrence_column || events.is_empty());
             prop_assert_eq!(&Vec::from_iter(body.batches.iter().flat_map(EventBatch::iter_events)), &events, "{:?}", format);
+        }
+    }
+
+    #[test]
+    fn mostly_null_properties_are_read_sparsely_with_the_same_values(mut events in generate_events(60)) {
+        events.iter_mut().enumerate().filter(|(index, _)| index % 20 != 19).for_each(|(_, event)| event.properties.clear());
+        let dense_batches = [EventBatch::from_events(&build_schema(), &events)];
+        for format in Format::ALL {
+            let encode = |batches: &[EventBatch]| encode_batches(batches, format, &build_schema(), WITH_OCCURRENCES).unwrap();
+            let batches = read_body(encode(&dense_batches).into(), format, &build_schema()).unwrap().batches;
+            let mut columns = batches.iter().flat_map(|batch| &batch.properties);
+            prop_assert!(columns.all(|(_, column)| matches!(column, PropertyColumn::Sparse(_))), "{:?}", format);
+            prop_assert_eq!(&Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events)), &events, "{:?}", format);
+            prop_assert_eq!(fingerprint_events(&batches), fingerprint_events(&dense_batches));
+            let batches = read_body(encode(&batches).into(), format, &build_schema()).unwrap().batches;
+            prop_assert_eq!(&Vec::from_iter(batches.iter().flat_map(EventBatch::iter_events)), &events, "{:?}", format);
         }
     }
 

@@ -134,6 +134,11 @@ impl<'a> PackedColumn<'a> {
         Packing { len: self.len, base: self.base, scale: self.scale, width: self.width }
     }
 
+    /// Returns the column of the values before `scale` and `base` are applied.
+    pub(crate) fn to_raw(self) -> Self {
+        Self { base: 0, scale: 1, ..self }
+    }
+
     /// See [`Packing::multiply`].
     pub(crate) fn multiply(self, factor: i64) -> Option<Self> {
         self.packing().multiply(factor).map(|packing| Self::new(self.bytes, packing))

@@ -2,8 +2,9 @@
 //!
 //! A user sees few campaigns or advertisers many times each, so a pass over these values replaces a pass over the rows.
 
+use std::convert::identity;
 use std::hint::select_unpredictable;
-use std::iter;
+use std::mem::take;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -11,7 +12,7 @@ use userseq_model::PropertyType;
 
 use super::Section;
 use crate::format::ExpandedProperty;
-use crate::packed::{OwnedColumn, Packing};
+use crate::packed::{OwnedColumn, Packing, Rows};
 use crate::{CacheValue, PackedColumn, PropertyView, Result};
 
 /// With fewer rows for each slot, a pass over the rows is as fast.
@@ -20,7 +21,7 @@ const MIN_ROWS_PER_SLOT: usize = 2;
 const SAMPLE_ENTRY_COUNT: usize = 32;
 const MAX_SAMPLED_ENTRY_ROWS: usize = 4096;
 /// The hash table has at least this many buckets for each row of an entry, so that collisions are rare.
-const BUCKETS_PER_ROW: usize = 4;
+const BUCKETS_PER_ROW: usize = 2;
 const MIN_BUCKET_COUNT: usize = 1024;
 
 /// The distinct values of one property in each entry of a section, hidden rows included.
@@ -138,41 +139,40 @@ impl<'a> EntryKeys<'a> {
             let row = (self.row_count() * sample / SAMPLE_ENTRY_COUNT) as i64;
             let end_entry = self.entry_offsets.partition_point(1..self.entry_count(), |offset| offset <= row);
             let rows = self.entry_offsets.get_offset_range(end_entry - 1..end_entry);
-            let (rows, mut table) = (rows.start..rows.end.min(rows.start + MAX_SAMPLED_ENTRY_ROWS), SlotTable::new());
-            self.add_entry(rows.clone(), &mut table, |_| {});
-            table.slot_count as f64 / rows.len().max(1) as f64
+            let (rows, mut table) =
+                (rows.start..rows.end.min(rows.start + MAX_SAMPLED_ENTRY_ROWS), SlotTable::default());
+            table.add_entry(rows.start, &mut self.read_keys(rows.clone()));
+            table.first_rows.len() as f64 / rows.len().max(1) as f64
         };
         let ratio_sum: f64 = (0..SAMPLE_ENTRY_COUNT).map(estimate_slots_per_row).sum();
         ratio_sum * MIN_ROWS_PER_SLOT as f64 <= SAMPLE_ENTRY_COUNT as f64
     }
 
-    #[inline]
-    fn add_entry(&self, rows: Range<usize>, table: &mut SlotTable, accept_slot: impl FnMut(usize)) {
-        let PropertyView { values, validity } = self.view;
-        if validity.width() == 0 {
-            return table.add_entry(rows, |row| values.get_raw(row), accept_slot);
+    fn read_keys(&self, rows: Range<usize>) -> Vec<i64> {
+        let (PropertyView { values, validity }, mut keys) = (self.view, Vec::with_capacity(rows.len()));
+        rows.append_values(values.to_raw(), &mut keys, identity);
+        if validity.width() > 0 {
+            for (key, row) in keys.iter_mut().zip(rows) {
+                // The number in a null row is unspecified.
+                let number = select_unpredictable(validity.get(row) == 0, 0, *key);
+                *key = number.unbounded_shl(validity.width()) | validity.get_raw(row) as i64;
+            }
         }
-        // The number in a null row is unspecified.
-        let get_key = |row| {
-            let number = select_unpredictable(validity.get(row) == 0, 0, values.get_raw(row));
-            number.unbounded_shl(validity.width()) | validity.get_raw(row)
-        };
-        table.add_entry(rows, get_key, accept_slot);
+        keys
     }
 
     fn build_dictionaries(&self) -> OwnedEntryDictionaries {
-        let (mut table, mut slot_offsets) = (SlotTable::new(), vec![0]);
-        let mut row_slots = Vec::with_capacity(self.row_count());
+        let (mut table, mut slot_offsets) = (SlotTable::default(), vec![0]);
+        let mut row_slots = self.read_keys(0..self.row_count());
         for entry in 0..self.entry_count() {
             let rows = self.entry_offsets.get_offset_range(entry..entry + 1);
-            self.add_entry(rows, &mut table, |slot| row_slots.push(slot as i64));
-            slot_offsets.push(table.slot_count as i64);
+            table.add_entry(rows.start, &mut row_slots[rows]);
+            slot_offsets.push(table.first_rows.len() as i64);
         }
-        let slots = &table.slots[1..=table.slot_count];
-        let pack = |get: &dyn Fn(&Slot) -> i64| OwnedColumn::pack(&mut Vec::from_iter(slots.iter().map(get)));
+        let SlotTable { mut first_rows, mut row_counts, .. } = table;
         let pack_values = |column: PackedColumn| match column.width() {
-            0 => OwnedColumn::zeroed(Packing::constant(slots.len(), column.base())),
-            _ => pack(&|slot| column.get(slot.first_row as usize)),
+            0 => OwnedColumn::zeroed(Packing::constant(first_rows.len(), column.base())),
+            _ => OwnedColumn::pack(&mut Vec::from_iter(first_rows.iter().map(|&row| column.get(row as usize)))),
         };
         OwnedEntryDictionaries {
             slot_offsets: OwnedColumn::pack(&mut slot_offsets),
@@ -180,60 +180,55 @@ impl<'a> EntryKeys<'a> {
                 values: pack_values(self.view.values),
                 validity: pack_values(self.view.validity),
             },
-            row_counts: pack(&|slot| slot.row_count.into()),
-            first_rows: pack(&|slot| slot.first_row.into()),
+            row_counts: OwnedColumn::pack(&mut row_counts),
+            first_rows: OwnedColumn::pack(&mut first_rows),
             row_slots: OwnedColumn::pack(&mut row_slots),
         }
     }
 }
 
+/// It is empty if `row_count` is 0.
 #[derive(Clone, Copy, Default)]
-struct Slot {
-    key: u64,
-    first_row: u32,
+struct Bucket {
+    key: i64,
+    /// Less the first slot of the entry.
+    slot: u32,
     row_count: u32,
 }
 
-/// Numbers the distinct keys of consecutive entries. A bucket of an earlier entry counts as empty, so none is cleared.
+/// Lists the slots of consecutive entries.
+#[derive(Default)]
 struct SlotTable {
-    /// Indexes into `slots`, with linear probing.
-    buckets: Vec<u32>,
-    /// Slot `i` is at index `i + 1`.
-    slots: Vec<Slot>,
-    slot_count: usize,
+    first_rows: Vec<i64>,
+    row_counts: Vec<i64>,
+    /// With linear probing. All are empty between entries.
+    buckets: Vec<Bucket>,
+    /// The bucket of each slot of the current entry.
+    used_buckets: Vec<usize>,
 }
 
 impl SlotTable {
-    fn new() -> Self {
-        Self { buckets: Vec::new(), slots: Vec::new(), slot_count: 0 }
-    }
-
-    /// Calls `accept_slot` with the slot of each of `rows`, less the first. It has no branch on whether a key is new.
+    /// Replaces each of `keys`, those of the rows from `first_row` on, by its slot less the first of the entry.
     #[inline]
-    fn add_entry(&mut self, rows: Range<usize>, get_key: impl Fn(usize) -> u64, mut accept_slot: impl FnMut(usize)) {
-        let bucket_count = (rows.len() * BUCKETS_PER_ROW).max(MIN_BUCKET_COUNT).next_power_of_two();
-        let (first_index, shift) = (self.slot_count + 1, u64::BITS - bucket_count.ilog2());
-        self.buckets.extend(iter::repeat_n(0, bucket_count.saturating_sub(self.buckets.len())));
-        self.slots.resize(self.slots.len().max(first_index + rows.len()), Slot::default());
-        let (buckets, slots, mut next_index) = (&mut self.buckets[..bucket_count], &mut self.slots[..], first_index);
-        for row in rows {
-            let key = get_key(row);
-            let mut bucket = (key.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> shift) as usize;
-            let index = loop {
-                let index = buckets[bucket] as usize;
-                if select_unpredictable(index < first_index, key, slots[index].key) == key {
-                    break index;
+    fn add_entry(&mut self, first_row: usize, keys: &mut [i64]) {
+        let Self { first_rows, row_counts, buckets, used_buckets } = self;
+        let bucket_count = (keys.len() * BUCKETS_PER_ROW).max(MIN_BUCKET_COUNT).next_power_of_two();
+        buckets.resize(buckets.len().max(bucket_count), Bucket::default());
+        let (buckets, shift) = (&mut buckets[..bucket_count], u64::BITS - bucket_count.ilog2());
+        for (key, row) in keys.iter_mut().zip(first_row..) {
+            let mut index = ((*key as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> shift) as usize;
+            while (buckets[index].key != *key) | (buckets[index].row_count == 0) {
+                if buckets[index].row_count == 0 {
+                    buckets[index] = Bucket { key: *key, slot: used_buckets.len() as u32, row_count: 0 };
+                    used_buckets.push(index);
+                    first_rows.push(row as i64);
+                    break;
                 }
-                bucket = (bucket + 1) & (bucket_count - 1);
-            };
-            let is_new = index < first_index;
-            slots[next_index] = Slot { key, first_row: row as u32, row_count: 0 };
-            let index = select_unpredictable(is_new, next_index, index);
-            next_index += usize::from(is_new);
-            buckets[bucket] = index as u32;
-            slots[index].row_count += 1;
-            accept_slot(index - first_index);
+                index = (index + 1) & (bucket_count - 1);
+            }
+            buckets[index].row_count += 1;
+            *key = buckets[index].slot.into();
         }
-        self.slot_count = next_index - 1;
+        row_counts.extend(used_buckets.drain(..).map(|index| i64::from(take(&mut buckets[index].row_count))));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use rand::Rng;
-use userseq_model::{Event, EventBatch, HashRange, PropertyType, Sequence, Value};
+use userseq_model::{Event, EventBatch, HashRange, PropertyColumn, PropertyType, Sequence, SparseColumn, Value};
 use userseq_storage::{MemoryDisk, MergeInput, Origins, RunReader, Slice, Snapshot, Store, StoreOptions};
 
 use crate::corruption::recompute_checksums;
@@ -62,6 +62,23 @@ fn wide_events_survive_cuts_loads_slice_merges_and_compaction() -> Result<()> {
     store.apply_live(Sequence(2), &create_schema(), &[merged])?;
     store.compact()?;
     check_events(&store.snapshot(Sequence(2))?, [loaded, live].concat())
+}
+
+#[test]
+fn a_slice_takes_sparse_and_dense_columns_of_one_property() -> Result<()> {
+    let (schema, events) = (create_schema(), generate_events(7, 50));
+    let (dense_events, sparse_events) = events.split_at(events.len() / 2);
+    let mut sparse_batch = EventBatch::from_events(&schema, sparse_events);
+    for (name, column) in &mut sparse_batch.properties {
+        let cells = sparse_events.iter().zip(0..).filter_map(|(event, row)| Some((row, event.properties.get(name)?)));
+        let (rows, values): (Vec<u32>, Vec<_>) = cells.unzip();
+        let values = PropertyColumn::from_values(column.property_type(), values.into_iter()).unwrap();
+        *column = SparseColumn { rows, values, row_count: sparse_events.len() }.into();
+    }
+    let slice = Slice::from_batches(&[EventBatch::from_events(&schema, dense_events), sparse_batch])?;
+    let store = Store::open(Arc::new(MemoryDisk::new()), DIRECTORY, HashRange::FULL, StoreOptions::default())?;
+    store.apply_live(Sequence(1), &schema, &[slice])?;
+    check_events(&store.snapshot(Sequence(1))?, events)
 }
 
 /// Asserts that the candidates for `value` are exactly the entries that have it.
