@@ -3,8 +3,9 @@
 use anyhow::{Result, ensure};
 use rand::Rng;
 use serde_json::{Value as Json, json};
-use userseq_model::{ErrorCode, MICROS_PER_SECOND, Query, QueryResponse, Timestamp};
+use userseq_model::{ErrorCode, MICROS_PER_SECOND, QueryResponse, Timestamp};
 use userseq_testkit::history::Read;
+use userseq_testkit::parse_query;
 use userseq_testkit::random::Random;
 
 use crate::record::{Failure, Operation, get_wall_time};
@@ -32,7 +33,7 @@ impl Session {
         let dataset = &self.datasets[dataset_index];
         query["timeout"] = QUERY_TIMEOUT.into();
         let query_json = query.to_string();
-        let query_type = Query::parse(&query_json, &dataset.domain.schema)?.query_type();
+        let query_type = parse_query(&query_json, &dataset.domain.schema)?.query_type();
         let sent_at = get_wall_time();
         let body =
             match self.attempt_request(Operation::Query, node, node.client.query(&dataset.name, &query_json)).await {
@@ -50,20 +51,31 @@ impl Session {
     pub async fn run_random_query(&self, node: &Node) -> Result<()> {
         let (dataset_index, random) = (self.pick_dataset(), &mut self.fork_random());
         let domain = &self.datasets[dataset_index].domain;
-        let is_audit = self.is_earlier_release() || random.random_bool(0.3);
-        let mut query = if is_audit { create_audit_query() } else { domain.generate_query(random) };
-        query["limit"] = query["limit"].as_u64().unwrap_or(MAX_GROUP_COUNT).into();
-        query["cache"] = random.random_bool(0.5).into();
-        let mut retained_until = Timestamp::MIN;
+        let (mut snapshot, mut min_snapshot, mut retained_until) = (None, None, Timestamp::MIN);
         match random.random_range(0..10) {
-            0 => query["min_snapshot"] = self.find_last_sequence(dataset_index).into(),
+            0 => min_snapshot = Some(self.find_last_sequence(dataset_index)),
             1 => {
-                if let Some((snapshot, returned_at)) = self.pick_returned_snapshot(dataset_index, random) {
-                    query["snapshot"] = snapshot.into();
-                    retained_until = returned_at + SNAPSHOT_RETENTION;
+                if let Some((returned_snapshot, returned_at)) = self.pick_returned_snapshot(dataset_index, random) {
+                    (snapshot, retained_until) = (Some(returned_snapshot), returned_at + SNAPSHOT_RETENTION);
                 }
             }
             _ => {}
+        }
+        let is_audit = self.is_earlier_release() || random.random_bool(0.3);
+        // A query waits for no table, so it uses those of a snapshot that its node has returned.
+        let tables = {
+            let history = &self.record.lock().histories[dataset_index];
+            let last_read = history.reads.iter().rfind(|read| read.node == node.url && !is_pinned(read));
+            history.list_tables(snapshot.or(last_read.map(|read| read.response.snapshot)).unwrap_or(0)).0
+        };
+        let mut query =
+            if is_audit { create_audit_query() } else { domain.generate_query_with_tables(random, &tables) };
+        query["limit"] = query["limit"].as_u64().unwrap_or(MAX_GROUP_COUNT).into();
+        query["cache"] = random.random_bool(0.5).into();
+        for (name, sequence) in [("snapshot", snapshot), ("min_snapshot", min_snapshot)] {
+            if let Some(sequence) = sequence {
+                query[name] = sequence.into();
+            }
         }
         let snapshot = query["snapshot"].clone();
         if let Err(failure) = self.run_query(dataset_index, node, query).await? {

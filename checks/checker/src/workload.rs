@@ -175,6 +175,9 @@ async fn run_random_load(session: Arc<Session>) -> Result<()> {
             return session.delete_events(dataset_index, filter).await;
         }
     }
+    if !session.is_earlier_release() && random.random_bool(0.15) {
+        return session.put_table(dataset_index).await;
+    }
     if random.random_bool(0.15) {
         return session.abort_bulk_load(dataset_index).await;
     }

@@ -13,6 +13,7 @@ use userseq_model::{Amount, ConflictPolicy, DeletionFilter, ErrorCode, Event, Ev
 use userseq_testkit::CommitKind;
 use userseq_testkit::history::{Acknowledgement, ReplacementStart, Write};
 use userseq_testkit::random::{Random, move_row_to_present, pick};
+use userseq_testkit::tables::format_rows;
 
 use crate::load_counts::check_load_counts;
 use crate::record::{Operation, get_wall_time};
@@ -166,6 +167,28 @@ impl Session {
         };
         commit_load().await?;
         commit_load().await
+    }
+
+    /// Creates or replaces a random table of the dataset `dataset_index`.
+    pub async fn put_table(&self, dataset_index: usize) -> Result<()> {
+        let (Dataset { name, domain, .. }, key) = (&self.datasets[dataset_index], &generate_idempotency_key());
+        let content = domain.generate_table(&mut self.fork_random());
+        let request = &LoadRequest { table: Some(content.table.as_ref().into()), ..LoadRequest::default() };
+        let totals = FinishedPart { attempt: 0, slice_count: 1, event_count: content.rows.len() as u64 };
+        let body = &Bytes::from(format_rows(&content));
+        let index = self.record_write(dataset_index, CommitKind::Table(content), Vec::new(), get_wall_time());
+        let send = |client: Client| async move {
+            let load = client.begin_load_with(name, Some(key), request).await?;
+            if load.finished_parts.is_empty() {
+                let address = SliceAddress { part: 0, attempt: 0, slice_index: 0 };
+                client.add_load_slice(name, load.load_id, address, Format::Ndjson.content_type(), body.clone()).await?;
+                client.finish_load_part(name, load.load_id, 0, totals).await?;
+            }
+            client.commit_load(name, load.load_id, ConflictPolicy::Fail.into()).await
+        };
+        let LoadCommit { sequence, event_count, .. } = self.retry_request(Operation::BulkLoad, send).await?;
+        self.record_acknowledgement(index, Commit { sequence, event_count, conflict_count: 0 });
+        Ok(())
     }
 
     /// Stages a bulk load and aborts it. None of its rows may ever be visible.

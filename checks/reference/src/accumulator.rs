@@ -54,7 +54,9 @@ impl<'a> Accumulator<'a> {
     /// Adds the users of `dataset` at `snapshot`. The dataset must hold every commit's rows for each of its users,
     /// and no user may be added twice.
     pub fn add_users(&mut self, dataset: &Dataset, snapshot: u64) {
-        for events in dataset.iter_users(snapshot).filter(|events| passes_user_filters(self.query, events)) {
+        let (query, derived_fields) = (self.query, dataset.derive_fields(self.query, snapshot));
+        for events in dataset.iter_users(snapshot, &derived_fields).filter(|events| passes_user_filters(query, events))
+        {
             match &self.query.sample {
                 Some(sample) => self.sample_user(sample, &events),
                 None => self.add_user(&events),

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use foldhash::HashMap;
-use userseq_model::{DeletionFilter, Event, EventBatch, Id, OwnedId, Query, QueryResult, Result, Schema, Timestamp};
+use userseq_model::{
+    DeletionFilter, Error, Event, EventBatch, Id, OwnedId, Query, QueryResult, Result, Schema, Timestamp,
+};
 
 use crate::Accumulator;
+use crate::derived::{DerivedFields, TableContent};
 use crate::event::EventRef;
 use crate::matcher::is_match;
 
@@ -29,6 +32,8 @@ pub enum CommitKind {
         /// The snapshot at which the load began.
         base_sequence: u64,
     },
+    /// Creates or replaces a table. The commit has no events.
+    Table(TableContent),
 }
 
 /// One atomic write.
@@ -69,6 +74,8 @@ impl Version<'_> {
 pub struct Dataset<'a> {
     /// For each user, the versions of its events in event order.
     users: Vec<Vec<Version<'a>>>,
+    /// In the order of their sequences.
+    commits: Vec<&'a Commit>,
 }
 
 impl<'a> Dataset<'a> {
@@ -78,7 +85,7 @@ impl<'a> Dataset<'a> {
         commits.sort_by_key(|commit| commit.sequence);
         let mut rows_by_user: HashMap<Id, Vec<CommittedRow>> = HashMap::default();
         let mut deletions = Vec::new();
-        for commit in commits {
+        for &commit in &commits {
             if matches!(commit.kind, CommitKind::Deletion(_) | CommitKind::Replacement { .. }) {
                 deletions.push(commit);
             }
@@ -89,14 +96,26 @@ impl<'a> Dataset<'a> {
                 }
             }
         }
-        Self { users: rows_by_user.into_values().map(|rows| resolve_user(schema, rows, &deletions)).collect() }
+        Self { users: rows_by_user.into_values().map(|rows| resolve_user(schema, rows, &deletions)).collect(), commits }
     }
 
     /// Answers `query` over the commits whose sequence is at most `snapshot`.
     pub fn run_query(&self, query: &Query, snapshot: u64, complete_until: Timestamp) -> Result<QueryResult> {
+        if let Some(name) = self.find_missing_table(query, snapshot) {
+            return Err(Error::invalid_request(format!("snapshot {snapshot} has no table {name:?}")));
+        }
         let mut accumulator = Accumulator::new(query);
         accumulator.add_users(self, snapshot);
         accumulator.finish(complete_until)
+    }
+
+    /// Returns the name of a table that `query` reads and `snapshot` lacks.
+    pub fn find_missing_table<'q>(&'q self, query: &'q Query, snapshot: u64) -> Option<&'q str> {
+        self.derive_fields(query, snapshot).find_missing_table()
+    }
+
+    pub(crate) fn derive_fields<'q>(&'q self, query: &'q Query, snapshot: u64) -> DerivedFields<'q> {
+        DerivedFields::new(query, &self.commits, snapshot)
     }
 
     /// Returns the number of events in `snapshot`.
@@ -137,9 +156,14 @@ impl<'a> Dataset<'a> {
     }
 
     /// Iterates over the ordered events of each user in `snapshot`.
-    pub(crate) fn iter_users(&self, snapshot: u64) -> impl Iterator<Item = Vec<EventRef<'a>>> {
+    pub(crate) fn iter_users<'q>(
+        &'q self,
+        snapshot: u64,
+        derived_fields: &'q DerivedFields<'q>,
+    ) -> impl Iterator<Item = Vec<EventRef<'q>>> {
         self.users.iter().map(move |versions| {
-            versions.iter().filter(|version| version.is_visible(snapshot)).map(|version| version.event).collect()
+            let versions = versions.iter().filter(|version| version.is_visible(snapshot));
+            versions.map(|version| version.event.with_derived_fields(derived_fields)).collect()
         })
     }
 }
@@ -190,7 +214,7 @@ fn is_removed_by(
     earlier_versions: &[Version],
 ) -> bool {
     match kind {
-        CommitKind::Live | CommitKind::Bulk => false,
+        CommitKind::Live | CommitKind::Bulk | CommitKind::Table(_) => false,
         CommitKind::Deletion(DeletionFilter::Users(user_ids)) => user_ids.contains(&event.user_id().to_string()),
         CommitKind::Deletion(DeletionFilter::Before(cutoff)) => event.timestamp < *cutoff,
         CommitKind::Deletion(DeletionFilter::Events(selection)) => {

@@ -6,17 +6,25 @@ use std::collections::BTreeMap;
 use userseq_model::query::Field;
 use userseq_model::{Amount, Event, EventBatch, Id, Schema, Timestamp, Value};
 
+use crate::derived::DerivedFields;
+
 /// One row of a batch.
 #[derive(Clone, Copy)]
 pub struct EventRef<'a> {
     pub timestamp: Timestamp,
     batch: &'a EventBatch,
     row: usize,
+    derived_fields: Option<&'a DerivedFields<'a>>,
 }
 
 impl<'a> EventRef<'a> {
     pub fn new(batch: &'a EventBatch, row: usize) -> Self {
-        Self { timestamp: batch.timestamps[row], batch, row }
+        Self { timestamp: batch.timestamps[row], batch, row, derived_fields: None }
+    }
+
+    /// Returns the event with the further properties of one query.
+    pub fn with_derived_fields(self, derived_fields: &'a DerivedFields<'a>) -> Self {
+        Self { derived_fields: Some(derived_fields), ..self }
     }
 
     pub fn to_event(self) -> Event {
@@ -37,6 +45,9 @@ impl<'a> EventRef<'a> {
     }
 
     pub fn get_value(self, field: &Field) -> Value {
+        if let Some(value) = self.derived_fields.and_then(|derived_fields| derived_fields.compute_value(field, self)) {
+            return value;
+        }
         match field.property_index {
             Some(_) => self.batch.find_property(&field.name).map_or(Value::Null, |column| column.get(self.row)),
             None => self.event_type().into(),

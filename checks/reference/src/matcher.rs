@@ -14,6 +14,7 @@ pub fn is_match(matcher: &Matcher, event: EventRef) -> bool {
             .conditions
             .iter()
             .all(|condition| test_value(&condition.predicate, &event.get_value(&condition.field)))
+        && (matcher.alternatives.is_empty() || matcher.alternatives.iter().any(|other| is_match(other, event)))
 }
 
 /// Returns whether `event` lies in the range of `query` and matches `matcher`.
@@ -24,7 +25,8 @@ pub fn is_match_in_range(query: &Query, matcher: &Matcher, event: EventRef) -> b
 /// Returns whether the user with `events` passes every user filter of `query`.
 pub fn passes_user_filters(query: &Query, events: &[EventRef]) -> bool {
     query.user_filters.iter().all(|filter| {
-        let match_count = events.iter().filter(|event| is_match_in_range(query, &filter.matcher, **event)).count();
+        let events_in_range = events.iter().filter(|event| filter.range.contains(&event.timestamp));
+        let match_count = events_in_range.filter(|event| is_match(&filter.matcher, **event)).count();
         filter.counts.contains(&(match_count as u64))
     })
 }

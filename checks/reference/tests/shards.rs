@@ -1,7 +1,8 @@
 //! Older snapshots and shards of users give the same answers as a replay of just those commits.
 
-use userseq_model::{Event, EventBatch, Query};
+use userseq_model::{Event, EventBatch};
 use userseq_reference::{Accumulator, Commit, Dataset, LATEST_SNAPSHOT};
+use userseq_testkit::parse_query;
 use userseq_testkit::scenario::{Operation, Scenario, ScenarioSize, list_seeds};
 
 fn list_commits(scenario: &Scenario, is_selected: impl Fn(&Event) -> bool) -> Vec<Commit> {
@@ -24,7 +25,10 @@ fn merged_shards_of_a_snapshot_equal_a_replay_of_its_commits() {
             [0, 1].map(|shard| list_commits(&scenario, |event| event.user_id.as_id().hash_user() % 2 == shard));
         for operation in &scenario.operations {
             let Operation::Query(json, complete_until) = operation else { continue };
-            let query = Query::parse(&json.to_string(), &scenario.schema).unwrap();
+            let query = parse_query(&json.to_string(), &scenario.schema).unwrap();
+            if expected_dataset.find_missing_table(&query, LATEST_SNAPSHOT).is_some() {
+                continue;
+            }
             let [mut merged, other] = shards.each_ref().map(|commits| {
                 let mut accumulator = Accumulator::new(&query);
                 let dataset = Dataset::replay(&scenario.schema, commits.iter().rev());

@@ -218,7 +218,8 @@ impl Simulation {
             55 => self.spawn(async move { client.export(client.choose_machine()).await }),
             56..58 if can_write => self.spawn(async move { client.delete_events().await }),
             58 => self.spawn(async move { client.use_temporary_dataset().await }),
-            59.. => self.spawn(async move { client.send_random_query().await }),
+            59..61 if can_write => self.spawn(async move { client.put_table().await }),
+            61.. => self.spawn(async move { client.send_random_query().await }),
             _ => {}
         }
     }

@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use userseq_model::{Event, EventBatch, Query, QueryResult, Schema, Timestamp};
+use userseq_model::{Event, EventBatch, QueryResult, Schema, Timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset, LATEST_SNAPSHOT};
+
+use crate::parse_query;
 
 /// One dataset of a system under test, initially empty. Each call gets a schema that extends that of the last.
 pub trait TestDataset {
@@ -50,7 +52,7 @@ impl TestDataset for ReferenceDataset {
         json: &str,
         complete_until: Timestamp,
     ) -> Result<(QueryResult, Timestamp)> {
-        let query = Query::parse(json, schema)?;
+        let query = parse_query(json, schema)?;
         Ok((Dataset::replay(schema, &self.commits).run_query(&query, LATEST_SNAPSHOT, complete_until)?, complete_until))
     }
 }

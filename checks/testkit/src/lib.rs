@@ -15,7 +15,9 @@ pub mod mutation;
 pub mod random;
 pub mod scenario;
 mod shrink;
+pub mod tables;
 
 pub use answer::check_result;
 pub use dataset::{ReferenceDataset, TestDataset};
-pub use userseq_reference::CommitKind;
+pub use tables::parse_query;
+pub use userseq_reference::{CommitKind, TableContent};

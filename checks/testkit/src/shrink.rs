@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Error;
 use serde_json::Value as Json;
-use userseq_model::Query;
 
+use crate::parse_query;
 use crate::scenario::{Operation, Scenario};
 
 const SHRINK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,7 +70,7 @@ impl<F: Fn(&Scenario) -> Option<Error>> Shrinker<F> {
     fn simplify_query(&mut self, index: usize) {
         let Operation::Query(json, complete_until) = self.scenario.operations[index].clone() else { return };
         for candidate in list_smaller_values(&json) {
-            if Query::parse(&candidate.to_string(), &self.scenario.schema).is_ok()
+            if parse_query(&candidate.to_string(), &self.scenario.schema).is_ok()
                 && self.try_change(|operations| operations[index] = Operation::Query(candidate, complete_until))
             {
                 return self.simplify_query(index);

@@ -5,9 +5,10 @@ use std::fs;
 use anyhow::{Context, Result, anyhow};
 use serde_json::Value as Json;
 use userseq_client::{Client, ClientOptions};
-use userseq_model::{Query, QueryResponse};
+use userseq_model::QueryResponse;
 use userseq_testkit::cluster::{LocalCluster, WAIT_TIMEOUT, read_output, wait_until};
 use userseq_testkit::history::Export;
+use userseq_testkit::parse_query;
 
 use crate::Workload;
 use crate::audit::{decode_export, download_export};
@@ -50,7 +51,7 @@ async fn read_restored_dataset(session: &Session, client: Client, snapshot: u64)
     let (dataset, random, mut answers) = (&session.datasets[0], &mut session.fork_random(), Vec::new());
     for _ in 0..RESTORED_QUERY_COUNT {
         let json = dataset.domain.generate_query(random).to_string();
-        let query_type = Query::parse(&json, &dataset.domain.schema)?.query_type();
+        let query_type = parse_query(&json, &dataset.domain.schema)?.query_type();
         let response = QueryResponse::from_json(query_type, &client.query(&dataset.name, &json).await?)?;
         answers.push((json, response));
     }

@@ -7,8 +7,10 @@ use jiff::civil::{Date, Weekday};
 use userseq_model::query::{Field, Interval, Matcher, Predicate};
 use userseq_model::{Amount, Event, OwnedId, Query, Schema, Timestamp, Value};
 
+use crate::derived::{Tables, add_derived_values};
+
 /// Returns the ordered events of each user who passes the user filters.
-pub fn list_users(schema: &Schema, query: &Query, events: &[Event]) -> Vec<Vec<Event>> {
+pub fn list_users(schema: &Schema, query: &Query, events: &[Event], tables: &Tables) -> Vec<Vec<Event>> {
     let mut events = events.to_vec();
     events.sort_by_cached_key(|event| {
         let type_rank = schema.event_order.iter().take_while(|name| **name != event.event_type).count();
@@ -20,11 +22,13 @@ pub fn list_users(schema: &Schema, query: &Query, events: &[Event]) -> Vec<Vec<E
         };
         (event.user_id.clone(), event.timestamp, type_rank, event.event_type.clone(), id.len(), id, derived_order)
     });
+    events.iter_mut().for_each(|event| add_derived_values(query, tables, event));
     let users = events.chunk_by(|left, right| left.user_id == right.user_id).filter(|events| {
-        query
-            .user_filters
-            .iter()
-            .all(|filter| filter.counts.contains(&(list_matches_in_range(query, &filter.matcher, events).len() as u64)))
+        query.user_filters.iter().all(|filter| {
+            let is_counted =
+                |event: &&Event| filter.range.contains(&event.timestamp) && is_match(&filter.matcher, event);
+            filter.counts.contains(&(events.iter().filter(is_counted).count() as u64))
+        })
     });
     users.map(<[Event]>::to_vec).collect()
 }
@@ -80,6 +84,7 @@ pub fn is_match(matcher: &Matcher, event: &Event) -> bool {
     };
     matcher.event_types.iter().all(|names| names.contains(&event.event_type))
         && matcher.conditions.iter().all(|condition| passes(&condition.predicate, get_value(event, &condition.field)))
+        && (matcher.alternatives.is_empty() || matcher.alternatives.iter().any(|other| is_match(other, event)))
 }
 
 /// Returns the indexes of the matches in [`from`, `to`).

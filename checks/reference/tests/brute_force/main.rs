@@ -3,6 +3,7 @@
 mod analyses;
 mod attribution;
 mod definitions;
+mod derived;
 mod flows;
 mod funnel;
 mod markov;
@@ -11,9 +12,9 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use anyhow::Result;
-use userseq_model::{DeletionFilter, Event, OwnedId, Query, QueryResult, Schema, Timestamp};
+use userseq_model::{DeletionFilter, Event, OwnedId, QueryResult, Schema, Timestamp};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
-use userseq_testkit::{CommitKind, TestDataset};
+use userseq_testkit::{CommitKind, TestDataset, parse_query};
 
 /// The current events. A derived id holds the row's occurrence number.
 #[derive(Default)]
@@ -21,6 +22,7 @@ struct BruteForce {
     events: Vec<Event>,
     /// The events at the beginning of the last replacement.
     base_events: Vec<Event>,
+    tables: derived::Tables,
 }
 
 /// Returns what identifies `event`: its properties count only if its id is derived.
@@ -35,7 +37,7 @@ fn get_identity(event: &Event) -> Event {
 impl TestDataset for BruteForce {
     fn commit(&mut self, _schema: &Schema, kind: CommitKind, rows: &[Event]) -> Result<()> {
         self.events.retain(|event| match &kind {
-            CommitKind::Live | CommitKind::Bulk => true,
+            CommitKind::Live | CommitKind::Bulk | CommitKind::Table(_) => true,
             CommitKind::Deletion(DeletionFilter::Users(ids)) => !ids.contains(&event.user_id.as_id().to_string()),
             CommitKind::Deletion(DeletionFilter::Before(cutoff)) => event.timestamp >= *cutoff,
             CommitKind::Deletion(DeletionFilter::Events(selection)) => {
@@ -46,6 +48,14 @@ impl TestDataset for BruteForce {
                     || self.base_events.iter().all(|other| get_identity(other) != get_identity(event))
             }
         });
+        match &kind {
+            CommitKind::Table(content) => drop(self.tables.insert(content.table.name.clone(), content.clone())),
+            CommitKind::Deletion(DeletionFilter::Users(ids)) => {
+                let user_tables = self.tables.values_mut().filter(|content| content.table.key == "user_id");
+                user_tables.for_each(|content| content.rows.retain(|key, _| !ids.contains(key)));
+            }
+            _ => {}
+        }
         let mut identities_in_commit = HashSet::new();
         for (index, row) in rows.iter().enumerate() {
             let mut event = row.clone();
@@ -79,8 +89,8 @@ impl TestDataset for BruteForce {
         json: &str,
         complete_until: Timestamp,
     ) -> Result<(QueryResult, Timestamp)> {
-        let query = Query::parse(json, schema)?;
-        let users = definitions::list_users(schema, &query, &self.events);
+        let query = parse_query(json, schema)?;
+        let users = definitions::list_users(schema, &query, &self.events, &self.tables);
         Ok((analyses::run_query(&query, &users, complete_until), complete_until))
     }
 }

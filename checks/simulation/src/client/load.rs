@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use userseq_catalog::LoadPart;
-use userseq_cluster::{CommitReceipt, LoadReceipt, Node, SliceAddress};
-use userseq_model::{ErrorCode, EventBatch, Result, Sequence, Timestamp};
+use userseq_cluster::{CommitReceipt, LoadReceipt, Node, SliceAddress, TableDefinition};
+use userseq_model::{ErrorCode, EventBatch, Result, Sequence, Table, Timestamp};
 use userseq_storage::Slice;
-use userseq_testkit::CommitKind;
 use userseq_testkit::history::ReplacementStart;
+use userseq_testkit::tables::encode_stored_rows;
+use userseq_testkit::{CommitKind, TableContent};
 
 use super::{Client, REPEAT_PROBABILITY};
 
@@ -21,6 +22,8 @@ pub struct LoadPlan {
     key: String,
     slices: Vec<EventBatch>,
     replaced_range: Option<Range<Timestamp>>,
+    /// The table whose rows the slices are.
+    table: Option<TableContent>,
     planned_at: Timestamp,
     /// The replaced snapshot by load id. A load that has expired begins again, at another snapshot.
     base_sequences: Mutex<BTreeMap<u64, u64>>,
@@ -37,7 +40,7 @@ impl Client {
         let key = format!("{:x}", self.cluster.random.draw(0..=u64::MAX));
         let slices = self.generate_batches(self.cluster.random.draw(1..=5), row_count);
         let planned_at = self.cluster.clock.get_time();
-        LoadPlan { key, slices, replaced_range: None, planned_at, base_sequences: Mutex::default() }
+        LoadPlan { key, slices, replaced_range: None, table: None, planned_at, base_sequences: Mutex::default() }
     }
 
     /// Like [`Self::load`], for a load that replaces a random time range by those of the rows that lie in it.
@@ -56,9 +59,19 @@ impl Client {
         self.commit_load(&plan).await
     }
 
+    /// Like [`Self::load`], for a load that creates or replaces a random table.
+    pub async fn put_table(&self) -> u64 {
+        let content = self.cluster.random.with_generator(|random| self.domain.generate_table(random));
+        let slices = vec![encode_stored_rows(&content).1];
+        self.commit_load(&LoadPlan { slices, table: Some(content), ..self.plan_load(1) }).await
+    }
+
     /// Stages what is missing of a load and commits it, starting over after every error. Returns its sequence.
     pub async fn commit_load(&self, plan: &LoadPlan) -> u64 {
-        let write_index = self.begin_write(CommitKind::Bulk, plan.slices.clone());
+        let write_index = match plan.table.clone() {
+            Some(content) => self.begin_write(CommitKind::Table(content), Vec::new()),
+            None => self.begin_write(CommitKind::Bulk, plan.slices.clone()),
+        };
         loop {
             if let Ok((load_id, receipt)) = self.try_commit_load(plan).await {
                 if let Some(range) = plan.replaced_range.clone() {
@@ -79,7 +92,14 @@ impl Client {
     pub async fn stage_load(&self, plan: &LoadPlan) -> Result<u64> {
         let begin = |node: Node| {
             let (dataset, key, range) = (self.dataset, plan.key.clone(), plan.replaced_range.clone());
-            async move { node.begin_load_of_input(dataset, Some(&key), None, range).await }
+            let table = plan.table.as_ref().map(|content| Table::clone(&content.table));
+            let table = table.map(|Table { name, key, columns, .. }| TableDefinition { name, key, columns });
+            async move {
+                match table {
+                    Some(table) => node.begin_table_load(dataset, table, Some(&key)).await,
+                    None => node.begin_load_of_input(dataset, Some(&key), None, range).await,
+                }
+            }
         };
         let handle = self.retry_until_success(begin).await;
         if let Some(Sequence(base_sequence)) = handle.replaced_snapshot {

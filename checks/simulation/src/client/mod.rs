@@ -209,14 +209,24 @@ impl Client {
     /// Sends a random query to a random machine, at the newest snapshot, a recent one or a required one.
     pub async fn send_random_query(&self) -> Result<QueryResponse> {
         let random = &self.cluster.random;
-        let mut query = random.with_generator(|random| self.domain.generate_query(random));
         let last_snapshot =
             self.record.lock().history.reads.iter().rev().nth(random.draw(0..10)).map(|read| read.response.snapshot);
-        match (random.draw(0..6), last_snapshot) {
-            (0, Some(snapshot)) => query["snapshot"] = snapshot.into(),
-            (2, Some(snapshot)) => query["snapshot"] = self.choose_retained_snapshot().unwrap_or(snapshot).into(),
-            (1, _) => query["min_snapshot"] = self.get_last_sequence().into(),
-            _ => {}
+        let (snapshot, mut min_snapshot) = match (random.draw(0..6), last_snapshot) {
+            (0, Some(snapshot)) => (Some(snapshot), None),
+            (2, Some(snapshot)) => (Some(self.choose_retained_snapshot().unwrap_or(snapshot)), None),
+            (1, _) => (None, Some(self.get_last_sequence())),
+            _ => (None, None),
+        };
+        let (tables, table_sequence) = self.record.lock().history.list_tables(snapshot.unwrap_or(u64::MAX));
+        let tables = if random.draw_bool(0.5) { tables } else { Vec::new() };
+        if snapshot.is_none() && !tables.is_empty() {
+            min_snapshot = min_snapshot.max(Some(table_sequence));
+        }
+        let mut query = random.with_generator(|random| self.domain.generate_query_with_tables(random, &tables));
+        for (name, sequence) in [("snapshot", snapshot), ("min_snapshot", min_snapshot)] {
+            if let Some(sequence) = sequence {
+                query[name] = sequence.into();
+            }
         }
         self.query(self.choose_machine(), query.to_string()).await
     }

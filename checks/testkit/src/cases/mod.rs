@@ -5,15 +5,17 @@
 
 mod deletions;
 mod options;
+mod tables;
 
 use anyhow::{Context, Result};
 use serde_json::{Value as Json, json};
-use userseq_model::{Event, MICROS_PER_SECOND, OwnedId, PropertyType, Query, QueryResult, Schema, Value};
+use userseq_model::{Event, MICROS_PER_SECOND, OwnedId, PropertyType, QueryResult, Schema, Value};
 use userseq_reference::CommitKind::{Bulk, Live};
 
 pub use self::deletions::*;
 pub use self::options::*;
-use crate::{TestDataset, check_result};
+pub use self::tables::*;
+use crate::{TestDataset, check_result, parse_query};
 
 /// 2025-06-01T00:00:00Z, in seconds.
 const MIDNIGHT_SECONDS: i64 = 1_748_736_000;
@@ -42,6 +44,7 @@ macro_rules! define_case_tests {
             marks_follow_the_range_and_the_window flows_cover_the_paths_beyond_the_limit
             one_ranking_lists_the_same_groups_for_all_models
             a_replacement_keeps_only_what_arrived_after_it_began an_erasure_takes_the_matches_in_its_range
+            a_lookup_reads_the_newest_rows an_erased_user_leaves_the_audience a_filter_counts_in_its_own_range
             frequency_stops_at_the_conversion colliding_hashes_stay_two_users);
     };
     ($create_dataset:expr; $($case:ident)*) => {
@@ -87,7 +90,7 @@ pub fn parse_events(user_id: &str, notation: &str) -> Vec<Event> {
 pub fn expect_result(dataset: &mut dyn TestDataset, query: Json, mut expected: Json) -> Result<()> {
     let (schema, json) = (create_schema(), query.to_string());
     expected["truncated"] = (expected["truncated"] == true).into();
-    let query = Query::parse(&json, &schema)?;
+    let query = parse_query(&json, &schema)?;
     let expected = QueryResult::from_json(query.query_type(), &expected.to_string())?;
     let complete_until = (MIDNIGHT_SECONDS + COMPLETE_UNTIL_SECONDS) * MICROS_PER_SECOND;
     let (actual, _) = dataset.run_query(&schema, &json, complete_until)?;

@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
-use userseq_model::{Event, EventBatch, Query};
+use userseq_model::{Event, EventBatch};
 use userseq_reference::Dataset;
 
 use super::{Export, Guarantee, History, Violation};
-use crate::check_result;
+use crate::{check_result, parse_query};
 
 pub(super) fn check_export(history: &History, dataset: &Dataset, export: &Export) -> Option<Violation> {
     let error = check_events(dataset, export).and_then(|()| check_answers(history, dataset, export)).err()?;
@@ -30,7 +30,7 @@ fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
 
 fn check_answers(history: &History, dataset: &Dataset, export: &Export) -> Result<()> {
     export.answers.iter().try_for_each(|(json, response)| {
-        let query = Query::parse(json, &history.schema)?;
+        let query = parse_query(json, &history.schema)?;
         let expected = dataset.run_query(&query, export.snapshot, response.get_complete_until())?;
         check_result(&query, &expected, &response.result).with_context(|| format!("query {json}"))
     })

@@ -9,11 +9,13 @@ mod exports;
 mod reads;
 mod writes;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rayon::prelude::*;
-use userseq_model::{EventBatch, MIN_TIMESTAMP, QueryResponse, Schema, Timestamp};
-use userseq_reference::{Commit, CommitKind, Dataset};
+use userseq_model::{EventBatch, MIN_TIMESTAMP, QueryResponse, Schema, Table, Timestamp};
+use userseq_reference::{Commit, CommitKind, Dataset, TableContent};
 
 use self::completeness::LatestTimestamps;
 
@@ -156,6 +158,18 @@ impl History {
             batches: write.batches.clone(),
         });
         commits.collect()
+    }
+
+    /// Returns the tables that `snapshot` is known to have, and a sequence from which on all of them exist.
+    pub fn list_tables(&self, snapshot: u64) -> (Vec<Arc<Table>>, u64) {
+        let mut first_commits: BTreeMap<&str, (u64, &Arc<Table>)> = BTreeMap::new();
+        for (write, reply) in self.iter_acknowledged().filter(|(_, reply)| reply.sequence <= snapshot) {
+            if let CommitKind::Table(TableContent { table, .. }) = &write.kind {
+                first_commits.entry(&table.name).or_insert((reply.sequence, table));
+            }
+        }
+        let min_snapshot = first_commits.values().map(|(sequence, _)| *sequence).max().unwrap_or(0);
+        (first_commits.into_values().map(|(_, table)| table.clone()).collect(), min_snapshot)
     }
 
     /// Returns every violation.

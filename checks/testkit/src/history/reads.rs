@@ -5,7 +5,7 @@ use userseq_model::{MICROS_PER_SECOND, Query, format_timestamp};
 use userseq_reference::Dataset;
 
 use super::{Guarantee, History, LatestTimestamps, Read, Violation};
-use crate::check_result;
+use crate::{check_result, parse_query};
 
 /// `lag_seconds` may be rounded to milliseconds.
 const LAG_ROUNDING_MICROS: i64 = 1_000;
@@ -28,7 +28,7 @@ pub(super) fn check_read(
         true => latest_timestamps.check_response(query, &read.response),
         false => Ok(()),
     };
-    let outcomes = match Query::parse(&read.query_json, &history.schema) {
+    let outcomes = match parse_query(&read.query_json, &history.schema) {
         Ok(ref query) => vec![
             (Guarantee::ExactAnswer, check_answer(dataset, query, read)),
             (Guarantee::SnapshotBounds, check_snapshot_bounds(history, query, read)),
@@ -90,7 +90,7 @@ fn check_watermark(history: &History, read: &Read) -> Result<()> {
 
 pub(super) fn check_monotonic_reads(history: &History) -> Vec<Violation> {
     let asks_for_newest =
-        |read: &&Read| Query::parse(&read.query_json, &history.schema).is_ok_and(|query| query.snapshot.is_none());
+        |read: &&Read| parse_query(&read.query_json, &history.schema).is_ok_and(|query| query.snapshot.is_none());
     let violations = history.reads.iter().filter(asks_for_newest).filter_map(|read| {
         let newer_read = history.reads.iter().find(|other| {
             other.response.snapshot > read.response.snapshot

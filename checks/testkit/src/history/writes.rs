@@ -1,5 +1,7 @@
 //! The guarantees on acknowledgements.
 
+use userseq_reference::CommitKind;
+
 use super::{Guarantee, History, Violation};
 
 pub(super) fn check_writes(history: &History) -> Vec<Violation> {
@@ -11,7 +13,10 @@ pub(super) fn check_writes(history: &History) -> Vec<Violation> {
     let mut last_sent = None;
     for (index, (write, first)) in writes.iter().enumerate() {
         let sequence = first.sequence;
-        let row_count: u64 = write.batches.iter().map(|batch| batch.len() as u64).sum();
+        let row_count: u64 = match &write.kind {
+            CommitKind::Table(content) => content.rows.len() as u64,
+            _ => write.batches.iter().map(|batch| batch.len() as u64).sum(),
+        };
         if write.acknowledgements.iter().any(|other| (other.sequence, other.event_count) != (sequence, row_count)) {
             let message = format!("a write of {row_count} rows was acknowledged with {:?}", write.acknowledgements);
             report(Guarantee::OneSequencePerWrite, message);

@@ -145,6 +145,7 @@ fn generate_domain(random: &mut Random, size: DomainSize, distributions: &Distri
     declarations.shuffle(random);
     let tick = pick(random, &[1, 6, 24]) * MICROS_PER_HOUR;
     Domain {
+        derived_properties: Vec::new(),
         schema: Schema::with_properties(declarations).expect("the property names are valid"),
         event_types: EVENT_TYPES[..TYPE_SHARES.len()].iter().map(|name| name.to_string()).collect(),
         small_properties: ["channel", "device", "is_mobile"],

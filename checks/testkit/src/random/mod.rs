@@ -6,6 +6,7 @@
 
 mod ad_events;
 mod ad_queries;
+mod derived;
 mod events;
 mod queries;
 
@@ -88,6 +89,8 @@ pub struct Domain {
     event_types: Vec<String>,
     /// For each property of the schema, the values that occur; it may include null several times.
     property_values: Vec<Vec<Value>>,
+    /// Empty, except in the copy that draws one query.
+    derived_properties: Vec<derived::DerivedProperty>,
     /// Properties whose values combine to fewer groups than the `markov` model takes.
     small_properties: [&'static str; 3],
     timezone: &'static str,
@@ -128,6 +131,7 @@ impl Domain {
             user_ids: user_ids.collect(),
             event_types,
             property_values: properties.into_iter().map(|(_, _, values)| values).collect(),
+            derived_properties: Vec::new(),
             small_properties: ["campaign", "quantity", "is_mobile"],
             timezone,
             origin: parse_timestamp(origin).expect("the origin is valid"),

@@ -1,14 +1,16 @@
 //! Random valid queries, with every type, field and operator.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use jiff::tz::TimeZone;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::{Value as Json, json};
-use userseq_model::{MICROS_PER_DAY, PropertyType, Query, Value, format_timestamp};
+use userseq_model::{MICROS_PER_DAY, PropertyType, Table, Value, format_timestamp};
 
 use super::{Domain, EXTREME_PROPERTY, Random, TEXTS, pick, pick_skewed};
+use crate::parse_query;
 
 const INTERVALS: [&str; 4] = ["day", "day", "week", "month"];
 const MODELS: [&str; 7] = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
@@ -37,11 +39,20 @@ fn generate_list(random: &mut Random, max_length: usize, mut generate_item: impl
 impl Domain {
     /// Draws a query as a JSON object.
     pub fn generate_query(&self, random: &mut Random) -> Json {
+        self.generate_query_with_tables(random, &[])
+    }
+
+    /// Like [`Self::generate_query`], for a snapshot that has `tables`.
+    pub fn generate_query_with_tables(&self, random: &mut Random, tables: &[Arc<Table>]) -> Json {
         let query_kind = random.random_range(0..14);
+        let has_derived_properties = random.random_bool(if tables.is_empty() { 0.15 } else { 0.6 });
+        let extension = has_derived_properties.then(|| self.add_derived_properties(random, tables));
+        let (domain, computed) =
+            extension.as_ref().map_or((self, &Json::Null), |(domain, computed)| (domain, computed));
         loop {
             // Options are drawn independently, so the parser decides which combinations occur.
-            let query = self.generate_candidate(random, query_kind);
-            match Query::parse(&query.to_string(), &self.schema) {
+            let query = merge_objects([domain.generate_candidate(random, query_kind), json!({"computed": computed})]);
+            match parse_query(&query.to_string(), &self.schema) {
                 Ok(_) => return query,
                 Err(error) => assert!(REFUSALS.iter().any(|text| error.message.contains(text)), "{query}: {error}"),
             }
@@ -71,7 +82,7 @@ impl Domain {
             "to": keep_sometimes(0.35, to, random),
             "breakdown": keep_sometimes(breakdown_share, breakdown, random),
             "limit": keep_sometimes(0.3, random.random_range(1..=4).into(), random),
-            "user_filters": keep_sometimes(0.15, user_filters, random),
+            "user_filters": keep_sometimes(if self.derived_properties.is_empty() { 0.15 } else { 0.4 }, user_filters, random),
         });
         merge_objects([analysis, common_fields])
     }
@@ -81,7 +92,7 @@ impl Domain {
             "type": "count",
             "events": keep_sometimes(0.7, self.generate_matcher(random), random),
             "interval": keep_sometimes(0.5, pick(random, &INTERVALS).into(), random),
-            "sum": keep_sometimes(0.6, pick(random, &["quantity", "revenue", EXTREME_PROPERTY]).into(), random),
+            "sum": keep_sometimes(0.6, self.pick_sum_field(random).into(), random),
         })
     }
 
@@ -220,10 +231,33 @@ impl Domain {
             "min_count": keep_sometimes(0.5, min_count.into(), random),
             "max_count": keep_sometimes(0.5, (min_count + pick(random, &[0, 1, 5, 50])).into(), random),
         });
-        merge_objects([self.generate_matcher(random), counts])
+        let [from, to] = self.generate_range(random, "UTC");
+        let range = json!({"from": keep_sometimes(0.25, from, random), "to": keep_sometimes(0.25, to, random)});
+        let audiences = self.derived_properties.iter().filter_map(|property| property.name.strip_suffix(".is_member"));
+        let Some(audience) = Vec::from_iter(audiences).choose(random).copied().filter(|_| random.random()) else {
+            return merge_objects([self.generate_matcher(random), counts, range]);
+        };
+        // A filter on nothing but the user is the usual one, and the engine rewrites it.
+        let other_fields =
+            [self.generate_matcher(random), counts, range].map(|part| keep_sometimes(0.15, part, random));
+        merge_objects([json!({pick(random, &["audience", "not_audience"]): audience}), merge_objects(other_fields)])
+    }
+
+    fn pick_sum_field(&self, random: &mut Random) -> &str {
+        let derived_numbers =
+            self.derived_properties.iter().filter(|other| PropertyType::Decimal.holds(other.property_type));
+        let names = derived_numbers.map(|property| property.name.as_str());
+        pick(random, &Vec::from_iter(names.chain(["quantity", "revenue", EXTREME_PROPERTY])))
     }
 
     pub(super) fn generate_matcher(&self, random: &mut Random) -> Json {
+        self.generate_nested_matcher(random, 2)
+    }
+
+    fn generate_nested_matcher(&self, random: &mut Random, max_depth: usize) -> Json {
+        let has_alternatives = max_depth > 0 && random.random_bool(0.12);
+        let alternatives = has_alternatives
+            .then(|| generate_list(random, 3, |random| self.generate_nested_matcher(random, max_depth - 1)));
         let pick_name = |random: &mut Random| match random.random_range(0..30) {
             0 => json!("never_seen"),
             _ => pick_skewed(random, &self.event_types).into(),
@@ -234,7 +268,11 @@ impl Domain {
             _ => pick_name(random),
         };
         let conditions = generate_list(random, 2, |random| self.generate_condition(random));
-        merge_objects([json!({"event": event, "where": keep_sometimes(0.3, conditions, random)})])
+        merge_objects([json!({
+            "event": keep_sometimes(if has_alternatives { 0.4 } else { 1.0 }, event, random),
+            "where": keep_sometimes(0.3, conditions, random),
+            "any": alternatives,
+        })])
     }
 
     pub(super) fn generate_condition(&self, random: &mut Random) -> Json {
@@ -260,7 +298,10 @@ impl Domain {
     }
 
     /// Draws a property or `event_type`, with its type and the values that occur.
-    fn pick_field(&self, random: &mut Random) -> (&str, PropertyType, Vec<Value>) {
+    pub(super) fn pick_field(&self, random: &mut Random) -> (&str, PropertyType, Vec<Value>) {
+        if let Some(property) = self.derived_properties.choose(random).filter(|_| random.random_bool(0.6)) {
+            return (&property.name, property.property_type, property.values.clone());
+        }
         let index = random.random_range(0..=self.schema.properties.len());
         match self.schema.properties.get(index) {
             Some(property) => (&property.name, property.property_type, self.property_values[index].clone()),

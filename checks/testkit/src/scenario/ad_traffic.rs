@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use userseq_model::{Event, MICROS_PER_DAY};
 use userseq_reference::CommitKind;
 
-use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query};
+use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query, generate_table_commit};
 use crate::random::{ANALYST_SHAPE_COUNT, AdTraffic, Random, pick};
 
 pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scenario {
@@ -53,7 +53,12 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
         let query = domain.generate_varied_query(random, index % ANALYST_SHAPE_COUNT);
         Operation::Query(query, domain.generate_timestamp(random))
     }));
-    operations.extend((0..size.query_count).map(|_| generate_query(random, &domain)));
+    while random.random_bool(0.5) {
+        operations.push(generate_table_commit(random, &domain));
+    }
+    for _ in 0..size.query_count {
+        operations.push(generate_query(random, &domain, &operations));
+    }
     Scenario { schema: domain.schema.clone(), operations }
 }
 

@@ -3,7 +3,7 @@
 use rand::Rng;
 use userseq_reference::CommitKind;
 
-use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query};
+use super::{Operation, Scenario, ScenarioSize, create_replacement, generate_query, generate_table_commit};
 use crate::random::{Domain, Random, pick};
 
 pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scenario {
@@ -30,13 +30,18 @@ pub(super) fn generate_scenario(random: &mut Random, size: ScenarioSize) -> Scen
             operations
                 .push(Operation::BeginReplacement(replaced_range.insert(domain.generate_time_range(random)).clone()));
         }
+        while random.random_bool(0.25) {
+            operations.push(generate_table_commit(random, &domain));
+        }
         match random.random_range(0..6) {
             0 => operations.push(Operation::Compact),
-            1 => operations.push(generate_query(random, &domain)),
+            1 => operations.push(generate_query(random, &domain, &operations)),
             2 => operations.push(Operation::Commit(CommitKind::Deletion(domain.generate_deletion(random)), Vec::new())),
             _ => {}
         }
     }
-    operations.extend((0..size.query_count).map(|_| generate_query(random, &domain)));
+    for _ in 0..size.query_count {
+        operations.push(generate_query(random, &domain, &operations));
+    }
     Scenario { schema: domain.schema.clone(), operations }
 }

@@ -14,14 +14,13 @@ use rand::Rng;
 use rayon::prelude::*;
 use serde_json::json;
 use userseq_model::query::Matcher;
-use userseq_model::{
-    Amount, DeletionFilter, Event, EventBatch, Query, QueryResult, Schema, Timestamp, format_timestamp,
-};
+use userseq_model::{Amount, DeletionFilter, Event, EventBatch, QueryResult, Schema, Timestamp, format_timestamp};
 use userseq_reference::{Commit, CommitKind, Dataset};
 
 use crate::random::{Domain, DomainSize, EXTREME_PROPERTY, Random, create_random, pick};
 use crate::shrink::shrink_scenario;
-use crate::{TestDataset, check_result};
+use crate::tables::has_table_key;
+use crate::{TestDataset, check_result, parse_query};
 
 /// The total value from which attribution is refused: about 3 * 10^23 of the stored units of its property.
 const MAX_TOTAL_VALUE: i128 = 1 << 78;
@@ -161,6 +160,10 @@ impl Scenario {
     }
 }
 
+fn generate_table_commit(random: &mut Random, domain: &Domain) -> Operation {
+    Operation::Commit(CommitKind::Table(domain.generate_table(random)), Vec::new())
+}
+
 /// Returns the commit of a load that replaces `range` by those of `rows` that lie in it.
 fn create_replacement(range: Range<Timestamp>, mut rows: Vec<Event>) -> Operation {
     rows.retain(|row| range.contains(&row.timestamp));
@@ -168,8 +171,12 @@ fn create_replacement(range: Range<Timestamp>, mut rows: Vec<Event>) -> Operatio
 }
 
 /// Draws a query with any options, and its `complete_until`.
-fn generate_query(random: &mut Random, domain: &Domain) -> Operation {
-    let mut query = domain.generate_query(random);
+fn generate_query(random: &mut Random, domain: &Domain, earlier_operations: &[Operation]) -> Operation {
+    let tables = earlier_operations.iter().filter_map(|operation| match operation {
+        Operation::Commit(CommitKind::Table(content), _) => Some(content.table.clone()),
+        _ => None,
+    });
+    let mut query = domain.generate_query_with_tables(random, &Vec::from_iter(tables));
     if query["type"] == "attribution" && random.random_bool(0.1) {
         // Values of both signs would cancel, which the reference's floats cannot follow.
         query["value"] = EXTREME_PROPERTY.into();
@@ -188,9 +195,13 @@ fn check_query(
     json: &str,
     complete_until: Timestamp,
 ) -> Result<()> {
+    let query = parse_query(json, schema)?;
+    // Shrinking may remove the commit of a table.
+    if reference.find_missing_table(&query, snapshot).is_some() {
+        return Ok(());
+    }
     let outcome = dataset.run_query(schema, json, complete_until);
     let complete_until = outcome.as_ref().map_or(complete_until, |(_, complete_until)| *complete_until);
-    let query = Query::parse(json, schema)?;
     let expected = reference.run_query(&query, snapshot, complete_until)?;
     if let QueryResult::Attribution { total, .. } = &expected
         && total.value.0.abs() >= Amount::from_integer(MAX_TOTAL_VALUE).0
@@ -208,11 +219,12 @@ impl Operation {
             Self::Commit(CommitKind::Deletion(DeletionFilter::Events(selection)), _) => {
                 Matcher::parse(selection.matcher_json(), schema).is_ok()
             }
+            Self::Commit(CommitKind::Table(content), _) => has_table_key(schema, &content.table),
             Self::Commit(_, events) => {
                 events.iter().flat_map(|event| event.properties.keys()).all(|name| schema.find_property(name).is_some())
             }
             Self::BeginReplacement(_) | Self::Compact => true,
-            Self::Query(json, _) => Query::parse(&json.to_string(), schema).is_ok(),
+            Self::Query(json, _) => parse_query(&json.to_string(), schema).is_ok(),
         }
     }
 }

@@ -7,10 +7,10 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::{Map, Value, json};
-use userseq_model::{Event, Query, QueryResult, Schema, Timestamp};
+use userseq_model::{Event, QueryResult, Schema, Timestamp};
 use userseq_testkit::random::{Random, create_random, pick};
 use userseq_testkit::scenario::{ScenarioSize, check_random_scenarios};
-use userseq_testkit::{CommitKind, ReferenceDataset, TestDataset, check_result};
+use userseq_testkit::{CommitKind, ReferenceDataset, TestDataset, check_result, parse_query};
 
 use crate::StoredDataset;
 
@@ -36,7 +36,7 @@ impl LookupDataset {
     fn check_lookup(&mut self, schema: &Schema, query: &Value) -> Result<Value> {
         let (actual, _) = self.stored.run_query(schema, &query.to_string(), 0)?;
         let (expected, _) = self.reference.run_query(schema, &query.to_string(), 0)?;
-        check_result(&Query::parse(&query.to_string(), schema)?, &expected, &actual)
+        check_result(&parse_query(&query.to_string(), schema)?, &expected, &actual)
             .with_context(|| format!("lookup {query}"))?;
         Ok(serde_json::to_value(actual)?)
     }
@@ -78,7 +78,8 @@ impl LookupDataset {
 
     /// Lists the heaviest users under the range, filters and a matcher of `query`, then a page of one's timeline.
     fn check_users_and_timeline(&mut self, schema: &Schema, query: &Value) -> Result<()> {
-        let mut lookup = Value::Object(select_fields(query, &["from", "to", "timezone", "user_filters", "events"]));
+        let mut lookup =
+            Value::Object(select_fields(query, &["computed", "from", "to", "timezone", "user_filters", "events"]));
         lookup["type"] = json!("users");
         lookup["limit"] = json!(pick(&mut self.random, &[1, 3, 50]));
         let users = self.check_lookup(schema, &lookup)?;

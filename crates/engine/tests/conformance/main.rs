@@ -13,6 +13,7 @@ mod rare_groups;
 mod run_codes;
 mod scatter;
 mod sparse_logs;
+mod tables;
 mod top_groups;
 mod value_limit;
 mod warnings;
@@ -30,6 +31,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::Layout;
 use crate::scatter::{Answer, QueryCase, scatter_query};
+use crate::tables::StoredTables;
 use crate::warnings::EventTypeHistory;
 
 struct StoredDataset {
@@ -37,6 +39,7 @@ struct StoredDataset {
     layouts: Vec<Layout>,
     sequence: u64,
     event_types: EventTypeHistory,
+    tables: StoredTables,
     /// The last answer at each snapshot that was queried.
     earlier_answers: Vec<(QueryCase, Answer)>,
 }
@@ -58,6 +61,7 @@ impl StoredDataset {
             layouts,
             sequence: 0,
             event_types: EventTypeHistory::default(),
+            tables: StoredTables::default(),
             earlier_answers: Vec::new(),
         })
     }
@@ -80,6 +84,10 @@ impl StoredDataset {
 
 impl TestDataset for StoredDataset {
     fn commit(&mut self, schema: &Schema, kind: CommitKind, events: &[Event]) -> Result<()> {
+        self.tables.apply_commit(&kind)?;
+        if let CommitKind::Table(_) = kind {
+            return Ok(());
+        }
         self.sequence += 2;
         self.event_types.add_commit(self.sequence, schema, &kind, events);
         self.layouts.iter_mut().try_for_each(|layout| layout.commit(self.sequence, schema, &kind, events))
@@ -99,7 +107,13 @@ impl TestDataset for StoredDataset {
             let actual = self.query_layouts(&case)?;
             ensure!(actual == expected, "the answer to {case:?} changed from\n{expected:?}\nto\n{actual:?}");
         }
-        let case = QueryCase { schema: schema.clone(), json: json.to_owned(), sequence: self.sequence, watermark };
+        let case = QueryCase {
+            schema: schema.clone(),
+            tables: self.tables.clone(),
+            json: json.to_owned(),
+            sequence: self.sequence,
+            watermark,
+        };
         let answer = self.query_layouts(&case)?;
         let stored_count = self.layouts[0].count_events(self.sequence)?;
         ensure!(answer.event_count == stored_count, "event_count is {}, expected {stored_count}", answer.event_count);

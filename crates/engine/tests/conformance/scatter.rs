@@ -9,9 +9,12 @@ use anyhow::{Result, bail};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use userseq_engine::{Engine, Outcome, Partial, ScanControl, ScanRequest};
+use userseq_model::query::Scope;
 use userseq_model::{HashRange, QueryResult, Schema, Timestamp};
 use userseq_storage::Snapshot;
 use userseq_testkit::random::Random;
+
+use crate::tables::StoredTables;
 
 const MAX_ROUND_COUNT: usize = 40;
 /// A few groups exceed these, so they are gathered in slices or, if the limit is small, found from bounds.
@@ -43,6 +46,7 @@ fn record_round(request: &ScanRequest) {
 #[derive(Debug)]
 pub struct QueryCase {
     pub schema: Schema,
+    pub tables: StoredTables,
     pub json: String,
     pub sequence: u64,
     pub watermark: Timestamp,
@@ -65,7 +69,8 @@ pub fn scatter_query(
     random: &mut Random,
 ) -> Result<Answer> {
     let query_id = NEXT_QUERY_ID.fetch_add(1, Ordering::Relaxed).into();
-    let mut request = ScanRequest::new(query_id, &case.json, &case.schema)?;
+    let scope = Scope { schema: &case.schema, tables: &case.tables.list_definitions(), now: None };
+    let mut request = ScanRequest::new_in_scope(query_id, &case.json, scope)?;
     if random.random_bool(0.5) {
         request = request.with_max_partial_bytes(*SMALL_PARTIAL_BYTES.choose(random).expect("there are sizes"));
     }
@@ -73,11 +78,11 @@ pub fn scatter_query(
     for round_index in 0..MAX_ROUND_COUNT {
         let mut top_groups: Option<Partial> = None;
         for slice in request.list_slices() {
-            let partial = gather_partials(&slice, &mut assignments, false, random)?;
+            let partial = gather_partials(&slice, &case.tables, &mut assignments, false, random)?;
             top_groups.get_or_insert_default().merge(partial);
         }
-        let partial =
-            top_groups.map_or_else(|| gather_partials(&request, &mut assignments, round_index == 0, random), Ok)?;
+        let partial = top_groups
+            .map_or_else(|| gather_partials(&request, &case.tables, &mut assignments, round_index == 0, random), Ok)?;
         match request.finish(partial, case.watermark)? {
             Outcome::Done { result, warnings, event_count, .. } => return Ok(Answer { result, warnings, event_count }),
             Outcome::NextRound(next_request) => request = next_request,
@@ -108,11 +113,14 @@ fn create_control(is_shortened: bool) -> ScanControl {
 /// The ranges that a shortened scan gives up become a new assignment.
 fn gather_partials(
     request: &ScanRequest,
+    tables: &StoredTables,
     assignments: &mut Vec<Assignment>,
     may_shorten: bool,
     random: &mut Random,
 ) -> Result<Partial> {
     let received_request: ScanRequest = copy_through_wire(request)?;
+    let received_request =
+        received_request.with_table_rows(request.tables().iter().map(|table| tables.get_rows(table)).collect());
     let mut partials: Vec<Partial> = Vec::new();
     let mut index = 0;
     while let Some((engine_index, inputs)) = assignments.get_mut(index) {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use userseq_model::{Event, EventBatch, Query, Schema};
+use userseq_model::{Event, EventBatch, Schema};
 use userseq_reference::{Commit, Dataset};
-use userseq_testkit::CommitKind;
+use userseq_testkit::{CommitKind, parse_query};
 
 use crate::scatter::QueryCase;
 
@@ -35,7 +35,7 @@ impl EventTypeHistory {
     /// A type that no commit has must get a warning, and one that the snapshot has must not. A type that only deleted
     /// events or later commits have may get one, depending on the merges so far.
     pub fn check_warnings(&self, case: &QueryCase, warnings: &[String]) -> Result<()> {
-        let query = Query::parse(&case.json, &case.schema)?;
+        let query = parse_query(&case.json, &case.schema)?;
         let names: BTreeSet<&String> =
             query.list_matchers().into_iter().flat_map(|matcher| matcher.event_types.iter().flatten()).collect();
         let mut expected = Vec::new();

@@ -1,16 +1,18 @@
 //! `userseq reference`.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
-use userseq_client::wire::{DatasetDefinition, DeletionRequest};
-use userseq_formats::{Input, open_inputs};
+use userseq_client::wire::{DatasetDefinition, DeletionRequest, TableDefinition};
+use userseq_formats::{Input, ReadOptions, open_inputs};
+use userseq_model::query::Scope;
 use userseq_model::{EventBatch, MIN_TIMESTAMP, Query, QueryResponse, QueryStats, Schema, Timestamp, parse_timestamp};
-use userseq_reference::{Commit, CommitKind, Dataset, is_response_open};
+use userseq_reference::{Commit, CommitKind, Dataset, TableContent, is_response_open};
 
 use super::query::read_query;
 use crate::inputs::{InputArguments, count_cores, infer_schema, parse_inputs, read_text_file, start_input_bar};
@@ -34,10 +36,13 @@ pub struct ReferenceArguments {
     /// Replay a JSON list of live and bulk commits instead
     #[arg(long, value_name = "FILE")]
     commits: Option<PathBuf>,
+    /// A table for the query, which precedes all commits. KEY is a property, or user_id. Repeatable
+    #[arg(long, value_name = "NAME=KEY=FILE")]
+    table: Vec<String>,
     /// The dataset's definition, as JSON with `properties` and `event_order` [default: inferred from the events]
     #[arg(long, value_name = "FILE")]
     schema: Option<PathBuf>,
-    /// The time of the commits, in RFC 3339. Later events do not advance `complete_until` [default: now]
+    /// The time of the commits, in RFC 3339. It is `now` in the query, and later events do not advance `complete_until` [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     watermark: Option<Timestamp>,
     /// Show every row and period of a long table
@@ -77,13 +82,20 @@ impl ReferenceArguments {
         let options = self.input.create_read_options()?;
         let inputs = entries.iter().map(|entry| open_inputs(&entry.files, &options)).collect::<Result<Vec<_>, _>>()?;
         let mut schema = self.schema.as_deref().map_or_else(|| infer_schema(&inputs.concat()), read_schema)?;
+        let contents = self.table.iter().map(|argument| read_table(argument)).collect::<Result<Vec<_>>>()?;
+        let tables = Vec::from_iter(contents.iter().map(|content| content.table.clone()));
+        let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
+        let parse_query = |schema: &Schema| {
+            Query::parse_in_scope(&query_json, Scope { schema, tables: &tables, now: Some(watermark) })
+        };
         // A mistake in the query shows before the files are read, which may widen the types.
-        Query::parse(&query_json, &schema)?;
+        parse_query(&schema)?;
         let mut commits = read_commits(&entries, inputs, &schema)?;
         widen_columns(&mut schema, &mut commits)?;
-        let query = Query::parse(&query_json, &schema)?;
+        let query = parse_query(&schema)?;
+        let table_commits = contents.into_iter().map(CommitKind::Table);
+        commits.splice(..0, table_commits.map(|kind| Commit { sequence: 0, kind, batches: Vec::new() }));
         self.input.report_rejected_rows(&options)?;
-        let watermark = self.watermark.unwrap_or_else(|| jiff::Timestamp::now().as_microsecond());
         let response = answer_query(&query, &schema, &commits, watermark)?;
         match format {
             OutputFormat::Json => print_json(&response),
@@ -109,6 +121,24 @@ fn read_schema(path: &Path) -> Result<Schema> {
     let mut schema = Schema::with_properties(properties.iter().map(|(name, kind)| (name.as_str(), *kind)))?;
     schema.event_order = event_order.unwrap_or(schema.event_order);
     Ok(schema)
+}
+
+/// Reads the table that a value of `--table` names. Of two rows with one key, the first counts.
+fn read_table(argument: &str) -> Result<TableContent> {
+    let [name, key, path] = argument.splitn(3, '=').collect::<Vec<_>>()[..] else {
+        bail!("--table: expected NAME=KEY=FILE, found {argument:?}");
+    };
+    let inputs =
+        open_inputs(&[path.into()], &ReadOptions { table_key: Some(key.to_owned()), ..ReadOptions::default() })?;
+    let (mut schema, progress) = (infer_schema(&inputs)?, start_input_bar("Reading", &inputs));
+    let batches = parse_inputs(inputs, schema.clone(), count_cores(), progress.clone()).collect::<Result<_>>()?;
+    progress.finish_and_clear();
+    let (mut commits, mut rows) = ([Commit { sequence: 0, kind: CommitKind::Bulk, batches }], BTreeMap::new());
+    widen_columns(&mut schema, &mut commits)?;
+    for row in commits[0].batches.iter().flat_map(EventBatch::iter_events) {
+        rows.entry(row.user_id.as_id().to_string()).or_insert(row.properties);
+    }
+    Ok(TableContent { table: TableDefinition::new(name, key, &schema.properties).to_table().into(), rows })
 }
 
 /// Reads the events of each entry. `inputs` holds the opened files of each.

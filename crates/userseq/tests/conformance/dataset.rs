@@ -10,10 +10,11 @@ use tokio::runtime::Runtime;
 use userseq_client::wire::{Commit, DatasetDefinition, FinishedPart, LoadRequest, SliceAddress};
 use userseq_client::{Client, ClientOptions, generate_idempotency_key};
 use userseq_formats::{Format, WriteOptions, encode_batches};
-use userseq_model::{ConflictPolicy, Event, EventBatch, Query, QueryResponse, QueryResult, Schema, Timestamp, Value};
+use userseq_model::{ConflictPolicy, Event, EventBatch, QueryResponse, QueryResult, Schema, Timestamp, Value};
 use userseq_testkit::cluster::{LocalCluster, WAIT_TIMEOUT};
 use userseq_testkit::random::{Random, create_random, pick};
-use userseq_testkit::{CommitKind, TestDataset};
+use userseq_testkit::tables::format_rows;
+use userseq_testkit::{CommitKind, TestDataset, parse_query};
 
 use crate::BINARY;
 
@@ -101,14 +102,13 @@ impl ClusterDataset {
         Ok(commit)
     }
 
-    fn commit_replacement(&mut self, schema: &Schema, events: &[Event]) -> Result<()> {
-        let load_id = self.open_load_id.take().context("no replacement is open")?;
-        let (format, body) = self.encode_in_random_format(schema, events)?;
+    /// Stages `body` as the only slice of an open load, and commits that.
+    fn complete_load(&mut self, load_id: u64, (format, body): (Format, Vec<u8>), row_count: usize) -> Result<()> {
         let (client, name) = (&self.client, &self.name);
         let commit = self.runtime.block_on(async {
             let address = SliceAddress { part: 0, attempt: 0, slice_index: 0 };
             client.add_load_slice(name, load_id, address, format.content_type(), body.into()).await?;
-            let totals = FinishedPart { attempt: 0, slice_count: 1, event_count: events.len() as u64 };
+            let totals = FinishedPart { attempt: 0, slice_count: 1, event_count: row_count as u64 };
             client.finish_load_part(name, load_id, 0, totals).await?;
             client.commit_load(name, load_id, ConflictPolicy::KeepFirst.into()).await
         })?;
@@ -137,7 +137,14 @@ impl TestDataset for ClusterDataset {
             self.last_sequence = self.runtime.block_on(self.client.delete_events(&self.name, filter))?.sequence;
         }
         if let CommitKind::Replacement { .. } = kind {
-            return self.commit_replacement(schema, events);
+            let load_id = self.open_load_id.take().context("no replacement is open")?;
+            let body = self.encode_in_random_format(schema, events)?;
+            return self.complete_load(load_id, body, events.len());
+        }
+        if let CommitKind::Table(content) = kind {
+            let request = LoadRequest { table: Some(content.table.as_ref().into()), ..LoadRequest::default() };
+            let load_id = self.runtime.block_on(self.client.begin_load_with(&self.name, None, &request))?.load_id;
+            return self.complete_load(load_id, (Format::Ndjson, format_rows(&content).into()), content.rows.len());
         }
         if events.is_empty() {
             return Ok(());
@@ -172,7 +179,7 @@ impl TestDataset for ClusterDataset {
         let mut query: serde_json::Value = serde_json::from_str(json)?;
         query["min_snapshot"] = self.last_sequence.into();
         let body = self.runtime.block_on(self.client.query(&self.name, &query.to_string()))?;
-        let response = QueryResponse::from_json(Query::parse(json, schema)?.query_type(), &body)?;
+        let response = QueryResponse::from_json(parse_query(json, schema)?.query_type(), &body)?;
         let complete_until = response.get_complete_until();
         Ok((response.result, complete_until))
     }
