@@ -162,7 +162,7 @@ impl Scanner for AttributionScanner {
             && let Models { grouper, tables, journeys: None, .. } = &mut self.models
         {
             let touches = user.get_union(CONVERSION + 1..CONVERSION + 1 + self.tiers[0].lookbacks.len());
-            grouper.align_codes(touches, |left, right| {
+            grouper.align_direct_codes(touches, |left, right| {
                 tables.iter_mut().for_each(|(_, table)| table.swap_groups(left, right))
             });
         }

@@ -8,7 +8,7 @@ use super::heads::Heads;
 use crate::scan::{Cursor, Cursors, EventRef, NEVER, Source};
 
 /// A path that passes more rows is left to the general walk, which searches past repeats.
-const MAX_PASSED_ROWS: u32 = 96;
+const MAX_PASSED_ROWS: u32 = 32;
 
 pub(super) struct PlainWalk<'a, const IS_FORWARD: bool> {
     pub window: i64,

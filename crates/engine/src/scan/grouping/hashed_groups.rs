@@ -3,6 +3,7 @@
 //! The values of a group are packed into one 64-bit key. A number first gets a 32-bit id, and so does a key that has
 //! no room for the next value.
 
+use super::code_groups::CodeGroups;
 use super::key_table::KeyTable;
 use super::local_key::LocalKey;
 use crate::scan::events::source::FieldColumn;
@@ -17,6 +18,8 @@ pub(crate) struct HashedGroups {
     /// If so, the id of the number is the group, and `groups` stays empty.
     is_one_number: bool,
     groups: KeyTable,
+    /// Used if the only part is a text field.
+    code_groups: CodeGroups,
     keys: ChunkBuffer<u64>,
     ids: ChunkBuffer<u32>,
     numbers: [ChunkBuffer<i64>; 2],
@@ -57,8 +60,8 @@ impl HashedGroups {
             part.shortens_key = used_bit_count + part.bit_count > u64::BITS;
             used_bit_count = part.bit_count + if part.shortens_key { u32::BITS } else { used_bit_count };
         }
-        let (groups, keys, ids, numbers) = Default::default();
-        Self { parts, is_one_number, groups, keys, ids, numbers }
+        let (groups, code_groups, keys, ids, numbers) = Default::default();
+        Self { parts, is_one_number, groups, code_groups, keys, ids, numbers }
     }
 
     #[inline]
@@ -79,6 +82,12 @@ impl HashedGroups {
     /// Sets `groups` to the group of each event of `chunk`. If periods count, they are passed in `groups`.
     pub fn read_groups(&mut self, fields: &[FieldColumn], chunk: &Chunk, groups: &mut [u32]) {
         if let ([part], [field]) = (&mut self.parts[..], fields) {
+            if let FieldColumn::Text { codes, ids } = field
+                && self.code_groups.select_run(ids, chunk.len())
+            {
+                let intern_ids = |ids: &[u32], groups: &mut [u32]| self.groups.intern_keys(ids, u64::from, groups);
+                return self.code_groups.read_groups(ids, chunk.read_codes(codes, &mut self.ids), groups, intern_ids);
+            }
             let ids = part.read_ids(field, chunk, &mut self.ids, &mut self.numbers);
             return match self.is_one_number {
                 true => groups.copy_from_slice(ids),
@@ -129,7 +138,7 @@ impl HashedGroups {
 
     pub fn memory_bytes(&self) -> usize {
         let tables = self.parts.iter().flat_map(|part| [&part.prefixes, &part.numbers]).chain([&self.groups]);
-        tables.map(KeyTable::memory_bytes).sum()
+        tables.map(KeyTable::memory_bytes).sum::<usize>() + self.code_groups.memory_bytes()
     }
 }
 

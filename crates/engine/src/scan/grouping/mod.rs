@@ -1,5 +1,6 @@
 //! Assigns events to groups, and sums the counters of each group.
 
+mod code_groups;
 pub(super) mod code_order;
 pub(super) mod group_selector;
 pub(super) mod group_sums;
