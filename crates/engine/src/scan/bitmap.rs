@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use fearless_simd::{Level, dispatch};
 
-use crate::scan::simd::{OUTPUT_SLACK, deposit_bits, extract_bits, list_set_bits, vectorize};
+use crate::scan::simd::{
+    BLOCK_WORD_COUNT, OUTPUT_SLACK, deposit_bits, extract_bits, is_zero_block, list_set_bits, vectorize,
+};
 
 pub(crate) const WORD_BITS: usize = u64::BITS as usize;
 
@@ -42,6 +44,10 @@ impl Bitmap {
         Self { words }
     }
 
+    pub fn into_words(self) -> Vec<u64> {
+        self.words
+    }
+
     pub fn words(&self) -> &[u64] {
         &self.words
     }
@@ -72,12 +78,18 @@ impl Bitmap {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.words.iter().all(|word| *word == 0)
+        let (blocks, other_words) = self.words.as_chunks();
+        blocks.iter().all(is_zero_block) && other_words.iter().all(|word| *word == 0)
     }
 
     pub fn intersect(&mut self, other: &Self) {
         self.words.truncate(other.words.len());
         self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word &= other);
+    }
+
+    /// Returns the indexes that are also set in `words`.
+    pub fn select(&self, words: &[u64]) -> Self {
+        Self { words: self.words.iter().zip(words).map(|(word, other)| word & other).collect() }
     }
 
     pub fn subtract(&mut self, other: &Self) {
@@ -108,18 +120,23 @@ impl Bitmap {
     /// Returns the rank among `positions` of each index that is also one of those.
     pub fn extract(&self, positions: &[u64]) -> Self {
         let words = &self.words[..self.words.len().min(positions.len())];
-        let start = words.iter().position(|word| *word != 0).unwrap_or(words.len());
         let mut ranks = vec![0; words.len() + 1];
         let end_rank = dispatch!(Level::new(), simd => {
-            let (mut rank, mut pending_bits) = (count_bits(&positions[..start]), 0);
-            for (word, positions) in words[start..].iter().zip(&positions[start..]) {
-                let bits = u128::from(extract_bits(simd, *word, *positions)) << (rank % WORD_BITS) | pending_bits;
-                let next_rank = rank + positions.count_ones() as usize;
-                ranks[rank / WORD_BITS] = bits as u64;
-                pending_bits = bits >> (WORD_BITS * usize::from(next_rank / WORD_BITS > rank / WORD_BITS));
-                rank = next_rank;
+            let mut rank = 0;
+            for (words, positions) in words.chunks(BLOCK_WORD_COUNT).zip(positions.chunks(BLOCK_WORD_COUNT)) {
+                if let (Some(words), Some(positions)) = (words.as_array(), positions.as_array::<BLOCK_WORD_COUNT>())
+                    && is_zero_block(words)
+                {
+                    rank += count_bits(positions);
+                    continue;
+                }
+                for (word, positions) in words.iter().zip(positions) {
+                    let bits = u128::from(extract_bits(simd, *word, *positions)) << (rank % WORD_BITS);
+                    ranks[rank / WORD_BITS] |= bits as u64;
+                    ranks[rank / WORD_BITS + 1] = (bits >> WORD_BITS) as u64;
+                    rank += positions.count_ones() as usize;
+                }
             }
-            ranks[rank / WORD_BITS] = pending_bits as u64;
             rank
         });
         ranks.truncate(end_rank.div_ceil(WORD_BITS));
@@ -128,6 +145,9 @@ impl Bitmap {
 
     /// Returns those of `positions` whose rank is in the set. It is the inverse of [`Self::extract`].
     pub fn deposit(&self, positions: &[u64]) -> Self {
+        if self.is_empty() {
+            return Self::default();
+        }
         let get_word = |index: usize| u128::from(self.words.get(index).copied().unwrap_or(0));
         let mut words = vec![0; positions.len()];
         dispatch!(Level::new(), simd => {

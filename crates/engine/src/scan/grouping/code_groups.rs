@@ -63,7 +63,10 @@ impl CodeGroups {
             #[inline(always)]
             || {
                 for (block, start) in groups.chunks(64).zip((0..).step_by(64)) {
-                    let mut bits = block.iter().zip(0..).fold(0u64, |bits, (group, bit)| bits | u64::from(*group == UNKNOWN_GROUP) << bit);
+                    let mut bits = block
+                        .iter()
+                        .zip(0..)
+                        .fold(0u64, |bits, (group, bit)| bits | u64::from(*group == UNKNOWN_GROUP) << bit);
                     while bits != 0 {
                         new_indexes.push(start + bits.trailing_zeros());
                         bits &= bits - 1;
@@ -75,7 +78,11 @@ impl CodeGroups {
         new_codes.clear();
         for index in &*new_indexes {
             let code = codes[*index as usize];
-            crate::scan::WorkList::push_if(new_codes, std::mem::take(&mut known_groups[code as usize]) == UNKNOWN_GROUP, code);
+            crate::scan::WorkList::push_if(
+                new_codes,
+                std::mem::take(&mut known_groups[code as usize]) == UNKNOWN_GROUP,
+                code,
+            );
         }
         new_ids.clone_from(new_codes);
         code_map.translate_codes(new_ids);

@@ -2,6 +2,14 @@
 
 use fearless_simd::Simd;
 
+/// A sparse bitmap is skipped this many words at a time.
+pub(crate) const BLOCK_WORD_COUNT: usize = 8;
+
+#[inline(always)]
+pub(crate) fn is_zero_block(words: &[u64; BLOCK_WORD_COUNT]) -> bool {
+    words.iter().fold(0, |bits, word| bits | word) == 0
+}
+
 /// Returns the bits of `bits` at the set bits of `positions`, packed into the low bits.
 #[inline(always)]
 pub(crate) fn extract_bits<S: Simd>(_simd: S, bits: u64, positions: u64) -> u64 {

@@ -8,7 +8,7 @@ mod unpack;
 
 use fearless_simd::{Level, dispatch};
 
-pub(crate) use self::bits::{deposit_bits, extract_bits};
+pub(crate) use self::bits::{BLOCK_WORD_COUNT, deposit_bits, extract_bits, is_zero_block};
 pub(crate) use self::cache::{
     MAX_CACHED_TABLE_BYTES, prefetch_address, prefetch_elements, prefetch_row, prefetch_rows,
 };

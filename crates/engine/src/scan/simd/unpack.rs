@@ -6,7 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u32x16, u64x8};
 use userseq_storage::PackedColumn;
 
-use super::prefetch_address;
+use super::{BLOCK_WORD_COUNT, is_zero_block, prefetch_address};
 
 /// Kernels write whole vectors, so an output needs this many elements beyond the rows asked for.
 pub(crate) const OUTPUT_SLACK: usize = 16;
@@ -248,7 +248,13 @@ pub(crate) fn list_set_bits(words: &[u64], first_index: u32, output: &mut [u32])
     const SPARSE_BIT_COUNT: usize = 4;
     dispatch!(Level::new(), simd => {
         let mut len = 0;
-        for (&(mut word), start) in words.iter().zip((first_index..).step_by(u64::BITS as usize)) {
+        let mut word_index = 0;
+        while let Some(&(mut word)) = words.get(word_index) {
+            if word_index % BLOCK_WORD_COUNT == 0 && words[word_index..].first_chunk().is_some_and(is_zero_block) {
+                word_index += BLOCK_WORD_COUNT;
+                continue;
+            }
+            let start = first_index + word_index as u32 * u64::BITS;
             let count = word.count_ones() as usize;
             if count <= SPARSE_BIT_COUNT {
                 for index in &mut output[len..][..SPARSE_BIT_COUNT] {
@@ -261,7 +267,7 @@ pub(crate) fn list_set_bits(words: &[u64], first_index: u32, output: &mut [u32])
                     indexes
                 });
             }
-            len += count;
+            (len, word_index) = (len + count, word_index + 1);
         }
         len
     })

@@ -45,13 +45,13 @@ impl UserSet<'_> {
     ) -> Result<Candidates, StorageError> {
         let mut users = Candidates::default();
         for bound in &self.sources.selections[selection_index] {
-            let entries = self.select_entries(bound)?;
             if bound.has_match_in_each_entry && bound.source.is_within(times) {
-                let numbers = self.find_users(bound, &entries)?;
+                let numbers = self.select_users(bound);
                 users.certain.unite(numbers.clone());
                 users.possible.unite(numbers);
             } else {
-                let Candidates { certain, possible } = self.classify_entries(bound, &entries, times)?;
+                let Candidates { certain, possible } =
+                    self.classify_entries(bound, &self.select_entries(bound)?, times)?;
                 users.certain.unite(self.find_users(bound, &certain)?);
                 users.possible.unite(self.find_users(bound, &possible)?);
             }
@@ -66,17 +66,17 @@ impl UserSet<'_> {
         entries: &Bitmap,
         times: &Range<Timestamp>,
     ) -> Result<Candidates, StorageError> {
-        let (section, is_unfiltered) = (bound.source.section, bound.source.test.accepts_all());
+        let is_unfiltered = bound.source.test.accepts_all();
         let [mut certain, mut possible] = [(); 2].map(|()| vec![0; entries.words().len()]);
         self.chunk.borrow_mut().visit_chunks(entries, |chunk| {
             let (mut first_matches, mut may_match) = ([is_unfiltered; CHUNK_LEN], [true; CHUNK_LEN]);
             let mut has_match = [bound.has_match_in_each_entry; CHUNK_LEN];
             if !bound.has_match_in_each_entry {
-                chunk.read_offsets(section)?;
+                chunk.read_offsets(bound);
                 chunk.probe_matches(bound, [&mut first_matches, &mut has_match, &mut may_match]);
             }
             if !bound.source.is_within(times) {
-                chunk.read_times(section)?;
+                chunk.read_times(bound);
                 let (first_times, last_times) = (&chunk.first_times, &chunk.last_times);
                 simd::vectorize(
                     #[inline(always)]

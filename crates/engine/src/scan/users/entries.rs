@@ -5,7 +5,7 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u8x64};
 use userseq_model::Timestamp;
-use userseq_storage::{PackedColumn, Section, StorageError};
+use userseq_storage::{PackedColumn, StorageError};
 
 use super::sources::BoundSource;
 use crate::scan::bitmap::{Bitmap, WORD_BITS};
@@ -111,39 +111,36 @@ impl EntryChunk {
         self.len * SINGLE_VALUE_COST >= self.span.len()
     }
 
-    pub fn read_offsets(&mut self, section: Section) -> Result<(), StorageError> {
+    pub fn read_offsets(&mut self, bound: &BoundSource) {
         let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
-        let offsets = section.user_offsets()?;
-        reader.read_numbers(&offsets, 0, &mut self.row_starts);
-        reader.read_numbers(&offsets, 1, &mut self.row_ends);
-        Ok(())
+        let offsets = &bound.row_offsets;
+        reader.read_numbers(offsets, 0, &mut self.row_starts);
+        reader.read_numbers(offsets, 1, &mut self.row_ends);
     }
 
-    pub fn read_times(&mut self, section: Section) -> Result<(), StorageError> {
+    pub fn read_times(&mut self, bound: &BoundSource) {
         let reader = ColumnReader::new(&self.span, &self.mask, &self.entries[..self.len]);
-        reader.read_times(&section.first_timestamps()?, &mut self.first_times);
-        reader.read_times(&section.last_timestamps()?, &mut self.last_times);
-        Ok(())
+        let [first_times, last_times] = &bound.outer_times;
+        reader.read_times(first_times, &mut self.first_times);
+        reader.read_times(last_times, &mut self.last_times);
     }
 
     /// Reads the rows and the times of the entries, and drops those that lie outside `times`.
     #[inline]
-    pub fn read_rows(&mut self, bound: &BoundSource, times: &Range<Timestamp>) -> Result<(), StorageError> {
-        let section = bound.source.section;
+    pub fn read_rows(&mut self, bound: &BoundSource, times: &Range<Timestamp>) {
         if !self.is_dense() {
-            for column in [section.user_offsets()?, section.first_timestamps()?, section.last_timestamps()?] {
-                self.entries[..self.len].iter().for_each(|entry| simd::prefetch_row(&column, *entry as usize));
+            for column in bound.outer_times.iter().chain([&bound.row_offsets]) {
+                self.entries[..self.len].iter().for_each(|entry| simd::prefetch_row(column, *entry as usize));
             }
         }
-        self.read_offsets(section)?;
-        self.read_times(section)?;
+        self.read_offsets(bound);
+        self.read_times(bound);
         if !bound.source.is_within(times) {
             let Self { indexes, first_times, last_times, .. } = self;
             indexes.update_and_retain(|&mut index| {
                 (first_times[usize::from(index)] < times.end) & (last_times[usize::from(index)] >= times.start)
             });
         }
-        Ok(())
     }
 
     #[inline(always)]

@@ -73,7 +73,7 @@ pub(super) fn number_users(
     let mut new_users = NewUsers { numbers: HashTable::new(), next_number: user_count as u32 };
     for (unit_block, block_index) in other_blocks.iter().zip(1..) {
         let (block, index_range) = (&unit_block.block, find_users(unit_block)?);
-        let mut needed_indexes = sources.find_users_with_entries(block_index)?;
+        let mut needed_indexes = sources.find_users_with_entries(block_index);
         needed_indexes.intersect(&Bitmap::from_range(index_range.clone()));
         let (needed_indexes, mut numbers) = (needed_indexes.list_indexes(), vec![0; index_range.len()]);
         let mut ranks = Vec::new();

@@ -48,21 +48,21 @@ impl<'a> UserSet<'a> {
         let (bound_sources, mut other_users) = (&self.sources.selections[selection_index], Bitmap::default());
         let is_main = |bound: &&BoundSource| std::ptr::eq(&bound.source, source);
         for bound in bound_sources.iter().filter(|bound| !is_main(bound)) {
-            other_users.unite(self.find_users(bound, &self.select_entries(bound)?)?);
+            other_users.unite(self.select_users(bound));
         }
         self.members.subtract(&other_users);
         let bound = bound_sources.iter().find(is_main).expect("the source is one of the selection");
         let entries = self.select_entries(bound)?;
         let (mut other_entries, is_within) = (vec![0; entries.words().len()], source.is_within(times));
         self.chunk.borrow_mut().visit_chunks(&entries, |chunk| {
-            chunk.read_offsets(source.section)?;
+            chunk.read_offsets(bound);
             if !is_within || max_row_count < source.section.row_count() {
                 let mut is_other: [bool; CHUNK_LEN] = std::array::from_fn(|index| {
                     chunk.row_ends[index].wrapping_sub(chunk.row_starts[index]) as usize > max_row_count
                 });
                 let mut is_dropped = is_other;
                 if !is_within {
-                    chunk.read_times(source.section)?;
+                    chunk.read_times(bound);
                     for index in 0..chunk.len {
                         let (first_time, last_time) = (chunk.first_times[index], chunk.last_times[index]);
                         is_dropped[index] |= (first_time < times.start) | (last_time >= times.end);

@@ -1,5 +1,6 @@
 //! Binds the selections of a plan to the sections of a unit.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use userseq_model::HashRange;
@@ -8,7 +9,7 @@ use userseq_storage::{Block, PackedColumn, RunReader, StorageError};
 use super::user_set::BATCH_USER_COUNT;
 use crate::scan::Plan;
 use crate::scan::bitmap::Bitmap;
-use crate::scan::conditions::matcher::{EntryMask, SectionInput};
+use crate::scan::conditions::matcher::SectionInput;
 use crate::scan::driver::unit::Unit;
 use crate::scan::events::source::{SectionContext, Source};
 use crate::{ScanControl, ScanError};
@@ -29,8 +30,8 @@ pub(super) struct UnitBlock<'a> {
 
 pub(super) struct BoundSource<'a> {
     pub source: Source<'a>,
-    /// The source is valid only for these entries. The others have no match.
-    pub entries: EntryMask,
+    /// The source is valid only for the entries of these users of the block. The others have no match.
+    pub users: Cow<'a, [u64]>,
     /// The number of those entries.
     pub entry_count: usize,
     /// Whether each of them has a visible row that passes the test.
@@ -39,6 +40,10 @@ pub(super) struct BoundSource<'a> {
     pub unmasked: Option<(PackedColumn<'a>, Source<'a>)>,
     /// An index into [`UnitSources::blocks`].
     pub block_index: usize,
+    /// The first row of each entry, followed by the row count.
+    pub row_offsets: PackedColumn<'a>,
+    /// The first and the last timestamp of each entry.
+    pub outer_times: [PackedColumn<'a>; 2],
 }
 
 impl<'a> UnitSources<'a> {
@@ -76,10 +81,15 @@ impl<'a> UnitSources<'a> {
                         None => (source, None),
                     };
                     let entry_count = entries.as_ref().map_or(section.entry_count(), Bitmap::count_indexes);
+                    let all_users = section.user_bitmap()?;
+                    let users =
+                        entries.map_or(all_users.into(), |entries| entries.deposit(all_users).into_words().into());
                     let has_match_in_each_entry = has_matches && unmasked.is_none();
                     bound_sources.push(BoundSource {
                         source,
-                        entries,
+                        users,
+                        row_offsets: section.user_offsets()?,
+                        outer_times: [section.first_timestamps()?, section.last_timestamps()?],
                         entry_count,
                         has_match_in_each_entry,
                         unmasked,
@@ -102,15 +112,10 @@ impl<'a> UnitSources<'a> {
     }
 
     /// Returns the indexes of those users of the block `block_index` for whose entries some source is valid.
-    pub(super) fn find_users_with_entries(&self, block_index: usize) -> Result<Bitmap, StorageError> {
+    pub(super) fn find_users_with_entries(&self, block_index: usize) -> Bitmap {
         let mut users = Bitmap::default();
-        for BoundSource { source, entries, .. } in self.iter_block_sources(block_index) {
-            let positions = source.section.user_bitmap()?;
-            users.unite(
-                entries.as_ref().map_or_else(|| positions.to_vec().into(), |entries| entries.deposit(positions)),
-            );
-        }
-        Ok(users)
+        self.iter_block_sources(block_index).for_each(|bound| users.unite(bound.users.to_vec().into()));
+        users
     }
 
     /// Counts the users of the blocks, each once per block.

@@ -55,7 +55,7 @@ impl UserSet<'_> {
         self.visit_entries(selection_index, |bound, chunk| {
             let (is_unfiltered, counts) = (bound.source.test.accepts_all(), &mut counts[..]);
             ranks.replace_indexes(&mut chunk.users[..chunk.len]);
-            chunk.read_rows(bound, times)?;
+            chunk.read_rows(bound, times);
             if is_unfiltered || chunk.count_matches(bound) {
                 let mut indexes = std::mem::take(&mut chunk.indexes);
                 indexes.update_and_retain(|&mut index| {

@@ -85,10 +85,17 @@ impl<'a> UserSet<'a> {
 
     /// Returns the entries of the members for which `bound` is valid.
     pub(super) fn select_entries(&self, bound: &BoundSource) -> Result<Bitmap, StorageError> {
-        let block_users = self.blocks[bound.block_index].find_indexes(&self.members);
-        let mut entries = block_users.extract(bound.source.section.user_bitmap()?);
-        bound.entries.iter().for_each(|valid_entries| entries.intersect(valid_entries));
-        Ok(entries)
+        Ok(self.select_block_users(bound).extract(bound.source.section.user_bitmap()?))
+    }
+
+    /// Returns the indexes in its block of the members for whom `bound` is valid.
+    fn select_block_users(&self, bound: &BoundSource) -> Bitmap {
+        self.blocks[bound.block_index].find_indexes(&self.members).select(&bound.users)
+    }
+
+    /// Returns the numbers of the members for whom `bound` is valid.
+    pub(super) fn select_users(&self, bound: &BoundSource) -> Bitmap {
+        self.blocks[bound.block_index].find_numbers(self.select_block_users(bound))
     }
 
     /// Returns the numbers of the users of `entries`, which are members' entries of `bound`.
@@ -105,11 +112,12 @@ impl<'a> UserSet<'a> {
         mut visit: impl FnMut(&'a BoundSource<'a>, &mut EntryChunk) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         for bound in self.sources.selections[selection_index].iter().rev() {
-            let entries = self.select_entries(bound)?;
-            if entries.is_empty() {
+            let block_users = self.select_block_users(bound);
+            if block_users.is_empty() {
                 continue;
             }
-            let mut numbers = entries.deposit(bound.source.section.user_bitmap()?).list_indexes();
+            let (entries, mut numbers) =
+                (block_users.extract(bound.source.section.user_bitmap()?), block_users.list_indexes());
             self.blocks[bound.block_index].replace_indexes(&mut numbers);
             let mut numbers = &numbers[..];
             self.chunk.borrow_mut().visit_chunks(&entries, |chunk| {
@@ -152,7 +160,7 @@ impl<'a> UserSet<'a> {
             let mut cursors = Cursors::new(member_count, capacity);
             self.visit_entries(selection_index, |bound, chunk| {
                 ranks.replace_indexes(&mut chunk.users[..chunk.len]);
-                chunk.read_rows(bound, self.get_times(selection_index))?;
+                chunk.read_rows(bound, self.get_times(selection_index));
                 if !bound.source.test.accepts_all() {
                     chunk.count_matches(bound);
                 }
