@@ -11,7 +11,8 @@ use userseq_model::{HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 
 use crate::Node;
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::multicast::{Multicast, Outcomes, call_storing_nodes};
 
 /// What one range of one dataset lacks and cannot obtain from the log.
@@ -81,7 +82,7 @@ fn find_losses(state: &CatalogState, reports: Outcomes<ListDeficits>) -> Result<
             let (commits, _) = deficit
                 .filter(|(_, reporters)| partition.replicas.iter().all(|node_id| reporters.contains(node_id)))
                 .ok_or_else(|| {
-                    create_unavailable_error(format!("a replica of hash range {} is starting", partition.range))
+                    ClusterError::TooFewNodes(format!("a replica of hash range {} is starting", partition.range))
                 })?;
             match losses.last_mut() {
                 _ if count_commits(&commits) == 0 => {}

@@ -7,7 +7,7 @@ use userseq_catalog::{CatalogState, Sequence};
 use userseq_model::{Error, ErrorCode, HashRange, Result};
 
 use crate::Node;
-use crate::context::create_unavailable_error;
+use crate::error::ClusterError;
 use crate::multicast::call_storing_nodes;
 use crate::replica::CompactDataset;
 
@@ -25,7 +25,10 @@ impl Node {
         // A hash without a compacted replica lies at the start of the hash space or right after a compacted range.
         let range_starts = ranges.iter().filter_map(|range| range.last.checked_add(1));
         let Some(hash) = range_starts.chain([0]).find(|hash| !is_compacted(*hash)) else { return Ok(()) };
-        let failure = results.into_values().find_map(Result::err).unwrap_or(create_unavailable_error("none is up"));
+        let failure = results
+            .into_values()
+            .find_map(Result::err)
+            .unwrap_or(ClusterError::TooFewNodes("none is up".to_owned()).into());
         Err(failure.with_context(format!("no replica of hash {hash:016x} was compacted")))
     }
 
@@ -33,7 +36,7 @@ impl Node {
         let find_outcome = |state: Arc<CatalogState>| match state.count_unavailable_partitions() {
             _ if state.published.sequence >= sequence => Some(Ok(())),
             0 => None,
-            count => Some(Err(create_unavailable_error(format!("{count} partitions have no live replica")))),
+            count => Some(Err(ClusterError::TooFewNodes(format!("{count} partitions have no live replica")).into())),
         };
         let outcome =
             tokio::time::timeout(self.context.settings().bulk_rpc_timeout, self.context.wait_for(find_outcome));

@@ -17,6 +17,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Environment, JobPriority, NodeId, Request, Rpc};
 use userseq_storage::{Disk, StorageError, WithPath};
 
+use crate::error::ClusterError;
 use crate::space::DiskSpace;
 use crate::{NodeConfig, Settings};
 
@@ -123,7 +124,7 @@ impl Context {
     {
         let state = self.catalog.get_state();
         let peer = state.get_peer(node_id).cloned();
-        let peer = peer.ok_or_else(|| create_unavailable_error(format!("node {node_id} is not a member")))?;
+        let peer = peer.ok_or(ClusterError::NotMember(node_id))?;
         let was_up = state.is_up(node_id);
         drop(state);
         let response = tokio::select! {
@@ -135,7 +136,7 @@ impl Context {
         if matches!(response, Ok(Ok(_))) {
             self.successful_calls.lock().insert(node_id, Instant::now());
         }
-        response.map_err(|reason| create_unavailable_error(format!("{peer} did not answer: {reason}")))?
+        response.map_err(|reason| ClusterError::NoAnswer { peer, reason })?
     }
 
     /// Returns when a call to `node_id` last succeeded.
@@ -177,7 +178,8 @@ impl Context {
     pub fn check_in_service(&self) -> Result<()> {
         match self.catalog.get_out_of_service_reason() {
             Some(reason) => {
-                Err(create_unavailable_error(format!("{} is out of service: {reason}", self.rpc.address())))
+                Err(ClusterError::OutOfService { address: self.rpc.address().to_owned(), reason: reason.to_string() }
+                    .into())
             }
             None => Ok(()),
         }
@@ -221,12 +223,4 @@ pub(crate) async fn wait_for<T>(changes: &Notify, mut find: impl FnMut() -> Opti
         }
         change.await;
     }
-}
-
-pub(crate) fn create_unavailable_error(message: impl Into<String>) -> Error {
-    Error::new(ErrorCode::PartitionUnavailable, message)
-}
-
-pub(crate) fn create_shutdown_error() -> Error {
-    create_unavailable_error("the node shut down")
 }

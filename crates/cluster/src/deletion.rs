@@ -15,7 +15,7 @@ use userseq_model::{DeletionFilter, Error, Result};
 use userseq_runtime::{Peer, Request};
 
 use crate::Node;
-use crate::context::create_unavailable_error;
+use crate::error::ClusterError;
 use crate::multicast::{Multicast, call_nodes, call_storing_nodes, register_relay};
 use crate::replica::{PrepareDeletion, find_unpurged_files};
 
@@ -103,8 +103,9 @@ impl Node {
         let mut outcomes =
             call_nodes(&self.context, members().map(|peer| peer.id).collect(), CheckPurge { sequence }).await;
         let describe_node = |peer: &Peer| {
-            let outcome =
-                outcomes.remove(&peer.id).unwrap_or_else(|| Err(create_unavailable_error("it was not asked")));
+            let outcome = outcomes
+                .remove(&peer.id)
+                .unwrap_or_else(|| Err(ClusterError::TooFewNodes("it was not asked".to_owned()).into()));
             let reason = outcome.unwrap_or_else(|error| Some(error.message))?;
             Some(UnpurgedNode { address: peer.address.clone(), reason })
         };

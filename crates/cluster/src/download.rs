@@ -13,7 +13,8 @@ use userseq_model::Result;
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::DiskReader;
 
-use crate::context::{Context, create_shutdown_error, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 
 /// The number of chunk requests that one download has in flight.
 const PIPELINE_DEPTH: usize = 4;
@@ -84,10 +85,10 @@ impl FileServer {
             pinned.last_read_time = Instant::now();
             pinned.files.get(file_index).cloned()
         });
-        let file = file.ok_or_else(|| create_unavailable_error(format!("download {file_set_id} has expired")))?;
+        let file = file.ok_or(ClusterError::DownloadExpired(file_set_id))?;
         let range = offset..file.byte_count().min(offset.saturating_add(max_byte_count));
         let chunk = self.context.environment().run_blocking(move || file.read_range(range)).await;
-        chunk.map_err(|error| create_unavailable_error(format!("download {file_set_id} cannot be read: {error}")))
+        chunk.map_err(|error| ClusterError::DownloadUnreadable(file_set_id, error).into())
     }
 
     async fn expire_file_sets(self: Arc<Self>) {
@@ -129,7 +130,7 @@ impl Download {
             let request = ReadChunk { file_set_id: self.file_set.id, file_index, offset, max_byte_count };
             // A task of its own keeps the request moving while the consumer writes an earlier chunk.
             let task = self.context.environment().spawn(async move { context.call(source, &request, timeout).await });
-            async move { task.abort_on_drop().await.map_err(|_| create_shutdown_error())? }
+            async move { task.abort_on_drop().await.map_err(|_| ClusterError::Shutdown)? }
         };
         stream::iter(offsets).map(read_chunk).buffered(PIPELINE_DEPTH)
     }

@@ -16,8 +16,9 @@ use userseq_runtime::{NodeId, Request, Task, frame};
 use userseq_storage::{Snapshot, StorageError};
 
 use crate::Node;
-use crate::context::{Context, create_shutdown_error, create_unavailable_error};
+use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
+use crate::error::ClusterError;
 use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
 
@@ -121,7 +122,7 @@ impl Export {
     /// Waits until a batch is buffered or the last page is read.
     async fn fill_buffer(&mut self) -> Result<()> {
         while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
-            let page = task.await.unwrap_or_else(|_| Err(create_shutdown_error()));
+            let page = task.await.unwrap_or_else(|_| Err(ClusterError::Shutdown.into()));
             let next_hash = page.as_ref().map_or(Some(*first_hash), |(last_hash, _)| last_hash.checked_add(1));
             self.next_page =
                 next_hash.filter(|hash| *hash <= self.reader.last_hash).map(|hash| self.reader.start_page(hash));
@@ -173,7 +174,7 @@ impl PageReader {
         let partition = &state.placement.find_partitions(HashRange::new(first_hash, first_hash))[0];
         let range = HashRange::new(first_hash, partition.range.last.min(self.last_hash));
         let own_id = Some(self.context.node_id()).filter(|own_id| partition.replicas.contains(own_id));
-        let mut failure = create_unavailable_error("it has no replica");
+        let mut failure = Error::from(ClusterError::TooFewNodes("it has no replica".to_owned()));
         for node_id in own_id.into_iter().chain(self.context.order_peers(&state, partition.replicas.iter().copied())) {
             match self.read_page_from(node_id, range).await {
                 Ok(page) => return Ok(page),

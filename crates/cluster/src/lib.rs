@@ -19,6 +19,7 @@ mod config;
 mod context;
 mod deletion;
 mod download;
+mod error;
 mod export;
 mod load;
 mod log;

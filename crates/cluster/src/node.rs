@@ -11,8 +11,9 @@ use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result
 use userseq_runtime::{Rpc, Traffic};
 use userseq_storage::{CacheStatistics, Disk, StoreStatistics};
 
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
 use crate::download::{FileServer, Throttle};
+use crate::error::ClusterError;
 use crate::export::ExportService;
 use crate::load::StagedLoads;
 use crate::log::{AppendBatch, IngestTicket, Log};
@@ -88,7 +89,7 @@ impl Node {
         self.catalog().check_ready()?;
         self.context.check_in_service()?;
         if !self.replicas.is_started() {
-            return Err(create_unavailable_error("the node is opening its stores"));
+            return Err(ClusterError::Starting.into());
         }
         Ok(())
     }

@@ -12,7 +12,8 @@ use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::{Request, Task};
 
 use crate::Node;
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::multicast::{Multicast, call_storing_nodes, register_relay};
 use crate::replica::Replicas;
 
@@ -106,7 +107,7 @@ impl Node {
         let outcomes = call_storing_nodes(&self.context, request).await;
         outcomes.values().flatten().flatten().copied().next().ok_or_else(|| {
             if outcomes.is_empty() || outcomes.values().any(Result::is_err) {
-                return create_unavailable_error(format!("no reachable node has pin {pin_id}"));
+                return ClusterError::MissingData(format!("no reachable node has pin {pin_id}")).into();
             }
             Error::new(
                 ErrorCode::SnapshotExpired,

@@ -11,7 +11,7 @@ use userseq_model::{
 };
 use userseq_storage::Slice;
 
-use crate::context::create_unavailable_error;
+use crate::error::ClusterError;
 use crate::query::UserListing;
 use crate::{CommitOptions, LoadHandle, LoadReceipt, Node, SliceAddress};
 
@@ -129,8 +129,7 @@ impl Node {
         let min_sequence = sequence.unwrap_or(self.catalog().get_state().last_sequence);
         let publication = self.catalog().wait_until(|state| state.published.sequence >= min_sequence);
         let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await;
-        let state =
-            state.map_err(|_| create_unavailable_error(format!("sequence {min_sequence} is not visible yet")))?;
+        let state = state.map_err(|_| ClusterError::ReplicaBehind(min_sequence))?;
         let sequence = sequence.unwrap_or(state.published.sequence);
         Ok((state.list_tables(dataset_id, sequence), sequence))
     }

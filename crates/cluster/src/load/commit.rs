@@ -16,7 +16,8 @@ use userseq_model::{
 };
 
 use super::{CommitOptions, LoadReceipt};
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::load::FetchError;
 use crate::multicast::{Outcomes, call_storing_nodes};
 use crate::replica::PollLoad;
@@ -166,7 +167,7 @@ fn assess_partition(state: &CatalogState, partition: &Partition, polls: &Polls) 
     let error = match failure {
         Some(FetchError::Failed(error)) => error,
         Some(error) => Error::invalid_request(format!("{error}; abort the load and send it again")),
-        None => create_unavailable_error("too few of its replicas are up"),
+        None => ClusterError::TooFewNodes("too few of its replicas are up".to_owned()).into(),
     };
     Err(error.with_context(format!("hash range {} cannot prepare the load", partition.range)))
 }

@@ -16,7 +16,8 @@ use userseq_storage::{Slice, StorageError};
 
 use super::SliceAddress;
 use super::staged::{RowSet, StageRows, StagedLoads};
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::multicast::call_targets;
 use crate::widening::widen_dataset;
 
@@ -134,7 +135,8 @@ fn check_copies(state: &CatalogState, partition: &Partition, results: &BTreeMap<
         return Ok(());
     }
     let failure = outcomes().find_map(|outcome| outcome.clone().err());
-    let failure = failure.unwrap_or_else(|| create_unavailable_error("too few of its replicas are up"));
+    let failure =
+        failure.unwrap_or_else(|| ClusterError::TooFewNodes("too few of its replicas are up".to_owned()).into());
     let range = partition.range;
     Err(failure
         .with_context(format!("hash range {range} was staged on {copy_count} of {min_copy_count} required nodes")))

@@ -14,7 +14,8 @@ use userseq_model::{Error, Result};
 use userseq_runtime::{Cancelled, Task};
 
 use super::admission::Permit;
-use crate::context::{Context, create_shutdown_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 
 pub(super) type Reply = oneshot::Sender<Result<Sequence>>;
 
@@ -55,7 +56,7 @@ struct Group {
 
 impl Group {
     fn add(&mut self, pending: PendingSegment, outcome: Result<Result<NewSegment>, Cancelled>) {
-        match outcome.unwrap_or_else(|_| Err(create_shutdown_error())) {
+        match outcome.unwrap_or_else(|_| Err(ClusterError::Shutdown.into())) {
             Ok(segment) => {
                 self.segments.push(segment);
                 self.replies.extend(pending.replies);

@@ -14,7 +14,8 @@ use userseq_catalog::{CatalogState, Lifecycle, Member, Partition, Placement, REP
 use userseq_model::{Error, ErrorCode, Result};
 use userseq_runtime::NodeId;
 
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::slices::{SliceFiles, WriteFile};
 
 /// The number of nodes beyond [`REPLICA_COUNT`] that a segment is offered to.
@@ -123,7 +124,7 @@ impl<'a> Replication<'a> {
             awaited_nodes: Vec::new(),
             overdue_nodes: Vec::new(),
             holders: Vec::new(),
-            failure: create_unavailable_error("too few nodes are up"),
+            failure: ClusterError::TooFewNodes("too few nodes are up".to_owned()).into(),
         }
     }
 

@@ -21,7 +21,8 @@ use super::parts::{Part, RangeSet, iter_references};
 use super::relay::Relay;
 use super::sources::{ReadClass, SegmentSources};
 use super::steps::{LiveStep, Step, get_read_byte_limit, plan_step};
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::slices::SliceFiles;
 
 /// The number of newest epochs that are read through relays.
@@ -111,7 +112,9 @@ impl LogReader {
             let Windows { in_use, retained } = &mut *self.windows.lock();
             in_use.retain(|other| other.as_ptr() != Arc::as_ptr(&window));
             retained.retain(|other| !Arc::ptr_eq(other, &window));
-            return Err(create_unavailable_error(format!("no holder returned segment {number} of lease {lease_id}")));
+            return Err(
+                ClusterError::MissingData(format!("no holder returned segment {number} of lease {lease_id}")).into()
+            );
         }
         cursor.window = Some(window);
         Ok(parts.flat_map(|part| part.inputs.iter().cloned()).collect())

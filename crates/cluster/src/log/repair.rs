@@ -17,8 +17,9 @@ use userseq_model::Result;
 use userseq_runtime::NodeId;
 
 use super::holders::{list_candidates, take_next_holder};
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
 use crate::download::Throttle;
+use crate::error::ClusterError;
 use crate::slices::{FileKey, ReadFile, SliceFiles, WriteFile};
 
 const CONCURRENT_COPY_COUNT: usize = 8;
@@ -78,7 +79,7 @@ impl Repairer {
                 return self.files.write(key, content).await;
             }
         }
-        Err(create_unavailable_error(format!("no holder returned {key}")))
+        Err(ClusterError::MissingData(format!("no holder returned {key}")).into())
     }
 
     /// Returns the segments that this node must re-replicate now, those with the fewest live copies first.

@@ -22,7 +22,8 @@ use super::admission::Permit;
 use super::committer::{Committer, PendingSegment, Reply};
 use super::holders::replicate_segment;
 use super::plan::WritePlan;
-use crate::context::{Context, create_shutdown_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::slices::{FileKey, RangeSlice, SliceFiles, WriteFile, encode_file};
 
 /// The fewest segments that one writer sorts and replicates at a time.
@@ -68,7 +69,7 @@ impl Writer {
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the batch and with it `reply` are dropped.
         let _ = self.queue.send(QueuedBatch { dataset_id, inputs, event_count, key, offsets, reply, permit });
-        receiver.await.map_err(|_| create_shutdown_error())?
+        receiver.await.map_err(|_| ClusterError::Shutdown)?
     }
 }
 

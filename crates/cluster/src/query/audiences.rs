@@ -16,7 +16,7 @@ use super::Coordinator;
 use super::plan::Share;
 use super::protocol::Round;
 use super::scan_slots::Priority;
-use crate::context::create_unavailable_error;
+use crate::error::ClusterError;
 use crate::pins::PinGuard;
 
 /// The users of the dataset in one page. Finding those behind a cell runs the analysis on each of them.
@@ -78,7 +78,7 @@ impl UserListing {
             let replicas = Vec::from_iter(partition.replicas.iter().filter(|node_id| state.is_up(**node_id)));
             let replica = replicas.get(page as usize % replicas.len().max(1));
             let node_id =
-                **replica.ok_or_else(|| create_unavailable_error(format!("hash range {range} has no replica")))?;
+                **replica.ok_or_else(|| ClusterError::TooFewNodes(format!("hash range {range} has no replica")))?;
             let ranges = Vec::from_iter(partition.range.intersect(range));
             Ok(Share { node_id, ranges, is_divisible: false, has_heavy_user: false })
         });

@@ -17,7 +17,8 @@ use userseq_model::{Error, ErrorCode, HashRange, Result, Table};
 use userseq_storage::Snapshot;
 
 use super::protocol::Failure;
-use crate::context::{Context, create_shutdown_error, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::export::Export;
 use crate::replica::Replicas;
 
@@ -94,14 +95,14 @@ impl TableReader {
         fetch.await.map_err(|error| match error.with_context(format!("table {:?}", table.name)) {
             error if error.code == ErrorCode::TooLarge => Failure::Final(error),
             error if error.code == ErrorCode::Overloaded => Failure::Node(error),
-            error => Failure::Node(create_unavailable_error(error.message)),
+            error => Failure::Node(ClusterError::MissingData(error.message).into()),
         })
     }
 
     fn start_fetch(&self, table: Arc<Table>, sequence: Sequence) -> Fetch {
         let fetch = fetch_table(self.context.clone(), table, sequence, self.memory.clone());
         let task = self.context.environment().spawn(fetch);
-        async move { task.await.unwrap_or_else(|_| Err(create_shutdown_error())) }.boxed().shared()
+        async move { task.await.unwrap_or_else(|_| Err(ClusterError::Shutdown.into())) }.boxed().shared()
     }
 
     /// Keeps the most recently used table that is still needed, and others within a quarter of the queries' memory.

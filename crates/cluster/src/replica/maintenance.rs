@@ -20,7 +20,8 @@ use super::expiry::ExpiryPreparer;
 use super::purge::purge_store;
 use super::state::{Interruption, OpenStore, Replica};
 use super::swap::Rewriter;
-use crate::context::{Context, create_unavailable_error, wait_for};
+use crate::context::{Context, wait_for};
+use crate::error::ClusterError;
 use crate::multicast::{Multicast, register_relay};
 
 /// The timeout of one node's part of a compaction, whose duration grows with its data.
@@ -196,8 +197,7 @@ impl Maintenance {
         let stores =
             timeout(self.context.settings().bulk_rpc_timeout, wait_for(&self.replicas.changes, list_current_stores))
                 .await;
-        let stores =
-            stores.map_err(|_| create_unavailable_error(format!("a replica has not applied sequence {sequence}")))?;
+        let stores = stores.map_err(|_| ClusterError::ReplicaBehind(sequence))?;
         try_join_all(stores.iter().map(|(replica, store)| self.compact_store(replica, store))).await
     }
 

@@ -16,7 +16,8 @@ use userseq_storage::{PreparedLoad, StorageError};
 
 use super::Replicas;
 use super::state::{Interruption, OpenStore, Preparation, PreparationSummary, Replica};
-use crate::context::{Context, create_unavailable_error, wait_for};
+use crate::context::{Context, wait_for};
+use crate::error::ClusterError;
 use crate::load::{FetchError, Selection, StagedLoads};
 use crate::log::get_dataset_id;
 use crate::multicast::{Multicast, register_relay};
@@ -108,7 +109,7 @@ impl LoadPreparer {
                 wait_for(&self.replicas.changes, || (store.applied_sequence() >= base_sequence).then_some(()));
             // The store may be waiting for another load, which only this task can prepare.
             if tokio::time::timeout(self.context.settings().retry_interval, application).await.is_err() {
-                let error = create_unavailable_error(format!("a replica has yet to apply sequence {base_sequence}"));
+                let error = Error::from(ClusterError::ReplicaBehind(base_sequence));
                 return Ok(Preparation::Failed(error.into()));
             }
         }

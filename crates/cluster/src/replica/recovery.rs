@@ -13,15 +13,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use userseq_catalog::{DatasetId, Sequence};
-use userseq_model::{HashRange, Result};
+use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{JobPriority, NodeId, Request};
 use userseq_storage::Installer;
 
 use super::Replicas;
 use super::directories::{Directories, open_store};
 use super::state::{OpenStore, Replica, ReplicaKey};
-use crate::context::{Context, create_unavailable_error, wait_for};
+use crate::context::{Context, wait_for};
 use crate::download::{Download, FileServer, PinnedFileSet, Throttle};
+use crate::error::ClusterError;
 
 /// The number of stores that one node copies at a time.
 const CONCURRENT_COPY_COUNT: usize = 4;
@@ -104,7 +105,7 @@ impl Recovery {
         let sources = self.context.order_peers(&state, partition.iter_nodes().filter(|node_id| state.is_up(*node_id)));
         drop(state);
         let _permit = self.copies.acquire_permit(sources.len(), key).await;
-        let mut failure = create_unavailable_error("no other replica is up");
+        let mut failure = Error::from(ClusterError::TooFewNodes("no other replica is up".to_owned()));
         for source in sources {
             match self.copy_store(key, source).await {
                 Ok(store) => return Ok(store),
@@ -121,7 +122,9 @@ impl Recovery {
         let PinnedStore { sequence, manifest, file_names, file_set } = pinned_store;
         let download = Download::new(context, source, file_set);
         if sequence < context.catalog.get_state().find_replay_floor(key.dataset_id, key.range) {
-            return Err(create_unavailable_error(format!("the replica on node {source} is below the log floor")));
+            return Err(
+                ClusterError::UnusableCopy { node_id: source, reason: "it is below the log floor".to_owned() }.into()
+            );
         }
         // A recovering replica holds the log floor. One that can never finish would fill the disks of the others.
         let room = context.check_disk_space(download.count_bytes()).await;
@@ -149,10 +152,13 @@ impl Recovery {
         let epoch_sequence = store.history_tag().map_or(Sequence::ZERO, |(sequence, _)| sequence);
         let arrival = context.wait_for(|state| (state.closed_sequence >= epoch_sequence).then_some(state));
         let state = tokio::time::timeout(context.settings().rpc_timeout, arrival).await;
-        let state = state.map_err(|_| create_unavailable_error("the copy is ahead of this node's catalog"))?;
+        let state = state.map_err(|_| ClusterError::UnusableCopy {
+            node_id: source,
+            reason: "it is ahead of this node's catalog".to_owned(),
+        })?;
         store
             .check_history(&state)
-            .map_err(|error| create_unavailable_error(format!("the copy is unusable: {error}")))?;
+            .map_err(|error| ClusterError::UnusableCopy { node_id: source, reason: error.to_string() })?;
         tracing::info!("copied {key} at sequence {sequence} from node {source} ({} bytes)", download.count_bytes());
         Ok(store)
     }
@@ -163,7 +169,7 @@ impl Recovery {
         let replica = table.iter_replicas(key.dataset_id, key.range).find(|replica| replica.key.covers(key));
         let store = replica.and_then(|replica| replica.get_store());
         let address = self.context.rpc.address();
-        let store = store.ok_or_else(|| create_unavailable_error(format!("{address} has no store for {key}")))?;
+        let store = store.ok_or_else(|| ClusterError::MissingData(format!("{address} has no store for {key}")))?;
         let export = store.run_job(&self.context, |store| store.export()).await?;
         self.replicas.notify_change();
         // If the files are damaged, the recipient rejects them and this node must find out too.

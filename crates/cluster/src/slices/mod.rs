@@ -26,7 +26,8 @@ use userseq_storage::WithPath;
 
 pub(crate) use self::file::{FileKey, RangeSlice, decode_sections, encode_file};
 use self::stored::{DIRECTORY, StoredFile, open_files, parse_file_name};
-use crate::context::{Context, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 
 const MIN_SEGMENT_SLOT_COUNT: usize = 6;
 
@@ -102,9 +103,7 @@ impl SliceFiles {
         }
         let write = tokio::time::timeout(timeout, self.write(request.key, request.content.clone())).await;
         self.context.record_answer(node_id, write.is_ok());
-        write.map_err(|_| {
-            create_unavailable_error(format!("the disk did not sync {} within {timeout:?}", request.key))
-        })?
+        write.map_err(|_| ClusterError::SlowDisk { file: request.key.to_string(), timeout })?
     }
 
     /// Durably adds a file. Fails with `overloaded` if the disk is too full.
@@ -128,7 +127,9 @@ impl SliceFiles {
         let files = self.clone();
         let read_file = move || files.read_all_range_slices(key).map(|range_slices| encode_file(&*range_slices));
         let content = self.context.environment().run_blocking(read_file).await;
-        content.ok_or_else(|| create_unavailable_error(format!("{} has no intact {key}", self.context.rpc.address())))
+        content.ok_or_else(|| {
+            ClusterError::MissingData(format!("{} has no intact {key}", self.context.rpc.address())).into()
+        })
     }
 
     /// Returns the verified range slices of a local file of `key`. Blocks.

@@ -33,7 +33,8 @@ pub(crate) use self::fetch::FetchError;
 pub(crate) use self::file::RowSet;
 use self::file::{DIRECTORY, StagedFile, open_files, parse_load_id};
 pub(crate) use self::selection::Selection;
-use crate::context::{Context, create_shutdown_error, create_unavailable_error};
+use crate::context::Context;
+use crate::error::ClusterError;
 use crate::multicast::{Multicast, register_relay};
 
 const MIN_DISK_SLOT_COUNT: usize = 4;
@@ -118,7 +119,7 @@ impl StagedLoads {
         let timeout = StageRows::get_timeout(&self.context, node_id);
         let outcome = tokio::time::timeout(timeout, self.clone().stage_rows(request)).await;
         self.context.record_answer(node_id, outcome.is_ok());
-        outcome.map_err(|_| create_unavailable_error(format!("the disk did not sync a slice within {timeout:?}")))?
+        outcome.map_err(|_| ClusterError::SlowDisk { file: "a slice".to_owned(), timeout })?
     }
 
     /// Fails with `overloaded` if the disk is too full.
@@ -132,7 +133,7 @@ impl StagedLoads {
         let (reply, receiver) = oneshot::channel();
         // If the node has shut down, the write and with it `reply` are dropped.
         let _ = self.write_queue.send((request, reply));
-        receiver.await.map_err(|_| create_shutdown_error())?
+        receiver.await.map_err(|_| ClusterError::Shutdown)?
     }
 
     /// Returns whether a merge ran. It has a task of its own, because a caller may be cancelled.
