@@ -15,7 +15,7 @@ pub use location::Location;
 pub use manifest::{Manifest, PartFile};
 pub use restore::restore_backup;
 pub use save::{export_snapshot, save_backup};
-pub use snapshot::{SnapshotOptions, SnapshotPlan, TablePlan};
+pub use snapshot::{SnapshotOptions, SnapshotPlan, TablePlan, count_events};
 
 /// Receives the numbers of finished parts and of all parts.
 pub type ReportProgress<'a> = &'a (dyn Fn(u64, u64) + Sync);

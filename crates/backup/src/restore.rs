@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
-use userseq_client::wire::{CommitOptions, DatasetDefinition, Load, LoadCommit, LoadRequest, OffsetsBySource};
+use userseq_client::wire::{
+    CommitOptions, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report,
+    ReportDefinition,
+};
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
 use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERVED_COLUMNS, Schema, Table};
@@ -15,7 +18,7 @@ use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, T
 /// One slice of a part is sent while the next is decoded.
 const SLICE_CONCURRENCY: usize = 2;
 
-/// Loads the tables and then the events of the backup into `dataset`, which must be missing or empty, reading `concurrency` files at a time.
+/// Loads the tables, the reports and then the events of the backup into `dataset`, which must be missing or empty, reading `concurrency` files at a time.
 ///
 /// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored.
 pub async fn restore_backup(
@@ -26,9 +29,9 @@ pub async fn restore_backup(
     report_progress: ReportProgress<'_>,
 ) -> Result<LoadCommit> {
     let schema = manifest.plan.dataset.to_schema();
-    let has_events = match count_events(client, dataset, None).await {
+    let has_events = match count_events(client, dataset, &ExportFilter::default(), None).await {
         Err(BackupError::Request(error)) if error.code() == Some(ErrorCode::NotFound) => false,
-        outcome => outcome?.stats.event_count > 0,
+        outcome => outcome?.0 > 0,
     };
     if !has_events {
         let event_order = Some(schema.event_order.clone());
@@ -66,10 +69,25 @@ pub async fn restore_backup(
             loader.commit(ConflictPolicy::Fail).await?;
         }
     }
+    for report in &manifest.plan.reports {
+        restore_report(client, dataset, report.clone()).await?;
+    }
     restore_parts(&loader, &load, (location, manifest), None, concurrency, report_progress).await?;
     let options =
         CommitOptions { complete_until: manifest.plan.complete_until, on_conflict: ConflictPolicy::KeepFirst };
     Ok(client.commit_load(dataset, load.load_id, options).await?)
+}
+
+/// The report keeps its owner only if the client has the role `admin`.
+async fn restore_report(client: &Client, dataset: &str, Report { name, owner, query, view, .. }: Report) -> Result<()> {
+    let definition = ReportDefinition { query, view, owner: Some(owner), is_unchecked: true };
+    match client.put_report(dataset, &name, &definition).await {
+        Err(error) if error.code() == Some(ErrorCode::Forbidden) => {
+            client.put_report(dataset, &name, &ReportDefinition { owner: None, ..definition }).await?
+        }
+        outcome => outcome?,
+    };
+    Ok(())
 }
 
 /// Adds to `load` the parts of `table`, or else of the events, that it lacks.

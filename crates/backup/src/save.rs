@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use userseq_client::wire::ExportFilter;
 use userseq_client::{Client, ClientError};
 use userseq_loader::LoadError;
 use userseq_model::ErrorCode;
@@ -16,16 +17,17 @@ const EXPORT_PIN_DURATION: Duration = Duration::from_secs(120);
 /// The time within which an interrupted backup can be resumed.
 const BACKUP_PIN_DURATION: Duration = Duration::from_secs(3600);
 
-/// Writes a snapshot of `dataset` to `location`, and returns its plan and the name and size of each file.
+/// Writes what `filter` selects of a snapshot of `dataset` to `location`, and returns its plan and the name and size of each file.
 pub async fn export_snapshot(
     client: &Client,
     dataset: &str,
     location: &Location,
+    filter: ExportFilter,
     options: SnapshotOptions,
     report_progress: ReportProgress<'_>,
 ) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
     let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
-    let plan = SnapshotPlan::create(client, dataset, options, pin_duration).await?;
+    let plan = SnapshotPlan::create(client, dataset, filter, options, pin_duration).await?;
     let SnapshotPlan { snapshot, part_count, .. } = plan;
     let save_part = async |part, event_count, content: Bytes| {
         let suffix = if part_count == 1 { String::new() } else { format!("-part-{part:06}-of-{part_count:06}") };
@@ -100,8 +102,8 @@ async fn open_plan(
     options: SnapshotOptions,
 ) -> Result<SnapshotPlan> {
     if names.is_empty() {
-        let plan = SnapshotPlan::create(client, dataset, options, BACKUP_PIN_DURATION).await?;
-        let plan = plan.with_tables(client, options).await?;
+        let plan = SnapshotPlan::create(client, dataset, ExportFilter::default(), options, BACKUP_PIN_DURATION).await?;
+        let plan = plan.with_tables_and_reports(client, options).await?;
         return write_document(location, PLAN_NAME, &plan).await.map(|()| plan);
     }
     let refuse = |problem: &str| Err(BackupError::Refused(format!("{location} {problem}; choose an empty location")));

@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use userseq_client::Client;
-use userseq_client::wire::{Dataset, OffsetsBySource, TableSummary};
+use userseq_client::wire::{Dataset, ExportFilter, OffsetsBySource, Report, TableSummary};
 use userseq_model::query::QueryType;
-use userseq_model::{QueryResponse, Timestamp};
+use userseq_model::{QueryResponse, QueryResult, Timestamp};
 
 use crate::{BackupError, ReportProgress, Result};
 
@@ -47,6 +47,12 @@ pub struct SnapshotPlan {
     /// The tables of the snapshot. Only a backup has them.
     #[serde(default)]
     pub tables: Vec<TablePlan>,
+    /// The reports of the dataset when the backup began. Only a backup has them.
+    #[serde(default)]
+    pub reports: Vec<Report>,
+    /// The events and the columns. A backup has all of them.
+    #[serde(skip)]
+    pub(crate) filter: ExportFilter,
 }
 
 /// A table and its division into parts.
@@ -64,12 +70,18 @@ impl SnapshotOptions {
     }
 }
 
-/// Returns the response to a count of all events of `snapshot`, or else of the newest one.
-pub(crate) async fn count_events(client: &Client, dataset: &str, snapshot: Option<u64>) -> Result<QueryResponse> {
-    let mut query = serde_json::json!({"type": "count", "timeout": "1h"});
-    snapshot.inspect(|&snapshot| query["snapshot"] = snapshot.into());
-    let response = QueryResponse::from_json(QueryType::Count, &client.query(dataset, &query.to_string()).await?);
-    response.map_err(|error| BackupError::corrupt("the response to a count", error))
+/// Counts the events of `snapshot`, or else of the newest one, that `filter` selects. Returns the response too.
+pub async fn count_events(
+    client: &Client,
+    dataset: &str,
+    filter: &ExportFilter,
+    snapshot: Option<u64>,
+) -> Result<(u64, QueryResponse)> {
+    let response =
+        QueryResponse::from_json(QueryType::Count, &client.query(dataset, &filter.format_count_query(snapshot)).await?);
+    let response = response.map_err(|error| BackupError::corrupt("the response to a count", error))?;
+    let QueryResult::Count { rows, .. } = &response.result else { unreachable!("the response was read as a count") };
+    Ok((rows.iter().map(|row| row.events).sum(), response))
 }
 
 pub(crate) fn read_parquet_metadata(name: &str, content: &Bytes) -> Result<ParquetMetaData> {
@@ -81,14 +93,15 @@ impl SnapshotPlan {
     pub(crate) async fn create(
         client: &Client,
         dataset: &str,
+        filter: ExportFilter,
         options: SnapshotOptions,
         pin_duration: Duration,
     ) -> Result<Self> {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
         let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
         let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
-        let count = count_events(client, dataset, Some(snapshot)).await?;
-        let (event_count, complete_until) = (count.stats.event_count, count.complete_until);
+        let (event_count, QueryResponse { complete_until, .. }) =
+            count_events(client, dataset, &filter, Some(snapshot)).await?;
         let part_count = options.count_parts(event_count);
         // Read after the snapshot, so that the schema has every property of its events.
         Ok(Self {
@@ -100,15 +113,17 @@ impl SnapshotPlan {
             offsets,
             complete_until,
             tables: Vec::new(),
+            reports: Vec::new(),
+            filter,
         })
     }
 
-    /// Adds the tables of the snapshot.
-    pub(crate) async fn with_tables(self, client: &Client, options: SnapshotOptions) -> Result<Self> {
+    /// Adds the tables of the snapshot, and the reports.
+    pub(crate) async fn with_tables_and_reports(self, client: &Client, options: SnapshotOptions) -> Result<Self> {
         let tables = client.list_tables(&self.dataset.name, Some(self.snapshot)).await?.tables.into_iter();
         let tables =
             tables.map(|table| TablePlan { part_count: options.count_parts(table.row_count), table }).collect();
-        Ok(Self { tables, ..self })
+        Ok(Self { tables, reports: client.list_reports(&self.dataset.name).await?, ..self })
     }
 }
 
@@ -142,7 +157,7 @@ impl Downloader<'_> {
                 Some(TablePlan { table, .. }) => {
                     self.client.export_table_part((&dataset.name, &table.name), *snapshot, part, *part_count).await?
                 }
-                None => self.client.export_part(dataset, *snapshot, part, *part_count).await?,
+                None => self.client.export_part(dataset, &self.plan.filter, *snapshot, part, *part_count).await?,
             };
             let metadata = read_parquet_metadata(&format!("part {part}"), &content)?;
             save(part, metadata.file_metadata().num_rows().unsigned_abs(), content).await

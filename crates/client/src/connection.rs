@@ -103,6 +103,11 @@ impl Connection {
         Self { preferred_index, refusal_count, http, urls, token, ..*self }
     }
 
+    /// Returns the scheme, the host and the port of the URL that the next request tries first.
+    pub fn get_preferred_origin(&self) -> String {
+        self.urls[self.preferred_index.load(Ordering::Relaxed)].origin().ascii_serialization()
+    }
+
     pub fn get_refusal_count(&self) -> u64 {
         self.refusal_count.load(Ordering::Relaxed)
     }

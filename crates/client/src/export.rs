@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response};
 
 use crate::connection::{Connection, Route, parse_header};
-use crate::wire::{Dataset, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER};
+use crate::wire::{Dataset, ExportFilter, Pin, PinRenewal, PinRequest, SNAPSHOT_HEADER};
 use crate::{Client, ClientError};
 
 /// An export in progress.
@@ -51,6 +51,7 @@ impl Client {
     pub async fn export_part(
         &self,
         dataset: &Dataset,
+        filter: &ExportFilter,
         snapshot: u64,
         part: u32,
         part_count: u32,
@@ -63,7 +64,9 @@ impl Client {
         ];
         let connection = self.connection.prefer_url(part as usize);
         connection
-            .send((Method::GET, &["datasets", &dataset.name, "export"]), |request| request.query(&parameters))
+            .send((Method::GET, &["datasets", &dataset.name, "export"]), |request| {
+                request.query(&parameters).query(filter)
+            })
             .await
     }
 

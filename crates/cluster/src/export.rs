@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Dataset, DatasetId, Sequence};
-use userseq_model::{Error, ErrorCode, EventBatch, HashRange, Result, Schema};
+use userseq_model::{Error, ErrorCode, EventBatch, EventSelection, HashRange, Result, Schema};
 use userseq_runtime::{NodeId, Request, Task, frame};
 use userseq_storage::{Snapshot, StorageError};
 
@@ -28,6 +28,7 @@ struct ReadPage {
     dataset_id: DatasetId,
     sequence: Sequence,
     range: HashRange,
+    selection: Option<Arc<EventSelection>>,
 }
 
 impl Request for ReadPage {
@@ -50,7 +51,7 @@ impl ExportService {
     }
 
     async fn read_page(self: Arc<Self>, request: ReadPage) -> Result<(u64, PinnedFileSet)> {
-        let (ReadPage { dataset_id, sequence, range }, settings) = (request, self.context.settings());
+        let (ReadPage { dataset_id, sequence, range, selection }, settings) = (request, self.context.settings());
         let snapshots = self.replicas.get_snapshots(dataset_id, range, sequence, settings.rpc_timeout).await;
         let snapshots = snapshots.map_err(|refusal| {
             let code =
@@ -59,21 +60,28 @@ impl ExportService {
         })?;
         let (snapshot, range) = snapshots.into_iter().next().expect("a range is tiled by at least one part");
         let page_event_count = settings.export_page_event_count;
-        let page =
-            self.context.environment().run_blocking(move || encode_page(&snapshot, range, page_event_count)).await;
+        let page = self
+            .context
+            .environment()
+            .run_blocking(move || encode_page(snapshot, range, page_event_count, selection.as_deref()))
+            .await;
         let (last_hash, files) = page.inspect_err(|_| self.replicas.report_corruption(dataset_id, range))?;
         Ok((last_hash, self.file_server.pin_files(files.into_iter().map(|file| Arc::new(file) as _).collect())))
     }
 }
 
 fn encode_page(
-    snapshot: &Snapshot,
+    mut snapshot: Snapshot,
     range: HashRange,
     page_event_count: u64,
+    selection: Option<&EventSelection>,
 ) -> Result<(u64, Vec<Bytes>), StorageError> {
     let stored_event_count: u64 = snapshot.runs().iter().map(|view| view.run().event_count() as u64).sum();
     let pages = snapshot.hash_range().split(stored_event_count.div_ceil(page_event_count.max(1)) as usize);
     let page = pages.filter_map(|page| page.intersect(range)).next().expect("the pages tile the snapshot's range");
+    if let Some(selection) = selection {
+        snapshot = snapshot.select_events(page, selection.range(), selection.matcher())?;
+    }
     let files = snapshot.read_batches(page).map(|batch| Ok(frame::encode(&batch?).into()));
     Ok((page.last, files.collect::<Result<_, StorageError>>()?))
 }
@@ -91,20 +99,21 @@ pub struct Export {
 type Page = (u64, VecDeque<Vec<u8>>);
 
 impl Export {
-    /// Starts to read a snapshot, which the replicas retain until the result is dropped.
-    async fn start(context: Arc<Context>, dataset: Arc<Dataset>, sequence: Sequence) -> Self {
-        let pin = PinGuard::acquire(context.clone(), dataset.id, sequence).await;
-        Self { _pin: Some(pin), ..Self::start_unpinned(context, dataset, sequence, HashRange::FULL) }
-    }
-
     /// Starts to read the users in `range` of a snapshot that the caller keeps readable.
     pub(crate) fn start_unpinned(
         context: Arc<Context>,
         dataset: Arc<Dataset>,
         sequence: Sequence,
         range: HashRange,
+        selection: Option<EventSelection>,
     ) -> Self {
-        let reader = Arc::new(PageReader { context, dataset, sequence, last_hash: range.last });
+        let reader = Arc::new(PageReader {
+            context,
+            dataset,
+            sequence,
+            last_hash: range.last,
+            selection: selection.map(Arc::new),
+        });
         let next_page = Some(reader.start_page(range.first));
         Self { reader, next_page, encoded_batches: VecDeque::new(), _pin: None }
     }
@@ -147,6 +156,7 @@ struct PageReader {
     dataset: Arc<Dataset>,
     sequence: Sequence,
     last_hash: u64,
+    selection: Option<Arc<EventSelection>>,
 }
 
 impl PageReader {
@@ -185,7 +195,8 @@ impl PageReader {
     }
 
     async fn read_page_from(&self, node_id: NodeId, range: HashRange) -> Result<Page> {
-        let request = ReadPage { dataset_id: self.dataset.id, sequence: self.sequence, range };
+        let request =
+            ReadPage { dataset_id: self.dataset.id, sequence: self.sequence, range, selection: self.selection.clone() };
         let (last_hash, file_set) =
             self.context.call(node_id, &request, self.context.settings().bulk_rpc_timeout).await?;
         let download = Download::new(&self.context, node_id, file_set);
@@ -200,15 +211,35 @@ impl PageReader {
 impl Node {
     /// Starts to read the snapshot `sequence`, or the newest, of a dataset.
     pub async fn export(&self, dataset_name: &str, sequence: Option<Sequence>) -> Result<Export> {
+        self.export_selection(dataset_name, sequence, None).await
+    }
+
+    /// Like [`Self::export`], for the events in `selection`. The replicas retain the snapshot until the result is dropped.
+    pub async fn export_selection(
+        &self,
+        dataset_name: &str,
+        sequence: Option<Sequence>,
+        selection: Option<EventSelection>,
+    ) -> Result<Export> {
         self.get_dataset(dataset_name).await?;
         let sequence = self.find_exported_snapshot(sequence).await?;
         // Read after the snapshot, so that the schema has every property of its events.
         let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
-        Ok(Export::start(self.context.clone(), dataset, sequence).await)
+        let pin = PinGuard::acquire(self.context.clone(), dataset.id, sequence).await;
+        Ok(Export {
+            _pin: Some(pin),
+            ..Export::start_unpinned(self.context.clone(), dataset, sequence, HashRange::FULL, selection)
+        })
     }
 
     /// Starts to read the users in `range` of the snapshot `sequence`, which must be recent or pinned.
-    pub async fn export_range(&self, dataset_name: &str, sequence: Sequence, range: HashRange) -> Result<Export> {
+    pub async fn export_range(
+        &self,
+        dataset_name: &str,
+        sequence: Sequence,
+        range: HashRange,
+        selection: Option<EventSelection>,
+    ) -> Result<Export> {
         self.get_dataset(dataset_name).await?;
         match self.find_exported_snapshot(Some(sequence)).await {
             // Only the replicas know whether it is pinned.
@@ -216,7 +247,7 @@ impl Node {
             _ => {}
         }
         let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
-        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range);
+        let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range, selection);
         export.fill_buffer().await.map(|()| export)
     }
 

@@ -10,6 +10,7 @@ mod dictionary_builder;
 mod duplicates;
 mod error;
 mod event;
+mod flat_result;
 mod hash_range;
 mod id;
 mod occurrence;
@@ -37,6 +38,7 @@ pub use duplicates::{
 };
 pub use error::{Error, ErrorCode, Result};
 pub use event::Event;
+pub use flat_result::FlatLayout;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
 pub use occurrence::{OccurrenceCounter, fingerprint_events, fingerprint_rows};

@@ -409,6 +409,20 @@ fn decode_json<'a, T: Deserialize<'a>>(json: &'a str) -> Result<T> {
 }
 
 impl QueryResult {
+    /// Returns whether a limit removed rows.
+    pub fn is_truncated(&self) -> bool {
+        match *self {
+            Self::Count { truncated, .. }
+            | Self::Funnel { truncated, .. }
+            | Self::Retention { truncated, .. }
+            | Self::Paths { truncated, .. }
+            | Self::Attribution { truncated, .. }
+            | Self::Frequency { truncated, .. }
+            | Self::Users { truncated, .. }
+            | Self::Timeline { truncated, .. } => truncated,
+        }
+    }
+
     /// Parses the JSON of a result or a response. JSON rows do not name their type, so the caller does.
     pub fn from_json(query_type: QueryType, json: &str) -> Result<Self> {
         let ResultFields { rows, truncated, total_users, flows, total_events, total, unattributed } =

@@ -5,12 +5,10 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use clap::Args;
 use jiff::tz::TimeZone;
-use serde_json::json;
+use userseq_backup::count_events;
 use userseq_client::Client;
-use userseq_model::query::QueryType;
-use userseq_model::{
-    EventSelection, QueryResponse, QueryResult, Schema, Timestamp, build_range, format_bounds, parse_instant,
-};
+use userseq_client::wire::ExportFilter;
+use userseq_model::{EventSelection, Schema, Timestamp, build_range, parse_instant};
 
 /// A time range and a matcher, each optional.
 #[derive(Args)]
@@ -53,9 +51,5 @@ pub fn parse_range(bounds: [(&str, &Option<String>); 2], timezone: Option<&TimeZ
 
 /// Counts the events of the newest snapshot that are in `selection`.
 pub async fn count_selected_events(client: &Client, dataset: &str, selection: &EventSelection) -> Result<u64> {
-    let ([from, to], matcher) = (format_bounds(selection.range()).map(|bound| json!(bound)), selection.matcher_json());
-    let query = format!(r#"{{"type": "count", "from": {from}, "to": {to}, "events": {matcher}, "timeout": "1h"}}"#);
-    let response = QueryResponse::from_json(QueryType::Count, &client.query(dataset, &query).await?)?;
-    let QueryResult::Count { rows, .. } = response.result else { unreachable!("the response was read as a count") };
-    Ok(rows.iter().map(|row| row.events).sum())
+    Ok(count_events(client, dataset, &ExportFilter::new(Some(selection), None), None).await?.0)
 }

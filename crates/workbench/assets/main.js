@@ -7,11 +7,13 @@ import { createErrorNotice } from "./controls/status.js";
 import { createButton, createCard, createEmptyState, createSelect } from "./controls/widgets.js";
 import { RequestSlot, callApi, getToken, setToken } from "./lib/api.js";
 import { html, setChildren } from "./lib/dom.js";
+import { addTableColumns } from "./lib/properties.js";
 import { formatRoute, readRoute } from "./lib/route.js";
 import { createAnalysisPage } from "./pages/analysis.js";
 import { createClusterPage } from "./pages/cluster.js";
 import { createSavedPage } from "./pages/saved.js";
 import { createSignInPage } from "./pages/sign_in.js";
+import { createTablesPage } from "./pages/tables.js";
 import { createUsersPage } from "./pages/users.js";
 
 const DEFAULT_PAGE = "funnel";
@@ -21,7 +23,8 @@ const PAGES = new Map([
     { title, section: "Analyses", create: createAnalysisPage, needsDataset: true },
   ]),
   ["users", { title: "Users", section: "Browse", create: createUsersPage, needsDataset: true }],
-  ["saved", { title: "Saved", section: "Browse", create: createSavedPage }],
+  ["saved", { title: "Saved", section: "Browse", create: createSavedPage, needsDataset: true }],
+  ["tables", { title: "Tables", section: "Browse", create: createTablesPage, needsDataset: true }],
   ["cluster", { title: "Cluster", section: "Browse", create: createClusterPage }],
 ]);
 
@@ -79,7 +82,7 @@ async function openRoute() {
   try {
     ({ datasets } = await callApi("datasets", { signal }));
     datasetName ??= datasets[0]?.name;
-    const dataset = datasets.find(({ name }) => name === datasetName);
+    const dataset = datasets.map(addTableColumns).find(({ name }) => name === datasetName);
     content =
       dataset || !needsDataset
         ? await create({ page, dataset, parameters: route.parameters, signal })
@@ -91,7 +94,7 @@ async function openRoute() {
   }
   if (signal.aborted) return;
   hideTooltip();
-  document.querySelector("dialog")?.close();
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   document.title = `${title} · userseq`;
   setChildren(document.body, createNavigation(page, datasets, datasetName), html.main({}, content));
 }

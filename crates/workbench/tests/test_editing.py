@@ -64,6 +64,7 @@ def test_the_text_in_the_json_tab_is_the_query(workbench: Workbench, query: dict
     if button == "Save":
         page.get_by_label("Name").fill("pasted")
         page.keyboard.press("Enter")
+        expect(page.get_by_text("Query saved")).to_be_visible()
         workbench.open_page("saved")
         page.get_by_role("link", name="pasted").click()
     expect(page.locator(".tile strong", has_text="12").first).to_be_visible()

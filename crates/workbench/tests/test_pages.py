@@ -20,6 +20,7 @@ def test_a_copied_link_and_a_saved_query_reopen_the_result(workbench: Workbench)
     workbench.find_button("Save").click()
     page.get_by_label("Name").fill(MARKUP)
     page.keyboard.press("Enter")
+    expect(page.get_by_text("Query saved")).to_be_visible()
     workbench.find_button("Copy link").click()
     expect(page.get_by_text("Link copied")).to_be_visible()
     link = page.evaluate("navigator.clipboard.readText()")
@@ -35,7 +36,7 @@ def test_a_copied_link_and_a_saved_query_reopen_the_result(workbench: Workbench)
     page.get_by_role("link", name="Saved").click()
     page.once("dialog", lambda dialog: dialog.accept())
     workbench.find_button(f"Delete {MARKUP}").click()
-    expect(page.get_by_text("No saved queries")).to_be_visible()
+    expect(page.get_by_role("link", name=MARKUP)).to_have_count(0)
 
 
 def test_an_error_names_and_marks_its_field(workbench: Workbench) -> None:

@@ -1,6 +1,6 @@
 """Client for userseq: exact funnels, retention, paths and attribution over per-user event sequences."""
 
-from userseq.client import Client, Commit, Dataset, Table
+from userseq.client import Client, Commit, Dataset, Report, Table
 from userseq.errors import DeliveryError, RequestError, TruncatedResultError, UnavailableError, UserseqError
 from userseq.matchers import Buckets, Condition, Event, Exclusion, Extract, Property, Step, Touch, UserFilter
 from userseq.producer import Producer
@@ -39,6 +39,7 @@ __all__ = [
     "Producer",
     "Property",
     "Query",
+    "Report",
     "RequestError",
     "Result",
     "Retention",

@@ -9,8 +9,9 @@ import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, fields
 from datetime import timedelta
+from http import HTTPStatus
 from typing import Any, Literal, Self
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
@@ -21,7 +22,7 @@ from userseq._transport import Transport
 from userseq.errors import RequestError, UserseqError
 from userseq.matchers import Event, Instant
 from userseq.producer import Producer
-from userseq.queries import Query
+from userseq.queries import Count, Query
 from userseq.result import Result
 
 # A commit returns only when the replicas have sorted the whole load.
@@ -64,6 +65,16 @@ class Table:
     key: str
     columns: dict[str, PropertyType]
     row_count: int
+
+
+@dataclass(frozen=True)
+class Report:
+    """A saved query."""
+
+    name: str
+    owner: str
+    query: dict[str, Any]
+    has_link: bool
 
 
 class Client:
@@ -195,6 +206,53 @@ class Client:
         """Remove a table or an audience, and return the sequence of that commit."""
         commit = self._request("DELETE", _get_path(dataset, "tables", name))
         return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
+
+    def save_report(self, dataset: str, name: str, query: Query | Mapping[str, Any]) -> None:
+        """Create a report, which everybody who can read the dataset sees, or change its query."""
+        fields = query.to_dict() if isinstance(query, Query) else convert_to_fields(query)
+        self._request("PUT", _get_path(dataset, "reports", name), encode_json({"query": fields}).encode())
+
+    def list_reports(self, dataset: str) -> list[Report]:
+        reports = self._request("GET", _get_path(dataset, "reports"))["reports"]
+        return [Report(report["name"], report["owner"], report["query"], report["has_link"]) for report in reports]
+
+    def run_report(self, dataset: str, name: str) -> Result:
+        for report in self.list_reports(dataset):
+            if report.name == name:
+                return self.query(dataset, report.query)
+        raise RequestError(HTTPStatus.NOT_FOUND, "not_found", f"report {name!r} does not exist")
+
+    def create_report_link(self, dataset: str, name: str) -> str:
+        """Return a new secret path at which any node serves the report's result as CSV. It revokes the previous one."""
+        return str(self._request("POST", _get_path(dataset, "reports", name, "link"))["path"])
+
+    def revoke_report_link(self, dataset: str, name: str) -> None:
+        self._request("DELETE", _get_path(dataset, "reports", name, "link"))
+
+    def delete_report(self, dataset: str, name: str) -> None:
+        self._request("DELETE", _get_path(dataset, "reports", name))
+
+    def read_events(
+        self,
+        dataset: str,
+        events: Event | None = None,
+        *,
+        start: Instant | None = None,
+        end: Instant | None = None,
+        columns: Sequence[str] | None = None,
+    ) -> pa.Table:
+        """Return the matches of `events` from `start` to just before `end`, with the properties `columns` or all."""
+        parameters = {
+            "format": "arrow",
+            # This waits for the client's own commits.
+            "snapshot": self.query(dataset, Count(to="1970-01-01")).snapshot,
+            "events": events and encode_json(convert_to_fields(events)),
+            "from": start and str(start),
+            "to": end and str(end),
+            "columns": None if columns is None else ",".join(columns),
+        }
+        query_string = urlencode({name: value for name, value in parameters.items() if value is not None})
+        return self._download_table(f"{_get_path(dataset, 'export')}?{query_string}")
 
     def create_producer(self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2) -> Producer:
         """Return a producer that commits a batch at `batch_size` events, or `linger_seconds` after its first."""

@@ -24,6 +24,8 @@ pub struct Report {
     pub owner: String,
     /// The query.
     pub query_json: String,
+    /// How the workbench shows the result, as JSON.
+    pub view_json: Option<String>,
     /// When the query was last saved.
     pub saved_at: Timestamp,
     /// The token that lets anybody fetch its result, if there is one.
@@ -39,6 +41,14 @@ pub struct ReportLink {
     pub token_digest: [u8; 32],
     /// The name of the token that created the link. Revoking that name revokes the link too.
     pub creator: String,
+    /// When that token expires, and with it the link.
+    pub expires_at: Option<Timestamp>,
+}
+
+impl Report {
+    fn count_bytes(&self) -> usize {
+        self.query_json.len() + self.view_json.as_ref().map_or(0, String::len)
+    }
 }
 
 impl CatalogState {
@@ -86,7 +96,7 @@ impl Proposal for ChangeReport {
         };
         validate_report(name, report)?;
         reports.insert(name.clone(), report.clone());
-        let byte_count: usize = reports.values().map(|report| report.query_json.len()).sum();
+        let byte_count: usize = reports.values().map(|report| report.count_bytes()).sum();
         if reports.len() > MAX_REPORTS_PER_DATASET || byte_count > MAX_QUERY_BYTES_PER_DATASET {
             let message = format!(
                 "a dataset may have {MAX_REPORTS_PER_DATASET} reports with {MAX_QUERY_BYTES_PER_DATASET} bytes of queries"
@@ -104,9 +114,9 @@ fn validate_report(name: &str, report: &Report) -> Result<(), Error> {
             "report name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, no control character, and not only dots and spaces"
         )));
     }
-    if report.query_json.len() > MAX_QUERY_BYTES {
+    if report.count_bytes() > MAX_QUERY_BYTES {
         let message =
-            format!("the query has {} bytes, and the limit of a report is {MAX_QUERY_BYTES}", report.query_json.len());
+            format!("the query has {} bytes, and the limit of a report is {MAX_QUERY_BYTES}", report.count_bytes());
         return Err(Error::new(ErrorCode::TooLarge, message));
     }
     Ok(())

@@ -234,7 +234,7 @@ async fn pinned_snapshot_stays_exact_and_delays_the_purge_until_it_is_released()
     assert_eq!(node.list_unpurged_nodes(Sequence(sequence)).await.unwrap().len(), 3);
     let mut events = Vec::new();
     for range in HashRange::FULL.split(7) {
-        events.extend(read_events(node.export_range(DATASET, snapshot, range).await.unwrap()).await.unwrap());
+        events.extend(read_events(node.export_range(DATASET, snapshot, range, None).await.unwrap()).await.unwrap());
     }
     cluster.compare_events(&events, snapshot.0);
 
@@ -242,7 +242,7 @@ async fn pinned_snapshot_stays_exact_and_delays_the_purge_until_it_is_released()
     cluster.wait_until_purged(sequence).await;
     let errors = [
         node.renew_pin(DATASET, 1, duration).await.err(),
-        node.export_range(DATASET, snapshot, HashRange::FULL).await.err(),
+        node.export_range(DATASET, snapshot, HashRange::FULL, None).await.err(),
     ];
     assert_eq!(errors.map(|error| error.map(|error| error.code)), [Some(ErrorCode::SnapshotExpired); 2]);
 }

@@ -3,13 +3,14 @@
 //! Invariants:
 //! - Without a secret, a request is served only if no web page of another origin can have caused it.
 //! - With a secret, the API requires TLS and a valid token that is not revoked, and node RPC requires a node's
-//!   certificate.
+//!   certificate. The link of a report has a token of its own, which its handler checks.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::extract::{FromRequestParts, Request, State};
+use axum::extract::{FromRequestParts, MatchedPath, Request, State};
+use axum::http::Method;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
@@ -22,6 +23,7 @@ use userseq_model::{Error, ErrorCode, Result};
 use super::Api;
 use super::error::{ApiError, ApiResult};
 use super::extract::Path;
+use super::reports::LINK_ROUTE;
 use crate::listener::{ConnectionInfo, Protection};
 use crate::security::{Claims, ClusterSecret, Role};
 
@@ -34,6 +36,10 @@ pub(super) type Caller = Extension<Arc<Claims>>;
 /// Returns the claims of a request to the API.
 pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
     let Some(secret) = &api.secret else { return check_origin(api, request).map(|()| Claims::for_loopback()) };
+    let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
+    if route == Some(LINK_ROUTE) && request.method() == Method::GET && connection.protection != Protection::Plain {
+        return Ok(Claims::for_report_link());
+    }
     let claims = verify_bearer(secret, request, connection, api.environment.get_wall_time())?;
     // Until it is ready, the node may not know every revocation.
     if !RECOVERY_PATHS.contains(&request.uri().path()) {

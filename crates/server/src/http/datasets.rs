@@ -1,10 +1,12 @@
 //! Creates, describes and compacts datasets.
 
+use std::sync::Arc;
+
 use axum::extract::State;
 use axum::{Extension, Json};
 use userseq_api::{Dataset, DatasetDefinition, DatasetList, Empty};
 use userseq_catalog::PutDataset;
-use userseq_model::{ErrorCode, Property};
+use userseq_model::{ErrorCode, Property, Result};
 
 use super::access::{Caller, DatasetAccess};
 use super::error::ApiResult;
@@ -24,12 +26,15 @@ pub(super) async fn list_datasets(State(api): ApiState, Extension(claims): Calle
 /// Returns a dataset.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}", responses((status = OK, body = Dataset)))]
 pub(super) async fn get_dataset(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<Dataset>> {
-    let name = access.authorize(Role::Read)?;
-    let dataset = match api.node.refresh_dataset(name).await {
-        Err(error) if error.code == ErrorCode::NoQuorum => api.node.get_dataset(name).await?,
-        outcome => outcome?,
-    };
-    Ok(Json(describe_dataset(&api, &dataset)))
+    Ok(Json(describe_dataset(&api, &*read_dataset(&api, access.authorize(Role::Read)?).await?)))
+}
+
+/// Returns a dataset after every acknowledged change or, without a quorum, as this node knows it.
+pub(super) async fn read_dataset(api: &Api, name: &str) -> Result<Arc<userseq_catalog::Dataset>> {
+    match api.node.refresh_dataset(name).await {
+        Err(error) if error.code == ErrorCode::NoQuorum => api.node.get_dataset(name).await,
+        outcome => outcome,
+    }
 }
 
 /// Creates a dataset or adds properties to it.

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use userseq_api::SNAPSHOT_HEADER;
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, Format, RowWriter};
-use userseq_model::{Error, EventBatch, Result};
+use userseq_model::{Error, EventBatch, Result, Sequence};
 use userseq_runtime::Environment;
 
 use super::Api;
@@ -26,6 +26,12 @@ pub(super) fn parse_file_format(name: Option<&str>) -> Result<Format> {
 /// The bytes that the writer has produced and the response has not yet taken.
 #[derive(Clone, Default)]
 pub(super) struct PendingOutput(Arc<Mutex<Vec<u8>>>);
+
+impl PendingOutput {
+    pub fn take_bytes(&self) -> Vec<u8> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
 
 impl Write for PendingOutput {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -72,7 +78,7 @@ impl Download {
         let Some(writer) = self.writer.take() else { return Ok(None) };
         let batch = self.export.read_batch().await?;
         self.writer = self.environment.run_blocking(move || writer.write_batch(batch)).await?;
-        let chunk = std::mem::take(&mut *self.output.0.lock());
+        let chunk = self.output.take_bytes();
         Ok(Some((chunk, self)))
     }
 }
@@ -85,12 +91,21 @@ pub(super) fn stream_export(
     writer: FileWriter,
     output: PendingOutput,
 ) -> Response {
-    let headers =
-        [(CONTENT_TYPE.as_str(), format.content_type().to_owned()), (SNAPSHOT_HEADER, export.snapshot().to_string())];
+    let snapshot = export.snapshot();
     let download = Download { environment: api.environment.clone(), export, writer: Some(writer), output };
+    stream_file(format, snapshot, futures::stream::try_unfold(download, Download::encode_next_chunk))
+}
+
+/// Returns the response whose body is `chunks`, a file of `format` with data of `snapshot`.
+pub(super) fn stream_file(
+    format: Format,
+    snapshot: Sequence,
+    chunks: impl Stream<Item = Result<Vec<u8>>> + Send + 'static,
+) -> Response {
+    let headers = [(CONTENT_TYPE.as_str(), format.content_type().to_owned()), (SNAPSHOT_HEADER, snapshot.to_string())];
     // An empty chunk would be an empty HTTP/2 frame, and clients close a connection that carries many of those.
-    let chunks = futures::stream::try_unfold(download, Download::encode_next_chunk)
+    let chunks = chunks
         .try_filter(|chunk| std::future::ready(!chunk.is_empty()))
-        .inspect_err(|error| tracing::warn!(%error, "an export failed after its response began"));
+        .inspect_err(|error| tracing::warn!(%error, "a download failed after its response began"));
     (headers, Body::from_stream(chunks)).into_response()
 }

@@ -6,10 +6,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use serde::Deserialize;
-use userseq_api::{Pin, PinRenewal, PinRequest};
+use userseq_api::{Pin, PinRenewal, PinRequest, parse_range};
 use userseq_cluster::Export;
 use userseq_formats::{EventWriter, WriteOptions};
-use userseq_model::{Error, HashRange, Result, Sequence};
+use userseq_model::{Error, EventSelection, HashRange, RESERVED_COLUMNS, Result, Schema, Sequence};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
@@ -33,6 +33,14 @@ pub(super) struct ExportParameters {
     part_count: Option<u32>,
     /// Keeps only the first properties, so that all parts have the same columns although properties are added meanwhile.
     property_count: Option<usize>,
+    /// Only the events from this RFC 3339 time, or date in UTC, on.
+    from: Option<String>,
+    /// Only the events before this time.
+    to: Option<String>,
+    /// Only the events that pass this matcher, as JSON.
+    events: Option<String>,
+    /// Only these properties, separated by commas. The four reserved columns are always written.
+    columns: Option<String>,
 }
 
 /// Downloads a snapshot. The header `Userseq-Snapshot` names it.
@@ -40,16 +48,33 @@ pub(super) struct ExportParameters {
 pub(super) async fn export_dataset(
     State(api): ApiState,
     access: DatasetAccess,
-    QueryString(ExportParameters { snapshot, format, part, part_count, property_count }): QueryString<ExportParameters>,
+    QueryString(parameters): QueryString<ExportParameters>,
 ) -> ApiResult<Response> {
     let dataset = access.authorize(Role::Read)?;
-    let format = parse_file_format(format.as_deref())?;
-    let export = start_export(&api, dataset, snapshot, part, part_count).await?;
+    let ExportParameters { snapshot, format, part, part_count, property_count, from, to, events, columns } = parameters;
+    let (format, mut selection) = (parse_file_format(format.as_deref())?, None);
+    if from.is_some() || to.is_some() || events.is_some() {
+        let (range, schema) =
+            (parse_range(from.as_deref(), to.as_deref())?, &api.node.get_dataset(dataset).await?.schema);
+        selection = Some(EventSelection::new(range, events.as_deref(), schema)?);
+    }
+    let export = start_export(&api, dataset, snapshot, (part, part_count), selection).await?;
     let mut schema = export.schema().clone();
     schema.properties.truncate(property_count.unwrap_or(usize::MAX));
+    if let Some(columns) = columns {
+        schema = select_columns(&schema, &columns).map_err(|error| error.with_context("columns"))?;
+    }
     let output = PendingOutput::default();
     let writer = EventWriter::new(output.clone(), format, &schema, WriteOptions::default()).map_err(Error::from)?;
     Ok(stream_export(&api, export, format, FileWriter::Events(writer), output))
+}
+
+fn select_columns(schema: &Schema, columns: &str) -> Result<Schema> {
+    let mut selected = Schema { properties: Vec::new(), event_order: schema.event_order.clone() };
+    for name in columns.split(',').filter(|name| !name.is_empty() && !RESERVED_COLUMNS.contains(name)) {
+        selected.add_property(name, schema.require_property(name)?.1)?;
+    }
+    Ok(selected)
 }
 
 /// Starts to read `snapshot` of `dataset`, or one `part` of it.
@@ -57,13 +82,15 @@ pub(super) async fn start_export(
     api: &Api,
     dataset: &str,
     snapshot: Option<u64>,
-    part: Option<u32>,
-    part_count: Option<u32>,
+    (part, part_count): (Option<u32>, Option<u32>),
+    selection: Option<EventSelection>,
 ) -> Result<Export> {
     match (snapshot.map(Sequence), part, part_count) {
-        (snapshot, None, None) => api.node.export(dataset, snapshot).await,
+        (snapshot, None, None) => api.node.export_selection(dataset, snapshot, selection).await,
         (Some(snapshot), Some(part), Some(part_count)) if part < part_count => {
-            api.node.export_range(dataset, snapshot, HashRange::FULL.get_part(part.into(), part_count.into())).await
+            api.node
+                .export_range(dataset, snapshot, HashRange::FULL.get_part(part.into(), part_count.into()), selection)
+                .await
         }
         _ => Err(Error::invalid_request("part requires snapshot and a greater part_count")),
     }

@@ -13,6 +13,7 @@ mod error;
 mod events;
 mod export;
 mod extract;
+mod flat_results;
 mod loads;
 mod metrics;
 mod objects;
@@ -20,6 +21,7 @@ mod offsets;
 mod openapi;
 mod queries;
 mod reload;
+mod reports;
 mod revocations;
 mod tables;
 
@@ -149,6 +151,13 @@ fn create_client_routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(tables::save_audience))
         .routes(routes!(tables::export_table))
         .routes(routes!(tables::drop_table))
+        .routes(routes!(reports::list_reports))
+        .routes(routes!(reports::put_report))
+        .routes(routes!(reports::delete_report))
+        .routes(routes!(reports::run_report))
+        .routes(routes!(reports::create_link))
+        .routes(routes!(reports::revoke_link))
+        .routes(routes!(reports::follow_link))
         .routes(routes!(queries::run_query))
         .routes(routes!(queries::list_queries))
         .routes(routes!(queries::cancel_query))

@@ -11,20 +11,33 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use parking_lot::Mutex;
+use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
 use userseq_api::{Empty, QueryList, RunningQuery};
-use userseq_model::{Error, ErrorCode, Query, QueryResponse};
+use userseq_formats::Format;
+use userseq_model::{Error, ErrorCode, Query, QueryResponse, Result};
+use utoipa::IntoParams;
 
-use super::ApiState;
 use super::access::{Caller, DatasetAccess};
 use super::audit::AUDIT_TARGET;
 use super::body::read_text;
+use super::download::parse_file_format;
 use super::error::ApiResult;
-use super::extract::Path;
+use super::extract::{Path, QueryString};
+use super::flat_results::send_flat_result;
+use super::{Api, ApiState};
 use crate::security::{Claims, Role};
 
 const MAX_LOGGED_QUERY_BYTES: usize = 4096;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FormatParameter {
+    /// `json`, or for a flat result `csv`, `parquet`, `arrow` or `ndjson`.
+    pub format: Option<String>,
+}
 
 /// The queries that this node is coordinating, by id.
 #[derive(Default)]
@@ -75,16 +88,37 @@ impl RunningQueries {
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/query",
+    params(FormatParameter),
     request_body = Query,
     responses((status = OK, body = QueryResponse))
 )]
-pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body: Body) -> ApiResult<Response> {
-    let dataset = access.authorize(Role::Read)?.to_owned();
-    let query_json = read_text(body).await?;
+pub(super) async fn run_query(
+    State(api): ApiState,
+    access: DatasetAccess,
+    QueryString(FormatParameter { format }): QueryString<FormatParameter>,
+    body: Body,
+) -> ApiResult<Response> {
+    let (dataset, format) = (access.authorize(Role::Read)?, parse_result_format(format.as_deref())?);
+    Ok(answer_query(&api, dataset, &access.claims.name, read_text(body).await?, format).await?)
+}
+
+/// Parses the format of a result. `None` is JSON.
+pub(super) fn parse_result_format(name: Option<&str>) -> Result<Option<Format>> {
+    name.filter(|name| !name.eq_ignore_ascii_case("json")).map(|name| parse_file_format(Some(name))).transpose()
+}
+
+/// Runs a query for `caller`, and returns its result as a file of `format`, or else as JSON.
+pub(super) async fn answer_query(
+    api: &Api,
+    dataset: &str,
+    caller: &str,
+    query_json: String,
+    format: Option<Format>,
+) -> Result<Response> {
     let registration = api.running_queries.register(QueryEntry {
         id: format!("{:016x}", api.environment.generate_random()),
-        dataset,
-        caller: access.claims.name.clone(),
+        dataset: dataset.to_owned(),
+        caller: caller.to_owned(),
         query_json,
         start: Instant::now(),
         cancellation: CancellationToken::new(),
@@ -97,6 +131,9 @@ pub(super) async fn run_query(State(api): ApiState, access: DatasetAccess, body:
     let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
     let response = outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))??;
     api.metrics.record_query(&response, start.elapsed().as_secs_f64());
+    if let Some(format) = format {
+        return send_flat_result(api, dataset, query_json, response, format);
+    }
     let json = api.environment.run_blocking(move || response.encode_json()).await?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }

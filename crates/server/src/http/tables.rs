@@ -153,7 +153,7 @@ pub(super) async fn export_table(
     let (tables, sequence) = api.node.list_tables(dataset, snapshot.map(Sequence)).await?;
     let table = Table::find(&tables, &table)?;
     let snapshot = if part.is_some() { snapshot } else { Some(sequence.0) };
-    let export = start_export(&api, &get_storage_name(table), snapshot, part, part_count).await?;
+    let export = start_export(&api, &get_storage_name(table), snapshot, (part, part_count), None).await?;
     let key_column = Property { name: table.key.clone(), property_type: PropertyType::String };
     let (columns, output) = ([vec![key_column], table.columns.clone()].concat(), PendingOutput::default());
     let writer = RowWriter::new(output.clone(), format, columns).map_err(Error::from)?;

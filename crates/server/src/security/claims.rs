@@ -57,6 +57,11 @@ impl Claims {
         Self { name: "loopback".to_owned(), role: Role::Admin, datasets: Vec::new(), expires_at: None }
     }
 
+    /// Returns the claims of a request for the link of a report. They cover no dataset, since none has an empty name.
+    pub(crate) fn for_report_link() -> Self {
+        Self { name: "report link".to_owned(), role: Role::Read, datasets: vec![String::new()], expires_at: None }
+    }
+
     /// Checks that the bearer has `role` on `dataset`.
     pub(crate) fn authorize_dataset(&self, role: Role, dataset: &str) -> Result<()> {
         if !self.datasets.is_empty() && !self.datasets.iter().any(|allowed| allowed == dataset) {

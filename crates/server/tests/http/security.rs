@@ -114,6 +114,23 @@ async fn each_route_requires_its_role_and_dataset() {
         (Role::Read, Method::POST, QUERY_PATH, ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/export?format=csv", ""),
         (Role::Read, Method::GET, "/v1/datasets/ads/offsets", ""),
+        (Role::Read, Method::GET, "/v1/datasets/ads/tables", ""),
+        (Role::Read, Method::GET, "/v1/datasets/ads/tables/crm/export", ""),
+        (Role::Write, Method::PUT, "/v1/datasets/ads/tables/crm?key=user_id", ""),
+        (Role::Write, Method::PUT, "/v1/datasets/ads/audiences/all", ""),
+        (Role::Write, Method::DELETE, "/v1/datasets/ads/tables/crm", ""),
+        (Role::Read, Method::GET, "/v1/datasets/ads/reports", ""),
+        (Role::Read, Method::PUT, "/v1/datasets/ads/reports/all", r#"{"query": {}}"#),
+        (Role::Read, Method::GET, "/v1/datasets/ads/reports/all/result", ""),
+        (Role::Read, Method::POST, "/v1/datasets/ads/reports/all/link", ""),
+        (Role::Read, Method::DELETE, "/v1/datasets/ads/reports/all/link", ""),
+        (Role::Read, Method::DELETE, "/v1/datasets/ads/reports/all", ""),
+        (
+            Role::Admin,
+            Method::POST,
+            "/v1/datasets/ads/loads",
+            r#"{"replace": {"from": "2026-01-01", "to": "2026-01-02"}}"#,
+        ),
         (Role::Write, Method::PUT, "/v1/datasets/ads", ""),
         (Role::Write, Method::POST, "/v1/datasets/ads/events", ""),
         (Role::Write, Method::POST, "/v1/datasets/ads/loads", ""),
@@ -143,6 +160,43 @@ async fn each_route_requires_its_role_and_dataset() {
             }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_report_belongs_to_its_owner_and_its_link_opens_nothing_else() {
+    let cluster = TestCluster::start(1, true).await;
+    let send = |name: &str, role, method, path: &str, body: &'static str| {
+        let claims = Claims { name: name.to_owned(), role, datasets: Vec::new(), expires_at: None };
+        let token = cluster.secret.as_ref().unwrap().issue_token(&claims);
+        Reply::receive(cluster.build_request(0, method, path).bearer_auth(token).body(body))
+    };
+    let (path, link_path) = ("/v1/datasets/ads/reports/all", "/v1/datasets/ads/reports/all/link");
+    let definition = r#"{"query": {"type": "count"}}"#;
+    let create_link = async || {
+        send("ana", Role::Read, Method::POST, link_path, "").await.expect_json()["path"].as_str().unwrap().to_owned()
+    };
+    assert_eq!(send("ana", Role::Read, Method::PUT, path, definition).await.expect_json()["owner"], "ana");
+    send("ben", Role::Read, Method::PUT, "/v1/datasets/ads/reports/other", definition).await.expect_json();
+    for (method, path) in
+        [(Method::PUT, path), (Method::DELETE, path), (Method::POST, link_path), (Method::DELETE, link_path)]
+    {
+        send("ben", Role::Write, method, path, definition).await.expect_error(403, "forbidden", "belongs to");
+    }
+    assert_eq!(send("root", Role::Admin, Method::PUT, path, definition).await.expect_json()["owner"], "ana");
+
+    let (replaced_link, link) = (create_link().await, create_link().await);
+    let reply = cluster.send(Method::GET, &link, "").await;
+    assert!(reply.status == 200 && reply.text.starts_with("events,users,snapshot\n0,0,"), "{}", reply.text);
+    for path in [replaced_link, link.replace("/all/", "/other/"), link.replace("/ads/", "/absent/")] {
+        cluster.send(Method::GET, &path, "").await.expect_error(401, "unauthorized", "wrong, revoked or expired");
+    }
+    for (method, path) in
+        [(Method::POST, &link), (Method::DELETE, &link), (Method::GET, &link.replace("/link", "/result"))]
+    {
+        cluster.send(method, path, "").await.expect_error(401, "unauthorized", "Bearer");
+    }
+    send("root", Role::Admin, Method::POST, "/v1/cluster/revocations", r#"{"name": "ana"}"#).await.expect_json();
+    cluster.send(Method::GET, &link, "").await.expect_error(401, "unauthorized", "wrong, revoked or expired");
 }
 
 #[tokio::test(flavor = "multi_thread")]

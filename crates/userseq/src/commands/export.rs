@@ -8,15 +8,17 @@ use indicatif::ProgressBar;
 use serde_json::json;
 use userseq_backup::{Location, Manifest, SnapshotOptions, export_snapshot, restore_backup, save_backup};
 use userseq_client::Client;
+use userseq_client::wire::ExportFilter;
 
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::output::print_json;
 use crate::progress::start_bar;
 use crate::render::escape_text;
+use crate::selection::SelectionArguments;
 use crate::signals::TerminationSignals;
 
 #[derive(Args)]
-pub struct ExportArguments {
+pub struct SnapshotArguments {
     /// The name of the dataset
     dataset: String,
     /// A directory, created if it is missing, or s3://BUCKET/PREFIX
@@ -33,13 +35,32 @@ pub struct ExportArguments {
     threads: NonZeroUsize,
 }
 
+#[derive(Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    snapshot: SnapshotArguments,
+    #[command(flatten)]
+    selection: SelectionArguments,
+    /// Only these properties, after the four reserved columns
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    columns: Option<Vec<String>>,
+}
+
 impl ExportArguments {
-    pub async fn run_export(self, arguments: &ClientArguments) -> Result<()> {
+    pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
+        let schema = arguments.create_reader()?.get_dataset(&self.snapshot.dataset).await?.to_schema();
+        let selection = self.selection.is_present().then(|| self.selection.parse(&schema)).transpose()?;
+        self.snapshot.run_export(ExportFilter::new(selection.as_ref(), self.columns.as_deref()), arguments).await
+    }
+}
+
+impl SnapshotArguments {
+    async fn run_export(self, filter: ExportFilter, arguments: &ClientArguments) -> Result<()> {
         let (client, location) =
             (arguments.create_reader()?, Location::open(&self.location, arguments.get_write_retry_timeout())?);
         self.warn_about_losses(&client).await?;
         let report_progress = create_reporter(start_bar("Exporting", 1));
-        let export = export_snapshot(&client, &self.dataset, &location, self.get_options(), &report_progress);
+        let export = export_snapshot(&client, &self.dataset, &location, filter, self.get_options(), &report_progress);
         let export = async { export.await.with_context(|| format!("cannot export to {location}")) };
         let (plan, files) = TerminationSignals::install()?.run_interruptibly(export).await?;
         drop(report_progress);

@@ -18,6 +18,7 @@ mod node;
 mod query;
 mod reference;
 mod replacement;
+mod reports;
 mod running_queries;
 mod security;
 mod status;
@@ -91,6 +92,9 @@ enum Command {
     },
     /// Run a JSON query
     Query(query::QueryArguments),
+    /// Save, list, run, share or delete the named queries of a dataset
+    #[command(subcommand)]
+    Report(reports::ReportCommand),
     /// List or cancel the running queries of the nodes in --url
     #[command(subcommand)]
     Queries(running_queries::QueriesCommand),
@@ -99,7 +103,7 @@ enum Command {
     /// Write one snapshot of a dataset as Parquet
     Export(export::ExportArguments),
     /// Write a restorable copy of one snapshot, or resume an interrupted one
-    Backup(export::ExportArguments),
+    Backup(export::SnapshotArguments),
     /// Create a dataset from a backup, in one atomic commit
     Restore(export::RestoreArguments),
     /// Delete the events of listed users, or those that a time range and a matcher select
@@ -174,9 +178,10 @@ impl CommandLine {
             #[cfg(not(feature = "kafka"))]
             Command::Consume { .. } => anyhow::bail!("`consume` needs a build with `--features kafka`"),
             Command::Query(arguments) => arguments.run(client).await,
+            Command::Report(command) => command.run(client).await,
             Command::Queries(command) => command.run(client).await,
             Command::Reference(arguments) => arguments.run(client.format),
-            Command::Export(arguments) => arguments.run_export(client).await,
+            Command::Export(arguments) => arguments.run(client).await,
             Command::Backup(arguments) => arguments.run_backup(client).await,
             Command::Restore(arguments) => arguments.run(client).await,
             Command::Erase(arguments) => arguments.run(client).await,

@@ -8,6 +8,7 @@ use userseq_client::Client;
 use userseq_model::QueryResponse;
 
 use crate::connection::ClientArguments;
+use crate::download::{find_file_format, save_download};
 use crate::inputs::read_text_file;
 use crate::output::{OutputFormat, print_text};
 use crate::progress::start_spinner;
@@ -28,19 +29,38 @@ pub struct QueryArguments {
     dataset: String,
     /// A file with the query as JSON, - for standard input, or the JSON itself
     file: PathBuf,
-    /// Show every row and period of a long table
-    #[arg(long)]
-    full: bool,
+    #[command(flatten)]
+    output: ResultArguments,
 }
 
 impl QueryArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
-        let client = arguments.create_reader()?;
-        let query_json = read_query(&self.file)?;
-        let spinner = start_spinner("Running the query");
-        let text = match arguments.format {
-            OutputFormat::Json => client.query(&self.dataset, &query_json).await?.trim_end().to_owned() + "\n",
-            OutputFormat::Table => render_query(&client, &self.dataset, &query_json, self.full).await?,
+        self.output.run_query(&self.dataset, &read_query(&self.file)?, arguments).await
+    }
+}
+
+/// Where the result of a query goes.
+#[derive(Args)]
+pub struct ResultArguments {
+    /// Show every row and period of a long table
+    #[arg(long)]
+    full: bool,
+    /// Write a flat result to a .csv, .parquet, .arrow or .ndjson file, or for - as CSV to standard output
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+impl ResultArguments {
+    pub async fn run_query(&self, dataset: &str, query_json: &str, arguments: &ClientArguments) -> Result<()> {
+        let (client, spinner) = (arguments.create_reader()?, start_spinner("Running the query"));
+        let text = match (&self.output, arguments.format) {
+            (Some(path), _) => {
+                let download = client.download_result(dataset, query_json, find_file_format(path)?.extension()).await?;
+                drop(spinner);
+                return save_download(download, path).await;
+            }
+            (None, OutputFormat::Json) => client.query(dataset, query_json).await?.trim_end().to_owned() + "\n",
+            (None, OutputFormat::Table) => render_query(&client, dataset, query_json, self.full).await?,
         };
         drop(spinner);
         print_text(text)

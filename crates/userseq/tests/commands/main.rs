@@ -18,6 +18,7 @@ mod object_faults;
 mod objects;
 mod offline;
 mod operations;
+mod reports;
 mod security;
 mod shell;
 mod tables;

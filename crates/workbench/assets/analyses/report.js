@@ -4,7 +4,15 @@ import { MAX_SERIES } from "../charts/frame.js";
 import { createLineChart } from "../charts/lines.js";
 import { createNumberLink, createTextColumn } from "../charts/table.js";
 import { createSegments } from "../controls/widgets.js";
-import { addPeriods, formatPeriod, getLocalTime, getPeriodStart, isDate, listPeriods } from "../lib/dates.js";
+import {
+  addPeriods,
+  formatPeriod,
+  getLocalTime,
+  getPeriodStart,
+  isAbsolute,
+  isDate,
+  listPeriods,
+} from "../lib/dates.js";
 import {
   formatCompact,
   formatGroup,
@@ -131,7 +139,9 @@ export class Report {
     const rowsByPeriod = new Map(rows.map((row) => [row.period, row]));
     const lastDataDate = this.response.complete_until && getLocalTime(this.response.complete_until, timezone).date;
     const lastDate = isDate(to) && lastDataDate ? [addPeriods(to, -1), lastDataDate].sort()[0] : lastDataDate;
-    const bounds = [from, (!to || isDate(to)) && lastDate].filter((date) => isDate(date) && !(date < from));
+    const bounds = [from, (!to || isDate(to)) && lastDate].filter(
+      (date) => isDate(date) && !(isAbsolute(from) && date < from),
+    );
     const dates = [...rowsByPeriod.keys(), ...bounds.map((date) => getPeriodStart(date, interval))];
     let open = false;
     return listPeriods(dates, interval, limit).map((period) => {

@@ -7,6 +7,8 @@ import { createPickerButton } from "./picker.js";
 import { createSegments } from "./widgets.js";
 
 const PRESET_DAY_COUNTS = [7, 30, 90];
+const DAY_OFFSET = /^today(?:([+-]\d+)d)?$/;
+const DAY_MILLISECONDS = 86_400_000;
 /** Browsers list these cities under their former names. */
 const CURRENT_CITY_NAMES = {
   Asmera: "Asmara",
@@ -28,16 +30,45 @@ function createDateRow(form, query, name, label, dayOffset) {
   return createRow(label, name, html.input({ ...attributes, value: shiftDate(query[name], dayOffset) }));
 }
 
-/** A preset sets fixed dates, so a link to the query means the same range on any later day. */
+/** A preset sets fixed dates, so a link to the query means the same range on any later day, unless the range is rolling. */
 function createPresets(form, query) {
-  const tomorrow = addPeriods(getLocalTime(Date.now(), query.timezone).date, 1);
-  const getStart = (dayCount) => addPeriods(tomorrow, -dayCount);
+  const tomorrow = isRolling(query) ? "today+1d" : addPeriods(getToday(query), 1);
+  const getStart = (dayCount) => (isRolling(query) ? `today-${dayCount - 1}d` : addPeriods(tomorrow, -dayCount));
   const options = [[undefined, "All time"], ...PRESET_DAY_COUNTS.map((count) => [getStart(count), `${count} days`])];
   const setStart = (from) => {
     form.setField(query, "to", from && tomorrow, false);
     form.setField(query, "from", from);
   };
-  return createSegments(options, query.to === (query.from && tomorrow) ? query.from : null, setStart);
+  const segments = createSegments(options, query.to === (query.from && tomorrow) ? query.from : null, setStart);
+  return [segments, (isRolling(query) || [query.from, query.to].some(isDate)) && createRollingCheckbox(form, query)];
+}
+
+function getToday(query) {
+  return getLocalTime(Date.now(), query.timezone).date;
+}
+
+function isRolling({ from, to }) {
+  return [from, to].some((bound) => DAY_OFFSET.test(bound));
+}
+
+/** Converts the bounds between dates and days from today. */
+function createRollingCheckbox(form, query) {
+  const makeRolling = (bound) => {
+    const dayCount = (Date.parse(bound) - Date.parse(getToday(query))) / DAY_MILLISECONDS;
+    return isDate(bound) ? `today${dayCount < 0 ? "" : "+"}${dayCount}d` : bound;
+  };
+  const makeFixed = (bound) =>
+    DAY_OFFSET.test(bound) ? addPeriods(getToday(query), Number(DAY_OFFSET.exec(bound)[1] ?? 0)) : bound;
+  const onchange = ({ target }) => {
+    const convertBound = target.checked ? makeRolling : makeFixed;
+    form.setField(query, "from", convertBound(query.from), false);
+    form.setField(query, "to", convertBound(query.to));
+  };
+  return html.label(
+    { class: "form-checkbox" },
+    html.input({ type: "checkbox", checked: isRolling(query), onchange }),
+    "Move with today",
+  );
 }
 
 function createTimeZonePicker(form, query) {
@@ -53,7 +84,7 @@ function createTimeZonePicker(form, query) {
 }
 
 export function createDateRangeSection(form, query) {
-  const presets = html.div({}, createPresets(form, query));
+  const presets = html.div({ class: "presets" }, createPresets(form, query));
   const section = createSection(
     "Date range",
     null,

@@ -3,6 +3,7 @@
 import { splitDuration } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import { parseNumber } from "../lib/json.js";
+import { addComputedProperties } from "../lib/properties.js";
 import { bindField } from "./fields.js";
 import { createPickerButton } from "./picker.js";
 import { createButton, createSelect } from "./widgets.js";
@@ -34,9 +35,13 @@ function createFieldRow(label, object, name, ...controls) {
 
 export class Form {
   /** `onChange(needsRebuild)` follows every edit. Typing needs no rebuild, which would swallow the next click. */
-  constructor(dataset, onChange) {
-    this.dataset = dataset;
-    this.onChange = onChange;
+  constructor(dataset, onChange, getComputed = () => []) {
+    Object.assign(this, { baseDataset: dataset, onChange, getComputed });
+  }
+
+  /** The dataset, with the computed properties that `getComputed()` returns. */
+  get dataset() {
+    return addComputedProperties(this.baseDataset, this.getComputed());
   }
 
   /** Sets a field, or removes it if `value` is undefined. */
@@ -79,6 +84,13 @@ export class Form {
 
   createNumberRow(label, object, name, placeholder) {
     return createRow(label, null, this.createNumberInput(label, object, name, placeholder));
+  }
+
+  /** `parse` turns the text into the field's value. */
+  createTextRow(label, object, name, { placeholder, parse = (text) => text || undefined } = {}) {
+    const onchange = ({ target }) => this.setField(object, name, parse(target.value), false);
+    const value = Array.isArray(object[name]) ? object[name].join(" ") : object[name];
+    return createFieldRow(label, object, name, html.input({ "aria-label": label, placeholder, value, onchange }));
   }
 
   /** Without `defaultDuration`, an empty field means no limit. */

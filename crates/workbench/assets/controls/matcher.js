@@ -105,10 +105,20 @@ function createCondition(form, matcher, condition, index) {
 /** `badge` precedes the event types, `actions` follow them, and `rows` come after the conditions. */
 function createMatcherEditor(form, matcher, { badge, actions, rows } = {}) {
   const addButton = createIconButton("filter", "Add condition", () => addCondition(form, matcher, addButton));
+  // One alternative alone would only be a further condition.
+  const addAlternative = () => form.setList(matcher, "any", matcher.any ? [...matcher.any, {}] : [{}, {}]);
   const element = html.div(
     { class: "matcher" },
-    html.div({}, badge && html.span({ class: "badge" }, badge), createEventPicker(form, matcher), addButton, actions),
+    html.div(
+      {},
+      badge && html.span({ class: "badge" }, badge),
+      createEventPicker(form, matcher),
+      addButton,
+      createIconButton("any", "Add alternative", addAlternative),
+      actions,
+    ),
     toList(matcher.where).map((condition, index) => createCondition(form, matcher, condition, index)),
+    createMatcherList(form, matcher, "any", { badge: "or" }),
     rows,
   );
   return bindField(element, matcher, undefined, describeEvents(matcher));

@@ -2,13 +2,17 @@
 
 import { html } from "../lib/dom.js";
 import { toList } from "../lib/format.js";
+import { parseNumber } from "../lib/json.js";
+import { USER_KEY } from "../lib/properties.js";
 import { createDateRangeSection } from "./date_range.js";
+import { bindField } from "./fields.js";
 import { createCollapsibleSection, createRow, createSection } from "./form.js";
 import { createMatcherList } from "./matcher.js";
 import { openPicker } from "./picker.js";
-import { createButton, createIconButton } from "./widgets.js";
+import { createButton, createIconButton, createSelect } from "./widgets.js";
 
 const MAX_BREAKDOWN_PROPERTIES = 3;
+const AUDIENCE_LABELS = { audience: "In", not_audience: "Not in" };
 
 export const NUMERIC_TYPES = ["integer", "decimal"];
 export const INTERVAL_OPTIONS = [
@@ -50,15 +54,74 @@ export function createBreakdownSection(form, query, ...rows) {
   );
 }
 
+function createAudienceRow(form, filter) {
+  const names = form.dataset.tables.filter(({ key }) => key === USER_KEY).map(({ name }) => name);
+  const selectedField = Object.keys(AUDIENCE_LABELS).find((field) => filter[field] != null);
+  const listOptions = ([field, label]) => names.map((name) => [`${field} ${name}`, `${label} ${name}`]);
+  const setAudience = (option) => {
+    const [field, name] = option.split(" ");
+    delete filter[selectedField];
+    form.setField(filter, field, name);
+  };
+  const options = [["audience", "Everybody"], ...Object.entries(AUDIENCE_LABELS).flatMap(listOptions)];
+  const value = selectedField ? `${selectedField} ${filter[selectedField]}` : "audience";
+  return (
+    (names.length > 0 || selectedField) &&
+    createRow("Audience", null, createSelect("Audience", options, value, setAudience))
+  );
+}
+
+function createComputedSection(form, query) {
+  const entries = query.computed ?? [];
+  const parseBounds = (text) =>
+    text
+      .split(/,?\s+/)
+      .filter(Boolean)
+      .map((bound) => parseNumber(bound) ?? bound);
+  const createEntry = (entry, index) => {
+    const removeEntry = () => form.setList(query, "computed", entries.toSpliced(index, 1));
+    const element = html.div(
+      { class: "matcher" },
+      html.div(
+        {},
+        html.span({ class: "event" }, `From ${entry.property}`),
+        createIconButton("remove", "Remove computed property", removeEntry),
+      ),
+      form.createTextRow("Called", entry, "name"),
+      "buckets" in entry
+        ? form.createTextRow("Bounds", entry, "buckets", { placeholder: "10 50 100", parse: parseBounds })
+        : form.createTextRow("Regex", entry, "extract", { parse: String }),
+    );
+    return bindField(element, entry, undefined, `The computed property ${entry.name}`);
+  };
+  const appendEntry = (property) => {
+    const isNumeric = NUMERIC_TYPES.includes(form.dataset.properties[property]);
+    const name = `${property.replaceAll(".", "_")}_${isNumeric ? "range" : "part"}`;
+    form.setList(query, "computed", [
+      ...entries,
+      { name, property, ...(isNumeric ? { buckets: [10, 100] } : { extract: "^(.)" }) },
+    ]);
+  };
+  const listChoices = () => form.listProperties(["string", ...NUMERIC_TYPES]);
+  const addEntry = (event) =>
+    openPicker(event.currentTarget, { label: "Search properties", listChoices, onPick: appendEntry });
+  const addButton = createButton("Add computed property", addEntry, { icon: "add", variant: "quiet" });
+  return createCollapsibleSection("Computed properties", entries.length > 0, entries.map(createEntry), addButton);
+}
+
 function createUserFilterSection(form, query) {
-  const createRows = (filter) =>
+  const createRows = (filter) => [
     createRow(
       "Times",
       null,
       form.createNumberInput("At least", filter, "min_count", "min"),
       "to",
       form.createNumberInput("At most", filter, "max_count", "max"),
-    );
+    ),
+    form.createTextRow("Since", filter, "from", { placeholder: "as the query" }),
+    form.createTextRow("Until", filter, "to", { placeholder: "as the query" }),
+    createAudienceRow(form, filter),
+  ];
   return createSection(
     "Only users who did",
     "user_filters",
@@ -72,6 +135,7 @@ export function createCommonSections(form, query) {
   return [
     createUserFilterSection(form, query),
     createDateRangeSection(form, query),
+    createComputedSection(form, query),
     createCollapsibleSection(
       "Limits",
       false,

@@ -7,6 +7,8 @@ const TOKEN_KEY = "userseq.token";
 /** How long a node may take to answer, on top of the timeout of a query. */
 const RESPONSE_TIMEOUT_SECONDS = 10;
 const DEFAULT_QUERY_TIMEOUT_SECONDS = 60;
+/** The `extraSeconds` of a request that moves a whole table or result. */
+export const TRANSFER_TIMEOUT_SECONDS = 3600;
 
 /** An error response, or with the code `unreachable` the lack of a response. */
 class ApiError extends Error {
@@ -26,8 +28,11 @@ export function setToken(token) {
   else sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-/** Aborting `signal` closes the request, which stops a query on every node. */
-export async function callApi(path, { method = "GET", body, signal, extraSeconds = 0 } = {}) {
+/**
+ * Aborting `signal` closes the request, which stops a query on every node. A `body` that is no Blob is sent as JSON.
+ * With `isFile`, the result is a Blob.
+ */
+export async function callApi(path, { method = "GET", body, signal, extraSeconds = 0, isFile = false } = {}) {
   const timeoutSeconds = RESPONSE_TIMEOUT_SECONDS + Math.ceil(extraSeconds);
   const timeout = AbortSignal.timeout(timeoutSeconds * 1000);
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
@@ -37,9 +42,9 @@ export async function callApi(path, { method = "GET", body, signal, extraSeconds
       method,
       headers,
       signal: AbortSignal.any([timeout, signal ?? timeout]),
-      body: JSON.stringify(body),
+      body: body instanceof Blob ? body : JSON.stringify(body),
     });
-    content = parseJson(await response.text());
+    content = isFile && response.ok ? await response.blob() : parseJson(await response.text());
   } catch (error) {
     signal?.throwIfAborted();
     const problem = timeout.aborted
@@ -49,6 +54,11 @@ export async function callApi(path, { method = "GET", body, signal, extraSeconds
   }
   if (!response.ok) throw new ApiError(content.error?.code, content.error?.message ?? `status ${response.status}`);
   return content;
+}
+
+/** Returns the path of the item `name` in a `collection` of `dataset`, such as its reports. */
+export function formatItemPath(dataset, collection, name) {
+  return `datasets/${dataset.name}/${collection}/${encodeURIComponent(name)}`;
 }
 
 export function runQuery(dataset, query, signal) {

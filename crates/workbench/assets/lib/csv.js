@@ -1,5 +1,6 @@
 // Downloads that are safe to open in a spreadsheet.
 
+import { TRANSFER_TIMEOUT_SECONDS, callApi } from "./api.js";
 import { html } from "./dom.js";
 
 /** The characters with which a spreadsheet starts a formula, also in their full-width forms. */
@@ -15,7 +16,16 @@ function encodeCell(value) {
 
 export function downloadCsv(fileName, rows) {
   const lines = rows.map((row) => `${row.map(encodeCell).join(",")}\r\n`);
-  const url = URL.createObjectURL(new Blob([BYTE_ORDER_MARK, ...lines], { type: "text/csv" }));
+  saveBlob(fileName, new Blob([BYTE_ORDER_MARK, ...lines], { type: "text/csv" }));
+}
+
+/** Downloads the file at the API's `path`. */
+export async function downloadFile(fileName, path, signal) {
+  saveBlob(fileName, await callApi(path, { signal, isFile: true, extraSeconds: TRANSFER_TIMEOUT_SECONDS }));
+}
+
+function saveBlob(fileName, blob) {
+  const url = URL.createObjectURL(blob);
   html.a({ href: url, download: fileName }).click();
   URL.revokeObjectURL(url);
 }

@@ -8,6 +8,11 @@ export function isDate(text) {
   return /^\d{4}-\d\d-\d\d$/.test(text) && !Number.isNaN(Date.parse(text));
 }
 
+/** Returns whether a bound is a date or a time, which compare as text, and not a relative time. */
+export function isAbsolute(bound) {
+  return /^\d/.test(bound);
+}
+
 export function addPeriods(date, count, interval = "day") {
   const time = new Date(date);
   if (interval === "month") time.setUTCMonth(time.getUTCMonth() + count);

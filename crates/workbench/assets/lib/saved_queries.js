@@ -1,26 +1,33 @@
-// Saved queries, in the browser's local storage. Each has its own key, so that tabs never overwrite each other's.
+// The reports of a dataset, and the queries that version 0.2 saved in the browser's local storage.
 
-const KEY_PREFIX = "userseq.saved.v1.";
+import { callApi, formatItemPath } from "./api.js";
+import { parseJson } from "./json.js";
 
-function formatKey({ dataset, name }) {
-  return KEY_PREFIX + JSON.stringify([dataset, name]);
+const LOCAL_KEY_PREFIX = "userseq.saved.v1.";
+
+export async function listReports(dataset, signal) {
+  return (await callApi(`datasets/${dataset.name}/reports`, { signal })).reports;
 }
 
-/** Returns `{page, dataset, name, query, view, savedAt}` for each, newest first. `query` and `view` are JSON text. */
-export function listSavedQueries() {
-  const keys = Object.keys(localStorage).filter((key) => key.startsWith(KEY_PREFIX));
-  return keys.map((key) => JSON.parse(localStorage.getItem(key))).sort((left, right) => right.savedAt - left.savedAt);
+/** Replaces the report with the same name. `query` and `view` are JSON text. */
+export function saveReport(dataset, { name, query, view }, { signal, isUnchecked = false }) {
+  const body = { query: parseJson(query), view: view && parseJson(view), is_unchecked: isUnchecked };
+  return callApi(formatItemPath(dataset, "reports", name), { method: "PUT", body, signal });
 }
 
-export function isQuerySaved(entry) {
-  return localStorage.getItem(formatKey(entry)) !== null;
+/** Returns `{key, page, dataset, name, query, view}` for each. */
+export function listLocalQueries(dataset) {
+  const keys = Object.keys(localStorage).filter((key) => key.startsWith(LOCAL_KEY_PREFIX));
+  return keys
+    .map((key) => ({ ...JSON.parse(localStorage.getItem(key)), key }))
+    .filter((entry) => entry.dataset === dataset.name);
 }
 
-/** Replaces the query with the same dataset and name. */
-export function saveQuery(entry) {
-  localStorage.setItem(formatKey(entry), JSON.stringify({ ...entry, savedAt: Date.now() }));
-}
-
-export function deleteSavedQuery(entry) {
-  localStorage.removeItem(formatKey(entry));
+/** Makes a report of a local query. Its name gets a number if another report has it. */
+export async function moveLocalQuery(dataset, entry, signal) {
+  const usedNames = new Set((await listReports(dataset, signal)).map(({ name }) => name));
+  let name = entry.name;
+  for (let number = 2; usedNames.has(name); number++) name = `${entry.name} (${number})`;
+  await saveReport(dataset, { ...entry, name }, { signal, isUnchecked: true });
+  localStorage.removeItem(entry.key);
 }

@@ -28,7 +28,8 @@ function runCachedQuery(dataset, query) {
  */
 async function countValues(dataset, property, event, conditions) {
   const where = [{ property, op: "is_not_null" }, ...conditions];
-  const query = { type: "count", events: { event, where }, breakdown: [property], limit: SUGGESTION_LIMIT };
+  const computed = dataset.computed?.some(({ name }) => name === property) ? dataset.computed : undefined;
+  const query = { type: "count", computed, events: { event, where }, breakdown: [property], limit: SUGGESTION_LIMIT };
   const { complete_until: end } = await runCachedQuery(dataset, { type: "count", to: "1970-01-02" });
   for (const milliseconds of end && property !== "event_type" ? WINDOW_MILLISECONDS : []) {
     const from = new Date(Date.parse(end) - milliseconds).toISOString();

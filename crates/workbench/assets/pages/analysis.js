@@ -214,7 +214,7 @@ class AnalysisPage {
   #save() {
     const query = this.editor.readQuery();
     if (!query) return;
-    openSaveDialog({ page: query.type, ...this.#getParameters(query) }, (name) => {
+    openSaveDialog(this.dataset, this.#getParameters(query), (name) => {
       this.name = name;
       if (query === this.query) this.#updateRoute();
       else this.#replaceQuery(query);

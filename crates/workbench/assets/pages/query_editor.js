@@ -28,10 +28,11 @@ export class QueryEditor {
   /** The builder changes `query` in place and calls `onChange()`. The JSON tab calls `onReplace(query)`. */
   constructor({ dataset, analysis, types, query, onChange, onReplace }) {
     Object.assign(this, { analysis, types, query, onReplace });
-    this.form = new Form(dataset, (needsRebuild) => {
+    const handleChange = (needsRebuild) => {
       if (needsRebuild) this.render();
       onChange();
-    });
+    };
+    this.form = new Form(dataset, handleChange, () => this.query.computed ?? []);
     this.render();
   }
 

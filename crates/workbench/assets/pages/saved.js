@@ -1,92 +1,113 @@
-// The list of saved queries, and the dialog that saves one.
+// The list of a dataset's reports, and the dialog that saves one.
 
 import { ANALYSES } from "../analyses/index.js";
 import { createTable, createTextColumn } from "../charts/table.js";
+import { createNameInput, openPrompt } from "../controls/prompt.js";
 import {
+  copyLink,
   createButton,
   createCard,
   createEmptyState,
   createIconButton,
   createPageHeader,
-  openDialog,
 } from "../controls/widgets.js";
-import { html, setChildren } from "../lib/dom.js";
+import { callApi, formatItemPath } from "../lib/api.js";
+import { downloadFile } from "../lib/csv.js";
+import { html } from "../lib/dom.js";
+import { formatIdentifier } from "../lib/format.js";
 import { formatRoute } from "../lib/route.js";
-import { deleteSavedQuery, isQuerySaved, listSavedQueries, saveQuery } from "../lib/saved_queries.js";
+import { listLocalQueries, listReports, moveLocalQuery, saveReport } from "../lib/saved_queries.js";
+import { createActionColumn, createItemList } from "./item_list.js";
 
-const STORAGE_NOTE = "Saved queries stay in this browser, for this node's address. To share one, copy its link.";
+const SHARING_NOTE = "Everybody who can read the dataset sees its saved queries.";
 
 /** Asks for the name of `entry`, saves it, and passes the name to `onSave`. */
-export function openSaveDialog(entry, onSave) {
-  const input = html.input({
-    "aria-label": "Name",
-    placeholder: "Name",
-    value: entry.name,
-    required: true,
-    pattern: ".*\\S.*",
+export async function openSaveDialog(dataset, entry, onSave) {
+  // If the node does not answer, saving reports that.
+  const reports = await listReports(dataset).catch(() => []);
+  const input = createNameInput(entry.name);
+  const getName = () => input.value.trim();
+  openPrompt({
+    title: "Save query",
+    note: SHARING_NOTE,
+    controls: input,
+    isReplacement: () => reports.some(({ name }) => name === getName()),
+    submit: (signal) => saveReport(dataset, { ...entry, name: getName() }, { signal }),
+    onSuccess: ({ name }) => onSave(name),
   });
-  const submitButton = html.button({ class: "button primary" });
-  const getEntry = () => ({ ...entry, name: input.value.trim() });
-  const updateLabel = () => setChildren(submitButton, isQuerySaved(getEntry()) ? "Replace" : "Save");
-  const onsubmit = (event) => {
-    event.preventDefault();
-    saveQuery(getEntry());
-    dialog.close();
-    onSave(getEntry().name);
-  };
-  const actions = html.div(
-    { class: "actions" },
-    createButton("Cancel", () => dialog.close()),
-    submitButton,
-  );
-  const form = html.form(
-    { class: "prompt", onsubmit, oninput: updateLabel },
-    html.h2({}, "Save query"),
-    input,
-    html.p({}, STORAGE_NOTE),
-    actions,
-  );
-  const { dialog } = openDialog("modal", form);
-  updateLabel();
 }
 
-export function createSavedPage() {
-  const body = html.div({ class: "page-body" });
-  const createLink = ({ page, dataset, name, query, view }) =>
-    html.a({ href: formatRoute(page, { dataset, name, query, view }) }, name);
-  const deleteEntry = (entry) => {
-    if (confirm(`Delete “${entry.name}”?`)) deleteSavedQuery(entry);
-    renderList();
-  };
-  const columns = [
-    {
-      header: "Name",
-      getValue: (entry) => entry.name,
-      createCell: (entry) => html.td({ class: "text" }, createLink(entry)),
-    },
-    createTextColumn("Analysis", (entry) => ANALYSES.get(entry.page).title),
-    createTextColumn("Dataset", (entry) => entry.dataset),
-    createTextColumn(
-      "Saved",
-      (entry) => entry.savedAt,
-      (time) => new Date(time).toLocaleString(),
-    ),
-    {
-      header: "",
-      createCell: (entry) =>
-        html.td(
-          { class: "number" },
-          createIconButton("remove", `Delete ${entry.name}`, () => deleteEntry(entry)),
-        ),
-    },
-  ];
+/** `query` and `view` are JSON text. */
+function createQueryLink(page, dataset, { name, query, view }) {
+  return html.a({ href: formatRoute(page, { dataset: dataset.name, name, query, view }) }, name);
+}
 
-  function renderList() {
-    const entries = listSavedQueries();
-    const emptyState = createEmptyState("No saved queries", "Open an analysis and press Save.");
-    setChildren(body, createCard({}, entries.length > 0 ? createTable(columns, entries) : emptyState));
+function createNameColumn(createContent) {
+  return {
+    header: "Name",
+    getValue: (item) => item.name,
+    createCell: (item) => html.td({ class: "text" }, createContent(item)),
+  };
+}
+
+export function createSavedPage({ dataset, signal }) {
+  const createName = ({ name, query, view }) =>
+    ANALYSES.has(query.type) && !query.sample
+      ? createQueryLink(query.type, dataset, { name, query: JSON.stringify(query), view: view && JSON.stringify(view) })
+      : name;
+
+  function createButtons({ name, has_link }) {
+    const path = formatItemPath(dataset, "reports", name);
+    const createLink = async () => {
+      if (has_link && !confirm(`Revoke the current CSV link of “${name}” and create another?`)) return;
+      await copyLink(
+        new URL(`.${(await callApi(`${path}/link`, { method: "POST", signal })).path}`, location.href).href,
+      );
+    };
+    const createAction = (icon, label, action) => createIconButton(icon, `${label} ${name}`, () => runAction(action));
+    return [
+      has_link &&
+        createAction("unlink", "Revoke the CSV link of", () => callApi(`${path}/link`, { method: "DELETE", signal })),
+      createAction("link", "Create a secret CSV link to", createLink),
+      createAction("download", "Download", () => downloadFile(`${name}.csv`, `${path}/result?format=csv`, signal)),
+      createAction(
+        "remove",
+        "Delete",
+        () => confirm(`Delete “${name}”?`) && callApi(path, { method: "DELETE", signal }),
+      ),
+    ];
   }
 
-  renderList();
-  return html.div({ class: "page" }, createPageHeader("Saved queries", STORAGE_NOTE), body);
+  const columns = [
+    createNameColumn(createName),
+    createTextColumn("Analysis", ({ query }) => ANALYSES.get(query.type)?.title ?? formatIdentifier(query.type)),
+    createTextColumn("Owner", (report) => report.owner),
+    createTextColumn(
+      "Saved",
+      (report) => report.saved_at,
+      (time) => new Date(time).toLocaleString(),
+    ),
+    createActionColumn(createButtons),
+  ];
+  const localColumns = [
+    createNameColumn((entry) => createQueryLink(entry.page, dataset, entry)),
+    createActionColumn((entry) => [
+      createButton("Move to the cluster", () => runAction(() => moveLocalQuery(dataset, entry, signal))),
+      createIconButton("remove", `Delete ${entry.name}`, () =>
+        runAction(() => confirm(`Delete “${entry.name}”?`) && localStorage.removeItem(entry.key)),
+      ),
+    ]),
+  ];
+
+  async function loadLists() {
+    const [reports, localQueries] = [await listReports(dataset, signal), listLocalQueries(dataset)];
+    const emptyState = createEmptyState("No saved queries", "Open an analysis and press Save.");
+    return [
+      createCard({}, reports.length > 0 ? createTable(columns, reports) : emptyState),
+      localQueries.length > 0 && createCard({ title: "Only in this browser" }, createTable(localColumns, localQueries)),
+    ];
+  }
+
+  const { element, runAction } = createItemList(loadLists, signal);
+  return html.div({ class: "page" }, createPageHeader("Saved queries", SHARING_NOTE), element);
 }

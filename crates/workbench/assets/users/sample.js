@@ -1,21 +1,49 @@
 // A drawer with sample users behind a number, beside the timeline of the selected one.
 
+import { createNameInput, openPrompt } from "../controls/prompt.js";
 import { createStatusLine, createWarning, loadInto } from "../controls/status.js";
-import { createButton, createEmptyState, createIconButton, createPageHeader, openDialog } from "../controls/widgets.js";
+import {
+  createButton,
+  createEmptyState,
+  createIconButton,
+  createPageHeader,
+  openDialog,
+  showToast,
+} from "../controls/widgets.js";
 import { hideTooltip } from "../charts/frame.js";
-import { runQueryAt } from "../lib/api.js";
+import { TRANSFER_TIMEOUT_SECONDS, callApi, formatItemPath, runQueryAt } from "../lib/api.js";
 import { downloadCsv } from "../lib/csv.js";
+import { isAbsolute } from "../lib/dates.js";
 import { html } from "../lib/dom.js";
 import { formatCount } from "../lib/format.js";
+import { addTableColumns } from "../lib/properties.js";
 import { createUserBrowser } from "./browser.js";
 
 const SAMPLE_SIZE = 50;
 
 /** Returns the fields of a timeline query whose first event starts the analysis, within the period of `selectors`. */
-function describeFocus({ steps, start, anchor, conversion, events, type, from, to }, selectors = []) {
+function describeFocus({ steps, start, anchor, conversion, events, type, from, to, computed }, selectors = []) {
   const period = selectors.length === 1 ? (selectors[0].period ?? selectors[0].cohort) : undefined;
   const matcher = type === "frequency" ? events : (steps?.[0] ?? start ?? anchor ?? conversion ?? events);
-  return { events: matcher, from: from > period || !period ? from : period, to };
+  return { events: matcher, computed, from: !period || (isAbsolute(from) && from > period) ? from : period, to };
+}
+
+/** Saves all users that `query` selects, not only those listed. */
+function openAudienceDialog(dataset, query) {
+  const input = createNameInput();
+  openPrompt({
+    title: "Save as audience",
+    note: "It holds every user behind this number in the newest data, and does not follow later events.",
+    controls: input,
+    isReplacement: () => dataset.tables.some(({ name }) => name === input.value.trim()),
+    submit: async (signal) => {
+      const options = { method: "PUT", body: query, signal, extraSeconds: TRANSFER_TIMEOUT_SECONDS };
+      const { row_count } = await callApi(formatItemPath(dataset, "audiences", input.value.trim()), options);
+      Object.assign(dataset, addTableColumns(await callApi(`datasets/${dataset.name}`, { signal })));
+      return row_count;
+    },
+    onSuccess: (userCount) => showToast(`Saved ${formatCount(userCount, "user")}`),
+  });
 }
 
 /** `sample` is the query field that selects a number of `report`, and `description` names it. */
@@ -26,6 +54,8 @@ export function openSample(report, sample, { description, coversAllRows }) {
   const header = createPageHeader(
     "Sample users",
     description,
+    coversAllRows &&
+      createButton("Save as audience", () => openAudienceDialog(dataset, { ...query, sample }), { icon: "users" }),
     createIconButton("remove", "Close", () => dialog.close()),
   );
   const { dialog, signal } = openDialog("drawer", html.div({}, header, body));

@@ -1,0 +1,32 @@
+//! The parameters that restrict an export.
+
+use serde::Serialize;
+use serde_json::json;
+use userseq_model::{EventSelection, format_bounds};
+
+/// The events and the columns of an export. The default is all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ExportFilter {
+    from: Option<String>,
+    to: Option<String>,
+    events: Option<String>,
+    columns: Option<String>,
+}
+
+impl ExportFilter {
+    /// Selects the events in `selection`, and the properties `columns` if they are given.
+    pub fn new(selection: Option<&EventSelection>, columns: Option<&[String]>) -> Self {
+        let [from, to] = selection.map(|selection| format_bounds(selection.range())).unwrap_or_default();
+        let events = selection.map(|selection| selection.matcher_json().to_owned());
+        Self { from, to, events, columns: columns.map(|columns| columns.join(",")) }
+    }
+
+    /// Returns the query that counts the selected events of `snapshot`, or else of the newest one.
+    pub fn format_count_query(&self, snapshot: Option<u64>) -> String {
+        let (from, to, snapshot) = (json!(self.from), json!(self.to), json!(snapshot));
+        let events = self.events.as_deref().unwrap_or("{}");
+        format!(
+            r#"{{"type": "count", "from": {from}, "to": {to}, "events": {events}, "snapshot": {snapshot}, "timeout": "1h"}}"#
+        )
+    }
+}

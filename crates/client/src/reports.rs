@@ -1,0 +1,51 @@
+//! The endpoints of reports and of flat results.
+
+use std::convert::identity;
+
+use reqwest::{Method, RequestBuilder};
+
+use crate::wire::{Report, ReportDefinition, ReportLink, ReportList};
+use crate::{Client, ClientError, Export};
+
+impl Client {
+    /// Runs a query, and starts to download its result as a file of `format`, such as `csv`.
+    pub async fn download_result(&self, dataset: &str, query_json: &str, format: &str) -> Result<Export, ClientError> {
+        let customize = |request: RequestBuilder| request.query(&[("format", format)]).body(query_json.to_owned());
+        self.start_download((Method::POST, &["datasets", dataset, "query"]), customize).await
+    }
+
+    /// Returns the reports of a dataset, by name.
+    pub async fn list_reports(&self, dataset: &str) -> Result<Vec<Report>, ClientError> {
+        Ok(self.fetch::<ReportList>((Method::GET, &["datasets", dataset, "reports"]), identity).await?.reports)
+    }
+
+    /// Creates a report or changes its query.
+    pub async fn put_report(
+        &self,
+        dataset: &str,
+        name: &str,
+        definition: &ReportDefinition,
+    ) -> Result<Report, ClientError> {
+        self.fetch((Method::PUT, &["datasets", dataset, "reports", name]), |request| request.json(definition)).await
+    }
+
+    /// Deletes a report.
+    pub async fn delete_report(&self, dataset: &str, name: &str) -> Result<(), ClientError> {
+        self.execute((Method::DELETE, &["datasets", dataset, "reports", name]), identity).await
+    }
+
+    /// Creates the link of a report, which revokes its previous one.
+    pub async fn create_report_link(&self, dataset: &str, name: &str) -> Result<ReportLink, ClientError> {
+        self.fetch((Method::POST, &["datasets", dataset, "reports", name, "link"]), identity).await
+    }
+
+    /// Revokes the link of a report.
+    pub async fn revoke_report_link(&self, dataset: &str, name: &str) -> Result<(), ClientError> {
+        self.execute((Method::DELETE, &["datasets", dataset, "reports", name, "link"]), identity).await
+    }
+
+    /// Returns the URL of `link` on the node that this client tries first.
+    pub fn format_link_url(&self, link: &ReportLink) -> String {
+        format!("{}{}", self.connection.get_preferred_origin(), link.path)
+    }
+}

@@ -1,0 +1,198 @@
+//! A result as a table with one value in each cell, for spreadsheets and BI tools.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use crate::query::{Analysis, Interval};
+use crate::{Amount, Property, PropertyType, Query, QueryResponse, QueryResult, Schema, Value};
+
+const TEXT: PropertyType = PropertyType::String;
+const COUNT: PropertyType = PropertyType::Integer;
+const AMOUNT: PropertyType = PropertyType::Decimal;
+const FLAG: PropertyType = PropertyType::Boolean;
+
+/// Turns each row of a result into one *record* for each of its steps, periods or frequencies.
+///
+/// The columns follow from the query and the schema alone, so that a scheduled job always finds the same ones.
+pub struct FlatLayout {
+    /// The groups, then the columns of the analysis, then those that are the same in every record.
+    pub columns: Vec<Property>,
+    /// For a timeline: the properties that have a column.
+    properties: Vec<String>,
+    has_own_limit: bool,
+}
+
+impl FlatLayout {
+    /// With `has_own_limit`, which says that the query sets its limit, the column `is_truncated` is added.
+    pub fn new(query: &Query, schema: &Schema, has_own_limit: bool) -> Self {
+        let mut own_columns = list_analysis_columns(query);
+        own_columns.push(("snapshot", COUNT));
+        own_columns.extend(has_own_limit.then_some(("is_truncated", FLAG)));
+        let (prefix, named_columns) = match &query.analysis {
+            _ if query.sample.is_some() => ("", Vec::new()),
+            Analysis::Timeline(_) => {
+                ("property_", Vec::from_iter(schema.properties.iter().map(|it| (&it.name, it.property_type))))
+            }
+            _ => ("group_", Vec::from_iter(query.breakdown.iter().map(|it| (&it.name, it.property_type)))),
+        };
+        let mut used_names = BTreeSet::from_iter(own_columns.iter().map(|(name, _)| (*name).to_owned()));
+        let mut columns = Vec::from_iter(named_columns.iter().map(|&(name, property_type)| {
+            let mut name = name.clone();
+            while !used_names.insert(name.clone()) {
+                name.insert_str(0, prefix);
+            }
+            Property { name, property_type }
+        }));
+        columns.extend(
+            own_columns.into_iter().map(|(name, property_type)| Property { name: name.to_owned(), property_type }),
+        );
+        Self { columns, properties: named_columns.into_iter().map(|(name, _)| name.clone()).collect(), has_own_limit }
+    }
+
+    /// Returns the records of the row at `index` of `response`, or `None` after the last row.
+    pub fn expand_row(&self, response: &QueryResponse, index: usize) -> Option<Vec<Vec<Value>>> {
+        let mut records = self.list_analysis_values(response, index)?;
+        for record in &mut records {
+            record.push(convert_count(response.snapshot));
+            record.extend(self.has_own_limit.then(|| Value::Boolean(response.result.is_truncated())));
+        }
+        Some(records)
+    }
+
+    fn list_analysis_values(&self, response: &QueryResponse, index: usize) -> Option<Vec<Vec<Value>>> {
+        Some(match &response.result {
+            QueryResult::Count { rows, .. } => {
+                let row = rows.get(index)?;
+                let values = [row.events, row.users].map(convert_count).into_iter().chain(row.sum.map(Value::Decimal));
+                vec![build_record(&row.group, row.period, (row.open, row.partial), values)]
+            }
+            QueryResult::Funnel { rows, .. } => {
+                let row = rows.get(index)?;
+                let build_step = |(users, step): (&u64, u64)| {
+                    let mean_seconds = row
+                        .time_to_convert
+                        .as_ref()
+                        .map(|time| time.mean_seconds.filter(|_| step as usize == row.users.len()));
+                    let values = [step, *users].map(convert_count).into_iter().chain(mean_seconds.map(convert_amount));
+                    let is_complete = row.period.is_none().then_some(Value::Boolean(!response.open));
+                    build_record(&row.group, row.period, (row.open, row.partial), values.chain(is_complete))
+                };
+                row.users.iter().zip(1..).map(build_step).collect()
+            }
+            QueryResult::Retention { rows, .. } => {
+                let row = rows.get(index)?;
+                let build_period = |(period, users): (usize, &u64)| {
+                    let marks = (row.open || period >= row.complete_periods, row.partial);
+                    build_record(
+                        &row.group,
+                        Some(row.cohort),
+                        marks,
+                        [row.cohort_size, period as u64, *users].map(convert_count),
+                    )
+                };
+                row.users.iter().enumerate().map(build_period).collect()
+            }
+            QueryResult::Paths { rows, .. } => {
+                let row = rows.get(index)?;
+                let path = serde_json::to_string(&row.path).expect("strings serialize");
+                vec![vec![Value::String(path), convert_count(row.users), Value::Boolean(!response.open)]]
+            }
+            QueryResult::Attribution { rows, .. } => {
+                let row = rows.get(index)?;
+                let model = serde_json::to_value(row.model).expect("a model serializes");
+                let values = [
+                    model.as_str().unwrap_or_default().into(),
+                    Value::Decimal(row.conversions),
+                    Value::Decimal(row.value),
+                ];
+                vec![build_record(&row.group, row.period, (row.open, row.partial), values)]
+            }
+            QueryResult::Frequency { rows, .. } => {
+                let row = rows.get(index)?;
+                let build_bucket = |(index, exposure_count): (usize, u64)| {
+                    let conversions = row.converters.iter().flat_map(|converters| [exposure_count, converters[index]]);
+                    let counts =
+                        [row.reach, row.events, index as u64 + 1, row.users[index]].into_iter().chain(conversions);
+                    row.group.iter().cloned().chain(counts.map(convert_count)).collect()
+                };
+                row.count_exposures().into_iter().enumerate().map(build_bucket).collect()
+            }
+            QueryResult::Users { rows, .. } => {
+                let row = rows.get(index)?;
+                vec![std::iter::once(row.user_id.as_str().into()).chain(row.events.map(convert_count)).collect()]
+            }
+            QueryResult::Timeline { rows, .. } => {
+                let row = rows.get(index)?;
+                let properties =
+                    self.properties.iter().map(|name| row.properties.get(name).cloned().unwrap_or(Value::Null));
+                let event_id = row.event_id.as_deref().map_or(Value::Null, Value::from);
+                vec![
+                    properties
+                        .chain([row.timestamp.as_str().into(), row.event_type.as_str().into(), event_id])
+                        .collect(),
+                ]
+            }
+        })
+    }
+}
+
+fn list_analysis_columns(query: &Query) -> Vec<(&'static str, PropertyType)> {
+    let add_period = |interval: Option<Interval>, name, mut columns: Vec<_>| {
+        if interval.is_some() {
+            columns.insert(0, (name, TEXT));
+            columns.extend([("is_complete", FLAG), ("is_partial", FLAG)]);
+        }
+        columns
+    };
+    match &query.analysis {
+        _ if query.sample.is_some() => vec![("user_id", TEXT)],
+        Analysis::Count(count) => {
+            let mut columns = vec![("events", COUNT), ("users", COUNT)];
+            columns.extend(count.sum.as_ref().map(|_| ("sum", AMOUNT)));
+            add_period(count.interval, "period", columns)
+        }
+        Analysis::Funnel(funnel) => {
+            let mut columns = vec![("step", COUNT), ("users", COUNT)];
+            columns.extend(funnel.time_to_convert.as_ref().map(|_| ("mean_seconds", AMOUNT)));
+            columns.extend(funnel.interval.is_none().then_some(("is_complete", FLAG)));
+            add_period(funnel.interval, "period", columns)
+        }
+        Analysis::Retention(retention) => add_period(
+            Some(retention.interval),
+            "cohort",
+            vec![("cohort_size", COUNT), ("period", COUNT), ("users", COUNT)],
+        ),
+        Analysis::Paths(_) => vec![("path", TEXT), ("users", COUNT), ("is_complete", FLAG)],
+        Analysis::Attribution(attribution) => add_period(
+            attribution.interval,
+            "period",
+            vec![("model", TEXT), ("conversions", AMOUNT), ("value", AMOUNT)],
+        ),
+        Analysis::Frequency(frequency) => {
+            let conversions = frequency.conversion.iter().flat_map(|_| ["exposures", "converters"]);
+            ["reach", "events", "frequency", "users"].into_iter().chain(conversions).map(|name| (name, COUNT)).collect()
+        }
+        Analysis::Users(_) => vec![("user_id", TEXT), ("events", COUNT)],
+        Analysis::Timeline(_) => vec![("timestamp", TEXT), ("event_type", TEXT), ("event_id", TEXT)],
+    }
+}
+
+/// Returns `group`, then `values`; with a `period`, that precedes them and its marks follow.
+fn build_record(
+    group: &[Value],
+    period: Option<impl Display>,
+    (is_open, is_partial): (bool, bool),
+    values: impl IntoIterator<Item = Value>,
+) -> Vec<Value> {
+    let marks = period.is_some().then(|| [!is_open, is_partial].map(Value::Boolean));
+    let period = period.map(|period| Value::String(period.to_string()));
+    group.iter().cloned().chain(period).chain(values).chain(marks.into_iter().flatten()).collect()
+}
+
+fn convert_count(count: u64) -> Value {
+    Value::Integer(count as i64)
+}
+
+fn convert_amount(amount: Option<Amount>) -> Value {
+    amount.map_or(Value::Null, Value::Decimal)
+}

@@ -1,0 +1,97 @@
+//! Sends the answer to a query as CSV, Parquet, Arrow or NDJSON.
+
+use std::sync::Arc;
+
+use axum::response::Response;
+use serde::Deserialize;
+use userseq_cluster::Answer;
+use userseq_formats::{Format, RowWriter};
+use userseq_model::query::Scope;
+use userseq_model::{Error, ErrorCode, FlatLayout, Query, Result, Sequence, Value};
+
+use super::Api;
+use super::download::{PendingOutput, stream_file};
+
+const CHUNK_RECORD_COUNT: usize = 16 << 10;
+
+/// The limits that a query sets itself.
+#[derive(Deserialize)]
+struct Limits {
+    limit: Option<u64>,
+    sample: Option<Box<Limits>>,
+}
+
+struct Encoder {
+    answer: Arc<Answer>,
+    layout: FlatLayout,
+    is_csv: bool,
+    next_row: usize,
+    /// `None` once the file is complete.
+    writer: Option<RowWriter<PendingOutput>>,
+    output: PendingOutput,
+}
+
+impl Encoder {
+    fn encode_next_chunk(mut self) -> Result<Option<(Vec<u8>, Self)>> {
+        let (Some(writer), mut records) = (self.writer.take(), Vec::new()) else { return Ok(None) };
+        while records.len() < CHUNK_RECORD_COUNT
+            && let Some(row_records) = self.layout.expand_row(&self.answer, self.next_row)
+        {
+            records.extend(row_records);
+            self.next_row += 1;
+        }
+        for value in records.iter_mut().flatten().filter(|_| self.is_csv) {
+            if let Value::String(text) = value {
+                escape_formula(text);
+            }
+        }
+        if records.is_empty() {
+            writer.finish()?;
+        } else {
+            self.writer.insert(writer).write(&records)?;
+        }
+        Ok(Some((self.output.take_bytes(), self)))
+    }
+}
+
+/// Keeps a spreadsheet from running `text` as a formula.
+fn escape_formula(text: &mut String) {
+    if text.starts_with(['\t', '\r', '\n'])
+        || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+    {
+        text.insert(0, '\'');
+    }
+}
+
+/// Returns `answer`, that to `query_json`, as a file. Fails if a limit that the query does not name has removed rows.
+pub(super) fn send_flat_result(
+    api: &Api,
+    dataset: &str,
+    query_json: &str,
+    answer: Arc<Answer>,
+    format: Format,
+) -> Result<Response> {
+    let limits: Limits = serde_json::from_str(query_json).expect("the query was answered");
+    let has_own_limit = limits.sample.map_or(limits.limit, |sample| sample.limit).is_some();
+    if answer.result.is_truncated() && !has_own_limit {
+        let message =
+            "the result has more rows than the default limit; set limit high enough, or to the rows that you want";
+        return Err(Error::new(ErrorCode::TooLarge, message));
+    }
+    let (state, snapshot) = (api.node.catalog().get_state(), Sequence(answer.snapshot));
+    let dataset = state.get_dataset(dataset)?;
+    let (tables, now) = (state.list_tables(dataset.id, snapshot), Some(api.environment.get_wall_time()));
+    let query = Query::parse_in_scope(query_json, Scope { schema: &dataset.schema, tables: &tables, now })?;
+    let (layout, output, is_csv) =
+        (FlatLayout::new(&query, &dataset.schema, has_own_limit), PendingOutput::default(), format == Format::Csv);
+    let mut columns = layout.columns.clone();
+    columns.iter_mut().filter(|_| is_csv).for_each(|column| escape_formula(&mut column.name));
+    let writer = Some(RowWriter::new(output.clone(), format, columns)?);
+    let (encoder, environment) =
+        (Encoder { answer, layout, is_csv, next_row: 0, writer, output }, api.environment.clone());
+    let encode = move |encoder: Encoder| {
+        let environment = environment.clone();
+        async move { environment.run_blocking(|| encoder.encode_next_chunk()).await }
+    };
+    Ok(stream_file(format, snapshot, futures::stream::try_unfold(encoder, encode)))
+}

@@ -1,0 +1,241 @@
+//! Saves, lists and runs reports, and serves their links.
+//!
+//! Invariant: the token of a link is never stored or logged. The catalog has its digest, and logs omit query strings.
+
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::Json;
+use axum::extract::State;
+use axum::http::HeaderValue;
+use axum::http::header::CACHE_CONTROL;
+use axum::response::Response;
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use userseq_api::{Empty, ReportDefinition, ReportList};
+use userseq_catalog::{ChangeReport, DatasetId, Report, ReportLink};
+use userseq_model::query::QueryType;
+use userseq_model::{Error, ErrorCode, Result, format_timestamp};
+use utoipa::IntoParams;
+
+use super::access::DatasetAccess;
+use super::datasets::{describe_dataset, read_dataset};
+use super::error::ApiResult;
+use super::extract::{JsonBody, Path, QueryString};
+use super::queries::{FormatParameter, answer_query, parse_result_format};
+use super::{Api, ApiState};
+use crate::security::Role;
+
+/// `GET` on this route needs no bearer token.
+pub(super) const LINK_ROUTE: &str = "/v1/datasets/{dataset}/reports/{report}/link";
+const TOKEN_BYTES: usize = 32;
+
+#[derive(Deserialize)]
+pub(super) struct ReportPath {
+    dataset: String,
+    report: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LinkParameters {
+    /// The secret of the link.
+    token: String,
+    /// `csv` (default), `parquet`, `arrow`, `ndjson` or `json`.
+    format: Option<String>,
+}
+
+fn describe_report(name: &str, report: &Report) -> userseq_api::Report {
+    let convert_json = |json: &String| RawValue::from_string(json.clone()).expect("a report holds valid JSON");
+    userseq_api::Report {
+        name: name.to_owned(),
+        owner: report.owner.clone(),
+        query: convert_json(&report.query_json),
+        view: report.view_json.as_ref().map(convert_json),
+        saved_at: format_timestamp(report.saved_at),
+        has_link: report.link.is_some(),
+    }
+}
+
+/// Returns the id of the dataset, and the report `name` or the error of its absence. Fails unless the caller may
+/// change that report.
+async fn open_report(api: &Api, access: &DatasetAccess, name: &str) -> Result<(DatasetId, Result<Arc<Report>>)> {
+    let dataset_id = api.node.refresh_dataset(access.authorize(Role::Read)?).await?.id;
+    let report = api.node.catalog().get_state().get_report(dataset_id, name).cloned();
+    if let Some(Report { owner, .. }) = report.as_deref().ok().filter(|report| report.owner != access.claims.name) {
+        access
+            .authorize(Role::Admin)
+            .map_err(|error| error.with_context(format!("report {name:?} belongs to {owner:?}")))?;
+    }
+    Ok((dataset_id, report))
+}
+
+/// Replaces the version of a report that `report` was copied from, if `exists`.
+async fn store_report(
+    api: &Api,
+    dataset_id: DatasetId,
+    name: &str,
+    report: Report,
+    exists: bool,
+) -> Result<Arc<Report>> {
+    let replaced_version = exists.then_some(report.version);
+    let report = Arc::new(Report { version: api.environment.generate_random(), ..report });
+    let command = ChangeReport { dataset_id, name: name.to_owned(), replaced_version, report: Some(report.clone()) };
+    Ok(api.node.catalog().propose(command).await.map(|()| report)?)
+}
+
+/// Refuses what no report can have, whatever its dataset.
+fn check_query_kind(query_json: &str) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Fields {
+        r#type: QueryType,
+        snapshot: Option<u64>,
+    }
+    match serde_json::from_str(query_json).map_err(|error| Error::invalid_request(format!("query: {error}")))? {
+        Fields { snapshot: Some(_), .. } => {
+            Err(Error::invalid_request("query: a report cannot name a snapshot, which expires"))
+        }
+        Fields { r#type: QueryType::Timeline, .. } => {
+            Err(Error::invalid_request("query: a report cannot be a timeline, whose user an erasure would not remove"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the reports of a dataset.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/reports", responses((status = OK, body = ReportList)))]
+pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) -> ApiResult<Json<ReportList>> {
+    let dataset_id = read_dataset(&api, access.authorize(Role::Read)?).await?.id;
+    let state = api.node.catalog().get_state();
+    let reports = state.iter_reports(dataset_id).map(|(name, report)| describe_report(name, report));
+    Ok(Json(ReportList { reports: reports.collect() }))
+}
+
+/// Creates a report that the caller owns, or changes its query.
+#[utoipa::path(
+    put,
+    path = "/v1/datasets/{dataset}/reports/{report}",
+    request_body = ReportDefinition,
+    responses((status = OK, body = userseq_api::Report))
+)]
+pub(super) async fn put_report(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReportPath { dataset, report: name }): Path<ReportPath>,
+    JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
+) -> ApiResult<Json<userseq_api::Report>> {
+    let (dataset_id, previous) = open_report(&api, &access, &name).await?;
+    if owner.as_ref().is_some_and(|owner| *owner != access.claims.name) {
+        access.authorize(Role::Admin)?;
+    }
+    let (query_json, previous, now) = (query.get().to_owned(), previous.ok(), api.environment.get_wall_time());
+    check_query_kind(&query_json)?;
+    if !is_unchecked {
+        let dataset = describe_dataset(&api, &*api.node.get_dataset(&dataset).await?);
+        let parse = move || dataset.parse_query(query.get(), now).map(drop);
+        api.environment.run_blocking(parse).await.map_err(|error| error.with_context("query"))?;
+    }
+    let report = Report {
+        owner: owner
+            .or(previous.as_ref().map(|report| report.owner.clone()))
+            .unwrap_or_else(|| access.claims.name.clone()),
+        query_json,
+        view_json: view.map(|view| view.get().to_owned()),
+        saved_at: now,
+        link: previous.as_ref().and_then(|report| report.link.clone()),
+        version: previous.as_ref().map_or(0, |report| report.version),
+    };
+    let report = store_report(&api, dataset_id, &name, report, previous.is_some()).await?;
+    Ok(Json(describe_report(&name, &report)))
+}
+
+/// Deletes a report, with its link.
+#[utoipa::path(delete, path = "/v1/datasets/{dataset}/reports/{report}", responses((status = OK, body = Empty)))]
+pub(super) async fn delete_report(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReportPath { report: name, .. }): Path<ReportPath>,
+) -> ApiResult<Json<Empty>> {
+    let (dataset_id, report) = open_report(&api, &access, &name).await?;
+    let command = ChangeReport { dataset_id, name, replaced_version: Some(report?.version), report: None };
+    api.node.catalog().propose(command).await.map_err(Error::from)?;
+    Ok(Json(Empty {}))
+}
+
+/// Runs a report. The default format is `json`.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}/result", params(FormatParameter), responses((status = OK)))]
+pub(super) async fn run_report(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReportPath { report: name, .. }): Path<ReportPath>,
+    QueryString(FormatParameter { format }): QueryString<FormatParameter>,
+) -> ApiResult<Response> {
+    let (dataset, format) = (access.authorize(Role::Read)?, parse_result_format(format.as_deref())?);
+    let dataset_id = read_dataset(&api, dataset).await?.id;
+    let query_json = api.node.catalog().get_state().get_report(dataset_id, &name)?.query_json.clone();
+    Ok(answer_query(&api, dataset, &access.claims.name, query_json, format).await?)
+}
+
+fn compute_digest(token: &str) -> [u8; 32] {
+    digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+/// Creates the link of a report, which revokes its previous one.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/reports/{report}/link", responses((status = OK, body = userseq_api::ReportLink)))]
+pub(super) async fn create_link(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReportPath { dataset, report: name }): Path<ReportPath>,
+) -> ApiResult<Json<userseq_api::ReportLink>> {
+    let (dataset_id, report) = open_report(&api, &access, &name).await?;
+    let mut random_bytes = [0; TOKEN_BYTES];
+    aws_lc_rs::rand::fill(&mut random_bytes)
+        .map_err(|_| Error::new(ErrorCode::Internal, "cannot draw a random token"))?;
+    let (token, expires_at) = (URL_SAFE_NO_PAD.encode(random_bytes), access.claims.expires_at);
+    let link = ReportLink { token_digest: compute_digest(&token), creator: access.claims.name.clone(), expires_at };
+    store_report(&api, dataset_id, &name, Report { link: Some(link), ..Arc::unwrap_or_clone(report?) }, true).await?;
+    let path =
+        format!("/v1/datasets/{dataset}/reports/{}/link?token={token}", utf8_percent_encode(&name, NON_ALPHANUMERIC));
+    Ok(Json(userseq_api::ReportLink { path, expires_at: expires_at.map(format_timestamp) }))
+}
+
+/// Revokes the link of a report.
+#[utoipa::path(delete, path = "/v1/datasets/{dataset}/reports/{report}/link", responses((status = OK, body = Empty)))]
+pub(super) async fn revoke_link(
+    State(api): ApiState,
+    access: DatasetAccess,
+    Path(ReportPath { report: name, .. }): Path<ReportPath>,
+) -> ApiResult<Json<Empty>> {
+    let (dataset_id, report) = open_report(&api, &access, &name).await?;
+    store_report(&api, dataset_id, &name, Report { link: None, ..Arc::unwrap_or_clone(report?) }, true).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Runs a report for the holder of its link, who needs no bearer token.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}/link", params(LinkParameters), responses((status = OK)))]
+pub(super) async fn follow_link(
+    State(api): ApiState,
+    Path(ReportPath { dataset, report: name }): Path<ReportPath>,
+    QueryString(LinkParameters { token, format }): QueryString<LinkParameters>,
+) -> ApiResult<Response> {
+    api.node.catalog().check_ready()?;
+    let (state, now) = (api.node.catalog().get_state(), api.environment.get_wall_time());
+    let is_valid = |link: &ReportLink| {
+        link.token_digest == compute_digest(&token)
+            && link.expires_at.is_none_or(|expires_at| now < expires_at)
+            && !state.revoked_token_names.contains(&link.creator)
+    };
+    // The error does not tell whether the dataset or the report exists.
+    let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok();
+    let report = report.filter(|report| report.link.as_ref().is_some_and(is_valid));
+    let report = report.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
+    let format = parse_result_format(format.as_deref().or(Some("csv")))?;
+    let mut response =
+        answer_query(&api, &dataset, &format!("link of report {name}"), report.query_json.clone(), format).await?;
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    Ok(response)
+}

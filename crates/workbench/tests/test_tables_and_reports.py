@@ -1,0 +1,129 @@
+"""Tables, audiences, computed properties, alternatives, rolling ranges and shared reports."""
+
+import json
+from pathlib import Path
+
+import pytest
+from playwright.sync_api import expect
+
+from events import PROPERTIES, create_events
+from harness import Workbench
+
+CLICKS = {"type": "count", "events": {"event": "click"}}
+
+
+@pytest.fixture
+def dataset(workbench: Workbench, request: pytest.FixtureRequest) -> str:
+    name = request.node.originalname
+    workbench.commit_events(name, PROPERTIES, create_events())
+    return name
+
+
+def expect_first_tile(workbench: Workbench, expected: str) -> None:
+    expect(workbench.page.locator(".tile strong").first).to_have_text(expected)
+
+
+def test_an_uploaded_table_gives_properties(workbench: Workbench, dataset: str, tmp_path: Path) -> None:
+    page, path = workbench.page, tmp_path / "campaigns.csv"
+    path.write_text("campaign,advertiser\nspring,acme\nsummer,zenith\n")
+    workbench.open_page("tables", dataset)
+    workbench.find_button("Upload").click()
+    page.get_by_label("Name").fill("campaigns")
+    page.get_by_label("File").set_input_files(path)
+    workbench.find_button("Save").click()
+    expect(page.get_by_role("alert")).to_contain_text("user_id")
+    workbench.select_option("Key", "Key: campaign")
+    workbench.find_button("Save").click()
+    workbench.expect_column(4, ["2"])
+    with page.expect_download() as download:
+        workbench.find_button("Download campaigns").click()
+    assert sorted(download.value.path().read_text().split()) == sorted(path.read_text().split())
+
+    workbench.open_query(CLICKS, dataset)
+    workbench.find_button("Add property").click()
+    workbench.pick_choice("campaigns.advertiser")
+    workbench.expect_column(0, ["acme", "zenith"])
+
+    workbench.open_page("tables", dataset)
+    page.once("dialog", lambda dialog: dialog.accept())
+    workbench.find_button("Drop campaigns").click()
+    expect(page.get_by_text("No tables")).to_be_visible()
+
+
+def test_a_number_becomes_an_audience_that_filters(workbench: Workbench, dataset: str) -> None:
+    page = workbench.page
+    workbench.open_query({"type": "funnel", "steps": [{"event": "click"}, {"event": "purchase"}]}, dataset)
+    page.locator("tbody").get_by_role("button", name="4", exact=True).first.press("Enter")
+    workbench.find_button("Save as audience").click()
+    page.get_by_label("Name").fill("buyers")
+    page.keyboard.press("Enter")
+    expect(page.get_by_text("Saved 4 users")).to_be_visible()
+
+    workbench.open_query(CLICKS, dataset)
+    workbench.find_button("Add user filter").click()
+    for option, expected in [("In buyers", "4"), ("Not in buyers", "8"), ("Everybody", "12")]:
+        workbench.select_option("Audience", option)
+        expect_first_tile(workbench, expected)
+    workbench.fill_field("Since", "2025-06-02")
+    expect_first_tile(workbench, "4")
+    assert workbench.read_query()["user_filters"] == [{"from": "2025-06-02"}]
+
+
+def test_the_builder_edits_alternatives_and_computed_properties(workbench: Workbench) -> None:
+    page = workbench.page
+    workbench.open_query({"type": "count"})
+    workbench.find_button("Add alternative").click()
+    for index, event_type in [(1, "click"), (2, "purchase")]:
+        page.locator(".picker-button.event").nth(index).click()
+        workbench.pick_choice(event_type)
+    expect_first_tile(workbench, "16")
+
+    page.get_by_text("Computed properties").click()
+    for name in ["campaign", "revenue"]:
+        workbench.find_button("Add computed property").click()
+        workbench.pick_choice(name)
+    workbench.fill_field("Regex", "^s(.)")
+    workbench.fill_field("Bounds", "5, 20")
+    for name in ["campaign_part", "revenue_range"]:
+        workbench.find_button("Add property").click()
+        workbench.pick_choice(name)
+    workbench.expect_column(0, ["p", "u", "(not set)"])
+    workbench.expect_column(1, ["(not set)", "(not set)", "[5, 20)"])
+    workbench.find_button("Add condition").first.click()
+    workbench.pick_choice("campaign_part")
+    workbench.pick_choice("u")
+    workbench.expect_column(0, ["u"])
+    assert len(workbench.list_sample(page.locator("tbody").get_by_role("button").first)) == 6
+
+
+def test_a_range_moves_with_today(workbench: Workbench) -> None:
+    query = {**CLICKS, "from": "2025-06-01", "to": "2025-06-02"}
+    workbench.open_query(query)
+    workbench.page.get_by_label("Move with today").click()
+    assert workbench.read_query()["from"].startswith("today-")
+    workbench.wait_for_result()
+    expect_first_tile(workbench, "12")
+    workbench.page.get_by_label("Move with today").click()
+    assert workbench.read_query() == query
+
+
+def test_a_local_query_moves_to_the_cluster_and_gets_a_link(workbench: Workbench, dataset: str) -> None:
+    page = workbench.page
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    assert page.request.put(
+        f"{workbench.url}/v1/datasets/{dataset}/reports/a%2Fb", data={"query": {"type": "users"}}
+    ).ok
+    workbench.open_page("saved", dataset)
+    entry = {"page": "count", "dataset": dataset, "name": "a/b", "query": json.dumps(CLICKS), "savedAt": 0}
+    page.evaluate("entry => localStorage.setItem('userseq.saved.v1.key', JSON.stringify(entry))", entry)
+    page.reload()
+    workbench.find_button("Move to the cluster").click()
+    workbench.expect_column(0, ["a/b", "a/b (2)"])
+
+    workbench.find_button("Create a secret CSV link to a/b (2)").click()
+    expect(page.get_by_text("Link copied")).to_be_visible()
+    link = page.evaluate("navigator.clipboard.readText()")
+    assert page.request.get(link).text().startswith("events,users,snapshot\n12,12,")
+    workbench.find_button("Revoke the CSV link of a/b (2)").click()
+    expect(workbench.find_button("Revoke the CSV link of a/b (2)")).to_have_count(0)
+    assert page.request.get(link).status == 401

@@ -1,0 +1,40 @@
+"""Reports, their links and exports, against a real node."""
+
+import io
+from datetime import datetime
+from decimal import Decimal
+
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+import urllib3
+
+from userseq import Client, Count, Event, RequestError
+
+
+@pytest.fixture(autouse=True)
+def load_events(client: Client, dataset: str) -> None:
+    timestamps = [datetime(2026, 11, 1, hour) for hour in (8, 9, 10)]
+    events = {"user_id": "ana", "timestamp": timestamps, "event_type": "purchase", "revenue": [1.5, 2, 4], "shop": "=a"}
+    client.load(dataset, pd.DataFrame(events))
+    client.query(dataset, Count())
+
+
+def test_a_link_serves_the_result_until_it_is_revoked(client: Client, dataset: str, node_url: str) -> None:
+    client.save_report(dataset, "Revenue / shop", Count(sum="revenue", breakdown=["shop"]))
+    assert client.run_report(dataset, "Revenue / shop").rows[0]["sum"] == Decimal("7.5")
+    url = node_url + client.create_report_link(dataset, "Revenue / shop")
+    assert [(report.owner, report.has_link) for report in client.list_reports(dataset)] == [("loopback", True)]
+    table = pq.read_table(io.BytesIO(urllib3.request("GET", f"{url}&format=parquet", timeout=60).data))
+    assert table.select(["shop", "events", "sum"]).to_pylist() == [{"shop": "=a", "events": 3, "sum": Decimal("7.5")}]
+    client.revoke_report_link(dataset, "Revenue / shop")
+    assert urllib3.request("GET", url, timeout=60).status == 401
+    client.delete_report(dataset, "Revenue / shop")
+    with pytest.raises(RequestError, match="does not exist"):
+        client.run_report(dataset, "Revenue / shop")
+
+
+def test_events_are_read_by_range_matcher_and_columns(client: Client, dataset: str) -> None:
+    table = client.read_events(dataset, Event("purchase"), start=datetime(2026, 11, 1, 9), columns=["revenue"])
+    assert table.column_names[4:] == ["revenue"]
+    assert table["revenue"].to_pylist() == [2, 4]
