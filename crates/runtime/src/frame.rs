@@ -77,6 +77,6 @@ pub fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FrameErr
 }
 
 /// Decodes the leading value of `payload` and returns it with the remaining bytes.
-pub(crate) fn decode_prefix<T: DeserializeOwned>(payload: &[u8]) -> Result<(T, &[u8]), FrameError> {
+pub fn decode_prefix<T: DeserializeOwned>(payload: &[u8]) -> Result<(T, &[u8]), FrameError> {
     postcard::take_from_bytes(payload).map_err(|error| FrameError::Payload(error.to_string()))
 }

@@ -19,12 +19,13 @@ const GENERATION_DURATION: Duration = Duration::from_secs(180);
 pub(super) struct KeyTable {
     open: OrdMap<IdempotencyKey, Sequence>,
     opened_at: Duration,
-    sealed: VecDeque<Arc<Generation>>,
+    /// Oldest first.
+    pub sealed: VecDeque<Arc<Generation>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Generation {
-    sealed_at: Duration,
+pub(super) struct Generation {
+    pub sealed_at: Duration,
     sorted_keys: Vec<(IdempotencyKey, Sequence)>,
 }
 
@@ -50,8 +51,10 @@ impl KeyTable {
 
     pub fn advance_clock(&mut self, clock: Duration) {
         if clock >= self.opened_at + GENERATION_DURATION {
-            let sorted_keys = std::mem::take(&mut self.open).into_iter().collect();
-            self.sealed.push_back(Arc::new(Generation { sealed_at: clock, sorted_keys }));
+            if !self.open.is_empty() {
+                let sorted_keys = std::mem::take(&mut self.open).into_iter().collect();
+                self.sealed.push_back(Arc::new(Generation { sealed_at: clock, sorted_keys }));
+            }
             self.sealed.retain(|generation| clock <= generation.sealed_at + RETENTION);
             self.opened_at = clock;
         }

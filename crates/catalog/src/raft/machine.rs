@@ -5,7 +5,6 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
@@ -15,13 +14,13 @@ use userseq_disk::Disk;
 use userseq_runtime::frame::{self, FrameError};
 use userseq_runtime::{Environment, JobPriority};
 
-use super::checkpoint_file::{Content, PATH};
+use super::checkpoint_file::Content;
 use super::{Entry, LogId, Outcome, Types, to_position, to_voters};
 use crate::feed::{Change, Effect, EncodedChange, Feed};
 use crate::{Command, Sequence};
 
 pub(super) type CheckpointMeta = SnapshotMetaOf<Types>;
-pub(super) type Checkpoint = SnapshotOf<Types, Bytes>;
+pub(super) type Checkpoint = SnapshotOf<Types, Content>;
 
 #[derive(Clone)]
 pub(crate) struct StateMachine {
@@ -29,8 +28,8 @@ pub(crate) struct StateMachine {
     disk: Arc<dyn Disk>,
     feed: Arc<Feed>,
     content: Content,
-    /// Describes the file. Locked while the file is read or written.
-    saved_meta: Arc<Mutex<Option<CheckpointMeta>>>,
+    /// What the checkpoint on disk holds. Locked while that is written.
+    saved_content: Arc<Mutex<Option<Content>>>,
 }
 
 /// Corruption is `InvalidData`. A newer format is `Unsupported`, so that it is never discarded as corrupt.
@@ -42,12 +41,9 @@ pub(super) fn to_io_error(location: &str, error: FrameError) -> io::Error {
 impl StateMachine {
     pub(super) async fn open(environment: Environment, disk: Arc<dyn Disk>, feed: Arc<Feed>) -> io::Result<Self> {
         let job_disk = disk.clone();
-        let content = match environment.run_blocking(move || Content::decode(&job_disk.read(PATH)?)).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            result => Some(result?),
-        };
-        let saved_meta = Arc::new(Mutex::new(content.as_ref().map(|content| content.meta.clone())));
-        Ok(Self { environment, disk, feed, content: content.unwrap_or_default(), saved_meta })
+        let content = environment.run_blocking(move || Content::read(&*job_disk)).await?;
+        let saved_content = Arc::new(Mutex::new(content.clone()));
+        Ok(Self { environment, disk, feed, content: content.unwrap_or_default(), saved_content })
     }
 
     pub(super) fn get_last_applied(&self) -> Option<LogId> {
@@ -88,30 +84,28 @@ impl StateMachine {
         Outcome { position, reply }
     }
 
-    async fn save(&self, meta: &CheckpointMeta, bytes: Bytes) -> io::Result<()> {
-        let mut saved_meta = self.saved_meta.lock().await;
-        if saved_meta.as_ref().is_none_or(|saved_meta| saved_meta.last_log_id <= meta.last_log_id) {
-            let disk = self.disk.clone();
-            self.environment.run_blocking(move || disk.write_atomic(PATH, &bytes)).await?;
-            *saved_meta = Some(meta.clone());
+    async fn save(&self, content: &Content) -> io::Result<()> {
+        let mut saved_content = self.saved_content.lock().await;
+        if saved_content.as_ref().is_none_or(|saved| saved.meta.last_log_id <= content.meta.last_log_id) {
+            let (disk, job_content) = (self.disk.clone(), content.clone());
+            self.environment.run_blocking_at(JobPriority::Low, move || job_content.write(&*disk)).await?;
+            *saved_content = Some(content.clone());
         }
         Ok(())
     }
 }
 
 impl RaftSnapshotBuilder<Types> for StateMachine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Content;
 
     async fn build_snapshot(&mut self) -> io::Result<Checkpoint> {
-        let content = self.content.clone();
-        let bytes = self.environment.run_blocking_at(JobPriority::Low, move || content.encode()).await;
-        self.save(&self.content.meta, bytes.clone()).await?;
-        Ok(Checkpoint { meta: self.content.meta.clone(), snapshot: bytes })
+        self.save(&self.content).await?;
+        Ok(Checkpoint { meta: self.content.meta.clone(), snapshot: self.content.clone() })
     }
 }
 
 impl RaftStateMachine<Types> for StateMachine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Content;
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -136,19 +130,15 @@ impl RaftStateMachine<Types> for StateMachine {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, meta: &CheckpointMeta, bytes: Bytes) -> io::Result<()> {
-        let job_bytes = bytes.clone();
-        let content = self.environment.run_blocking(move || Content::decode(&job_bytes)).await?;
-        self.save(meta, bytes).await?;
+    async fn install_snapshot(&mut self, _: &CheckpointMeta, content: Content) -> io::Result<()> {
+        self.save(&content).await?;
         self.feed.publish(self.content.state.position, Vec::new(), Arc::new(content.state.clone()));
         self.content = content;
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Checkpoint>> {
-        let saved_meta = self.saved_meta.lock().await;
-        let Some(meta) = saved_meta.clone() else { return Ok(None) };
-        let disk = self.disk.clone();
-        Ok(Some(Checkpoint { meta, snapshot: self.environment.run_blocking(move || disk.read(PATH)).await? }))
+        let content = self.saved_content.lock().await.clone();
+        Ok(content.map(|content| Checkpoint { meta: content.meta.clone(), snapshot: content }))
     }
 }

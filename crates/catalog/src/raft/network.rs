@@ -18,7 +18,8 @@ use tokio::time::Instant;
 use userseq_model::Timestamp;
 use userseq_runtime::{Peer, Request, Rpc};
 
-use super::machine::{Checkpoint, CheckpointMeta};
+use super::checkpoint_file::Content;
+use super::machine::Checkpoint;
 use super::{RaftNode, RunningVoter, Types, Vote};
 use crate::VoterId;
 use crate::context::{AddressBook, Context};
@@ -101,7 +102,6 @@ impl Message for RequestVote {
 #[derive(Serialize, Deserialize)]
 struct InstallCheckpoint {
     vote: Vote,
-    meta: CheckpointMeta,
     bytes: Bytes,
 }
 
@@ -111,9 +111,9 @@ impl Message for InstallCheckpoint {
     type Reply = SnapshotResponse<Types>;
 
     async fn deliver(self, voter: &RunningVoter) -> Result<Self::Reply, String> {
-        super::checkpoint_file::verify(&self.bytes)
-            .map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
-        let checkpoint = Checkpoint { meta: self.meta, snapshot: self.bytes };
+        let content = voter.environment.run_blocking(move || Content::decode(&self.bytes)).await;
+        let content = content.map_err(|error| format!("the leader's checkpoint is unreadable: {error}"))?;
+        let checkpoint = Checkpoint { meta: content.meta.clone(), snapshot: content };
         voter.raft.install_full_snapshot(self.vote, checkpoint).await.map_err(|error| error.to_string())
     }
 }
@@ -190,7 +190,7 @@ impl Connection {
 }
 
 impl RaftNetworkV2<Types> for Connection {
-    type SnapshotData = Bytes;
+    type SnapshotData = Content;
 
     async fn append_entries(
         &mut self,
@@ -223,10 +223,10 @@ impl RaftNetworkV2<Types> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let bytes = self.network.rpc.environment().run_blocking(move || checkpoint.snapshot.encode()).await;
         // At least 1 MB/s is expected. A fixed, long timeout would delay the retry of a small, lost checkpoint.
-        let timeout =
-            (self.network.timeout + Duration::from_micros(checkpoint.snapshot.len() as u64)).min(CHECKPOINT_TIMEOUT);
-        let message = InstallCheckpoint { vote, meta: checkpoint.meta, bytes: checkpoint.snapshot };
+        let timeout = (self.network.timeout + Duration::from_micros(bytes.len() as u64)).min(CHECKPOINT_TIMEOUT);
+        let message = InstallCheckpoint { vote, bytes };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),

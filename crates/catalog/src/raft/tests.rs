@@ -1,5 +1,6 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -7,11 +8,13 @@ use openraft::{AsyncRuntime, EntryPayload, StorageError};
 use userseq_disk::{Disk, MemoryDisk};
 use userseq_runtime::Environment;
 
+use super::checkpoint_file::Content;
 use super::log_file::{self, Operation};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::runtime::EnvironmentRuntime;
 use super::{DIRECTORY, Entry, LogId, Types};
+use crate::{CommitSegments, DatasetId, IdempotencyKey, LeaseId, NewBatch, NewSegment, Sequence};
 
 const LOG_PATH: &str = "catalog/raft/log";
 
@@ -92,4 +95,43 @@ async fn corruption_before_the_last_record_is_an_error_and_a_purge_shrinks_the_f
     }
     log.write(vec![Operation::Purge(create_log_id(2))]).await.unwrap();
     assert!(disk.read(LOG_PATH).unwrap().len() < size / 2);
+}
+
+/// Returns a command with one batch for each of the `numbers`, whose key is that number.
+fn create_commit(numbers: std::ops::Range<u64>) -> CommitSegments {
+    let create_batch =
+        |number: u64| NewBatch::new(DatasetId(1), 1, Some(IdempotencyKey::new(DatasetId(1), &number.to_string())));
+    let segment =
+        NewSegment { number: 0, holders: Vec::new(), byte_count: 0, batches: numbers.map(create_batch).collect() };
+    CommitSegments { lease_id: LeaseId(1), segments: vec![segment] }
+}
+
+#[test]
+fn a_checkpoint_writes_each_sealed_key_once_and_needs_all_of_them() {
+    const KEYS_PER_ROUND: u64 = 1_000;
+    const ROUND_DURATION: Duration = Duration::from_secs(600);
+    let (disk, mut content) = (create_disk(), Content::default());
+    for round in 0..10 {
+        let numbers = round * KEYS_PER_ROUND..(round + 1) * KEYS_PER_ROUND;
+        content.keys.record(&create_commit(numbers.clone()), &[numbers.map(Sequence).collect()]);
+        content.keys.advance_clock(ROUND_DURATION * (round as u32 + 1));
+        let earlier_count = disk.operation_count();
+        content.clone().write(&disk).unwrap();
+        // Two atomic writes of five operations each, and one removal.
+        assert!(disk.operation_count() - earlier_count <= 11);
+        assert!(disk.read("catalog/raft/checkpoint").unwrap().len() < 1_000);
+    }
+    let disk = disk.lose_power();
+    let stored_content = Content::read(&disk).unwrap().unwrap();
+    for keys in [Content::decode(&stored_content.encode()).unwrap().keys, stored_content.keys] {
+        let mut commit = create_commit(0..10 * KEYS_PER_ROUND);
+        keys.resolve(&mut commit);
+        let expected =
+            (0..10 * KEYS_PER_ROUND).map(|number| (number >= 3 * KEYS_PER_ROUND).then_some(Sequence(number)));
+        assert!(commit.segments[0].batches.iter().map(|batch| batch.first_sequence).eq(expected));
+    }
+    let key_names = Vec::from_iter(disk.list(DIRECTORY).unwrap().into_iter().filter(|name| name.starts_with("keys-")));
+    assert_eq!(key_names.len(), 7);
+    disk.remove_file(&format!("{DIRECTORY}/{}", key_names[0])).unwrap();
+    assert_eq!(Content::read(&disk).err().map(|error| error.kind()), Some(ErrorKind::NotFound));
 }

@@ -29,6 +29,7 @@ pub(crate) struct NotLeader {
 pub(crate) struct RunningVoter {
     pub id: VoterId,
     pub raft: Raft,
+    pub(super) environment: Environment,
     /// The oldest last entry that a candidate may have. It stands in for entries that this disk may have lost.
     min_candidate_log_id: Mutex<Option<LogId>>,
     observations: Observations,
@@ -56,7 +57,8 @@ impl RunningVoter {
             .await
             .map_err(io::Error::other)?;
         let min_candidate_log_id = Mutex::new(min_candidate_log_id);
-        Ok(Self { id, raft, min_candidate_log_id, observations, last_leader_contact: Mutex::default() })
+        let environment = environment.clone();
+        Ok(Self { id, raft, environment, min_candidate_log_id, observations, last_leader_contact: Mutex::default() })
     }
 
     pub async fn write(&self, command: Command) -> Result<Outcome, NotLeader> {
@@ -133,8 +135,7 @@ impl RunningVoter {
 /// A follower campaigns after the leader lease (`election_timeout_max`) plus its election timeout: 9 to 12 heartbeats.
 fn create_raft_config(config: &CatalogConfig, id: VoterId) -> Config {
     let heartbeat_interval = (config.heartbeat_interval.as_millis() as u64).max(1);
-    // With an hour of idempotency keys a checkpoint occupies the disk for seconds, so the voters write theirs at
-    // different times.
+    // A checkpoint delays the syncs of the log, so the voters write theirs at different times.
     let checkpoint_entry_count = config.checkpoint_entry_count + id.0 % (config.checkpoint_entry_count / 2).max(1);
     Config {
         heartbeat_interval,
