@@ -79,6 +79,24 @@ A second survey confirms that every fence held, and only then is the survivor ch
 appends from an unreached majority are refused. That majority cannot be stopped before contact; its leader calls every node
 that it has as down, gets the new membership in reply and deletes its log.
 
-The wait that makes an override necessary is wider than three-node clusters: it also arises when a voter restarts in the
-seconds before a dead one is replaced, or when one never returns from a power loss of the cluster. The counterexample above
-applies to both, so they remain.
+## Narrowing the wait
+The wait arose for any restart beside a dead voter that was not replaced yet. With three voters it cannot go while the disk is the
+only evidence: the leader and V commit e, the leader dies, and nothing tells V's old disk from its current one.
+
+| option | outcome |
+|---|---|
+| A record in memory-backed storage of the last synced vote and entry; a disk at or past it starts at once | Unsafe alone. A copy of the disk runs on machine B, and the original later restarts on A, beside a record that still matches. |
+| The same, checked against the boot id in the catalog | Rejected on paper: B acknowledges entries before its boot is registered. |
+| **The same, with a lineage that running voters confirm** | Chosen. A boot without a usable record draws a new lineage and must ask every voter, so each has heard of it. Whoever still knows the old one confirms that no such boot came between. |
+| Keep the others' lineages in that storage too, for a restart of all processes | Rejected: two stopped voters that an override left behind would confirm each other. |
+| With five voters, four durably refuse the silent one's messages until it restarts its Raft instance | Would cover a power loss of a large cluster. It needs a further durable file and the joint memberships in every status, and a permanent refusal can leave no electable voter. Not built. |
+
+The record costs one small write to `/dev/shm` per sync of the log. A fence deletes it, so a fenced voter still asks everyone.
+
+The simulation found one bug. Learners are not asked for their status, so two that joined together never learned each other's
+lineage, and one of six seeds waited. The same gap was unsafe the other way round: a learner or a seed could keep an old lineage and
+confirm it after its promotion. Only voters now remember lineages, and they exchange them once promoted. Without the comparison of
+the log, or of the lineage, a scripted case fails on all six of its seeds.
+
+What still waits: a restart of the *machine* in the seconds before a dead voter of three is replaced, and restarts that leave no
+majority running.

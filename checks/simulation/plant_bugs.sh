@@ -48,6 +48,10 @@ plant_bug "watermark from the fastest clock" catalog/src/leader/epochs.rs \
   'clocks.len().checked_sub(1)? / 2' 'clocks.len().checked_sub(1)?'
 plant_bug "restarted voter trusts its disk" catalog/src/raft/lifecycle.rs \
   'launch(context, role.id, Origin::EarlierBoot)' 'launch(context, role.id, Origin::ThisBoot)'
+plant_bug "restart record accepts an old disk" catalog/src/raft/restart_record.rs \
+  'position.last_log_id >= recorded.last_log_id' 'true'
+plant_bug "restart record accepts any lineage" catalog/src/raft/recovery.rs \
+  'status.lineages[&voter_id] == lineage' 'status.lineages[&voter_id] == lineage || true'
 plant_bug "one copy acknowledged" catalog/src/state/members.rs '.take(2).count().max(1)' '.take(1).count().max(1)'
 plant_bug "voters not announced" catalog/src/invitation.rs 'identity.adopt_voters(voters)' '()'
 plant_bug "former voter starts after an override" catalog/src/raft/lifecycle.rs \

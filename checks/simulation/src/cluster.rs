@@ -25,6 +25,8 @@ struct Machine {
     /// The outcome of the current boot's [`Node::start`], once there is one.
     node: Arc<Mutex<Option<Result<Node>>>>,
     faults: Arc<Mutex<HostFaults>>,
+    /// Outlasts a killed process, but not a power loss.
+    volatile_disk: MemoryDisk,
     is_decommissioned: bool,
     boot_count: usize,
 }
@@ -68,7 +70,7 @@ impl Cluster {
     /// Boots a new machine with an empty disk, in zone `index % 3`, and returns its index.
     pub fn add_machine(&self) -> usize {
         let index = self.machines.lock().len();
-        let machine = self.boot(index, MemoryDisk::new(), Arc::default(), index + 1);
+        let machine = self.boot(index, (MemoryDisk::new(), MemoryDisk::new()), Arc::default(), index + 1);
         self.machines.lock().push(machine);
         index
     }
@@ -122,10 +124,20 @@ impl Cluster {
         self.get_host(index).crash(Crash::Kill);
         if !self.machines.lock()[index].is_decommissioned {
             tracing::info!("restart of machine {index}");
-            let machine = self.boot(index, disk, faults, machine_count);
+            let volatile_disk = match self.get_host(index).get_crash() {
+                Some(Crash::PowerLoss) => MemoryDisk::new(),
+                _ => self.machines.lock()[index].volatile_disk.restart(),
+            };
+            let machine = self.boot(index, (disk, volatile_disk), faults, machine_count);
             let slot = &mut self.machines.lock()[index];
             *slot = Machine { boot_count: slot.boot_count + 1, ..machine };
         }
+    }
+
+    /// Kills the node, and exchanges the files that its next boot finds in memory, as a move to another machine does.
+    pub fn replace_volatile_disk(&self, index: usize, disk: MemoryDisk) -> MemoryDisk {
+        self.crash(index, Crash::Kill);
+        std::mem::replace(&mut self.machines.lock()[index].volatile_disk, disk).restart()
     }
 
     /// Stops or resumes the machine's tasks, as `SIGSTOP` and `SIGCONT` would.
@@ -209,12 +221,19 @@ impl Cluster {
         self.machines.lock()[index].host.clone()
     }
 
-    fn boot(&self, index: usize, disk: MemoryDisk, faults: Arc<Mutex<HostFaults>>, machine_count: usize) -> Machine {
+    fn boot(
+        &self,
+        index: usize,
+        (disk, volatile_disk): (MemoryDisk, MemoryDisk),
+        faults: Arc<Mutex<HostFaults>>,
+        machine_count: usize,
+    ) -> Machine {
         let (address, scheduler, random) = (Self::format_address(index), self.scheduler.clone(), self.random.clone());
         let host = SimulatedHost::boot(&address, disk.clone(), faults.clone(), scheduler, random, self.clock);
         let rpc = self.network.connect(&address, host.clone());
         let mut config = self.config.lock().clone();
         config.catalog.zone = format!("zone{}", index % ZONE_COUNT);
+        config.catalog.volatile_disk = Some(Arc::new(YieldingDisk(volatile_disk.clone())));
         config.catalog.join = (0..machine_count).map(Self::format_address).collect();
         let node = Arc::<Mutex<Option<Result<Node>>>>::default();
         let node_slot = node.clone();
@@ -222,7 +241,7 @@ impl Cluster {
             let outcome = Node::start(config, rpc, Arc::new(YieldingDisk(disk))).await;
             *node_slot.lock() = Some(outcome.inspect_err(|error| tracing::warn!("the node did not start: {error}")));
         });
-        Machine { host, node, faults, is_decommissioned: false, boot_count: 1 }
+        Machine { host, node, faults, volatile_disk, is_decommissioned: false, boot_count: 1 }
     }
 }
 

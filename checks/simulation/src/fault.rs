@@ -88,7 +88,8 @@ impl Fault {
                     disk.corrupt_byte(&path, random.draw(0..usize::MAX)).expect("the file is listed");
                 }
             }
-            Self::EmptyDisk | Self::OldDisk(_) => cluster.crash(index, Crash::PowerLoss),
+            Self::EmptyDisk => cluster.crash(index, Crash::PowerLoss),
+            Self::OldDisk(_) => cluster.crash(index, cluster.random.pick([Crash::Kill, Crash::PowerLoss])),
         }
     }
 

@@ -1,7 +1,9 @@
 //! The settings of the catalog on one node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use userseq_disk::Disk;
 use userseq_runtime::ClusterId;
 
 /// The identity of a node, and the intervals and thresholds that it applies. Use the same thresholds on every node.
@@ -15,6 +17,9 @@ pub struct CatalogConfig {
     pub zone: String,
     /// The machine of this node. `None` means the host part of its advertised address.
     pub machine: Option<String>,
+    /// Files that outlast the process but not the machine's boot, and that no copy of the node's disk includes. With
+    /// them, a voter whose process restarts need not wait for a dead one.
+    pub volatile_disk: Option<Arc<dyn Disk>>,
     /// The number of partitions of a new cluster, raised to `partitions_per_group` for each replica group.
     pub initial_partition_count: usize,
     /// Partitions are split until each replica group can hold about this many.
@@ -58,6 +63,7 @@ impl Default for CatalogConfig {
             cluster_id: None,
             zone: "default".to_owned(),
             machine: None,
+            volatile_disk: None,
             initial_partition_count: 16,
             partitions_per_group: 4,
             max_partition_event_count: 1_000_000_000,

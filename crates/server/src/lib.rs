@@ -8,6 +8,7 @@ mod objects;
 mod resumption;
 pub mod security;
 mod server;
+mod volatile_disk;
 
 pub use config::NodeConfig;
 pub use server::{NodeExit, Server, ServerError, run_node};

@@ -24,6 +24,7 @@ use crate::memory::{read_machine_memory_bytes, start_column_cache};
 use crate::objects::ObjectReader;
 use crate::resumption::wait_until_restart_is_due;
 use crate::security::{ClusterSecret, NodeTls, SecurityError};
+use crate::volatile_disk::open_volatile_disk;
 
 /// Holds the connections of a burst of dashboard queries.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -179,7 +180,10 @@ fn create_node_config(config: &NodeConfig) -> userseq_cluster::NodeConfig {
     if let Some(limit_bytes) = memory_limit {
         settings.store.column_cache = start_column_cache(limit_bytes, config.release_free_memory);
     }
+    let volatile_disk = open_volatile_disk()
+        .inspect_err(|error| tracing::info!(%error, "after any restart, a voter on this node waits for all others"));
     let mut catalog = CatalogConfig {
+        volatile_disk: volatile_disk.ok(),
         join: config.join.clone(),
         cluster_id: config.cluster_id,
         zone: config.zone.clone(),

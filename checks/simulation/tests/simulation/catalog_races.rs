@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use userseq_model::{ErrorCode, MICROS_PER_DAY, Sequence};
-use userseq_simulation::{Crash, Fault, Interference, inject_fault, wait_until};
+use userseq_simulation::{Crash, Fault, Interference, Simulation, inject_fault, wait_until};
+use userseq_storage::MemoryDisk;
 
 use crate::support::*;
 
@@ -23,6 +24,79 @@ fn a_voter_with_an_old_disk_cannot_elect_one_that_lacks_a_commit() {
             simulation.spawn(async move { writer.ingest_via(lagging, 10).await });
             sleep_seconds(30).await;
             ensure!(client.count_pending_writes() == 1, "two voters that lack a commit formed a quorum");
+            Ok(())
+        })
+        .await
+    });
+}
+
+/// Calls `prepare` with a follower, commits a batch on the leader and that follower alone, and cuts the leader off. The
+/// function that `prepare` returned then restarts the follower without the batch. It must form no quorum with the third.
+async fn check_no_quorum_after_reversion<F: FnOnce()>(
+    simulation: &Simulation,
+    prepare: impl AsyncFn(usize) -> F,
+) -> anyhow::Result<()> {
+    let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+    let [_, reverted, _] = order_by_leadership(cluster)?;
+    sleep_seconds(5).await;
+    let revert = prepare(reverted).await;
+    simulation.check_service(&[0, 1, 2]).await?;
+    let (leader, isolation) = (find_leader(cluster)?, create_isolation(cluster));
+    let lagging = (0..3).find(|index| ![leader, reverted].contains(index)).context("three voters")?;
+    inject_fault(cluster, &[lagging], &isolation, client.ingest_via(leader, 10)).await;
+    inject_fault(cluster, &[leader], &isolation, async {
+        revert();
+        let writer = client.clone();
+        simulation.spawn(async move { writer.ingest_via(lagging, 10).await });
+        sleep_seconds(30).await;
+        ensure!(client.count_pending_writes() == 1, "two voters that lack a commit formed a quorum");
+        Ok(())
+    })
+    .await
+}
+
+#[test]
+fn an_old_disk_is_detected_when_only_the_process_restarts() {
+    check_script(async |simulation| {
+        let prepare = async |index| {
+            let (cluster, old_disk) = (simulation.cluster.clone(), simulation.cluster.get_disk(index).fork());
+            move || cluster.restart_with_disk(index, old_disk)
+        };
+        check_no_quorum_after_reversion(&simulation, prepare).await
+    });
+}
+
+#[test]
+fn a_restart_record_is_void_once_a_copy_of_the_disk_has_run_on_another_machine() {
+    check_script(async |simulation| {
+        let prepare = async |index| {
+            let cluster = simulation.cluster.clone();
+            let old_volatile_disk = cluster.replace_volatile_disk(index, MemoryDisk::new());
+            cluster.restart(index);
+            let old_disk = cluster.get_disk(index).fork();
+            sleep_seconds(10).await;
+            move || {
+                cluster.replace_volatile_disk(index, old_volatile_disk);
+                cluster.restart_with_disk(index, old_disk);
+            }
+        };
+        check_no_quorum_after_reversion(&simulation, prepare).await
+    });
+}
+
+#[test]
+fn processes_restart_in_turn_beside_a_dead_voter_without_waiting_for_it() {
+    check_script(async |simulation| {
+        let (_, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        simulation.start_workload(Duration::from_millis(200));
+        sleep_seconds(5).await;
+        let dead = cluster.random.pick([0, 1, 2]);
+        let survivors = Vec::from_iter((0..3).filter(|index| *index != dead));
+        inject_fault(cluster, &[dead], &POWER_LOSS, async {
+            for &index in survivors.iter().cycle().take(4) {
+                cluster.restart(index);
+                simulation.check_service(&survivors).await?;
+            }
             Ok(())
         })
         .await
@@ -136,6 +210,7 @@ fn a_restart_beside_a_dead_voter_waits_for_the_operator_and_loses_nothing() {
         inject_fault(cluster, &[dead], &Fault::EmptyDisk, async {
             let sequence = client.ingest(10).await;
             client.count_events(survivor, sequence).await?;
+            cluster.crash(restarted, Crash::PowerLoss);
             cluster.restart(restarted);
             sleep_seconds(30).await;
             let error = cluster.get_node(restarted)?.check_ready().err().context("the restarted voter is ready")?;
@@ -188,6 +263,7 @@ fn running_voters_form_no_second_quorum_with_paused_ones_after_an_override() {
         simulation.start_workload(Duration::from_millis(200));
         client.ingest(10).await;
         inject_fault(cluster, &followers[..2], &Fault::Pause, async {
+            cluster.crash(followers[2], Crash::PowerLoss);
             cluster.restart(followers[2]);
             sleep_seconds(5).await;
             // Only the fence tells the former voters of the override.
@@ -239,6 +315,7 @@ fn the_fence_of_an_override_that_failed_expires() {
         let [_, restarted, paused] = order_by_leadership(cluster)?;
         cluster.network.interfere("catalog.become_sole_voter", Interference::HoldRequests);
         inject_fault(cluster, &[paused], &Fault::Pause, async {
+            cluster.crash(restarted, Crash::PowerLoss);
             cluster.restart(restarted);
             sleep_seconds(1).await;
             ensure!(cluster.get_node(restarted)?.catalog().override_quorum().await.is_err(), "the override succeeded");

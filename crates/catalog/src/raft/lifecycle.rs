@@ -20,6 +20,7 @@ use super::log_file::{self, Operation};
 use super::log_store::LogStore;
 use super::machine::StateMachine;
 use super::recovery::{self, VoterStatuses};
+use super::restart_record::{KnownLineages, Lineage, RestartRecord};
 use super::{DIRECTORY, Entry, LogId, Membership, RaftNode, RunningVoter, Vote, network, quorum_override};
 use crate::context::Context;
 use crate::identity::VoterRole;
@@ -33,6 +34,8 @@ pub(crate) struct VoterSlot {
     pub(super) transition_lock: tokio::sync::Mutex<()>,
     /// The quorum override for which this node is fenced. Changed only under `transition_lock`.
     pub(super) override_id: Mutex<Option<u64>>,
+    /// It includes that of the own log, once that is new or confirmed.
+    pub(super) lineages: KnownLineages,
 }
 
 struct LocalVoter {
@@ -48,6 +51,8 @@ struct LocalVoter {
 pub(super) enum Origin {
     ThisBoot,
     EarlierBoot,
+    /// The voter was stopped for a quorum override, and must learn its outcome from every other voter.
+    Fenced,
 }
 
 impl VoterSlot {
@@ -177,6 +182,7 @@ async fn follow_membership(context: &Arc<Context>) -> io::Result<Infallible> {
 }
 
 async fn create_log(context: &Context, operations: Vec<Operation>) -> io::Result<()> {
+    context.voter.lineages.clear();
     let disk = context.disk.clone();
     let create = move || {
         disk.remove_directory(DIRECTORY)?;
@@ -188,10 +194,18 @@ async fn create_log(context: &Context, operations: Vec<Operation>) -> io::Result
 
 async fn delete_log(context: &Context) -> io::Result<()> {
     context.voter.stop().await;
+    if let Some(role) = context.identity.get().voter {
+        remove_record(context, role.id).await?;
+    }
     context.identity.update(|identity| identity.voter = None).await?;
     *context.voter.override_id.lock() = None;
     let disk = context.disk.clone();
     context.environment().run_blocking(move || disk.remove_directory(DIRECTORY)).await
+}
+
+pub(super) async fn remove_record(context: &Context, id: VoterId) -> io::Result<()> {
+    let Some(record) = RestartRecord::new(context, id) else { return Ok(()) };
+    context.environment().run_blocking(move || record.remove()).await
 }
 
 /// Opens the files of voter `id` and runs it in the background.
@@ -228,25 +242,68 @@ async fn run_voter(
     (log, machine): (LogStore, StateMachine),
     origin: Origin,
 ) -> io::Result<Infallible> {
-    let mut min_log_id = None;
-    if origin == Origin::EarlierBoot {
+    let is_resumed = origin == Origin::EarlierBoot && resume_lineage(context, id, &log).await?;
+    let (mut new_lineage, mut min_log_id) = (None, None);
+    if !is_resumed {
+        remove_record(context, id).await?;
+        let lineage = *new_lineage.insert(Lineage(environment.generate_random()));
+        context.voter.lineages.insert((id, lineage));
+    }
+    if origin == Origin::ThisBoot {
+        environment.spawn(exchange_lineages(context.clone()));
+    } else if !is_resumed {
         let statuses = collect_all_statuses(context, id).await;
         log.write(statuses.get_highest_vote().map(Operation::SaveVote).into_iter().collect()).await?;
         min_log_id = statuses.get_highest_log_id();
     }
     let voter = Arc::new(RunningVoter::start(context, environment, id, (log.clone(), machine), min_log_id).await?);
     context.voter.update(|local| local.running = Some(voter.clone()));
-    environment.spawn(enable_elections(context.clone(), voter.clone(), log));
+    environment.spawn(enable_elections(context.clone(), voter.clone(), log, new_lineage));
     environment.spawn(super::redaction::purge_redacted_entries(context.clone(), voter.clone()));
     Err(leader::lead_when_elected(context, &voter).await)
 }
 
+/// Returns whether the restart record and a majority show that `log` lacks nothing that it acknowledged. Returns `false`
+/// without a usable record, or once every voter has answered.
+async fn resume_lineage(context: &Context, id: VoterId, log: &LogStore) -> io::Result<bool> {
+    let Some(record) = RestartRecord::new(context, id) else { return Ok(false) };
+    let (job_record, position) = (record.clone(), log.get_position());
+    let Some(lineage) = context.environment().run_blocking(move || job_record.find_lineage(position)).await else {
+        return Ok(false);
+    };
+    let is_confirmed = |statuses: &VoterStatuses| statuses.is_lineage_confirmed(id, lineage);
+    if !is_confirmed(&collect_statuses(context, id, is_confirmed).await) {
+        return Ok(false);
+    }
+    context.voter.lineages.insert((id, lineage));
+    log.start_recording(record, lineage).await.map(|()| true)
+}
+
+/// Lets a new voter and the others learn each other's lineages, once it is no longer a learner.
+async fn exchange_lineages(context: Arc<Context>) {
+    context.identity.wait_until(|identity| identity.voters.contains(context.node_id)).await;
+    while !VoterStatuses::collect(&context).await.list_awaited_addresses(&context).is_empty() {
+        sleep(context.config.failure_timeout).await;
+    }
+}
+
+async fn collect_all_statuses(context: &Context, id: VoterId) -> VoterStatuses {
+    collect_statuses(context, id, |_| false).await
+}
+
+/// Returns the first statuses that are complete or satisfy `is_sufficient`.
+///
 /// Does not return while the newest membership omits voter `id`. After an override its log has the former membership,
 /// in which it could form a second quorum with the other former voters.
-async fn collect_all_statuses(context: &Context, id: VoterId) -> VoterStatuses {
+async fn collect_statuses(
+    context: &Context,
+    id: VoterId,
+    is_sufficient: impl Fn(&VoterStatuses) -> bool,
+) -> VoterStatuses {
     loop {
         let statuses = VoterStatuses::collect(context).await;
-        let awaited_addresses = statuses.list_awaited_addresses(context);
+        let awaited_addresses =
+            if is_sufficient(&statuses) { Vec::new() } else { statuses.list_awaited_addresses(context) };
         let is_complete =
             awaited_addresses.is_empty() && !statuses.has_fenced_voter() && statuses.voters.nodes.contains_key(&id);
         context.voter.update(|voter| voter.awaited_addresses = awaited_addresses);
@@ -257,8 +314,14 @@ async fn collect_all_statuses(context: &Context, id: VoterId) -> VoterStatuses {
     }
 }
 
-/// Lets the voter campaign once its own log passes the test that it applies to other candidates.
-async fn enable_elections(context: Arc<Context>, voter: Arc<RunningVoter>, log: LogStore) {
+/// Lets the voter campaign once its own log passes the test that it applies to other candidates. It then lacks nothing
+/// that an earlier boot acknowledged, so the record of `new_lineage` can start.
+async fn enable_elections(
+    context: Arc<Context>,
+    voter: Arc<RunningVoter>,
+    log: LogStore,
+    new_lineage: Option<Lineage>,
+) {
     let catch_up = async {
         while voter.check_candidate(log.get_last_log_id()).is_err() {
             sleep(context.config.heartbeat_interval).await;
@@ -282,5 +345,9 @@ async fn enable_elections(context: Arc<Context>, voter: Arc<RunningVoter>, log: 
     if voter.raft.voter_ids().eq([voter.id.0]) {
         // A failure means that Raft stopped, which `run_voter` reports.
         let _ = voter.raft.trigger().elect(false).await;
+    }
+    if let Some((record, lineage)) = RestartRecord::new(&context, voter.id).zip(new_lineage) {
+        // After a failure the log refuses every write, so Raft stops.
+        let _ = log.start_recording(record, lineage).await;
     }
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use userseq_disk::{Disk, DiskFile};
 use userseq_runtime::frame::{self, FrameError};
 
+use super::restart_record::LogPosition;
 use super::{DIRECTORY, Entry, LogId, Vote};
 
 const PATH: &str = "catalog/raft/log";
@@ -62,6 +63,10 @@ impl LogContent {
             .chain(self.last_purged.map(Operation::Purge))
             .chain([append])
             .collect()
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        LogPosition { vote: self.vote, last_log_id: self.get_last_log_id() }
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {

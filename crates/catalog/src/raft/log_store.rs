@@ -16,6 +16,7 @@ use userseq_disk::{Disk, DiskFile};
 use userseq_runtime::Environment;
 
 use super::log_file::{self, LogContent, Operation};
+use super::restart_record::{Lineage, LogPosition, RestartRecord};
 use super::{Entry, LogId, Types, Vote, to_voters};
 use crate::Voters;
 
@@ -32,6 +33,16 @@ struct State {
     content: LogContent,
     unwritten: Vec<Operation>,
     callbacks: Vec<Callback>,
+    record: Option<(RestartRecord, Lineage)>,
+}
+
+/// One write of the file.
+struct Work {
+    operations: Vec<Operation>,
+    callbacks: Vec<Callback>,
+    /// That of the log after `operations`.
+    position: LogPosition,
+    record: Option<(RestartRecord, Lineage)>,
 }
 
 impl LogStore {
@@ -50,6 +61,16 @@ impl LogStore {
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
         self.state.lock().content.get_last_log_id()
+    }
+
+    pub fn get_position(&self) -> LogPosition {
+        self.state.lock().content.get_position()
+    }
+
+    /// Updates `record` now, and after each later write before it is confirmed.
+    pub async fn start_recording(&self, record: RestartRecord, lineage: Lineage) -> io::Result<()> {
+        self.state.lock().record = Some((record, lineage));
+        self.write(Vec::new()).await
     }
 
     /// Returns the newest membership among the entries that are not purged. It may be uncommitted.
@@ -81,14 +102,17 @@ impl LogStore {
         let mut open_file: io::Result<Option<Box<dyn DiskFile>>> = Ok(None);
         loop {
             self.has_work.notified().await;
-            let (operations, callbacks) = self.take_work(&mut open_file);
+            let Work { operations, callbacks, position, record } = self.take_work(&mut open_file);
             if callbacks.is_empty() {
                 continue;
             }
             let disk = disk.clone();
-            let write = move || match open_file? {
-                Some(mut file) => log_file::append(&mut *file, &operations).map(|()| Some(file)),
-                None => log_file::replace(&*disk, &operations).map(Some),
+            let write = move || {
+                let file = match open_file? {
+                    Some(mut file) => log_file::append(&mut *file, &operations).map(|()| file)?,
+                    None => log_file::replace(&*disk, &operations)?,
+                };
+                record.map_or(Ok(()), |(record, lineage)| record.write(lineage, position)).map(|()| Some(file))
             };
             open_file = environment.run_blocking(write).await;
             for callback in callbacks {
@@ -98,7 +122,7 @@ impl LogStore {
     }
 
     /// Returns what to write next. If the file must be rewritten, closes it and returns the whole content.
-    fn take_work(&self, open_file: &mut io::Result<Option<Box<dyn DiskFile>>>) -> (Vec<Operation>, Vec<Callback>) {
+    fn take_work(&self, open_file: &mut io::Result<Option<Box<dyn DiskFile>>>) -> Work {
         let mut state = self.state.lock();
         let mut operations = std::mem::take(&mut state.unwritten);
         if let Ok(file) = open_file
@@ -107,7 +131,8 @@ impl LogStore {
             *file = None;
             operations = state.content.to_operations();
         }
-        (operations, std::mem::take(&mut state.callbacks))
+        let (callbacks, position) = (std::mem::take(&mut state.callbacks), state.content.get_position());
+        Work { operations, callbacks, position, record: state.record.clone() }
     }
 }
 

@@ -13,6 +13,7 @@ mod network;
 mod quorum_override;
 mod recovery;
 mod redaction;
+mod restart_record;
 mod runtime;
 #[cfg(test)]
 mod tests;

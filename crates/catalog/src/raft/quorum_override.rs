@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use openraft::EntryPayload;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use userseq_runtime::Request;
 
-use super::lifecycle::{Origin, create_sole_membership, launch};
+use super::lifecycle::{Origin, create_sole_membership, launch, remove_record};
 use super::log_file::Operation;
 use super::log_store::LogStore;
 use super::recovery::VoterStatuses;
@@ -113,7 +114,8 @@ async fn fence_voter(context: Arc<Context>, request: FenceVoter) -> Result<(), C
     let Some((voter_id, _)) = context.voter.get_log() else { return Ok(()) };
     tracing::warn!(node = %context.get_peer(), "this voter stops for the operator's override");
     context.voter.stop().await;
-    let result = launch(&context, voter_id, Origin::EarlierBoot).await;
+    // Nor may a restart of the process let the voter resume.
+    let result = remove_record(&context, voter_id).and_then(|()| launch(&context, voter_id, Origin::Fenced)).await;
     Ok(result.inspect_err(|error| context.take_out_of_service(&format!("catalog storage failed: {error}")))?)
 }
 

@@ -3,6 +3,8 @@
 //! It may have forgotten votes and acknowledgements. Each of them went to a candidate or leader that is itself a
 //! voter, so it asks **every** other voter, adopts the highest vote, and supports no candidate (itself included) whose
 //! log is behind the most advanced one. A dead voter stops being awaited once the leader has replaced it.
+//!
+//! A voter whose [`super::restart_record`] shows that it has forgotten nothing needs only a majority to confirm that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use userseq_runtime::{Peer, Request, RpcError};
 
+use super::restart_record::Lineage;
 use super::{LogId, Vote};
 use crate::context::Context;
 use crate::{VoterId, Voters};
@@ -21,6 +24,8 @@ const MAX_SEED_COUNT: usize = 16;
 #[derive(Serialize, Deserialize)]
 struct GetVoterStatus {
     sender: Peer,
+    /// That of the sender, unless it is inherited and not confirmed yet.
+    lineage: Option<(VoterId, Lineage)>,
 }
 
 impl Request for GetVoterStatus {
@@ -37,6 +42,8 @@ pub(super) struct VoterStatus {
     pub log: Option<LogStatus>,
     /// The quorum override for which the node is fenced.
     pub override_id: Option<u64>,
+    /// The lineage that each voter last named to the responder during its current boot, and the responder's own.
+    lineages: BTreeMap<VoterId, Lineage>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -54,17 +61,25 @@ pub(super) struct VoterStatuses {
 }
 
 pub(super) fn register_services(context: &Arc<Context>) {
-    context.serve(|context, GetVoterStatus { sender }| async move {
+    context.serve(|context, GetVoterStatus { sender, lineage }| async move {
+        learn_lineage(&context, lineage);
         context.addresses.insert(sender);
         get_local_status(&context)
     });
 }
 
+/// Only a voter is sure to hear of every later lineage, so no other node may confirm one.
+fn learn_lineage(context: &Context, lineage: Option<(VoterId, Lineage)>) {
+    if let Some(lineage) = lineage.filter(|_| context.get_known_voters().contains(context.node_id)) {
+        context.voter.lineages.insert(lineage);
+    }
+}
+
 fn get_local_status(context: &Context) -> VoterStatus {
     // Read first, because a fence ends only after the membership that results from it is known.
     let override_id = *context.voter.override_id.lock();
-    let mut status =
-        VoterStatus { responder: context.get_peer(), voters: context.get_known_voters(), log: None, override_id };
+    let (voters, lineages) = (context.get_known_voters(), context.voter.lineages.list_newest());
+    let mut status = VoterStatus { responder: context.get_peer(), voters, log: None, override_id, lineages };
     if let Some((voter_id, log)) = context.voter.get_log() {
         if let Some(voters) = log.find_last_voters().filter(|voters| voters.position > status.voters.position) {
             status.voters = Arc::new(voters);
@@ -74,11 +89,19 @@ fn get_local_status(context: &Context) -> VoterStatus {
     status
 }
 
+impl VoterStatus {
+    fn get_own_lineage(&self) -> Option<(VoterId, Lineage)> {
+        let voter_id = self.log?.voter_id;
+        Some((voter_id, *self.lineages.get(&voter_id)?))
+    }
+}
+
 impl VoterStatuses {
     /// Asks the voters that this node knows, then those of any newer membership that they name. Asks the seeds if a
     /// voter is silent, since it may have a new address, or if there is no other voter, since the cluster may have grown.
     pub async fn collect(context: &Context) -> Self {
         let status = get_local_status(context);
+        let request = GetVoterStatus { sender: context.get_peer(), lineage: status.get_own_lineage() };
         let mut statuses = Self { voters: status.voters.clone(), responses: BTreeMap::new() };
         statuses.responses.insert(context.rpc.address().to_owned(), Ok(status));
         loop {
@@ -90,10 +113,13 @@ impl VoterStatuses {
             if addresses.is_empty() {
                 return statuses;
             }
-            let (request, timeout) = (GetVoterStatus { sender: context.get_peer() }, context.config.failure_timeout);
+            let timeout = context.config.failure_timeout;
             let responses =
                 join_all(addresses.iter().map(|address| context.rpc.call_address(address, &request, timeout))).await;
-            responses.iter().flatten().for_each(|status| context.addresses.insert(status.responder.clone()));
+            for status in responses.iter().flatten() {
+                context.addresses.insert(status.responder.clone());
+                learn_lineage(context, status.get_own_lineage());
+            }
             statuses.responses.extend(addresses.into_iter().zip(responses));
             let known_voters = statuses.responses.values().flatten().map(|status| &status.voters);
             statuses.voters = known_voters.max_by_key(|voters| voters.position).unwrap_or(&statuses.voters).clone();
@@ -112,6 +138,17 @@ impl VoterStatuses {
         let seed_count = addresses.len();
         addresses.retain(|address| !matches!(self.responses[address], Ok(_) | Err(RpcError::Refused(_))));
         if is_forming && 2 * addresses.len() >= seed_count { addresses } else { Vec::new() }
+    }
+
+    /// Returns whether `voter_id`, and other voters who know of no later `lineage` of it, are a majority.
+    pub fn is_lineage_confirmed(&self, voter_id: VoterId, lineage: Lineage) -> bool {
+        let has_vote = |id: &VoterId| self.voters.nodes.get(id).is_some_and(|voter| !voter.is_learner);
+        let statuses = || self.responses.values().flatten().filter(|status| status.lineages.contains_key(&voter_id));
+        let confirming_ids = statuses().filter_map(|status| Some(status.log?.voter_id)).filter(has_vote);
+        let confirming_ids: BTreeSet<VoterId> = confirming_ids.chain([voter_id]).collect();
+        has_vote(&voter_id)
+            && statuses().all(|status| status.lineages[&voter_id] == lineage)
+            && confirming_ids.len() > (self.voters.nodes.keys().filter(|id| has_vote(id)).count() / 2).max(1)
     }
 
     pub fn is_sole_voter(&self, context: &Context) -> bool {

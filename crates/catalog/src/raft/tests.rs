@@ -121,6 +121,8 @@ fn a_checkpoint_writes_each_sealed_key_once_and_needs_all_of_them() {
         assert!(disk.operation_count() - earlier_count <= 11);
         assert!(disk.read("catalog/raft/checkpoint").unwrap().len() < 1_000);
     }
+    let key_names = Vec::from_iter(disk.list(DIRECTORY).unwrap().into_iter().filter(|name| name.starts_with("keys-")));
+    assert_eq!(key_names.len(), 7);
     let disk = disk.lose_power();
     let stored_content = Content::read(&disk).unwrap().unwrap();
     for keys in [Content::decode(&stored_content.encode()).unwrap().keys, stored_content.keys] {
@@ -130,8 +132,6 @@ fn a_checkpoint_writes_each_sealed_key_once_and_needs_all_of_them() {
             (0..10 * KEYS_PER_ROUND).map(|number| (number >= 3 * KEYS_PER_ROUND).then_some(Sequence(number)));
         assert!(commit.segments[0].batches.iter().map(|batch| batch.first_sequence).eq(expected));
     }
-    let key_names = Vec::from_iter(disk.list(DIRECTORY).unwrap().into_iter().filter(|name| name.starts_with("keys-")));
-    assert_eq!(key_names.len(), 7);
     disk.remove_file(&format!("{DIRECTORY}/{}", key_names[0])).unwrap();
     assert_eq!(Content::read(&disk).err().map(|error| error.kind()), Some(ErrorKind::NotFound));
 }
