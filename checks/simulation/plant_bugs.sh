@@ -67,6 +67,6 @@ plant_bug "merge forgets a concurrent load or deletion" storage/src/store/merge.
 plant_bug "every store reads the log for itself" cluster/src/log/reader.rs \
   '.find(|window| window.covers(step, range))' '.find(|_| false)'
 plant_bug "a busy holder is taken for a silent one" cluster/src/log/hedging.rs \
-  'timeout(interval * MAX_PROBE_INTERVAL_COUNT,' 'timeout(self.min_probe_interval,'
+  '() = wait_for_busy_node =>' '() = sleep(self.min_probe_interval) =>'
 
 exit $((missed_count > 0))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use userseq_model::{Error, Result};
 use userseq_runtime::{NodeId, Request};
 
@@ -18,6 +18,8 @@ use crate::context::Context;
 const SMOOTHING_FACTOR: u32 = 8;
 /// A node that answers its probes is awaited for this many probe intervals before another is asked as well.
 const MAX_PROBE_INTERVAL_COUNT: u32 = 8;
+/// The same while the replicas of other zones are late too, which shows an overload rather than one slow disk.
+const MAX_OVERLOADED_INTERVAL_COUNT: u32 = 48;
 /// Its request then goes on for at most this many RPC timeouts.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 
@@ -79,6 +81,16 @@ impl Hedging {
     /// Completes when a request that was just sent to `node_id` should also be sent to another node.
     pub async fn wait_until_overdue(&self, context: &Context, node_id: NodeId) {
         let interval = self.min_probe_interval.max(*self.mean_latency.lock());
-        let _ = timeout(interval * MAX_PROBE_INTERVAL_COUNT, wait_until_silent(context, node_id, interval)).await;
+        let (start_time, closed_sequence) = (Instant::now(), context.catalog.get_state().closed_sequence);
+        let wait_for_busy_node = async {
+            sleep(interval * MAX_PROBE_INTERVAL_COUNT).await;
+            let publication = context.wait_for(|state| (state.published.sequence >= closed_sequence).then_some(()));
+            let _ = timeout_at(start_time + interval * MAX_OVERLOADED_INTERVAL_COUNT, publication).await;
+        };
+        tokio::select! {
+            biased;
+            _ = wait_until_silent(context, node_id, interval) => {}
+            () = wait_for_busy_node => {}
+        }
     }
 }
