@@ -67,6 +67,11 @@ impl NodeConfig {
         self.memory_limit.map_or(MAX_NODE_STEP_BYTES, |limit| (limit / 64).min(MAX_NODE_STEP_BYTES))
     }
 
+    /// Returns the memory for the segments that this node has read for its own and for other replicas.
+    pub(crate) fn get_loaded_segment_bytes(&self) -> usize {
+        self.memory_limit.map_or(usize::MAX, |limit| (limit / 32) as usize)
+    }
+
     /// Returns the options of a store. Under a memory limit, building a block takes at most an eighth of it, and so do
     /// the layers merged in memory by as many stores as a node starts with.
     pub(crate) fn get_store_options(&self) -> StoreOptions {

@@ -12,7 +12,7 @@ use crate::{Disk, DiskFile, DiskReader, split_path};
 
 /// Readers keep at most this fraction of the process's file descriptors open.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 4;
-/// Without the page cache, written bytes are evicted in multiples of this size. Most smaller files are short-lived.
+/// Without the page cache, written bytes are evicted in multiples of this size. The rest goes when the file is closed.
 const EVICTION_STEP_BYTES: usize = 2 << 20;
 
 /// A directory of the local file system that this process owns.
@@ -69,6 +69,14 @@ struct LocalFile {
 impl LocalFile {
     fn get_eviction_end(&self) -> usize {
         if self.uses_page_cache { 0 } else { self.byte_count - self.byte_count % EVICTION_STEP_BYTES }
+    }
+}
+
+impl Drop for LocalFile {
+    fn drop(&mut self) {
+        if !self.uses_page_cache {
+            evict_pages(&self.file, 0..self.byte_count.next_multiple_of(rustix::param::page_size()));
+        }
     }
 }
 

@@ -11,7 +11,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,8 +57,23 @@ impl Request for ReadFile {
 #[derive(Default)]
 struct Index {
     files: BTreeMap<FileKey, Vec<Arc<StoredFile>>>,
-    /// When each key whose range slices may be in memory was last used.
-    use_times: BTreeMap<FileKey, Instant>,
+    /// The files whose range slices are in memory, with when they were read and their size. Oldest first.
+    loaded_files: VecDeque<(Arc<StoredFile>, Instant, usize)>,
+    loaded_bytes: usize,
+}
+
+impl Index {
+    /// Removes the oldest loaded files until none was read before `min_time` and they have at most `max_bytes`.
+    fn take_loaded_files(&mut self, min_time: Option<Instant>, max_bytes: usize) -> Vec<Arc<StoredFile>> {
+        let take_file = || {
+            let is_full = self.loaded_bytes > max_bytes;
+            let (file, _, byte_count) =
+                self.loaded_files.pop_front_if(|(_, time, _)| is_full || Some(*time) < min_time)?;
+            self.loaded_bytes -= byte_count;
+            Some(file)
+        };
+        std::iter::from_fn(take_file).collect()
+    }
 }
 
 pub(crate) struct SliceFiles {
@@ -134,16 +149,23 @@ impl SliceFiles {
 
     /// Returns the verified range slices of a local file of `key`. Blocks.
     pub fn read_all_range_slices(&self, key: FileKey) -> Option<Arc<[RangeSlice]>> {
-        self.get_files(key).iter().find_map(|file| file.read_range_slices(&*self.context.disk))
+        let files = self.index.lock().files.get(&key).cloned()?;
+        files.iter().find_map(|file| {
+            let (range_slices, read_bytes) = file.read_range_slices(&*self.context.disk)?;
+            read_bytes.inspect(|byte_count| self.add_loaded_file(file.clone(), *byte_count));
+            Some(range_slices)
+        })
     }
 
-    fn get_files(&self, key: FileKey) -> Vec<Arc<StoredFile>> {
+    /// Blocks.
+    fn add_loaded_file(&self, file: Arc<StoredFile>, byte_count: usize) {
         let mut index = self.index.lock();
-        let files = index.files.get(&key).cloned().unwrap_or_default();
-        if !files.is_empty() {
-            index.use_times.insert(key, Instant::now());
-        }
-        files
+        let max_bytes = self.context.config.get_loaded_segment_bytes();
+        let excess_files = index.take_loaded_files(None, max_bytes.saturating_sub(byte_count));
+        index.loaded_files.push_back((file, Instant::now(), byte_count));
+        index.loaded_bytes += byte_count;
+        drop(index);
+        excess_files.iter().for_each(|file| file.release_range_slices());
     }
 
     async fn collect_garbage(self: Arc<Self>) {
@@ -168,10 +190,10 @@ impl SliceFiles {
     fn remove_garbage_from_index(&self) -> (Vec<Arc<StoredFile>>, Vec<Arc<StoredFile>>) {
         let state = self.context.catalog.get_state();
         // All partitions read a segment within one epoch.
-        let timeout = 2 * self.context.config.catalog.epoch_interval;
-        let Index { files, use_times } = &mut *self.index.lock();
-        let garbage = files.extract_if(.., |key, _| key.is_garbage(&state)).flat_map(|(_, files)| files).collect();
-        let unused_keys = use_times.extract_if(.., |_, use_time| use_time.elapsed() >= timeout);
-        (unused_keys.filter_map(|(key, _)| files.get(&key)).flatten().cloned().collect(), garbage)
+        let min_time = Instant::now().checked_sub(2 * self.context.config.catalog.epoch_interval);
+        let mut index = self.index.lock();
+        let garbage =
+            index.files.extract_if(.., |key, _| key.is_garbage(&state)).flat_map(|(_, files)| files).collect();
+        (index.take_loaded_files(min_time, usize::MAX), garbage)
     }
 }

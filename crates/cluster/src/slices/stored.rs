@@ -34,19 +34,21 @@ impl StoredFile {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    /// Returns the verified range slices, or `None` if the file is damaged or cannot be read at present. Blocks.
-    pub fn read_range_slices(&self, disk: &dyn Disk) -> Option<Arc<[RangeSlice]>> {
-        let mut range_slices = self.range_slices.lock();
+    /// Returns the verified range slices, and their size if this call read them from the disk. Returns `None` if the
+    /// file is damaged or cannot be read at present. Blocks.
+    pub fn read_range_slices(&self, disk: &dyn Disk) -> Option<(Arc<[RangeSlice]>, Option<usize>)> {
+        let (mut range_slices, mut read_bytes) = (self.range_slices.lock(), None);
         if range_slices.is_none() && !self.is_damaged() {
-            match disk.read(&self.path).with_read_path(&self.path).and_then(|bytes| decode_file(&self.path, &bytes)) {
-                Ok(decoded) => *range_slices = Some(decoded.into()),
+            let bytes = disk.read(&self.path).with_read_path(&self.path);
+            match bytes.and_then(|bytes| Ok((decode_file(&self.path, &bytes)?, bytes.len()))) {
+                Ok((decoded, byte_count)) => (*range_slices, read_bytes) = (Some(decoded.into()), Some(byte_count)),
                 Err(error) => {
                     tracing::warn!("{} will be read from another node: {error}", self.path);
                     self.is_damaged.store(!matches!(error, StorageError::Io { .. }), Ordering::Relaxed);
                 }
             }
         }
-        range_slices.clone()
+        Some((range_slices.clone()?, read_bytes))
     }
 
     /// Drops the range slices from memory. Blocks.

@@ -10,7 +10,7 @@ use clap::Args;
 use userseq_s3::S3Url;
 use userseq_server::{ClusterId, NodeConfig, NodeExit, run_node};
 
-use crate::allocator::{purge_in_small_units, release_free_memory};
+use crate::allocator::{adapt_to_memory_limit, release_free_memory};
 use crate::connection::parse_duration;
 use crate::directory_lock::lock_directory;
 use crate::logging::{LogFormat, start_logging};
@@ -106,7 +106,7 @@ impl NodeArguments {
             secret_file: self.secret_file,
             allowed_locations: self.allowed_locations,
         };
-        config.memory_limit.inspect(|_| purge_in_small_units());
+        config.memory_limit.inspect(|limit_bytes| adapt_to_memory_limit(*limit_bytes));
         let mut signals = TerminationSignals::install()?;
         let backoff = RestartBackoff::read_from_environment();
         let shutdown = async move { signals.wait().await };
