@@ -39,6 +39,9 @@ pub trait DiskReader: Debug + Send + Sync {
     /// Starts to fetch the bytes of `range`, which are about to be read, and does not wait for them.
     fn prefetch_range(&self, _range: Range<usize>) {}
 
+    /// Advises that the file will not be read soon, so that the memory of its cached pages can be reused.
+    fn evict_pages(&self) {}
+
     /// Returns the bytes of `range`.
     fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
         let mut buffer = vec![0; range.len()];

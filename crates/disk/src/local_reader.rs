@@ -110,6 +110,10 @@ impl DiskReader for LocalReader {
         }
     }
 
+    fn evict_pages(&self) {
+        self.descriptor.get().inspect(|file| evict_pages(file, 0..self.byte_count));
+    }
+
     #[cfg(target_os = "linux")]
     fn prefetch_range(&self, range: Range<usize>) {
         let (Some(file), end) = (self.descriptor.get(), range.end.min(self.byte_count)) else { return };

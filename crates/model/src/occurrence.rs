@@ -2,10 +2,15 @@
 //! fingerprints a batch, so that a retry differs from other events under the same idempotency key.
 
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{EventBatch, Id, IdColumn, PropertyColumn, StoredDecimal};
+use crate::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, StoredDecimal};
+
+const PRELOADED_ROW_COUNT: usize = 32;
+/// A smaller dictionary stays in the cache.
+const MIN_PRELOADED_ENTRY_COUNT: usize = 1024;
 
 /// Counts identical rows across the batches of one commit or file. Decimals are compared to six places.
 ///
@@ -71,6 +76,9 @@ impl RowEncoding {
     }
 
     fn hash_row(&mut self, batch: &EventBatch, row: usize, event_id: Option<Id>) -> u128 {
+        if row.is_multiple_of(PRELOADED_ROW_COUNT) {
+            preload_strings(batch, row..batch.len().min(row + PRELOADED_ROW_COUNT));
+        }
         self.bytes.clear();
         (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(self);
         let cells = &self.sparse_cells[self.sparse_cells.partition_point(|cell| (cell.0 as usize) < row)..];
@@ -107,7 +115,19 @@ impl RowEncoding {
     }
 }
 
+/// Loads the strings of `rows` column by column, so that their cache misses overlap.
+fn preload_strings(batch: &EventBatch, rows: Range<usize>) {
+    for (_, column) in &batch.properties {
+        if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
+            && dictionary.len() >= MIN_PRELOADED_ENTRY_COUNT
+        {
+            dictionary.load_into_cache(codes[rows.clone()].iter().map(|code| code.saturating_sub(1) as usize));
+        }
+    }
+}
+
 impl Hasher for RowEncoding {
+    #[inline(always)]
     fn write(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }

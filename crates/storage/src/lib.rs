@@ -31,7 +31,7 @@ pub use format::{
 };
 pub use identity::compare_event_ids;
 pub use options::StoreOptions;
-pub use packed::{PADDING_BYTES, PackedColumn};
+pub use packed::{PADDING_BYTES, PackedColumn, has_wide_vectors};
 pub use run::{
     Block, BlockInfo, Candidates, Dictionary, EntryDictionaries, Run, RunReader, Section, StoredValue, UserLinks,
 };

@@ -1,11 +1,13 @@
 //! The decoded values of one property in a group of rows.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use userseq_model::StoredDecimal;
 
 /// A property is decoded sparsely if at most one in this many rows has a value.
 const MIN_ROWS_PER_SPARSE_VALUE: usize = 8;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The value of one property in one row.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -112,8 +114,10 @@ impl Cells {
     pub fn gather(&mut self, source: &Self, indexes: &[u32]) {
         self.clear();
         (self.is_string, self.rows) = (source.is_string, None);
+        load_into_cache(&source.codes, indexes.len());
         self.codes.extend(indexes.iter().map(|&index| source.codes.get(index as usize).copied().unwrap_or(0)));
         if !self.is_string {
+            load_into_cache(&source.numbers, indexes.len());
             self.numbers.extend(indexes.iter().map(|&index| source.numbers.get(index as usize).copied().unwrap_or(0)));
         }
     }
@@ -135,6 +139,14 @@ impl Cells {
             rows.iter().zip(&sparse.numbers).for_each(|(&row, &number)| self.numbers[row as usize] = number);
         }
         self.resize(row_count, Cell::default());
+    }
+}
+
+/// Reads `values` in sequence if `read_count` scattered reads would miss most of their cache lines one by one.
+#[inline]
+pub(crate) fn load_into_cache<T: Copy>(values: &[T], read_count: usize) {
+    if 2 * read_count >= values.len() {
+        values.iter().step_by(CACHE_LINE_BYTES.div_ceil(size_of::<T>())).for_each(|&value| _ = black_box(value));
     }
 }
 

@@ -115,6 +115,6 @@ impl PackedColumn<'_> {
 
 /// Returns whether one instruction permutes or compresses 64 bytes. Otherwise that is cheap only for parts of them.
 #[inline(always)]
-fn has_wide_vectors<S: Simd>(_: S) -> bool {
+pub fn has_wide_vectors<S: Simd>(_: S) -> bool {
     size_of::<S::u8s>() == 64
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::HashRange;
 
 pub(crate) use decode::Rows;
+pub use decode::has_wide_vectors;
 pub(crate) use encode::{copy_bits, pack_raw_values, pack_values};
 pub(crate) use owned::OwnedColumn;
 

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use userseq_catalog::{Load, LoadId, LoadPart};
 use userseq_model::{Error, HashRange, Result};
 use userseq_runtime::{NodeId, Request};
 use userseq_storage::{MergeInput, Slice, StorageError};
 
-use super::file::{StoredPart, StoredRowSet, cut_slice};
+use super::file::{StagedFile, StoredPart, StoredRowSet, cut_slice};
+use super::merging::MIN_COMPACT_PART_BYTES;
 use super::{RowSet, Selection, StageRows, StagedLoads};
 use crate::SliceAddress;
 use crate::multicast::Multicast;
@@ -113,8 +115,26 @@ impl StagedLoads {
 
     /// Reads the rows of `selection` in `range`, and perhaps others, into memory. Blocks.
     pub fn read_inputs(&self, selection: &Selection, range: HashRange) -> Result<Vec<MergeInput>, StorageError> {
-        self.was_read.store(true, Ordering::Relaxed);
+        self.was_used.store(true, Ordering::Relaxed);
         selection.read_inputs(range, |set, part| self.read_part(set, part, range, false))
+    }
+
+    /// Keeps a slice that was not cut in memory while there is room, since the job of every partition will read it.
+    /// `file` holds `row_sets`. Its cached pages would be a second copy.
+    pub(super) fn share_received_slice(&self, file: &StagedFile, row_sets: &[RowSet]) {
+        if let ([stored_set], [RowSet { range: HashRange::FULL, parts, .. }]) = (&file.row_sets[..], row_sets)
+            && let ([part], [slice]) = (&stored_set.index.parts[..], &parts[..])
+            && part.byte_count >= MIN_COMPACT_PART_BYTES
+            && let Some(permit) = self.reserve_shared_bytes(part)
+        {
+            *part.shared_slice.lock() = Some((slice.clone(), permit));
+            self.was_used.store(true, Ordering::Relaxed);
+            stored_set.reader.evict_pages();
+        }
+    }
+
+    fn reserve_shared_bytes(&self, part: &StoredPart) -> Option<OwnedSemaphorePermit> {
+        self.shared_bytes.clone().try_acquire_many_owned(part.byte_count.try_into().unwrap_or(u32::MAX)).ok()
     }
 
     /// Returns the rows of `part` in `range`, and unless `is_exact` perhaps others. A part that is wider than `range` is
@@ -129,9 +149,7 @@ impl StagedLoads {
         let mut shared_slice = part.shared_slice.lock();
         let slice = shared_slice.as_ref().map_or_else(|| set.read_part(part), |(slice, _)| Ok(slice.clone()))?;
         if shared_slice.is_none() && !range.covers(part.range) {
-            let permit =
-                self.shared_bytes.clone().try_acquire_many_owned(part.byte_count.try_into().unwrap_or(u32::MAX));
-            *shared_slice = permit.ok().map(|permit| (slice.clone(), permit));
+            *shared_slice = self.reserve_shared_bytes(part).map(|permit| (slice.clone(), permit));
         }
         let is_shared = shared_slice.is_some();
         drop(shared_slice);

@@ -75,7 +75,7 @@ pub(super) struct StoredPart {
 pub(super) struct StoredRowSet {
     pub index: RowSet<StoredPart>,
     path: Arc<str>,
-    reader: Arc<dyn DiskReader>,
+    pub reader: Arc<dyn DiskReader>,
     is_damaged: AtomicBool,
 }
 

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::{NodeConfig, SliceAddress};
 
 /// Parts with at least this many bytes on average are compact enough as they are.
-const MIN_COMPACT_PART_BYTES: usize = 384 << 10;
+pub(super) const MIN_COMPACT_PART_BYTES: usize = 384 << 10;
 /// The parts of a merge may have this many rows however small a block is.
 const MIN_PART_ROW_LIMIT: usize = 1 << 15;
 /// The output of a merge is merged again if it is below this fraction of the input of a full merge.

@@ -77,8 +77,8 @@ pub(crate) struct StagedLoads {
     maintenance_lock: tokio::sync::Mutex<()>,
     /// One permit for each byte of the parts that may be kept in memory for several jobs.
     shared_bytes: Arc<Semaphore>,
-    /// Whether a load was prepared from the files since the last round of maintenance.
-    was_read: AtomicBool,
+    /// Whether a part was shared, or a load prepared from the files, since the last round of maintenance.
+    was_used: AtomicBool,
 }
 
 impl StagedLoads {
@@ -96,7 +96,7 @@ impl StagedLoads {
             write_queue,
             maintenance_lock: tokio::sync::Mutex::default(),
             shared_bytes: Arc::new(Semaphore::new(context.config.get_shared_staged_bytes())),
-            was_read: AtomicBool::new(false),
+            was_used: AtomicBool::new(false),
         });
         context.register(&loads, Self::stage_rows);
         context.register(&loads, Self::serve_rows);
@@ -171,6 +171,7 @@ impl StagedLoads {
         let (loads, nonce) = (self.clone(), self.context.environment().generate_random());
         let write_and_index = move |context: &Context| {
             let file = StagedFile::write(&*context.disk, load_id, nonce, false, &row_sets)?;
+            loads.share_received_slice(&file, &row_sets);
             loads.files_by_load.lock().entry(load_id).or_default().push(file);
             Ok(())
         };
@@ -183,7 +184,7 @@ impl StagedLoads {
 
     async fn maintain_files(self: Arc<Self>) {
         self.context.catalog.wait_until_ready().await;
-        let mut last_read_time = Instant::now();
+        let mut last_use_time = Instant::now();
         loop {
             self.context.sleep_before_retry().await;
             let load_ids = Vec::from_iter(self.files_by_load.lock().keys().copied());
@@ -192,9 +193,9 @@ impl StagedLoads {
                     tracing::debug!("the staged files of load {load_id} are not maintained: {error}");
                 }
             }
-            if self.was_read.swap(false, Ordering::Relaxed) {
-                last_read_time = Instant::now();
-            } else if last_read_time.elapsed() >= self.context.settings().straggler_timeout {
+            if self.was_used.swap(false, Ordering::Relaxed) {
+                last_use_time = Instant::now();
+            } else if last_use_time.elapsed() >= self.context.settings().straggler_timeout {
                 self.release_shared_parts();
             }
         }

@@ -11,18 +11,19 @@ use regex_automata::Input;
 use regex_automata::hybrid::LazyStateID;
 use regex_automata::hybrid::dfa::{Cache, DFA};
 
+use super::neutral_codes::NeutralCodes;
 use super::symbols::{SymbolTable, TERMINATOR};
 
-const CODE_COUNT: usize = 256;
+pub(super) const CODE_COUNT: usize = 256;
 const MAX_STATE_COUNT: usize = 256;
 /// The parts of a block that are run side by side, which hides the latency of each look-up.
 const LANE_COUNT: usize = 10;
 /// Not a power of two, so that the lanes use different sets of the cache.
-const LANE_LEN: usize = 19 * 64;
-const BLOCK_LEN: usize = LANE_COUNT * LANE_LEN;
+const LANE_LEN: usize = 9 * 64;
+pub(super) const BLOCK_LEN: usize = LANE_COUNT * LANE_LEN;
 
 /// The index of a state's first transition in the table.
-type StateOffset = u16;
+pub(super) type StateOffset = u16;
 
 /// What is known about a string.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -31,6 +32,13 @@ pub(super) enum Outcome {
     Accepted,
     /// The string needs a state that the table lacks, so it must be decompressed and tested.
     Unknown,
+}
+
+impl Outcome {
+    /// Returns the state at the start of a string that follows one with this outcome.
+    pub const fn get_start_state(self) -> StateOffset {
+        (self as usize * CODE_COUNT) as StateOffset
+    }
 }
 
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
@@ -46,6 +54,7 @@ enum State {
 pub struct CodeAutomaton {
     /// The next state at `state + code`. The three start states come first, in the order of [`Outcome`].
     transitions: Box<[StateOffset]>,
+    neutral_codes: NeutralCodes,
 }
 
 struct TableBuilder {
@@ -129,7 +138,9 @@ impl CodeAutomaton {
         while let Some(&state) = builder.states.get(transitions.len() / CODE_COUNT) {
             transitions.extend((0..=u8::MAX).map(|code| builder.compute_transition(state, code, symbols)));
         }
-        Some(Self { transitions: transitions.into() })
+        let unescaped_states = builder.states.iter().zip(transitions.as_chunks().0).filter(|(state, _)| !state.1);
+        let neutral_codes = NeutralCodes::find(&transitions, &Vec::from_iter(unescaped_states.map(|(_, row)| row)));
+        Some(Self { transitions: transitions.into(), neutral_codes })
     }
 
     /// Returns the memory that the table takes.
@@ -140,16 +151,13 @@ impl CodeAutomaton {
     /// Calls `visit` with the index and the outcome of each string of `codes` that is not rejected. Returns the number
     /// of strings.
     pub(super) fn search(&self, codes: &[u8], mut visit: impl FnMut(usize, Outcome)) -> usize {
-        let (mut states, mut padded_codes) = ([0; BLOCK_LEN], [0; BLOCK_LEN]);
-        let (mut state, mut text_count) = (0, 0);
-        for block in codes.chunks(BLOCK_LEN) {
-            // The copy also fetches the block faster than the lanes would.
-            padded_codes[..block.len()].copy_from_slice(block);
-            self.run_lanes(&padded_codes, &mut states);
-            state = self.correct_lanes(state, block, &mut states);
-            states[block.len()..].fill(StateOffset::MAX);
+        let (mut states, mut state, mut text_count) = ([0; BLOCK_LEN], 0, 0);
+        self.neutral_codes.visit_blocks(codes, |block, len| {
+            self.run_lanes(block, &mut states);
+            state = self.correct_lanes(state, &block[..len], &mut states);
+            states[len..].fill(StateOffset::MAX);
             dispatch!(Level::new(), simd => visit_outcomes(simd, &states, &mut text_count, &mut visit));
-        }
+        });
         text_count
     }
 
@@ -191,18 +199,17 @@ fn visit_outcomes<S: Simd>(
     text_count: &mut usize,
     visit: &mut impl FnMut(usize, Outcome),
 ) {
-    let get_offset = |outcome: Outcome| (outcome as usize * CODE_COUNT) as StateOffset;
     for states in states.as_chunks::<64>().0 {
         let (mut ends, mut hits) = (0, 0);
         for shift in [0, 32] {
             let vector = u16x32::from_slice(simd, &states[shift..][..32]);
-            ends |= vector.simd_le(u16x32::splat(simd, get_offset(Outcome::Unknown))).to_bitmask() << shift;
-            hits |= vector.simd_gt(u16x32::splat(simd, get_offset(Outcome::Rejected))).to_bitmask() << shift;
+            ends |= vector.simd_le(u16x32::splat(simd, Outcome::Unknown.get_start_state())).to_bitmask() << shift;
+            hits |= vector.simd_gt(u16x32::splat(simd, Outcome::Rejected.get_start_state())).to_bitmask() << shift;
         }
         hits &= ends;
         while hits != 0 {
             let position = hits.trailing_zeros() as usize;
-            let is_accepted = states[position] == get_offset(Outcome::Accepted);
+            let is_accepted = states[position] == Outcome::Accepted.get_start_state();
             let index = *text_count + (ends & !(u64::MAX << position)).count_ones() as usize;
             visit(index, if is_accepted { Outcome::Accepted } else { Outcome::Unknown });
             hits &= hits - 1;

@@ -1,6 +1,7 @@
 //! Lists of strings, in pages that are each plain, compressed or binary UUIDs.
 
 mod automaton;
+mod neutral_codes;
 mod plain;
 mod search;
 mod short;
