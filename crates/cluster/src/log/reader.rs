@@ -129,7 +129,8 @@ impl LogReader {
     ) -> Arc<Window> {
         let Windows { in_use, retained } = &mut *self.windows.lock();
         in_use.retain(|window| window.strong_count() > 0);
-        if let Some(window) = in_use.iter().filter_map(Weak::upgrade).find(|window| window.covers(step, range)) {
+        let find_window = |range| in_use.iter().filter_map(Weak::upgrade).find(|window| window.covers(step, range));
+        if let Some(window) = find_window(range) {
             return window;
         }
         let is_live = state.iter_epochs(step.after).nth(LIVE_EPOCH_COUNT).is_none();
@@ -138,7 +139,9 @@ impl LogReader {
         let end = later_steps.last().unwrap_or(step).through;
         // A store that is behind by less than the length of the window reaches it while it is retained.
         let start = if is_live { Sequence::ZERO } else { Sequence(step.after.0.saturating_sub(end.0 - step.after.0)) };
-        let ranges: RangeSet = list_ranges(start..end).into_iter().chain([range]).collect();
+        // Stores that a move creates one after another would otherwise each read the ranges of the earlier ones again.
+        let ranges: RangeSet =
+            list_ranges(start..end).into_iter().filter(|range| find_window(*range).is_none()).chain([range]).collect();
         let (segments, read_ranges) = (steps().flat_map(iter_references).collect(), ranges.clone());
         let (sources, relay) = (self.sources.clone(), self.relay.clone());
         let parts = self.context.environment().spawn(async move {
