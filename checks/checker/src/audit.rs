@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use userseq_client::{Client, ClientError};
 use userseq_formats::{Format, read_body};
-use userseq_model::{EventBatch, OccurrenceCounter, QueryResponse, format_timestamp};
+use userseq_model::{EventBatch, QueryResponse, format_timestamp};
 use userseq_testkit::history::Export;
 
 use crate::reader::create_audit_query;
@@ -75,17 +75,20 @@ impl Session {
         let download = |client| download_export(node.map_or(client, |node| node.client.clone()), &dataset.name);
         let (snapshot, bytes) = self.retry_request(Operation::Export, download).await?;
         let source = format!("an export at {}", format_timestamp(get_wall_time()));
-        let export = Export { source, snapshot, batches: decode_export(bytes, dataset)?, answers: Vec::new() };
+        let export = Export {
+            has_occurrences: false,
+            source,
+            snapshot,
+            batches: decode_export(bytes, dataset)?,
+            answers: Vec::new(),
+        };
         self.record.lock().histories[dataset_index].exports.push(export);
         Ok(())
     }
 }
 
 pub fn decode_export(bytes: Vec<u8>, dataset: &Dataset) -> Result<Vec<EventBatch>> {
-    let mut batches = read_body(bytes.into(), Format::Parquet, &dataset.domain.schema)?.batches;
-    let mut occurrences = OccurrenceCounter::default();
-    batches.iter_mut().for_each(|batch| occurrences.assign(batch));
-    Ok(batches)
+    Ok(read_body(bytes.into(), Format::Parquet, &dataset.domain.schema)?.batches)
 }
 
 /// Returns the newest snapshot and its Parquet file.

@@ -56,5 +56,11 @@ async fn read_restored_dataset(session: &Session, client: Client, snapshot: u64)
         answers.push((json, response));
     }
     let (_, bytes) = download_export(client, &dataset.name).await?;
-    Ok(Export { source: "a restored backup".to_owned(), snapshot, batches: decode_export(bytes, dataset)?, answers })
+    Ok(Export {
+        has_occurrences: false,
+        source: "a restored backup".to_owned(),
+        snapshot,
+        batches: decode_export(bytes, dataset)?,
+        answers,
+    })
 }

@@ -17,6 +17,7 @@ impl Client {
                 batches.push(batch);
             }
             Ok(Export {
+                has_occurrences: true,
                 source: format!("machine {index}"),
                 snapshot: export.snapshot().0,
                 batches,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
-use userseq_model::{Event, EventBatch};
+use userseq_model::{Event, EventBatch, OwnedId};
 use userseq_reference::Dataset;
 
 use super::{Export, Guarantee, History, Violation};
@@ -16,10 +16,14 @@ pub(super) fn check_export(history: &History, dataset: &Dataset, export: &Export
 }
 
 fn check_events(dataset: &Dataset, export: &Export) -> Result<()> {
-    let mut surplus_counts: HashMap<Event, i64> =
-        dataset.iter_events(export.snapshot).map(|event| (event, -1)).collect();
-    for event in export.batches.iter().flat_map(EventBatch::iter_events) {
-        *surplus_counts.entry(event).or_default() += 1;
+    let expected = dataset.iter_events(export.snapshot).map(|event| (event, -1));
+    let actual = export.batches.iter().flat_map(EventBatch::iter_events).map(|event| (event, 1));
+    let mut surplus_counts: HashMap<Event, i64> = HashMap::new();
+    for (mut event, count) in expected.chain(actual) {
+        if let (OwnedId::Derived(occurrence), false) = (&mut event.event_id, export.has_occurrences) {
+            *occurrence = 0;
+        }
+        *surplus_counts.entry(event).or_default() += count;
     }
     surplus_counts.retain(|_, count| *count != 0);
     match surplus_counts.iter().map(|(event, count)| format!("{count:+} of {event:?}")).min() {

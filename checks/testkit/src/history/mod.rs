@@ -76,8 +76,10 @@ pub struct Export {
     pub source: String,
     /// The snapshot that it claims to be.
     pub snapshot: u64,
-    /// Its events, with identical ones numbered.
+    /// Its events.
     pub batches: Vec<EventBatch>,
+    /// Whether events without an id have their occurrence numbers, which a file lacks.
+    pub has_occurrences: bool,
     /// Queries on the copy, and their responses.
     pub answers: Vec<(String, QueryResponse)>,
 }

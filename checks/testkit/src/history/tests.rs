@@ -98,7 +98,13 @@ fn reports_exports_with_other_events_or_answers() {
     let add_export = |history: &mut History, snapshot: u64, copy_count: usize, answered_count: u64| {
         let batches = vec![history.writes[0].batches[0].clone(); copy_count];
         let Read { query_json, response, .. } = create_read(15, 1, answered_count);
-        history.exports.push(Export { source: "a".into(), snapshot, batches, answers: vec![(query_json, response)] });
+        history.exports.push(Export {
+            has_occurrences: true,
+            source: "a".into(),
+            snapshot,
+            batches,
+            answers: vec![(query_json, response)],
+        });
     };
     let mut history = create_valid_history();
     add_export(&mut history, 1, 1, 2);
