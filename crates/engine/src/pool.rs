@@ -25,7 +25,7 @@ const DELAY_RATES: [(Range<Duration>, u32); 3] = [
     // Look-ups end in this range, and so overtake the scans of the last two seconds.
     (Duration::from_millis(2)..Duration::from_millis(4), 1000),
     // Ordinary scans end before this one. Interleaving them lengthens all (`journal/query-balancing.md`).
-    (Duration::from_millis(400)..LONG_JOB_SERVICE, 4),
+    (Duration::from_millis(800)..LONG_JOB_SERVICE, 4),
     // While others wait, a long scan gets 1/16 of the time, which leaves enough for a node that was already busy.
     (LONG_JOB_SERVICE..Duration::MAX, 16),
 ];

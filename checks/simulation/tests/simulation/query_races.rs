@@ -100,6 +100,29 @@ fn a_range_that_two_replicas_answer_is_merged_once() {
 }
 
 #[test]
+fn users_that_are_taken_over_count_once_even_if_replies_are_lost() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        let sequence = client.ingest(200).await;
+        simulation.wait_until_converged().await?;
+        let count_takeovers = async || -> Result<u64> {
+            let mut takeover_count = 0;
+            for index in (0..3).cycle().take(120) {
+                takeover_count += client.count_events(index, sequence).await?.stats.takeover_count;
+            }
+            Ok(takeover_count)
+        };
+        ensure!(count_takeovers().await? > 0, "no replica has helped one whose scan had paused");
+        for service in ["query.shorten_scan", "query.take_over"] {
+            cluster.network.interfere(service, Interference::ResetResponses);
+            count_takeovers().await?;
+            cluster.network.end_interference(service);
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_query_that_outlives_its_snapshot_restarts_at_a_newer_one() {
     check_script(async |simulation| {
         simulation.cluster.configure(|config| config.catalog.snapshot_retention = Duration::from_secs(1));

@@ -135,6 +135,7 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
                 let max_cache_bytes = capacity_bytes - capacity_bytes / FREE_CACHE_DIVISOR;
                 match warm_up_targets(&targets, &used_columns, pass_number, max_cache_bytes) {
                     Ok(step_count) => {
+                        tracing::debug!(step_count, max_cache_bytes, "warmed up the cache");
                         let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
                         owner.warm_up_requests.warm_ranges.lock().extend(ranges);
                     }

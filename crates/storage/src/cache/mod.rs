@@ -22,6 +22,8 @@ const DEFAULT_CAPACITY_BYTES: usize = 1 << 30;
 const ENTRY_OVERHEAD_BYTES: usize = 96;
 /// The number of random entries among which an eviction chooses.
 const EVICTION_SAMPLE_SIZE: usize = 16;
+/// A warm-up gives up after this many samples without an entry that it may evict. Under 1% of the entries then qualify.
+const MAX_SAMPLE_COUNT: usize = 16;
 const REPEATED_USE_COUNT: u8 = 2;
 /// An entry is stale once readers have used this many times the capacity since its last use.
 const STALE_CAPACITY_FACTOR: u64 = 4;
@@ -211,20 +213,19 @@ impl ColumnCache {
         drop(state);
     }
 
-    /// Evicts stale entries of less than `priority` until the cache holds under `max_bytes`, and returns whether it does.
-    pub(crate) fn make_room(&self, max_bytes: usize, priority: u64) -> bool {
+    /// Evicts stale entries of less than `priority`, so that `byte_count` more bytes leave the cache within `max_bytes`
+    /// or no larger than it is. Returns whether it has found enough.
+    pub(crate) fn make_room(&self, byte_count: usize, max_bytes: usize, priority: u64) -> bool {
         let (rank_limit, now) = (EvictionRank::Stale { priority, time: 0 }, self.clock.load(Ordering::Relaxed));
-        loop {
-            let mut state = self.state.lock();
-            if state.byte_count < max_bytes || state.entries.is_empty() {
-                return state.byte_count < max_bytes;
-            }
-            let evicted_entry = state.evict_entry(now, &rank_limit);
-            drop(state);
-            if evicted_entry.is_none() {
+        let (mut evicted_entries, mut state) = (Vec::new(), self.state.lock());
+        let Some(target_bytes) = max_bytes.max(state.byte_count).checked_sub(byte_count) else { return false };
+        while state.byte_count > target_bytes {
+            let Some(entry) = (0..MAX_SAMPLE_COUNT).find_map(|_| state.evict_entry(now, &rank_limit)) else {
                 return false;
-            }
+            };
+            evicted_entries.push(entry);
         }
+        true
     }
 
     /// Returns the time from which a use keeps an entry from being stale.

@@ -76,9 +76,9 @@ fn room_is_made_only_at_the_cost_of_lower_priorities() {
     count_loads(&far_slots, Some((&owner, Demand::Speculative(1))));
     let byte_count = cache.get_statistics().byte_count;
     assert!(
-        !cache.make_room(byte_count, 1)
-            && cache.make_room(byte_count / 10 * 9, 2)
-            && !cache.make_room(byte_count / 3, 2)
+        !cache.make_room(1, byte_count, 1)
+            && cache.make_room(byte_count / 3, 0, 2)
+            && !cache.make_room(byte_count / 3, 0, 2)
     );
     assert!(near_slots.iter().all(CacheSlot::is_loaded));
 }

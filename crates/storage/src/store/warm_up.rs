@@ -131,8 +131,6 @@ impl Store {
         is_needed: impl Fn(ColumnId) -> bool,
     ) -> Result<bool> {
         let demand = budget.map_or(Demand::Expected, |budget| Demand::Speculative(budget.priority));
-        let make_room =
-            |budget: WarmUpBudget| self.options.column_cache.make_room(budget.max_cache_bytes, budget.priority);
         for LayerRun { run, .. } in runs {
             let block_indexes: BTreeSet<usize> =
                 ranges.iter().flat_map(|range| run.find_block_indexes(*range)).collect();
@@ -147,9 +145,14 @@ impl Store {
                     let properties = rows.properties.iter();
                     let properties =
                         properties.filter(|property| is_needed(ColumnId::new(run, section.descriptor, Some(property))));
-                    let mut columns = properties.clone().map(|property| &property.values).chain([&rows.timestamps]);
-                    let is_missing = columns.any(|column| !column.is_loaded() && !column.get_byte_range().is_empty());
-                    if is_missing && !budget.is_none_or(make_room) {
+                    let columns = properties.clone().map(|property| &property.values).chain([&rows.timestamps]);
+                    let missing_bytes =
+                        columns.filter(|column| !column.is_loaded()).map(|column| column.get_byte_range().len());
+                    let missing_bytes = missing_bytes.fold(0, usize::saturating_add);
+                    if let Some(WarmUpBudget { priority, max_cache_bytes }) = budget
+                        && missing_bytes > 0
+                        && !self.options.column_cache.make_room(missing_bytes, max_cache_bytes, priority)
+                    {
                         return Ok(false);
                     }
                     block.user_hashes()?;
