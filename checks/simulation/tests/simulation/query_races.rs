@@ -102,13 +102,15 @@ fn a_range_that_two_replicas_answer_is_merged_once() {
 #[test]
 fn users_that_are_taken_over_count_once_even_if_replies_are_lost() {
     check_script(async |simulation| {
+        // A scan of little data has one unit for each partition, and keeps its first.
+        simulation.cluster.configure(|config| config.catalog.initial_partition_count = 16);
         let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
-        let sequence = client.ingest(200).await;
+        client.ingest(200).await;
         simulation.wait_until_converged().await?;
         let count_takeovers = async || -> Result<u64> {
             let mut takeover_count = 0;
             for index in (0..3).cycle().take(120) {
-                takeover_count += client.count_events(index, sequence).await?.stats.takeover_count;
+                takeover_count += client.query(index, SUM_QUERY.to_owned()).await?.stats.takeover_count;
             }
             Ok(takeover_count)
         };
@@ -118,6 +120,20 @@ fn users_that_are_taken_over_count_once_even_if_replies_are_lost() {
             count_takeovers().await?;
             cluster.network.end_interference(service);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_waits_for_its_snapshot_is_relieved_by_takeovers() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(3).await?, &simulation.cluster);
+        client.count_events(0, client.ingest(200).await).await?;
+        sleep_seconds(5).await;
+        cluster.set_job_delay(2, Duration::from_secs(20));
+        let response = client.count_events(0, client.ingest(200).await).await?;
+        ensure!(response.stats.takeover_count > 0, "the statistics are {:?}", response.stats);
+        cluster.set_job_delay(2, Duration::ZERO);
         Ok(())
     });
 }

@@ -80,13 +80,17 @@ impl ScanHistory {
 }
 
 impl Offer {
+    /// Returns the lowest hash that the helper accepts of a scan that ends at `last_hash`.
+    pub fn find_min_hash(&self, last_hash: u64) -> Option<u64> {
+        let warm_range = self.warm_ranges.iter().find(|range| range.contains(last_hash))?;
+        Some(warm_range.first.max(last_hash.saturating_sub(self.max_width)))
+    }
+
     /// Returns how many units a straggler gives up so that both nodes finish together, and the lowest hash that the
     /// helper accepts. The straggler has scanned for `own_seconds`, or with `None` cannot tell when it will finish.
     pub fn choose_units(&self, progress: ScanProgress, own_seconds: Option<f64>) -> (usize, u64) {
         let ScanProgress { visited_count, remaining_count, last_hash, remaining_width } = progress;
-        let Some(warm_range) = self.warm_ranges.iter().find(|range| range.contains(last_hash)) else {
-            return (0, 0);
-        };
+        let Some(min_hash) = self.find_min_hash(last_hash) else { return (0, 0) };
         let count = match own_seconds.filter(|_| visited_count > 0) {
             None => remaining_count,
             Some(seconds) => {
@@ -97,7 +101,7 @@ impl Offer {
                 if is_worthwhile { (fraction * remaining_count as f64) as usize } else { 0 }
             }
         };
-        (count, warm_range.first.max(last_hash.saturating_sub(self.max_width)))
+        (count, min_hash)
     }
 }
 

@@ -21,6 +21,7 @@ mod protocol;
 mod reducers;
 mod retention;
 mod scan_slots;
+mod scan_table;
 mod scanner;
 mod sharing;
 mod speeds;

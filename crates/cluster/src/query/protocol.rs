@@ -132,7 +132,7 @@ pub(super) struct ScanRecord {
 pub(super) struct Cost {
     pub cpu_seconds: f64,
     pub scans: Vec<ScanRecord>,
-    /// The nodes whose scans lost to a hedge or a failover, and so have no record.
+    /// The nodes whose scans lost to a hedge, a failover or takeovers, and so have no record.
     pub bypassed_nodes: Vec<NodeId>,
     pub takeover_count: u64,
     pub bytes_sent: u64,

@@ -2,7 +2,6 @@
 //!
 //! Cancellation: dropping the future of a scan stops the engine. The scan keeps its slot until the engine has returned.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -19,6 +18,7 @@ use super::helping::{FinishedScan, Offer, ScanHistory};
 use super::plan::{Share, coalesce_ranges, subtract_ranges};
 use super::protocol::{Aggregate, Cost, Failure, Round, ScanRecord, ShortenScan};
 use super::scan_slots::{MAX_RUNNING_SCANS, Priority, ScanSlots};
+use super::scan_table::{ListedScan, ScanTable};
 use super::tables::TableReader;
 use crate::context::Context;
 use crate::replica::Replicas;
@@ -37,26 +37,11 @@ pub(super) struct Scanner {
     engine: Arc<Engine>,
     slots: ScanSlots,
     tables: Arc<TableReader>,
-    /// The scans that may be shortened, by id.
-    controls: Mutex<BTreeMap<u64, ScanControl>>,
+    scans: ScanTable,
     history: Mutex<ScanHistory>,
     /// Half is divided among the scan slots. The other half goes to one scan at a time that outgrew its share.
     memory_bytes: usize,
     large_scan_slot: Arc<Semaphore>,
-}
-
-/// Cancels and unlists a scan when it is dropped.
-struct RunningScan<'a> {
-    scanner: &'a Scanner,
-    scan_id: u64,
-    control: ScanControl,
-}
-
-impl Drop for RunningScan<'_> {
-    fn drop(&mut self) {
-        self.control.cancel();
-        self.scanner.controls.lock().remove(&self.scan_id);
-    }
 }
 
 impl Scanner {
@@ -70,7 +55,7 @@ impl Scanner {
             replicas,
             engine,
             slots: ScanSlots::new(),
-            controls: Mutex::default(),
+            scans: ScanTable::default(),
             history: Mutex::default(),
             memory_bytes,
             large_scan_slot: Arc::new(Semaphore::new(1)),
@@ -105,11 +90,10 @@ impl Scanner {
 
     /// Returns the hashes that the scan has given up, if any.
     pub fn shorten_scan(&self, ShortenScan { scan_id, offer }: &ShortenScan) -> Option<HashRange> {
-        let control = self.controls.lock().get(scan_id)?.clone();
-        let is_oldest = self.slots.count_scans_until(control.get_arrival_time()) <= 1;
-        let own_seconds =
-            Some(control.get_pool_usage().service_time.as_secs_f64()).filter(|seconds| is_oldest && *seconds > 0.0);
-        control.shorten(|progress| offer.choose_units(progress, own_seconds))
+        self.scans.shorten_scan(*scan_id, offer, |control| {
+            let is_oldest = self.slots.count_scans_until(control.get_arrival_time()) <= 1;
+            Some(control.get_pool_usage().service_time.as_secs_f64()).filter(|seconds| is_oldest && *seconds > 0.0)
+        })
     }
 
     /// Returns whether the cache is too small for the data that scans use.
@@ -121,6 +105,7 @@ impl Scanner {
     /// Scans `share`, or refuses unless this node holds exactly the round's snapshot of all of it.
     pub async fn scan(&self, round: &Round, scan_id: u64, share: Share) -> Result<Aggregate, Failure> {
         let (start, ranges) = (Instant::now(), &share.ranges);
+        let mut listed = self.scans.add_scan(scan_id, ranges);
         let mut sources = self.pin_sources(round, ranges).await?;
         let request = self.tables.add_rows(&round.request, round.sequence, &sources, CATCH_UP_TIMEOUT).await?;
         let round = &Round { request, ..round.clone() };
@@ -135,10 +120,10 @@ impl Scanner {
             is_slot_taken.store(large_slot.is_err(), Ordering::Relaxed);
             Some((large_budget, large_slot.ok()?))
         });
-        let mut outcome = self.run_engine(round, scan_id, &mut sources, control, slot).await;
+        let mut outcome = self.run_engine(round, &mut listed, &mut sources, control, slot).await;
         if outcome.is_err() && was_slot_taken.load(Ordering::Relaxed) {
             let slot = Arc::clone(&self.large_scan_slot).acquire_owned().await;
-            outcome = self.run_engine(round, scan_id, &mut sources, ScanControl::new(large_budget), slot).await;
+            outcome = self.run_engine(round, &mut listed, &mut sources, ScanControl::new(large_budget), slot).await;
         }
         let (partial, cpu_seconds, usage) = outcome.map_err(|error| self.handle_scan_error(round, ranges, error))?;
         let mut critical_path = CriticalPath {
@@ -151,6 +136,9 @@ impl Scanner {
         critical_path.scan_seconds = critical_path.get_remaining_seconds(start.elapsed());
         tracing::debug!(query = round.request.get_log_id(), ?critical_path, cpu_seconds, "scanned");
         let ranges = coalesce_ranges(sources.iter().map(|(_, range)| *range).collect());
+        if ranges.is_empty() {
+            return Ok(Aggregate { partial, ranges, cost: Cost { critical_path, ..Cost::default() } });
+        }
         let has_missed_cache = !usage.disk_time.is_zero();
         // Moving a share away from a node that is merely cold would make its neighbours cold.
         let lasting_disk_seconds = if self.has_cache_pressure() { critical_path.disk_seconds } else { 0.0 };
@@ -187,14 +175,23 @@ impl Scanner {
     async fn run_engine(
         &self,
         round: &Round,
-        scan_id: u64,
+        listed: &mut ListedScan<'_>,
         sources: &mut Sources,
         control: ScanControl,
         slot: impl Send + 'static,
     ) -> Result<(Partial, f64, PoolUsage), ScanError> {
         let control = control.with_arrival_time(round.arrival_time);
-        let running = RunningScan { scanner: self, scan_id, control: control.clone() };
-        self.controls.lock().insert(scan_id, control.clone());
+        if let Some(kept_ranges) = listed.start(&control) {
+            let kept_hashes = kept_ranges.last().map(|range| HashRange::new(0, range.last));
+            *sources = sources
+                .iter()
+                .filter_map(|(snapshot, range)| Some((snapshot.clone(), range.intersect(kept_hashes?)?)))
+                .collect();
+        }
+        if sources.is_empty() {
+            return Ok(Default::default());
+        }
+        let own_control = control.clone();
         let (engine, request, inputs) = (Arc::clone(&self.engine), Arc::clone(&round.request), Arc::clone(sources));
         let job = move || {
             let _slot = slot;
@@ -203,7 +200,7 @@ impl Scanner {
                 .map(|partial| (partial, control.cpu_seconds(), control.get_pool_usage()))
         };
         let outcome = self.context.environment().run_blocking(job).await;
-        *sources = running.control.list_kept_inputs(sources).into();
+        *sources = own_control.list_kept_inputs(sources).into();
         outcome
     }
 

@@ -27,6 +27,8 @@ use super::tree::Tree;
 /// takeovers rare while queries queue, when their fixed cost would lengthen the queue.
 const MIN_LAG: Duration = Duration::from_millis(15);
 const LAG_DIVISOR: u32 = 10;
+/// A helper that took nothing is asked again after this many such lags.
+const RETRY_LAG_COUNT: u32 = 2;
 
 /// The progress of the calls that one node makes together.
 pub(super) struct Siblings {
@@ -75,9 +77,9 @@ impl Tree {
         }
         let wait_for_helper = async |helper: Peer, lag_count| {
             siblings.wait_for_helper(helper.id, lag_count).await;
-            (helper, lag_count)
+            helper
         };
-        let ask_helper = async |helper: Peer, lag_count: u32| {
+        let ask_helper = async |helper: Peer| {
             let request =
                 TakeOver { round: round.clone(), straggler: call.peer.clone(), scan_id, ranges: share.ranges.clone() };
             let outcome = tokio::select! {
@@ -85,7 +87,7 @@ impl Tree {
                 outcome = self.send_takeover(&helper, request) => outcome.ok(),
                 () = self.health.wait_until_silent(&helper, FAILOVER_SILENCE) => None,
             };
-            (helper, lag_count, outcome)
+            (helper, outcome)
         };
         let helpers = self.planner.list_helpers(share, exclusions);
         let mut waiting: FuturesUnordered<_> = helpers.into_iter().map(|helper| wait_for_helper(helper, 1)).collect();
@@ -98,17 +100,17 @@ impl Tree {
                     is_scanning = false;
                     outcome?
                 }
-                Some((helper, lag_count, outcome)) = takeovers.next() => {
-                    // A helper that has failed is not asked again, and one that took nothing ever later.
+                Some((helper, outcome)) = takeovers.next() => {
+                    // A helper that has failed is not asked again.
                     let Some::<Option<Aggregate>>(aggregate) = outcome else { continue };
-                    waiting.push(wait_for_helper(helper, if aggregate.is_some() { 0 } else { 2 * lag_count + 1 }));
+                    waiting.push(wait_for_helper(helper, if aggregate.is_some() { 0 } else { RETRY_LAG_COUNT }));
                     let Some(aggregate) = aggregate else { continue };
                     aggregate
                 }
-                Some((helper, lag_count)) = waiting.next(), if is_scanning => {
+                Some(helper) = waiting.next(), if is_scanning => {
                     // A takeover in progress may have moved the end of the scan to any earlier hash.
                     match !takeovers.is_empty() || self.planner.is_replica(helper.id, last_hash) {
-                        true => takeovers.push(ask_helper(helper, lag_count)),
+                        true => takeovers.push(ask_helper(helper)),
                         false => waiting.push(wait_for_helper(helper, 1)),
                     }
                     continue;
@@ -122,7 +124,11 @@ impl Tree {
             missing_ranges = subtract_ranges(&missing_ranges, &aggregate.ranges);
             merged = Some(self.merge_aggregates(merged, aggregate).await);
         }
-        Ok(merged.expect("a share has a range"))
+        let mut merged = merged.expect("a share has a range");
+        if !merged.cost.scans.iter().any(|scan| scan.share.node_id == call.peer.id) {
+            merged.cost.bypassed_nodes.push(call.peer.id);
+        }
+        Ok(merged)
     }
 
     /// Returns the aggregate of what the straggler releases to this node, or `None` if that is nothing.

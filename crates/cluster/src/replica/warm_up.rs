@@ -4,13 +4,12 @@
 //!
 //! The ids of those columns are stored, so that a node which restarts reads them before the first query asks.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_model::HashRange;
 use userseq_runtime::{JobPriority, frame};
@@ -31,8 +30,6 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
 const PASS_COUNT: usize = 24;
 /// The warm-up leaves one part in this many of the cache to the columns that scans add.
 const FREE_CACHE_DIVISOR: usize = 25;
-/// The warm-up fills only the lowest capacity of this period, or each peak of the heap would evict what it has read.
-const CAPACITY_PERIOD: Duration = Duration::from_secs(60);
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A column is warmed up for this many days after a scan has read it.
 const RETENTION_DAY_COUNT: i64 = 7;
@@ -70,7 +67,7 @@ impl WarmUpRequests {
         self.requests.lock().entry(dataset_id).or_default().remaining_pass_count = PASS_COUNT;
     }
 
-    /// Returns the users whose used columns are cached, as far as this node stores them. The ranges may overlap.
+    /// Returns the users who are cached as well as the share is, as far as this node stores them. The ranges may overlap.
     pub fn get_warm_ranges(&self, dataset_id: DatasetId) -> Vec<HashRange> {
         self.warm_ranges.lock().get(&dataset_id).cloned().unwrap_or_default()
     }
@@ -122,12 +119,8 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
     let read_used_columns = move || frame::decode::<UsedColumns>(&context.disk.read(PATH).ok()?).ok();
     let mut used_columns = environment.run_blocking(read_used_columns).await.unwrap_or_default();
     used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
-    let mut capacities = VecDeque::new();
     for pass_number in 1.. {
-        capacities.retain(|(time, _): &(Instant, usize)| time.elapsed() < CAPACITY_PERIOD);
-        capacities.push_back((Instant::now(), cache.take_min_capacity()));
-        let capacity_bytes =
-            capacities.iter().fold(usize::MAX, |min_bytes, (_, byte_count)| min_bytes.min(*byte_count));
+        let capacity_bytes = cache.get_statistics().capacity_bytes;
         let (owner, targets) = (replicas.clone(), list_targets(&replicas));
         if !targets.is_empty() {
             let run_pass = move || {
@@ -136,6 +129,8 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
                 match warm_up_targets(&targets, &used_columns, pass_number, max_cache_bytes) {
                     Ok(step_count) => {
                         tracing::debug!(step_count, max_cache_bytes, "warmed up the cache");
+                        // If not even the shares fit, other users are no more costly to scan than those.
+                        let step_count = if step_count == 0 { usize::MAX } else { step_count };
                         let ranges = targets.iter().map(|target| (target.dataset_id, target.list_ranges(step_count)));
                         owner.warm_up_requests.warm_ranges.lock().extend(ranges);
                     }

@@ -121,8 +121,6 @@ struct State {
     /// The part of `byte_count` in [summaries](CacheValue::is_summary).
     summary_bytes: usize,
     capacity_bytes: usize,
-    /// The lowest capacity since [`ColumnCache::take_min_capacity`].
-    min_capacity_bytes: usize,
     displaced_bytes: u64,
     /// The state of the generator that picks candidates for eviction.
     random_state: u64,
@@ -197,7 +195,6 @@ impl ColumnCache {
             byte_count: 0,
             summary_bytes: 0,
             capacity_bytes,
-            min_capacity_bytes: capacity_bytes,
             displaced_bytes: 0,
             random_state: 0,
         };
@@ -208,7 +205,6 @@ impl ColumnCache {
     pub fn set_capacity(&self, capacity_bytes: usize) {
         let mut state = self.state.lock();
         state.capacity_bytes = capacity_bytes;
-        state.min_capacity_bytes = state.min_capacity_bytes.min(capacity_bytes);
         let _evicted_entries = state.evict_excess(self.clock.load(Ordering::Relaxed));
         drop(state);
     }
@@ -231,12 +227,6 @@ impl ColumnCache {
     /// Returns the time from which a use keeps an entry from being stale.
     pub(crate) fn get_stale_time(&self) -> u64 {
         self.state.lock().get_stale_time(self.clock.load(Ordering::Relaxed))
-    }
-
-    /// Returns the lowest capacity since the previous call.
-    pub fn take_min_capacity(&self) -> usize {
-        let state = &mut *self.state.lock();
-        std::mem::replace(&mut state.min_capacity_bytes, state.capacity_bytes)
     }
 
     /// Returns the current counters.
