@@ -12,7 +12,7 @@ use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
 use crate::memory::charge_growth;
-use crate::scan::simd::prefetch_elements;
+use crate::scan::simd::prefetch_address;
 use crate::scan::{Batch, GroupSums, Grouper, Groups, Piece, Plan, Reads, Scanner, Selection, User};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
@@ -31,26 +31,33 @@ struct FrequencyScanner {
     plan: Arc<Plan>,
     max_frequency: usize,
     has_conversion: bool,
+    /// The elements of `user_counts` per group.
+    bucket_count: usize,
     grouper: Grouper,
-    counters: Vec<u64>,
+    /// Per group: its other users by frequency and, with a conversion, its converters.
+    user_counts: Vec<u32>,
+    /// Per group: the events of its users beyond `max_frequency` each.
+    excess_events: Vec<u64>,
     /// Per group: the events of the current user.
     frequencies: Vec<u32>,
     /// The groups in which the current user has events. Entries from `user_group_count` on are unused.
     user_groups: Vec<u32>,
     user_group_count: usize,
-    /// Of finished users: the index of a group's counters, that of the bucket, and the frequency. They are added
-    /// together, so that their cache misses overlap.
-    pending_updates: Vec<(usize, usize, u32)>,
+    /// The indexes in `user_counts` of finished users. They are added together, so that their cache misses overlap.
+    pending_updates: Vec<usize>,
 }
 
 impl FrequencyScanner {
     fn new(plan: &Arc<Plan>, frequency: &Frequency) -> Self {
+        let bucket_count = frequency.max_frequency * (1 + usize::from(frequency.conversion.is_some()));
         Self {
             plan: plan.clone(),
+            bucket_count,
             max_frequency: frequency.max_frequency,
             has_conversion: frequency.conversion.is_some(),
-            grouper: Grouper::for_breakdown(plan, count_counters(frequency.max_frequency) * size_of::<u64>()),
-            counters: Vec::new(),
+            grouper: Grouper::for_breakdown(plan, (bucket_count + 3) * size_of::<u32>()),
+            user_counts: Vec::new(),
+            excess_events: Vec::new(),
             frequencies: Vec::new(),
             user_groups: Vec::new(),
             user_group_count: 0,
@@ -64,14 +71,18 @@ impl FrequencyScanner {
             let frequencies = grow_to(frequencies, groups.group_count);
             let (user_groups, mut group_count) = (grow_to(user_groups, groups.group_count + 1), *user_group_count);
             groups.prefetch_states(frequencies);
-            let mut add_events = |group: usize, event_count: u32| {
-                user_groups[group_count] = group as u32;
-                group_count += usize::from(frequencies[group] == 0);
-                frequencies[group] += event_count;
+            let mut add_events = |group: usize, event_count: usize| {
+                frequencies[group] += event_count as u32;
+                frequencies[group] == event_count as u32
             };
             match event_counts {
-                Some(event_counts) => groups.for_each_with(event_counts.iter().copied(), add_events),
-                None => groups.for_each_counted(|group, event_count| add_events(group, event_count as u32)),
+                Some(event_counts) => groups.for_each_with(event_counts, |group, event_count| {
+                    user_groups[group_count] = group as u32;
+                    group_count += usize::from(add_events(group, *event_count as usize));
+                }),
+                None => groups.update_and_select(add_events, |group| {
+                    (user_groups[group_count], group_count) = (group, group_count + 1)
+                }),
             }
             *user_group_count = group_count;
         };
@@ -81,12 +92,8 @@ impl FrequencyScanner {
     }
 
     fn apply_updates(&mut self) {
-        let counters = grow_to(&mut self.counters, self.frequencies.len() * count_counters(self.max_frequency));
-        prefetch_elements(counters, self.pending_updates.iter().flat_map(|(row, bucket, _)| [*row, *bucket]));
-        for (row, bucket, frequency) in self.pending_updates.drain(..) {
-            counters[row] += u64::from(frequency);
-            counters[bucket] += 1;
-        }
+        let user_counts = &mut self.user_counts[..];
+        self.pending_updates.drain(..).for_each(|index| user_counts[index] += 1);
     }
 }
 
@@ -102,11 +109,13 @@ impl Scanner for FrequencyScanner {
     }
 
     fn scan_user(&mut self, user: User) {
-        let width = count_counters(self.max_frequency);
+        let (width, max_frequency) = (self.bucket_count, self.max_frequency);
         if self.pending_updates.is_empty() {
-            self.grouper.renumber_dense_groups(|left, right| {
-                (0..width)
-                    .for_each(|offset| swap_states(&mut self.counters, left * width + offset, right * width + offset));
+            self.grouper.align_codes(user.get_series(EVENTS), |left, right| {
+                (0..width).for_each(|offset| {
+                    swap_states(&mut self.user_counts, left * width + offset, right * width + offset)
+                });
+                swap_states(&mut self.excess_events, left, right);
             });
         }
         let range = self.plan.range.clone();
@@ -118,9 +127,17 @@ impl Scanner for FrequencyScanner {
         }
         let offset = usize::from(conversion.is_some()) * self.max_frequency;
         let groups = self.user_groups[..std::mem::take(&mut self.user_group_count)].iter();
+        let frequencies = &mut self.frequencies[..];
+        let user_counts = grow_to(&mut self.user_counts, frequencies.len() * width);
+        let excess_events = grow_to(&mut self.excess_events, frequencies.len());
         self.pending_updates.extend(groups.map(|&group| {
-            let (row, frequency) = (group as usize * width, std::mem::take(&mut self.frequencies[group as usize]));
-            (row, row + offset + self.max_frequency.min(frequency as usize), frequency)
+            let frequency = std::mem::take(&mut frequencies[group as usize]) as usize;
+            if frequency > max_frequency {
+                excess_events[group as usize] += (frequency - max_frequency) as u64;
+            }
+            let index = group as usize * width + offset + max_frequency.min(frequency) - 1;
+            prefetch_address(user_counts.as_ptr().wrapping_add(index).cast());
+            index
         }));
         if self.pending_updates.len() >= PENDING_UPDATE_COUNT {
             self.apply_updates();
@@ -129,7 +146,8 @@ impl Scanner for FrequencyScanner {
 
     fn memory_bytes(&self) -> usize {
         self.grouper.memory_bytes()
-            + get_heap_bytes(&self.counters)
+            + get_heap_bytes(&self.user_counts)
+            + get_heap_bytes(&self.excess_events)
             + get_heap_bytes(&self.frequencies)
             + get_heap_bytes(&self.user_groups)
             + get_heap_bytes(&self.pending_updates)
@@ -137,7 +155,16 @@ impl Scanner for FrequencyScanner {
 
     fn finish(mut self, output: &mut GroupSums) {
         self.apply_updates();
-        self.grouper.add_rows_to_sums(&self.counters, count_counters(self.max_frequency), output);
+        let mut row = Vec::new();
+        for (group, user_counts) in self.user_counts.chunks(self.bucket_count).enumerate() {
+            let Some(last_index) = user_counts.iter().rposition(|count| *count > 0) else { continue };
+            let user_counts = user_counts[..=last_index].iter().map(|count| i128::from(*count));
+            let frequencies = (1..=self.max_frequency as i128).cycle();
+            let event_count: i128 =
+                user_counts.clone().zip(frequencies).map(|(count, frequency)| count * frequency).sum();
+            row.splice(.., std::iter::once(event_count + i128::from(self.excess_events[group])).chain(user_counts));
+            self.grouper.add_to_sums(group, &row, output);
+        }
     }
 }
 

@@ -35,6 +35,20 @@ pub(super) fn get_rounding_errors(value_field: Option<&Field>) -> [i128; 2] {
     [1 << (FRACTION_BITS[0] - 29), 1 << value_bits]
 }
 
+/// Equals `value as i128` below 2^126 in magnitude, without a library call.
+#[inline(always)]
+fn truncate_float(value: f64) -> i128 {
+    const UNIT: f64 = (1u64 << 63) as f64;
+    let high = (value / UNIT) as i64;
+    (i128::from(high) << 63) + i128::from((value - high as f64 * UNIT) as i64)
+}
+
+/// Equals [`f64::fract`], without a library call.
+#[inline(always)]
+fn get_fraction(value: f64) -> f64 {
+    if value.abs() < (1u64 << f64::MANTISSA_DIGITS) as f64 { value - value as i64 as f64 } else { 0.0 }
+}
+
 impl FixedCredit {
     /// Returns the credit of one whole conversion.
     #[inline]
@@ -42,14 +56,16 @@ impl FixedCredit {
         Self([1 << FRACTION_BITS[0], value << FRACTION_BITS[1]])
     }
 
+    #[inline]
     pub fn from_rate(rate: Rate) -> Self {
-        Self(scale_rate(rate).map(|scaled| scaled as i128))
+        Self(scale_rate(rate).map(truncate_float))
     }
 
     /// Returns the part of `rate` that fixed point holds, and the exact remainder.
+    #[inline]
     pub fn split_rate(rate: Rate) -> (Self, Rate) {
         let scales = scale_rate([1.0; 2]);
-        (Self::from_rate(rate), std::array::from_fn(|index| (rate[index] * scales[index]).fract() / scales[index]))
+        (Self::from_rate(rate), std::array::from_fn(|index| get_fraction(rate[index] * scales[index]) / scales[index]))
     }
 
     pub fn to_counters(self) -> [i128; 2] {
@@ -58,6 +74,12 @@ impl FixedCredit {
 
     pub fn from_counters(counters: &[i128]) -> Self {
         Self([counters[0], counters[1]])
+    }
+
+    /// Returns the sum of `count` such credits.
+    #[inline(always)]
+    pub fn repeat(self, count: usize) -> Self {
+        Self(self.0.map(|fixed| fixed.wrapping_mul(count as i128)))
     }
 
     pub fn divide(self, divisor: usize) -> Self {

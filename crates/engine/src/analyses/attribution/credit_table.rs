@@ -58,7 +58,7 @@ impl CreditTable {
     #[inline]
     pub fn add_equal(&mut self, groups: Groups, credit: FixedCredit) {
         let credits = grow_to(&mut self.wide, groups.group_count);
-        groups.for_each(|group| credits[group] += credit);
+        groups.for_each_counted(|group, count| credits[group] += credit.repeat(count));
     }
 
     /// Exchanges the credit of two groups.

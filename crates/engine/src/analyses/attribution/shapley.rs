@@ -91,12 +91,12 @@ impl Window {
     fn move_touches<const IS_ENTERING: bool>(&mut self, groups: Groups, table: &mut CreditTable) {
         let touch_counts = grow_to(&mut self.touch_counts, groups.group_count);
         let (moved_groups, mut len) = (self.moved_groups.reset(groups.as_slice().len()), 0);
-        groups.for_each_counted(|group, count| {
+        let update = |group: usize, count: usize| {
             let old_count = touch_counts[group];
             touch_counts[group] = if IS_ENTERING { old_count + count as u32 } else { old_count - count as u32 };
-            moved_groups[len] = group as u32;
-            len += usize::from(old_count.min(touch_counts[group]) == 0);
-        });
+            old_count.min(touch_counts[group]) == 0
+        };
+        groups.update_and_select(update, |group| (moved_groups[len], len) = (group, len + 1));
         self.group_count = if IS_ENTERING { self.group_count + len } else { self.group_count - len };
         if self.total_share != FixedCredit::default() {
             let credit = if IS_ENTERING { -self.total_share } else { self.total_share };

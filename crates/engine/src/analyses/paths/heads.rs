@@ -127,6 +127,12 @@ impl<'a, const IS_FORWARD: bool> Heads<'a, IS_FORWARD> {
         first
     }
 
+    /// Iterates over the cursors of `vectors`, and over some that have no rows.
+    pub fn iter_cursors(&self, vectors: Range<usize>) -> impl Iterator<Item = &Cursor<'a>> {
+        let tags = self.vectors[vectors].iter().flat_map(|vector| &vector.tags);
+        tags.map(|tag| &self.cursors.as_slice()[*tag as u32 as usize])
+    }
+
     /// Removes a head until [`Self::advance_head`] is called for it, and returns its cursor.
     #[inline(always)]
     pub fn suspend_head(&mut self, cursor_index: u32) -> Cursor<'a> {

@@ -8,6 +8,7 @@ mod flows;
 mod heads;
 mod partial;
 mod plain;
+mod repeats;
 mod replies;
 mod rounds;
 #[cfg(test)]

@@ -12,12 +12,15 @@ use userseq_model::query::{Direction, Paths};
 use super::counts::{PathCounts, ScannedPaths};
 use super::heads::{Head, Heads};
 use super::plain::PlainWalk;
+use super::repeats::find_last_repeat;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
 use crate::scan::{Batch, BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, WorkList, simd};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
+/// After this many repeats in a row, the end of the run is searched for.
+const MAX_VISITED_REPEATS: u32 = 8;
 
 #[derive(Clone)]
 pub(crate) struct PathScanner {
@@ -47,6 +50,8 @@ struct Walk<'a, const IS_FORWARD: bool> {
     head_vectors: Range<usize>,
     /// The cursor of the last event, if it can only repeat the label. It is skipped until another label follows.
     passed_cursor: Option<u32>,
+    /// The repeats that may still be visited one by one.
+    repeat_budget: u32,
 }
 
 impl PathScanner {
@@ -66,6 +71,12 @@ impl PathScanner {
             number_labels: dictionary.is_none().then(HashMap::default),
             counts: PathCounts::new(labels),
         }
+    }
+
+    /// An idle gap depends on every repeat.
+    #[inline(always)]
+    fn get_repeat_budget(&self) -> u32 {
+        if self.idle_gap.is_none() && self.number_labels.is_none() { MAX_VISITED_REPEATS } else { u32::MAX }
     }
 
     #[inline(always)]
@@ -130,6 +141,7 @@ impl PathScanner {
                         |event| self.find_constant_label(event),
                     ),
                     passed_cursor: None,
+                    repeat_budget: self.get_repeat_budget(),
                     idle_gap: self.idle_gap.unwrap_or(self.window),
                 });
                 if let Some(ends) = batch.selections.get(END) {
@@ -208,12 +220,18 @@ impl PathScanner {
                     std::mem::swap(&mut walk.passed_cursor, &mut passed_cursor);
                 } else {
                     walk.passed_cursor = None;
-                    if !walk.append_label(path, self.get_label(&event), self.collapse_repeats) {
+                    if walk.append_label(path, self.get_label(&event), self.collapse_repeats) {
+                        walk.repeat_budget = self.get_repeat_budget();
+                    } else {
                         let cursor = heads.suspend_head(cursor_index);
                         walk.skip_repeats(
                             &cursor,
                             heads.find_first_head(simd, walk.head_vectors.clone(), walk.last_label),
                         );
+                        if walk.repeat_budget == 0 {
+                            walk.repeat_budget = self.get_repeat_budget();
+                            walk.search_last_repeat(&cursor, heads);
+                        }
                     }
                 }
             }
@@ -259,12 +277,24 @@ impl<'a, const IS_FORWARD: bool> Walk<'a, IS_FORWARD> {
     /// Passes the events of `cursor` that directly follow the last event, have its label, and precede `next_head`.
     fn skip_repeats(&mut self, cursor: &Cursor<'a>, next_head: Option<Head>) {
         let value = self.last_event.get_operand();
-        while let Some(event) = cursor.find_adjacent::<IS_FORWARD>(self.last_event.row + usize::from(IS_FORWARD))
+        self.repeat_budget -= 1;
+        while self.repeat_budget > 0
+            && let Some(event) = cursor.find_adjacent::<IS_FORWARD>(self.last_event.row + usize::from(IS_FORWARD))
             && event.get_operand() == value
             && next_head.is_none_or(|head| Heads::<IS_FORWARD>::is_before(event, head.event))
             && self.can_reach(event)
         {
-            self.last_event = event;
+            (self.last_event, self.repeat_budget) = (event, self.repeat_budget - 1);
+        }
+    }
+
+    /// Moves to the last event of `cursor` before the label changes. The other heads catch up when they come first.
+    #[inline(never)]
+    fn search_last_repeat(&mut self, cursor: &Cursor<'a>, heads: &Heads<'a, IS_FORWARD>) {
+        if self.last_event.get_operand().is_some() {
+            let cursors = heads.iter_cursors(self.head_vectors.clone());
+            let repeat = find_last_repeat::<IS_FORWARD>(&self.last_event, cursor, cursors, self.window_end);
+            self.last_event = repeat.unwrap_or(self.last_event);
         }
     }
 }

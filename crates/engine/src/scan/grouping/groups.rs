@@ -90,6 +90,22 @@ impl<'a> Groups<'a> {
         }
     }
 
+    /// Like [`Self::for_each_counted`]. Each group for which `update` returns true is then passed to `select`.
+    #[inline(always)]
+    pub fn update_and_select(self, mut update: impl FnMut(usize, usize) -> bool, mut select: impl FnMut(u32)) {
+        if self.group_count <= u64::BITS as usize {
+            let mut selected = 0;
+            self.for_each_counted(|group, count| selected |= u64::from(update(group, count)) << group);
+            return for_each_bit(selected, |group| select(group as u32));
+        }
+        // Selecting after each block keeps the address of every store independent of the updates.
+        for block in self.groups.chunks(u64::BITS as usize) {
+            let mut selected = 0;
+            Self { groups: block, ..self }.for_each(|group| selected = selected << 1 | u64::from(update(group, 1)));
+            for_each_bit(selected, |index| select(block[block.len() - 1 - index]));
+        }
+    }
+
     /// Returns the set of the groups, if they are all below 64 and numerous enough.
     #[inline]
     fn find_small_groups(self) -> Option<u64> {
