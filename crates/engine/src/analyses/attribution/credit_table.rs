@@ -58,7 +58,10 @@ impl CreditTable {
     #[inline]
     pub fn add_equal(&mut self, groups: Groups, credit: FixedCredit) {
         let credits = grow_to(&mut self.wide, groups.group_count);
-        groups.for_each_counted(|group, count| credits[group] += credit.repeat(count));
+        match groups.group_count <= u64::BITS as usize {
+            true => groups.for_each_counted(|group, count| credits[group] += credit.repeat(count)),
+            false => groups.update_states(credits, groups.as_slice(), |sum, _, _| *sum += credit),
+        }
     }
 
     /// Exchanges the credit of two groups.

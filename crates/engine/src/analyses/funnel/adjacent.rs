@@ -12,8 +12,8 @@ use super::slab::SlabReader;
 use super::steps::Roles;
 use crate::scan::{EventRef, Series, User};
 
-/// This many are searched for before the slabs are read, since one of them is often final.
-const MIN_SEARCHED_CHAINS: usize = 4;
+/// This many are searched for before all events are read, since one of them is often final.
+const MAX_TRIED_CHAINS: usize = 4;
 
 /// Records the chains of `user`: all of them, or the one from `only_start`.
 pub(super) fn add_chains<'a>(
@@ -23,29 +23,52 @@ pub(super) fn add_chains<'a>(
     (pass, slabs): (Option<&mut AdjacentPass>, &mut SlabReader),
     counts: &mut FunnelCounts,
 ) {
-    let (starts, seconds, events) = (steps.get_series(user, 0), steps.get_series(user, 1), steps.get_all_events(user));
-    let (start_count, second_count) = (starts.count_rows(), seconds.count_rows());
     slabs.item_reader.begin_user();
     if let Some(start) = only_start {
         return search_chain(steps, user, start, &mut slabs.item_reader, counts);
     }
-    let rare_count = start_count.min(second_count);
-    let is_search_cheaper =
-        rare_count * steps.count * estimate_search_cost(events) <= estimate_read_cost(steps, user, events.count_rows());
-    if let Some(pass) = pass.filter(|_| !is_search_cheaper && rare_count > 1 && steps.fits_lists(user)) {
-        return pass.add_chains(steps, user, counts);
+    let (events, reader) = (steps.get_all_events(user), &mut slabs.item_reader);
+    let rare_count = steps.get_series(user, 0).count_rows().min(steps.get_series(user, 1).count_rows());
+    let search_cost = rare_count * steps.count * estimate_search_cost(events);
+    if rare_count <= 1 || search_cost <= estimate_read_cost(steps, user, events.count_rows()) {
+        search_chains(steps, user, usize::MAX, reader, counts);
+    } else if let Some(pass) = pass.filter(|_| steps.fits_lists(user)) {
+        if counts.can_end_early() && pass.is_search_promising() {
+            let is_final = search_chains(steps, user, MAX_TRIED_CHAINS, reader, counts);
+            pass.credit_search(is_final);
+            if is_final {
+                return;
+            }
+            counts.discard_chains();
+        }
+        pass.add_chains(steps, user, counts);
+    } else if !search_chains(steps, user, MAX_TRIED_CHAINS, reader, counts) {
+        read_all_chains(steps, user, slabs, counts);
     }
-    // This leaves only the starts that an event of the second step follows.
+}
+
+/// Records every start, and the chains through up to `max_count` events of the rarer of the first two steps. Returns
+/// whether the depths of `user` are then final.
+fn search_chains(
+    steps: &Steps,
+    user: User,
+    max_count: usize,
+    reader: &mut ItemReader,
+    counts: &mut FunnelCounts,
+) -> bool {
+    let (starts, events) = (steps.get_series(user, 0), steps.get_all_events(user));
     if steps.breakdown_step == 0 {
         starts.pieces.iter().for_each(|piece| counts.add_starts(piece, piece.find_rows(&steps.start_times), 1, 0));
     }
-    let (rare_step, times) = (usize::from(second_count < start_count), steps.find_chain_times(user));
-    let (rare_series, max_depth) = (steps.get_series(user, rare_step), steps.find_max_depth(user));
-    let matches =
-        std::iter::successors(rare_series.find_first(times.clone()), |event| rare_series.find_following(event));
+    let rare_step = usize::from(steps.get_series(user, 1).count_rows() < starts.count_rows());
+    let (rare_series, times) = (steps.get_series(user, rare_step), steps.find_chain_times(user));
+    let (max_depth, matches) = (
+        steps.find_max_depth(user),
+        std::iter::successors(rare_series.find_first(times.clone()), |event| rare_series.find_following(event)),
+    );
     for (index, event) in matches.take_while(|event| event.time < times.end).enumerate() {
-        if index == MIN_SEARCHED_CHAINS && !is_search_cheaper {
-            return read_all_chains(steps, user, slabs, counts);
+        if index == max_count {
+            return false;
         }
         let start = if rare_step == 0 {
             Some(event)
@@ -53,12 +76,13 @@ pub(super) fn add_chains<'a>(
             events.find_preceding(&event).filter(|event| starts.contains(event))
         };
         if let Some(start) = start.filter(|start| steps.start_times.contains(&start.time)) {
-            search_chain(steps, user, start, &mut slabs.item_reader, counts);
+            search_chain(steps, user, start, reader, counts);
             if counts.is_user_final(steps, user, max_depth) {
-                return;
+                break;
             }
         }
     }
+    true
 }
 
 /// Returns the chain from `start` and its group, if it reaches the breakdown step. `find_next` returns the next

@@ -12,17 +12,37 @@ use super::merged_steps::MergedSteps;
 use crate::scan::{Plan, User};
 
 const LANE_COUNT: usize = 16;
+/// A user whose first few chains are final saves the cost of this many failed attempts.
+const CREDIT_PER_FINAL_USER: u32 = 2;
+const MAX_CREDIT: u32 = 16;
+/// Without credit, one user in this many is still tried.
+const TRIAL_INTERVAL: u32 = 32;
 
 #[derive(Clone)]
 pub(super) struct AdjacentPass {
     merged: MergedSteps,
     /// Per event in the range: the depth of the chain that starts at it.
     depths: Column<u32>,
+    /// What searching for the first few chains of earlier users has saved, in failed attempts.
+    search_credit: u32,
+    user_count: u32,
 }
 
 impl AdjacentPass {
     pub fn new(plan: &Arc<Plan>) -> Self {
-        Self { merged: MergedSteps::new(plan), depths: Column::default() }
+        Self { merged: MergedSteps::new(plan), depths: Column::default(), search_credit: 0, user_count: 0 }
+    }
+
+    /// Returns whether the next user should first be searched for final chains. [`Self::credit_search`] must follow if so.
+    pub fn is_search_promising(&mut self) -> bool {
+        self.user_count = self.user_count.wrapping_add(1);
+        self.search_credit > 0 || self.user_count.is_multiple_of(TRIAL_INTERVAL)
+    }
+
+    pub fn credit_search(&mut self, is_final: bool) {
+        let credit = self.search_credit;
+        self.search_credit =
+            if is_final { MAX_CREDIT.min(credit + CREDIT_PER_FINAL_USER) } else { credit.saturating_sub(1) };
     }
 
     /// Records the chains of `user`.

@@ -15,6 +15,7 @@ use super::Steps;
 use super::durations::Durations;
 use super::steps::iter_steps;
 use crate::control::get_heap_bytes;
+use crate::scan::simd::prefetch_elements;
 use crate::scan::{ChunkBuffer, GroupSums, Grouper, Groups, Piece, Plan, Series, User};
 
 const LANE_COUNT: usize = 16;
@@ -53,9 +54,9 @@ pub(super) struct FunnelCounts {
     step_count: usize,
     omits_first_step: bool,
     user_depths: UserDepths,
-    /// Per group: the last user whom [`Self::add_user`] counted, and then the users at each depth from 1.
+    /// Per group: the last user whom [`Self::count_groups`] counted, and then the users at each depth from 1.
     user_counts: Vec<u32>,
-    /// Numbers the users of [`Self::add_user`] from 1.
+    /// Numbers the users of [`Self::begin_user`] from 1.
     user_number: u32,
     /// The groups or the indexes of the chains of one depth.
     selection: Column<u32>,
@@ -122,41 +123,55 @@ impl FunnelCounts {
         }
     }
 
-    /// Records all chains of the current user. The deepest go first, so a group counts where it first occurs.
-    pub fn add_user(&mut self, chains: ChainColumns<impl Fn(usize) -> Timestamp>) {
+    /// Starts a user whose groups have been read, and whose chains all go to [`Self::count_groups`].
+    #[inline]
+    pub fn begin_user(&mut self) {
         self.user_number += 1;
         grow_to(&mut self.user_counts, self.grouper.group_count() * (self.step_count + 1));
+    }
+
+    /// Counts the user at `depth` in those of `groups` that do not have the user yet. So the deepest must go first.
+    #[inline(always)]
+    pub fn count_groups(&mut self, groups: &[u32], depth: usize) {
+        let (width, user_number, user_counts) = (self.step_count + 1, self.user_number, &mut self.user_counts[..]);
+        prefetch_elements(user_counts, groups.iter().map(|group| *group as usize * width));
+        Groups::new(groups, self.grouper.group_count()).for_each_distinct(
+            #[inline(always)]
+            |group| _ = count_user(&mut user_counts[group * width..][..=depth], user_number),
+        );
+    }
+
+    /// Records all chains of the current user.
+    pub fn add_user(&mut self, chains: ChainColumns<impl Fn(usize) -> Timestamp>) {
+        self.begin_user();
+        let mut selection = std::mem::take(&mut self.selection);
         dispatch!(Level::new(), simd => {
             let mut depth = find_max_below(simd, chains.depths, u32::MAX);
             while depth > 0 {
-                match depth as usize == self.step_count && self.has_durations() {
-                    true => self.count_complete_chains(simd, &chains),
-                    false => self.count_groups(simd, chains.groups, chains.depths, depth),
+                if depth as usize == self.step_count && self.has_durations() {
+                    self.count_complete_chains(simd, &chains, &mut selection);
+                } else if self.grouper.is_trivial() {
+                    self.count_groups(&[0], depth as usize);
+                } else {
+                    let load_groups = |index: usize| u32x16::from_slice(simd, &chains.groups[index..][..LANE_COUNT]);
+                    select_by_depth::<_, true>(simd, chains.depths, depth, load_groups, &mut selection);
+                    self.count_groups(&selection, depth as usize);
                 }
                 depth = if self.grouper.is_trivial() { 0 } else { find_max_below(simd, chains.depths, depth) };
             }
         });
-    }
-
-    /// Counts the current user at `depth` in the groups that have a chain of that depth, and no deeper one.
-    #[inline(always)]
-    fn count_groups<S: Simd>(&mut self, simd: S, groups: &[u32], depths: &Column<u32>, depth: u32) {
-        let (width, user_number, user_counts) = (self.step_count + 1, self.user_number, &mut self.user_counts[..]);
-        if self.grouper.is_trivial() {
-            return user_counts[depth as usize] += 1;
-        }
-        let load_groups = |index: usize| u32x16::from_slice(simd, &groups[index..][..LANE_COUNT]);
-        select_by_depth::<_, true>(simd, depths, depth, load_groups, &mut self.selection);
-        Groups::new(&self.selection, self.grouper.group_count()).for_each_distinct(
-            #[inline(always)]
-            |group| _ = count_user(&mut user_counts[group * width..=group * width + depth as usize], user_number),
-        );
+        self.selection = selection;
     }
 
     /// Like [`Self::count_groups`], for the complete chains. It counts the duration of the earliest in each group too.
     #[inline(always)]
-    fn count_complete_chains<S: Simd>(&mut self, simd: S, chains: &ChainColumns<impl Fn(usize) -> Timestamp>) {
-        let Self { grouper, selection, user_counts, user_number, step_count, .. } = self;
+    fn count_complete_chains<S: Simd>(
+        &mut self,
+        simd: S,
+        chains: &ChainColumns<impl Fn(usize) -> Timestamp>,
+        selection: &mut Column<u32>,
+    ) {
+        let Self { grouper, user_counts, user_number, step_count, .. } = self;
         let lanes = u32x16::from_fn(simd, |lane| lane as u32);
         select_by_depth::<_, false>(simd, chains.depths, *step_count as u32, |index| lanes + index as u32, selection);
         let is_trivial = grouper.is_trivial();
@@ -215,8 +230,7 @@ impl FunnelCounts {
     /// Returns whether `user` has reached `max_depth` in all their groups, so that no further chain can change the
     /// counts. With many groups that is too unlikely to check, and the answer is false.
     pub fn is_user_final(&mut self, steps: &Steps, user: User, max_depth: usize) -> bool {
-        let has_many_groups = |grouper: &Grouper| grouper.group_count() > u64::BITS as usize;
-        if self.has_durations() || has_many_groups(&self.grouper) {
+        if !self.can_end_early() {
             return false;
         }
         let open_groups = self.open_groups.get_or_insert_with(|| list_user_groups(steps, user, &mut self.grouper));
@@ -225,7 +239,19 @@ impl FunnelCounts {
             *open_groups &= *open_groups - 1;
         }
         // Listing the groups may have numbered new ones.
-        *open_groups == 0 && !has_many_groups(&self.grouper)
+        *open_groups == 0 && self.can_end_early()
+    }
+
+    /// Returns whether [`Self::is_user_final`] can be true.
+    #[inline]
+    pub fn can_end_early(&self) -> bool {
+        !self.has_durations() && self.grouper.group_count() <= u64::BITS as usize
+    }
+
+    /// Forgets the chains of the current user, which must have no durations.
+    pub fn discard_chains(&mut self) {
+        let UserDepths { depths, groups, group_count } = &mut self.user_depths;
+        groups[..std::mem::take(group_count)].iter().for_each(|group| depths[*group as usize] = 0);
     }
 
     #[inline]

@@ -33,6 +33,7 @@ mod neighbors;
 mod scanner;
 mod search;
 mod slab;
+mod start_ranges;
 mod start_search;
 mod start_stamps;
 mod starts;

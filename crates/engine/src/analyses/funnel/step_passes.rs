@@ -13,6 +13,7 @@ use super::super::lists::{Column, Columns, EventList, visit_unrolled};
 use super::Steps;
 use super::counts::{ChainColumns, FunnelCounts};
 use super::latest_starts::NO_START;
+use super::start_ranges::{MIN_STARTS_PER_EVENT, StartRanges};
 use super::step_join::{StepChains, Transition};
 use super::step_lists::StepLists;
 use super::successors::{Linker, check_ties};
@@ -23,6 +24,7 @@ use crate::scan::simd::vectorize;
 #[derive(Clone, Default)]
 pub(super) struct StepPasses<const N: usize> {
     linker: Linker,
+    ranges: StartRanges,
     exclusions: EventList,
     /// Those of the step after the current one, and a buffer for the current one's.
     chains: [StepChains<N>; 2],
@@ -56,6 +58,15 @@ impl<const N: usize> StepPasses<N> {
         self.chains[0].clear();
         self.has_unequal_ties = false;
         for step in (steps.breakdown_step..lists.max_depth).rev() {
+            if step == 0
+                && lists.max_depth > 1
+                && !(counts.has_durations() || steps.may_repeat_event[1] || steps.continues_hold(1))
+                && lists.count_events(1) * MIN_STARTS_PER_EVENT <= lists.count_events(0)
+            {
+                self.find_min_times(steps, user, lists, 1);
+                self.ranges.add_chains((steps, lists), &self.bounds, &self.chains[0], counts);
+                return Some(());
+            }
             let has_deadlines = self.link_step(steps, user, lists, step)?;
             let times = &lists.get_list(step).times[..lists.count_events(step)];
             let deadlines = has_deadlines.then_some(&*self.bounds);
@@ -164,9 +175,10 @@ impl<const N: usize> StepPasses<N> {
         }
     }
 
-    /// Sets `starts` for `step`, given those of the step before it.
-    fn find_starts(&mut self, steps: &Steps, user: User, lists: &mut StepLists, step: usize) -> Option<()> {
-        let (limit, count) = (steps.limits[step].unwrap_or(steps.window), lists.count_events(step));
+    /// Sets `bounds` to the earliest time of the previous step from which a chain can move to each event of `step`.
+    fn find_min_times(&mut self, steps: &Steps, user: User, lists: &mut StepLists, step: usize) {
+        let limit = steps.limits[step].map_or(steps.window, |limit| limit.min(steps.window));
+        let count = lists.count_events(step);
         self.bounds.assign(lists.get_list(step).times.iter().map(|time| time - limit));
         if self.read_exclusions(steps, user, lists, step - 1, self.bounds[0]..self.bounds[count - 1] + limit) {
             self.exclusions.rank_events(lists.get_list(step), count, 0, &mut self.ranks);
@@ -175,7 +187,12 @@ impl<const N: usize> StepPasses<N> {
                 *bound = exclusion.map_or(*bound, |time| *time.max(bound));
             }
         }
-        let previous = lists.get_list(step - 1);
+    }
+
+    /// Sets `starts` for `step`, given those of the step before it.
+    fn find_starts(&mut self, steps: &Steps, user: User, lists: &mut StepLists, step: usize) -> Option<()> {
+        self.find_min_times(steps, user, lists, step);
+        let (previous, count) = (lists.get_list(step - 1), lists.count_events(step));
         let may_be_own = steps.may_repeat_event[step] && !lists.has_unique_times(step);
         let is_pair = may_be_own && steps.is_overlapping_pair(step);
         let includes_ties = is_pair || !steps.may_repeat_event[step];
@@ -205,6 +222,7 @@ impl<const N: usize> StepPasses<N> {
 
     pub fn memory_bytes(&self) -> usize {
         self.linker.memory_bytes()
+            + self.ranges.memory_bytes()
             + self.exclusions.memory_bytes()
             + self.chains.iter().map(StepChains::memory_bytes).sum::<usize>()
             + self.reached.memory_bytes()
