@@ -30,6 +30,14 @@ pub fn a_step_limit_picks_a_later_event(dataset: &mut dyn TestDataset) -> Result
     expect_funnel(dataset, query, &[2, 2, 1])
 }
 
+/// Only the click on x can be the second step, so the other click of that time is the first, whatever their order.
+pub fn alternatives_narrow_a_step(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@1 C(y)@1", "C(y)@1 C(x)@1", "C(x)@1"])?;
+    let mut query = create_funnel(&["click", "click"]);
+    query["steps"][1]["any"] = json!([{"where": [{"property": "campaign", "op": "eq", "value": "x"}]}]);
+    expect_funnel(dataset, query, &[3, 2])
+}
+
 /// The purchase is within the window of the second click alone.
 pub fn only_the_first_attempt_counts(dataset: &mut dyn TestDataset) -> Result<()> {
     load_users(dataset, &["C@0 C@150 P@200"])?;

@@ -9,7 +9,6 @@
 
 use foldhash::HashMap;
 
-use super::Steps;
 use super::matching::Matching;
 use super::steps::{StepSet, build_step_set, iter_steps};
 use crate::control::get_heap_bytes;
@@ -49,10 +48,11 @@ pub(super) struct Automaton {
 }
 
 impl Automaton {
-    pub fn new(steps: &Steps) -> Self {
-        let components = steps.roles.iter().map(|roles| roles.steps).collect();
+    /// The steps of each of `components` have one matcher.
+    pub fn new(components: Vec<StepSet>) -> Self {
+        let step_count = components.iter().map(|steps| steps.count_ones() as usize).sum();
         let (states, state_indexes, transitions, matching) = Default::default();
-        let mut automaton = Self { step_count: steps.count, components, states, state_indexes, transitions, matching };
+        let mut automaton = Self { step_count, components, states, state_indexes, transitions, matching };
         automaton.forget_states();
         automaton
     }
@@ -116,5 +116,42 @@ impl Automaton {
         get_heap_bytes(&self.states)
             + self.state_indexes.capacity() * size_of::<(State, u32)>()
             + get_heap_bytes(&self.transitions)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::Rng;
+    use userseq_testkit::random::create_random;
+
+    use super::*;
+
+    /// Eight overlapping steps have far more states than are kept.
+    #[test]
+    fn the_lanes_hold_the_earliest_events_that_fill_distinct_steps() {
+        let (random, mut matching) = (&mut create_random(1), Matching::default());
+        let mut automaton = Automaton::new(Vec::from_iter((0..LANE_COUNT).map(|step| 1 << step)));
+        while automaton.add_transition(EMPTY_STATE, build_step_set(0..LANE_COUNT)).is_none() {}
+        let (mut state, mut lanes, mut expected) = (EMPTY_STATE, [None; LANE_COUNT], Vec::new());
+        for event in 0..8 * (MAX_TRANSITIONS >> LANE_COUNT) {
+            let steps: StepSet = 1 << random.random_range(0..LANE_COUNT) | 1 << random.random_range(0..LANE_COUNT);
+            let mut transition = automaton.transitions[(state + steps) as usize];
+            if transition.next_state == UNKNOWN_STATE {
+                transition = automaton.add_transition(state, steps).unwrap();
+            }
+            state = transition.next_state;
+            lanes = std::array::from_fn(|lane| {
+                match (transition.entered_lanes >> lane & 1, transition.shifted_lanes >> lane & 1) {
+                    (1, _) => Some((event, steps)),
+                    (_, 1) => lanes[lane - 1],
+                    _ => lanes[lane],
+                }
+            });
+            matching.reset(LANE_COUNT);
+            expected.insert(0, (event, steps));
+            expected.retain(|(_, steps)| matching.add_vertex(iter_steps(*steps)));
+            assert_eq!(Vec::from_iter(lanes.into_iter().flatten()), expected);
+        }
+        assert!(automaton.transitions.len() <= MAX_TRANSITIONS + (1 << LANE_COUNT));
     }
 }

@@ -26,7 +26,12 @@ pub(super) struct AnyOrderPass {
 impl AnyOrderPass {
     pub fn new(plan: &Arc<Plan>, steps: &Steps) -> Self {
         let (depths, step_times) = Default::default();
-        Self { merged: MergedSteps::new(plan), automaton: Automaton::new(steps), depths, step_times }
+        Self {
+            merged: MergedSteps::new(plan),
+            automaton: Automaton::new(steps.roles.iter().map(|roles| roles.steps).collect()),
+            depths,
+            step_times,
+        }
     }
 
     /// Records the chains of `user`.

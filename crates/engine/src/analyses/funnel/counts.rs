@@ -188,6 +188,7 @@ impl FunnelCounts {
             }
         }
         let (user_counts, width, mut len) = (&mut user_counts[..], *step_count + 1, 0);
+        prefetch_elements(user_counts, selection.iter().map(|index| get_group(*index) as usize * width));
         // Listing the new groups after each block keeps the address of every store independent of the counters.
         for start in (0..selection.len()).step_by(u64::BITS as usize) {
             let (block, mut are_new) = (&selection[start..selection.len().min(start + u64::BITS as usize)], 0u64);

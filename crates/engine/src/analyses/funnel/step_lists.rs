@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_model::query::{Attempts, Funnel};
+use userseq_model::query::{Attempts, Funnel, Matcher};
 
 use super::super::lists::{Columns, EventList, ListReader};
 use super::Steps;
@@ -42,8 +42,11 @@ impl StepLists {
         let includes = |outer: usize, inner: usize| {
             let [outer_matcher, inner_matcher] = [outer, inner].map(|step| &matchers[steps.selections[step]].0);
             let accepts_type = |step: usize, type_id: u32| plan.accepts_type(steps.selections[step], type_id);
+            // Every field is named, so that a new one does not compile until this accounts for it.
+            let Matcher { event_types: _, conditions, alternatives } = outer_matcher;
             (outer > 0 || funnel.attempts == Attempts::All)
-                && outer_matcher.conditions.iter().all(|condition| inner_matcher.conditions.contains(condition))
+                && (alternatives.is_empty() || *alternatives == inner_matcher.alternatives)
+                && conditions.iter().all(|condition| inner_matcher.conditions.contains(condition))
                 && (1..=plan.event_types.len() as u32).all(|id| accepts_type(outer, id) || !accepts_type(inner, id))
         };
         let find_outer_step = |step: usize| {

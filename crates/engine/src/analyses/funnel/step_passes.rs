@@ -206,10 +206,16 @@ impl<const N: usize> StepPasses<N> {
             check_ties::<false>(lists, [step, step - 1], &mut self.ranks)?;
         }
         let previous_times = &previous.times[..lists.count_events(step - 1)];
-        let previous_starts = if step == 1 { previous_times } else { &self.starts };
+        if step == 1 {
+            self.starts.assign(self.bounds.iter().zip(&*self.ranks).map(|(bound, rank)| {
+                let start = previous_times.get(previous_times.len().min(*rank as usize).wrapping_sub(1));
+                start.copied().filter(|start| start >= bound).unwrap_or(NO_START)
+            }));
+            return Some(());
+        }
         let (reached, mut last) = (self.reached.reset(previous_times.len() + 1), (NO_START, NO_START));
         reached[0] = last;
-        for ((output, &start), &time) in reached[1..].iter_mut().zip(previous_starts).zip(previous_times) {
+        for ((output, &start), &time) in reached[1..].iter_mut().zip(&*self.starts).zip(previous_times) {
             last = (last.0.max(start), select_unpredictable(start == NO_START, last.1, time));
             *output = last;
         }

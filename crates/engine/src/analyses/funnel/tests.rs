@@ -11,6 +11,7 @@ use userseq_testkit::random::{Domain, DomainSize, create_random, pick};
 
 use super::strategy::Strategy;
 use crate::analysis::{Conclusion, Scan, get_analysis};
+use crate::derived::derive_fields;
 use crate::dictionary::DictionaryCache;
 use crate::pool::Pool;
 use crate::scan::Plan;
@@ -21,8 +22,10 @@ use crate::{ScanControl, ScanRequest};
 fn run_strategies(request: &ScanRequest, snapshot: &Snapshot) -> Vec<(Strategy, QueryResult)> {
     let (query, inputs) = (request.query(), [(snapshot.clone(), HashRange::FULL)]);
     let (Analysis::Funnel(funnel), analysis) = (&query.analysis, get_analysis(query)) else { return Vec::new() };
+    let (pool, control) = (&Pool::new(0), &ScanControl::new(usize::MAX));
+    let inputs = derive_fields(Tasks { pool, control }, request, &inputs).unwrap();
     let plan = Plan::new(query, &request.schema, analysis.describe_reads(query), &inputs, &DictionaryCache::default());
-    let (plan, pool, control) = (&Arc::new(plan.unwrap()), &Pool::new(0), &ScanControl::new(usize::MAX));
+    let plan = &Arc::new(plan.unwrap());
     let scan = Scan { request, plan, pool, control, evict_finished_outputs: &|| {} };
     let run_strategy = |strategy: Strategy| {
         let output = strategy.scan(funnel, &scan).unwrap();
