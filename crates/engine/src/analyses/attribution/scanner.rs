@@ -146,6 +146,7 @@ impl Scanner for AttributionScanner {
         let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
         let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
         if self.models.has_fractional_model() {
+            conversion_series.prefetch_stream(true);
             return batch.iter_classes().for_each(|(series, _)| series.prefetch_stream(true));
         }
         for piece in conversion_series.pieces {

@@ -4,7 +4,7 @@ use crate::ScanError;
 use crate::scan::{Batch, User, UserSet};
 
 /// How many users ahead of the scan [`Scanner::prefetch`] runs.
-const PREFETCH_DISTANCE: usize = 4;
+const PREFETCH_DISTANCE: usize = 2;
 /// The number of users between two measurements of a scanner. They add the buffers that are not charged as they grow.
 const MEMORY_CHECK_INTERVAL: usize = 1024;
 

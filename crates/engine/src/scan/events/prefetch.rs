@@ -56,8 +56,10 @@ impl Series<'_> {
     /// Prepares for reading the events from the first row on.
     #[inline]
     pub fn prefetch_stream(self, reads_timestamps: bool) {
+        /// Decoding loads this far ahead by itself.
+        const MAX_ROWS: usize = 1536;
         for piece in self.pieces {
-            let rows = piece.rows().start..piece.rows().start + STREAM_ROWS / 2;
+            let rows = piece.rows().start..piece.rows().end.min(piece.rows().start + MAX_ROWS);
             if reads_timestamps {
                 prefetch_rows(&piece.source.timestamps, rows.clone());
             }
