@@ -23,8 +23,7 @@ impl Grouper {
             }
             _ => false,
         };
-        let code_maps = if is_cheaper { &self.plan.breakdown[layout.main_index].code_maps[..] } else { &[] };
-        code_maps.iter().find(|code_map| std::ptr::eq(&***code_map, ids)).cloned()
+        is_cheaper.then(|| self.plan.breakdown[layout.main_index].share_code_map(ids))
     }
 
     /// Forgets all groups, and numbers the following ones by the codes of `code_map`.
