@@ -103,7 +103,7 @@ impl EventCounter {
     /// the outputs of all must be added up.
     pub fn add_set(&mut self, mut users: UserSet, times: &Range<Timestamp>) -> Result<(), ScanError> {
         let Some((source, event_count)) = users.find_main_source(0, times) else { return Ok(()) };
-        self.enter_run(source, event_count);
+        self.choose_numbering(source, event_count);
         let (section, is_unfiltered) = (source.section, source.test.accepts_all());
         let counts_values = self.selector.is_none() && self.sums.is_none() && !self.grouper.has_period();
         let has_few_groups = GroupCounts::has_few_groups(self.grouper.group_count());
@@ -153,13 +153,15 @@ impl EventCounter {
         self.add_users(batch, times, None);
     }
 
-    /// Numbers the groups by the codes of the run of `source`, if that pays for about `event_count` events.
-    fn enter_run(&mut self, source: &Source, event_count: usize) {
+    /// Chooses the numbering of the groups for about `event_count` events of `source`.
+    fn choose_numbering(&mut self, source: &Source, event_count: usize) {
         if let Some(tables) = self.id_tables.clone()
             && let Some(code_map) = self.grouper.choose_run_codes(&tables.layout, source, event_count)
         {
             self.share_counts(&tables);
             self.grouper.number_by_codes(&tables.layout, code_map);
+        } else if self.grouper.has_period() && self.selector.is_none() {
+            self.grouper.expect_events(event_count);
         }
     }
 

@@ -20,6 +20,9 @@ use crate::scan::{Chunk, ChunkBuffer, EventRef, GroupSums, Groups, Piece, Plan, 
 
 /// The most memory that one thread spends on counters for groups that may never occur.
 const MAX_DIRECT_BYTES: usize = 4 << 20;
+/// The same once a thread's first unit has an event for every few groups.
+const MAX_DENSE_DIRECT_BYTES: usize = 32 << 20;
+const DIRECT_GROUPS_PER_EVENT: usize = 4;
 /// Counters for more groups than this are not allocated in advance unless the data has as many rows.
 const MIN_DIRECT_GROUPS: usize = 4096;
 
@@ -72,23 +75,8 @@ impl Grouper {
     }
 
     fn new(plan: &Arc<Plan>, fields: Range<usize>, has_period: bool, bytes_per_group: usize) -> Self {
-        let id_counts = || plan.iter_fields().skip(fields.start).take(fields.len()).map(|field| field.id_count());
-        let period_count = plan.calendar.as_ref().filter(|_| has_period).map(|calendar| calendar.period_count());
-        let radixes: Option<Vec<usize>> = id_counts().chain(period_count.map(Some)).collect();
         let max_group_count = (MAX_DIRECT_BYTES / bytes_per_group).min(plan.count_rows().max(MIN_DIRECT_GROUPS));
-        let numbering = match radixes {
-            Some(radixes) if radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count => {
-                Numbering::Direct {
-                    group_count: radixes.iter().product(),
-                    radixes: radixes.into_iter().map(|radix| radix as u32).collect(),
-                    order: CodeOrder::default(),
-                }
-            }
-            _ => Numbering::Hashed(HashedGroups::new(
-                plan.iter_fields().skip(fields.start).take(fields.len()),
-                period_count,
-            )),
-        };
+        let numbering = Numbering::new(plan, fields.clone(), has_period, max_group_count);
         let (groups, ids, timestamps) = Default::default();
         let next_density_check = if fields.len() == 1 && !has_period { FIRST_DENSITY_CHECK } else { usize::MAX };
         Self {
@@ -103,6 +91,16 @@ impl Grouper {
             groups,
             ids,
             timestamps,
+        }
+    }
+
+    /// Says that about `event_count` events are next. If no group has occurred yet, that may pay for numbering more
+    /// groups in advance.
+    pub fn expect_events(&mut self, event_count: usize) {
+        if matches!(&self.numbering, Numbering::Hashed(groups) if groups.group_count() == 0) {
+            let max_group_count =
+                (MAX_DENSE_DIRECT_BYTES / self.bytes_per_group).min(DIRECT_GROUPS_PER_EVENT * event_count);
+            self.numbering = Numbering::new(&self.plan, self.fields.clone(), self.has_period, max_group_count);
         }
     }
 
@@ -323,6 +321,22 @@ fn cover_ids(group_count: &mut usize, ids: &[u32]) {
 }
 
 impl Numbering {
+    /// Numbers the groups in advance if at most `max_group_count` are possible.
+    fn new(plan: &Plan, fields: Range<usize>, has_period: bool, max_group_count: usize) -> Self {
+        let iter_fields = || plan.iter_fields().skip(fields.start).take(fields.len());
+        let period_count = plan.calendar.as_ref().filter(|_| has_period).map(|calendar| calendar.period_count());
+        let radixes: Option<Vec<usize>> =
+            iter_fields().map(|field| field.id_count()).chain(period_count.map(Some)).collect();
+        match radixes.filter(|radixes| radixes.iter().copied().fold(1, usize::saturating_mul) <= max_group_count) {
+            Some(radixes) => Self::Direct {
+                group_count: radixes.iter().product(),
+                radixes: radixes.into_iter().map(|radix| radix as u32).collect(),
+                order: CodeOrder::default(),
+            },
+            None => Self::Hashed(HashedGroups::new(iter_fields(), period_count)),
+        }
+    }
+
     #[inline]
     fn get_group(&mut self, source: &Source, fields: Range<usize>, row: usize, period: u32) -> u32 {
         let fields = &source.fields[fields];
