@@ -115,15 +115,6 @@ impl FieldPlan {
         self.id_count().is_some_and(fits) && self.code_maps.iter().all(|ids| fits(ids.code_count()))
     }
 
-    /// Returns a shared pointer to `code_map`, which must be one of this field's.
-    pub fn share_code_map(&self, code_map: &CodeMap) -> Arc<CodeMap> {
-        self.code_maps
-            .iter()
-            .find(|own_map| std::ptr::eq(&***own_map, code_map))
-            .expect("the field has the map")
-            .clone()
-    }
-
     pub fn is_same_field(&self, other: &Self) -> bool {
         self.property_index == other.property_index
     }

@@ -10,7 +10,6 @@ use userseq_model::Timestamp;
 
 use super::super::{grow_to, swap_states};
 use super::group_counts::{GroupCounts, split_counts};
-use super::sparse_counts::SparseCounts;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
@@ -34,7 +33,6 @@ pub(crate) struct EventCounter {
     grouper: Grouper,
     selector: Option<GroupSelector>,
     counts: GroupCounts,
-    sparse_counts: SparseCounts,
     sums: Option<Sums>,
     /// Whether a row of the output has only the users, instead of the events, the users and any sum.
     has_only_users: bool,
@@ -74,20 +72,9 @@ impl EventCounter {
     }
 
     fn with_grouper(plan: &Arc<Plan>, grouper: Grouper) -> Self {
-        let (selector, counts, sparse_counts, sums, has_only_users, users, slot_buffers) = Default::default();
+        let (selector, counts, sums, has_only_users, users, slot_buffers) = Default::default();
         let id_tables = IdLayout::new(plan).map(|layout| Arc::new(SharedIdTables::new(layout)));
-        Self {
-            plan: plan.clone(),
-            grouper,
-            selector,
-            counts,
-            sparse_counts,
-            sums,
-            has_only_users,
-            id_tables,
-            users,
-            slot_buffers,
-        }
+        Self { plan: plan.clone(), grouper, selector, counts, sums, has_only_users, id_tables, users, slot_buffers }
     }
 
     /// Counts only the groups that pass `filter`.
@@ -123,15 +110,11 @@ impl EventCounter {
             && self.selector.is_none()
             && event_count * MIN_ROWS_PER_LISTED_EVENT <= section.row_count()
         {
-            let Self { plan, grouper, counts, sums, sparse_counts, .. } = self;
-            let is_sparse = counts_values && !grouper.has_run_codes() && sparse_counts.begin_source(plan, source);
+            let Self { grouper, counts, sums, .. } = self;
             counts.begin_batch(section.entry_count());
             users.take_single_entries(0, source, (times, usize::MAX), |entries| {
-                entries.visit_matches(|chunk, users| match is_sparse {
-                    true => sparse_counts.add_events(chunk, users),
-                    false => {
-                        group_events(chunk, grouper, &mut None, sums, |_, groups| counts.add_small_users(groups, users))
-                    }
+                entries.visit_matches(|chunk, users| {
+                    group_events(chunk, grouper, &mut None, sums, |_, groups| counts.add_small_users(groups, users));
                 });
             })?;
         } else if section.row_count() <= MAX_SMALL_USER_ROWS * section.entry_count() {
@@ -228,7 +211,6 @@ impl EventCounter {
         self.grouper.memory_bytes()
             + self.selector.as_ref().map_or(0, GroupSelector::memory_bytes)
             + self.counts.memory_bytes()
-            + self.sparse_counts.memory_bytes()
             + self.sums.as_ref().map_or(0, |sums| get_heap_bytes(&sums.by_group))
     }
 
@@ -277,15 +259,11 @@ impl EventCounter {
 
     /// Adds to `output` the row of each group that has events.
     pub fn finish(mut self, output: &mut GroupSums) {
-        let (row_counts, sparse_rows) = (self.get_row_counts(), std::mem::take(&mut self.sparse_counts).finish());
-        for (id, counts) in &sparse_rows {
-            output.add_id_row(&self.plan, *id, sparse_rows.len(), &counts.map(i128::from)[row_counts.clone()]);
-        }
         if let Some(tables) = self.id_tables.take().filter(|_| self.grouper.has_run_codes()) {
             self.share_counts(&tables);
             return output.add_id_tables(tables);
         }
-        let mut row = Vec::new();
+        let (row_counts, mut row) = (self.get_row_counts(), Vec::new());
         self.counts.finish(|group, counts| {
             row.clear();
             row.extend(counts[row_counts.clone()].iter().map(|count| i128::from(*count)));

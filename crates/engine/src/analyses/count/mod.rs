@@ -3,7 +3,6 @@
 mod event_counter;
 mod group_counts;
 mod small_cells;
-mod sparse_counts;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

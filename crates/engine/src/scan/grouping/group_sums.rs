@@ -70,12 +70,6 @@ impl GroupSums {
         }
     }
 
-    /// Adds `counters` to those of `id`, of the only field, which is one of `row_count` rows that are being added.
-    #[inline]
-    pub fn add_id_row(&mut self, plan: &Plan, id: u32, row_count: usize, counters: &[i128]) {
-        self.add_row(plan, &LocalKey::from_id(id), row_count, counters);
-    }
-
     /// Adds `counters` to those of `key`, which is one of `group_count` groups that are being added.
     #[inline]
     pub(super) fn add_row(&mut self, plan: &Plan, key: &LocalKey, group_count: usize, counters: &[i128]) {

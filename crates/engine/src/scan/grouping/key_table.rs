@@ -20,7 +20,7 @@ const BLOCK_LEN: usize = 16;
 /// A hash table while the keys are sparse in their range, and an array once they are dense. Unlike a library's hash
 /// table, it can prefetch the only cache line of a lookup.
 #[derive(Clone, Default)]
-pub(crate) struct KeyTable {
+pub(super) struct KeyTable {
     keys: Vec<u64>,
     /// The index of each key from `first_key` on. It is empty unless `slots` is.
     array: Vec<u32>,

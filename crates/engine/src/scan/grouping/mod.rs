@@ -10,7 +10,7 @@ pub(super) mod hashed_groups;
 pub(super) mod id_layout;
 pub(super) mod id_table;
 pub(super) mod key_split;
-pub(super) mod key_table;
+mod key_table;
 pub(super) mod local_key;
 mod run_codes;
 pub(super) mod slots;

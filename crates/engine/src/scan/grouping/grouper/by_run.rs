@@ -23,7 +23,8 @@ impl Grouper {
             }
             _ => false,
         };
-        is_cheaper.then(|| self.plan.breakdown[layout.main_index].share_code_map(ids))
+        let code_maps = if is_cheaper { &self.plan.breakdown[layout.main_index].code_maps[..] } else { &[] };
+        code_maps.iter().find(|code_map| std::ptr::eq(&***code_map, ids)).cloned()
     }
 
     /// Forgets all groups, and numbers the following ones by the codes of `code_map`.
