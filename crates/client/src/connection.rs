@@ -3,6 +3,7 @@
 //! Every request that this crate sends is idempotent, so an attempt whose outcome is unknown can be repeated.
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use reqwest::header::RETRY_AFTER;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 use userseq_model::ErrorCode;
 
@@ -70,11 +72,26 @@ impl ResponseBody for Response {
     }
 }
 
+/// The outcome of the last health probe of a node, and when it ended. It is locked while a probe is in flight, so the
+/// requests that wait for a slow node do not each open a further connection to it.
+type LastProbe = Mutex<Option<(Result<(), Arc<reqwest::Error>>, Instant)>>;
+
+/// Whether a request that gets status 429 moves on to the next URL.
+#[derive(Clone, Copy, PartialEq)]
+enum OverloadPolicy {
+    /// For queries, which one queue admits for the whole cluster.
+    KeepUrl,
+    /// For the others. Their retries would otherwise collect on the slowest node.
+    LeaveUrl,
+}
+
 /// The connection pool and the URLs of one cluster.
 pub(crate) struct Connection {
     http: reqwest::Client,
     urls: Vec<Url>,
-    /// The URL that the next request tries first. It changes only when that URL fails, so that successive queries
+    /// One for each URL.
+    last_probes: Arc<[LastProbe]>,
+    /// The URL that the next request tries first. It changes only when that URL fails or refuses a write, so that successive queries
     /// normally go to one node and see snapshots that never go backwards.
     preferred_index: AtomicUsize,
     token: Option<Token>,
@@ -93,14 +110,23 @@ impl Connection {
         }
         let http = build_http_client(token.as_ref()).map_err(|error| ClientError::Configuration(error.to_string()))?;
         let (preferred_index, refusal_count) = Default::default();
-        Ok(Self { http, urls, preferred_index, token, retry_timeout: options.retry_timeout, refusal_count })
+        let last_probes = urls.iter().map(|_| LastProbe::default()).collect();
+        Ok(Self {
+            http,
+            urls,
+            last_probes,
+            preferred_index,
+            token,
+            retry_timeout: options.retry_timeout,
+            refusal_count,
+        })
     }
 
     /// Returns a connection with the same pool that starts at the URL `index`, modulo their number.
     pub fn prefer_url(&self, index: usize) -> Self {
         let (http, urls, token) = (self.http.clone(), self.urls.clone(), self.token.clone());
         let (preferred_index, refusal_count) = (AtomicUsize::new(index % urls.len()), AtomicU64::new(0));
-        Self { preferred_index, refusal_count, http, urls, token, ..*self }
+        Self { preferred_index, refusal_count, last_probes: self.last_probes.clone(), http, urls, token, ..*self }
     }
 
     /// Returns the scheme, the host and the port of the URL that the next request tries first.
@@ -114,10 +140,10 @@ impl Connection {
 
     /// Returns the next bytes of a streamed response. Fails if its node stops answering health probes meanwhile.
     pub async fn read_chunk(&self, response: &mut Response) -> Result<Option<Bytes>, ClientError> {
-        let url = self.urls.iter().find(|url| url.origin() == response.url().origin());
+        let index = self.urls.iter().position(|url| url.origin() == response.url().origin());
         tokio::select! {
             chunk = response.chunk() => Ok(chunk?),
-            error = self.wait_until_unresponsive(url.expect("redirects are not followed")) => Err(error),
+            error = self.wait_until_unresponsive(index.expect("redirects are not followed")) => Err(error),
         }
     }
 
@@ -127,10 +153,19 @@ impl Connection {
         route: Route<'_>,
         customize: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, ClientError> {
+        self.send_with_policy(route, customize, OverloadPolicy::LeaveUrl).await
+    }
+
+    async fn send_with_policy<T: ResponseBody>(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+        policy: OverloadPolicy,
+    ) -> Result<T, ClientError> {
         let mut backoff = INITIAL_BACKOFF;
         let mut deadline = None;
         loop {
-            let error = match self.try_each_url(&route, &customize).await {
+            let error = match self.try_each_url(&route, &customize, policy).await {
                 Err(error) if error.is_retryable() => error,
                 outcome => return outcome,
             };
@@ -155,12 +190,12 @@ impl Connection {
         let index = self.preferred_index.load(Ordering::Relaxed);
         let hedge = async {
             // After any other failure than a timeout, the first request fails over by itself.
-            let error = self.wait_until_probe_fails(&self.urls[index], HEDGE_PROBE_DELAY, HEDGE_PROBE_TIMEOUT).await;
+            let error = repeat_until_failure(HEDGE_PROBE_DELAY, || self.probe_node(index, HEDGE_PROBE_TIMEOUT)).await;
             error.is_timeout().then_some(())?;
-            self.prefer_url(index + 1).try_each_url(&route, &customize).await.ok()
+            self.prefer_url(index + 1).try_each_url(&route, &customize, OverloadPolicy::KeepUrl).await.ok()
         };
         tokio::select! {
-            outcome = self.send(route.clone(), &customize) => outcome,
+            outcome = self.send_with_policy(route.clone(), &customize, OverloadPolicy::KeepUrl) => outcome,
             Some(body) = hedge, if self.urls.len() > 1 => {
                 self.leave_url(index);
                 Ok(body)
@@ -179,6 +214,7 @@ impl Connection {
         &self,
         route: &Route<'_>,
         customize: &impl Fn(RequestBuilder) -> RequestBuilder,
+        policy: OverloadPolicy,
     ) -> Result<T, ClientError> {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut errors = Vec::new();
@@ -186,12 +222,15 @@ impl Connection {
             let url = &self.urls[index];
             let outcome = tokio::select! {
                 outcome = send_once(customize(self.build_request(url, route))) => outcome,
-                error = self.wait_until_unresponsive(url) => Err(error),
+                error = self.wait_until_unresponsive(index) => Err(error),
             };
             match outcome {
-                // Overload is cluster-wide: asking the next node at once would only add to it.
+                // Overload is usually cluster-wide: asking the next node at once would only add to it.
                 Err(error) if error.code() == Some(ErrorCode::Overloaded) => {
                     self.refusal_count.fetch_add(1, Ordering::Relaxed);
+                    if policy == OverloadPolicy::LeaveUrl {
+                        self.leave_url(index);
+                    }
                     return Err(error);
                 }
                 Err(error) if error.is_retryable() => errors.push(error),
@@ -204,20 +243,23 @@ impl Connection {
 
     /// Probes the node while a request is in flight. Unlike a timeout on the request, this tells a paused or
     /// partitioned node from one that is busy with a long query or commit.
-    async fn wait_until_unresponsive(&self, url: &Url) -> ClientError {
-        let timeout = if self.urls.len() > 1 { PROBE_TIMEOUT } else { SOLE_URL_PROBE_TIMEOUT };
-        self.wait_until_probe_fails(url, PROBE_DELAY, timeout).await.into()
+    async fn wait_until_unresponsive(&self, index: usize) -> ClientError {
+        let (start_time, timeout) =
+            (Instant::now(), if self.urls.len() > 1 { PROBE_TIMEOUT } else { SOLE_URL_PROBE_TIMEOUT });
+        let share_probe = || async move {
+            let mut last_probe = self.last_probes[index].lock().await;
+            match &*last_probe {
+                Some((Ok(()), end_time)) if end_time.elapsed() < PROBE_DELAY => Ok(()),
+                Some((Err(error), end_time)) if *end_time > start_time => Err(error.clone()),
+                _ => last_probe.insert((self.probe_node(index, timeout).await, Instant::now())).0.clone(),
+            }
+        };
+        ClientError::Unreachable(repeat_until_failure(PROBE_DELAY, share_probe).await)
     }
 
-    async fn wait_until_probe_fails(&self, url: &Url, delay: Duration, timeout: Duration) -> reqwest::Error {
-        let mut interval = delay;
-        loop {
-            tokio::time::sleep(interval).await;
-            if let Err(error) = self.build_request(url, &(Method::GET, &["health"])).timeout(timeout).send().await {
-                return error;
-            }
-            interval = MAX_PROBE_INTERVAL.min(interval * 2);
-        }
+    async fn probe_node(&self, index: usize, timeout: Duration) -> Result<(), Arc<reqwest::Error>> {
+        let request = self.build_request(&self.urls[index], &(Method::GET, &["health"]));
+        request.timeout(timeout).send().await.map(drop).map_err(Arc::new)
     }
 
     fn build_request(&self, base_url: &Url, (method, segments): &Route<'_>) -> RequestBuilder {
@@ -228,6 +270,17 @@ impl Connection {
             Some(token) => request.bearer_auth(token),
             None => request,
         }
+    }
+}
+
+/// Calls `probe` after `delay`, then at growing intervals, and returns its first error.
+async fn repeat_until_failure<E, F: Future<Output = Result<(), E>>>(mut delay: Duration, probe: impl Fn() -> F) -> E {
+    loop {
+        tokio::time::sleep(delay).await;
+        if let Err(error) = probe().await {
+            return error;
+        }
+        delay = MAX_PROBE_INTERVAL.min(delay * 2);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use userseq_model::ErrorCode;
@@ -22,7 +23,7 @@ pub enum ClientError {
     },
     /// The connection failed or the node stopped responding. A write may or may not have been committed.
     #[error("{}", describe_connection_error(.0))]
-    Unreachable(#[from] reqwest::Error),
+    Unreachable(#[source] Arc<reqwest::Error>),
     /// The response is not one that a userseq node sends.
     #[error("invalid response from {url}: {reason}")]
     InvalidResponse {
@@ -31,6 +32,12 @@ pub enum ClientError {
         /// What is wrong with the response.
         reason: String,
     },
+}
+
+impl From<reqwest::Error> for ClientError {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Unreachable(Arc::new(error))
+    }
 }
 
 impl ClientError {

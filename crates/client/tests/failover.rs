@@ -127,6 +127,27 @@ async fn does_not_retry_before_retry_after_or_on_another_node() {
 }
 
 #[tokio::test]
+async fn retries_a_refused_batch_on_the_next_node() {
+    let (overloaded, other) = (MockNode::start(&[ErrorCode::Overloaded]).await, MockNode::start(&[]).await);
+    let client = create_client(&[&overloaded.url, &other.url], Duration::from_secs(600));
+    assert_eq!(send_batch(&client).await.unwrap(), COMMIT);
+    assert_eq!((overloaded.get_keys(), client.get_refusal_count()), (other.get_keys(), 1));
+}
+
+#[tokio::test]
+async fn requests_that_wait_for_one_node_share_a_probe() {
+    const BATCH_COUNT: usize = 50;
+    let (paused, working) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), MockNode::start(&[]).await);
+    let client = create_client(&[&paused.local_addr().unwrap().to_string(), &working.url], Duration::ZERO);
+    let batches = (0..BATCH_COUNT).map(|_| client.clone()).map(|client| async move { send_batch(&client).await });
+    for outcome in batches.collect::<tokio::task::JoinSet<_>>().join_all().await {
+        assert_eq!(outcome.unwrap(), COMMIT);
+    }
+    let paused = paused.into_std().unwrap();
+    assert_eq!(paused.incoming().map_while(Result::ok).count(), BATCH_COUNT + 1);
+}
+
+#[tokio::test]
 async fn does_not_retry_an_invalid_request() {
     let node = MockNode::start(&[ErrorCode::InvalidRequest]).await;
     let error = send_batch(&create_client(&[&node.url], Duration::from_secs(600))).await.unwrap_err();

@@ -73,7 +73,10 @@ class Transport:
                 retry_after = response.headers.get("Retry-After", "")
                 retry_after_seconds = max(retry_after_seconds, int(retry_after) if retry_after.isdigit() else 0)
                 if response.status == HTTPStatus.TOO_MANY_REQUESTS:
-                    # Overload is cluster-wide: asking the next node at once would only add to it.
+                    # Asking the next node at once would only add to an overload of the cluster. The retry of a batch
+                    # goes there, since retries would otherwise collect on the slowest node.
+                    if path.endswith("/events"):
+                        self._preferred_index = (index + 1) % len(self._urls)
                     break
             deadline = deadline or time.monotonic() + self._retry_timeout
             delay_seconds = max(retry_after_seconds, backoff_seconds * random.uniform(0.5, 1.0))

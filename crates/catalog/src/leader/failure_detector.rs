@@ -1,28 +1,37 @@
 //! Declares a node down after its parent missed its heartbeats and direct probes failed.
 //!
-//! The leader probes a few suspects itself. It divides more among its children, which do the same.
+//! The leader probes a few suspects itself. It divides more among its children, which do the same. A node that
+//! fails alone may only be overloaded, so it gets a last, long probe. One that refuses connections fails that at once.
 //!
 //! A wrong verdict costs time only: the node registers again when it sees it.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use userseq_runtime::{NodeId, Peer, Request};
+use userseq_runtime::{NodeId, Peer, Request, Task};
 
 use super::Leader;
 use crate::context::Context;
-use crate::{Lifecycle, MarkDown, Member, invitation, tree};
+use crate::{BootId, Lifecycle, MarkDown, Member, invitation, tree};
 
 /// The attempts are sequential, so a pause of the leader itself can fail only one.
 const PROBE_COUNT: u32 = 2;
 const MAX_CONCURRENT_PROBES: usize = 256;
 /// A node that is given more suspects passes them on to its children.
 const MAX_OWN_SUSPECT_COUNT: usize = 16;
+/// The timeout of the last probe, in failure timeouts.
+const LAST_PROBE_TIMEOUT_FACTOR: u32 = 3;
+/// A last probe is skipped if more than one node, and one more for this many members, fail together, as a zone does.
+const MEMBERS_PER_LAST_PROBE: usize = 64;
 const INVITATIONS_PER_ROUND: usize = 16;
+
+/// Each tells whether its node answered and is in service.
+type LastProbes = BTreeMap<(NodeId, BootId), Task<bool>>;
 
 #[derive(Serialize, Deserialize)]
 struct CheckLiveness;
@@ -53,25 +62,59 @@ impl Leader<'_> {
         // An election usually means that a voter has failed. Its missed heartbeats went to the previous leader.
         sender.send_modify(|suspects| suspects.extend(self.get_state().voters.iter_peers().map(|peer| peer.id)));
         let mut receiver = sender.subscribe();
-        while receiver.wait_for(|suspects| !suspects.is_empty()).await.is_ok() {
-            let state = self.get_state();
-            let suspects = sender.send_replace(BTreeSet::new()).into_iter();
-            let suspects = suspects.filter(|node_id| state.is_up(*node_id));
-            let suspects = suspects.map(|node_id| state.members[&node_id].peer.clone()).collect();
-            let mut boots = Vec::new();
-            for node_id in find_failed_nodes(self.context, suspects).await {
-                let member = &state.members[&node_id];
-                tracing::warn!(node = %member.peer, "declaring the node down");
-                boots.push((node_id, member.boot_id));
-            }
-            if !boots.is_empty() {
-                // Nobody has watched their children, which may have failed with them.
-                let orphans = tree::list_children(&state, &boots.iter().map(|(node_id, _)| *node_id).collect());
-                if self.propose(MarkDown { boots }).await {
-                    sender.send_modify(|suspects| suspects.extend(orphans));
+        let mut last_probes = LastProbes::new();
+        loop {
+            let boots = tokio::select! {
+                biased;
+                boot = wait_for_failed_probe(&mut last_probes) => vec![boot],
+                () = async { _ = receiver.wait_for(|suspects| !suspects.is_empty()).await } => {
+                    self.probe_reported_suspects(&mut last_probes).await
                 }
+            };
+            self.declare_down(boots).await;
+        }
+    }
+
+    /// Returns the suspects that are down, and adds those that may be slow to `last_probes`.
+    async fn probe_reported_suspects(&self, last_probes: &mut LastProbes) -> Vec<(NodeId, BootId)> {
+        let (state, sender) = (self.get_state(), &self.context.tree.reports.suspects);
+        let suspects = sender.send_replace(BTreeSet::new()).into_iter().filter(|node_id| state.is_up(*node_id));
+        let suspects = suspects.map(|node_id| state.members[&node_id].peer.clone()).collect();
+        let failed_ids = find_failed_nodes(self.context, suspects).await;
+        let is_isolated = failed_ids.len() <= 1 + state.members.len() / MEMBERS_PER_LAST_PROBE;
+        let mut boots = Vec::new();
+        for member in failed_ids.iter().map(|node_id| &state.members[node_id]) {
+            let boot = (member.peer.id, member.boot_id);
+            // A voter must be replaced before the next one fails.
+            if !is_isolated || state.voters.contains(member.peer.id) {
+                boots.push(boot);
+            } else if let Entry::Vacant(entry) = last_probes.entry(boot) {
+                let (context, peer) = (self.context.clone(), member.peer.clone());
+                let timeout = context.config.failure_timeout * LAST_PROBE_TIMEOUT_FACTOR;
+                let probe = async move { context.rpc.call(&peer, &CheckLiveness, timeout).await == Ok(true) };
+                entry.insert(self.context.environment().spawn(probe).abort_on_drop());
+                self.suspect_children(&[boot]);
             }
         }
+        boots
+    }
+
+    async fn declare_down(&self, mut boots: Vec<(NodeId, BootId)>) {
+        let state = self.get_state();
+        boots.retain(|(node_id, boot_id)| state.is_up(*node_id) && state.members[node_id].boot_id == *boot_id);
+        for (node_id, _) in &boots {
+            tracing::warn!(node = %state.members[node_id].peer, "declaring the node down");
+        }
+        if !boots.is_empty() {
+            self.suspect_children(&boots);
+            self.propose(MarkDown { boots }).await;
+        }
+    }
+
+    /// Nobody has watched the children of `boots`, which may have failed with them.
+    fn suspect_children(&self, boots: &[(NodeId, BootId)]) {
+        let children = tree::list_children(&self.get_state(), &boots.iter().map(|(node_id, _)| *node_id).collect());
+        self.context.tree.reports.suspects.send_modify(|suspects| suspects.extend(children));
     }
 
     /// Calls a few addresses of members that are down, in turn, in case a node with an empty disk waits there.
@@ -86,6 +129,19 @@ impl Leader<'_> {
             join_all(members.map(|member| invitation::invite_node(self.context, &state, &member.peer.address))).await;
         }
     }
+}
+
+/// Removes the probes that have ended, until one of them has failed.
+async fn wait_for_failed_probe(probes: &mut LastProbes) -> (NodeId, BootId) {
+    while !probes.is_empty() {
+        let (outcome, index, _) = select_all(probes.values_mut()).await;
+        let boot = *probes.keys().nth(index).expect("the index is that of a probe");
+        probes.remove(&boot);
+        if outcome == Ok(false) {
+            return boot;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Returns the `suspects` that fail their probes. Those given to a child that does not answer are left out; their

@@ -168,3 +168,20 @@ async fn measure_idle_message_rates() {
     }
     assert!(rates[4] < 2 * rates[2], "{rates:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stalls_alone_is_declared_down_only_after_a_long_probe() {
+    let cluster = Cluster::start(6, 7).await;
+    let index = (0..6).find(|index| !cluster.list_voters().contains(index)).unwrap();
+    let member_version = cluster.get_state().member_version;
+    for _ in 0..3 {
+        cluster.nodes[index].host.pause();
+        sleep(from_seconds(8)).await;
+        cluster.nodes[index].host.resume();
+        sleep(from_seconds(3)).await;
+    }
+    assert_eq!(cluster.get_state().member_version, member_version);
+    cluster.nodes[index].host.pause();
+    sleep(from_seconds(13)).await;
+    assert!(!cluster.get_state().is_up(cluster.get_id(index)));
+}

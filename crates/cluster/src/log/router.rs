@@ -3,6 +3,7 @@
 //! Invariant: a forwarded batch has an idempotency key. If its writer fails, the entry node can therefore try another
 //! or write the batch itself, and it still commits at most once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -24,6 +25,9 @@ use crate::slices::SliceFiles;
 const WRITERS_PER_ENTRY: usize = 4;
 /// The number of writers that a batch is sent to before the entry node writes it.
 const MAX_FORWARD_COUNT: usize = 2;
+
+/// A writer that refused a batch gets no other from this node for this fraction of the longest commit delay.
+const REFUSAL_PAUSE_DIVISOR: u32 = 4;
 
 /// Commits `inputs`, which follow the dataset's schema, as one batch.
 #[derive(Serialize, Deserialize)]
@@ -52,13 +56,16 @@ pub(crate) struct Log {
     writer: Writer,
     plan: Arc<Mutex<WritePlan>>,
     forward_count: AtomicUsize,
+    /// The last refusal of each writer, and its time.
+    refusals: Mutex<BTreeMap<NodeId, (Error, Instant)>>,
 }
 
 impl Log {
     pub fn start(context: &Arc<Context>, files: Arc<SliceFiles>) -> Arc<Self> {
         let (admission, plan) = (Admission::start(context), Arc::<Mutex<WritePlan>>::default());
         let writer = Writer::start(context, files, plan.clone());
-        let log = Arc::new(Self { context: context.clone(), admission, writer, plan, forward_count: 0.into() });
+        let (forward_count, refusals) = Default::default();
+        let log = Arc::new(Self { context: context.clone(), admission, writer, plan, forward_count, refusals });
         context.register(&log, |log, batch: AppendBatch| async move {
             log.context.catalog.check_ready()?;
             let permit = log.admission.admit(batch.count_events())?;
@@ -71,7 +78,8 @@ impl Log {
 
     /// Fails with `overloaded` if the next batch should be refused before it is parsed.
     pub fn issue_ticket(&self) -> Result<IngestTicket> {
-        self.admission.issue_ticket()
+        let ticket = self.admission.issue_ticket()?;
+        self.list_remote_writers().map(|_| ticket)
     }
 
     /// Commits `batch` and returns its sequence. After an error other than `overloaded` it may still commit.
@@ -88,7 +96,9 @@ impl Log {
         let forward_count =
             if event_count < self.context.settings().segment_event_count { MAX_FORWARD_COUNT } else { 0 };
         for _ in 0..forward_count {
-            let Some(node_id) = self.choose_remote_writer() else { break };
+            let writer_ids = self.list_remote_writers().map_err(|error| choose_error(first_error.clone(), error))?;
+            let turn = self.forward_count.fetch_add(1, Ordering::Relaxed);
+            let Some(node_id) = turn.checked_rem(writer_ids.len()).map(|index| writer_ids[index]) else { break };
             batch.key.get_or_insert_with(|| self.context.generate_idempotency_key(batch.dataset_id));
             let error = match self.forward(node_id, &batch).await {
                 Ok(sequence) => {
@@ -97,6 +107,7 @@ impl Log {
                 }
                 Err(error) if error.code == ErrorCode::Overloaded => {
                     permit.record_refusal();
+                    self.refusals.lock().insert(node_id, (error.clone(), Instant::now()));
                     return Err(choose_error(first_error, error));
                 }
                 Err(error) => error,
@@ -120,19 +131,24 @@ impl Log {
         }
     }
 
-    /// Returns `None` if this node is a writer or suspects all of them.
-    fn choose_remote_writer(&self) -> Option<NodeId> {
+    /// Returns the writers that this node takes in turn: none if it is a writer or suspects all of them. Leaves out those
+    /// that have just refused a batch, and fails if that is all of them.
+    fn list_remote_writers(&self) -> Result<Vec<NodeId>> {
         let plan = self.plan.lock();
         if plan.writer_ids.contains(&self.context.node_id()) {
-            return None;
+            return Ok(Vec::new());
         }
-        let turn = self.forward_count.fetch_add(1, Ordering::Relaxed);
         let (local_ids, remote_ids) = plan.writer_ids.split_at(plan.local_writer_count);
-        [local_ids, remote_ids].into_iter().find_map(|node_ids| {
+        let mut choices = [local_ids, remote_ids].into_iter().map(|node_ids| {
             let candidates = node_ids.iter().copied().filter(|node_id| !self.context.is_suspected(*node_id));
-            let candidates = Vec::from_iter(candidates.take(WRITERS_PER_ENTRY));
-            Some(candidates[turn.checked_rem(candidates.len())?])
-        })
+            Vec::from_iter(candidates.take(WRITERS_PER_ENTRY))
+        });
+        let Some(mut writer_ids) = choices.find(|node_ids| !node_ids.is_empty()) else { return Ok(Vec::new()) };
+        let (mut refusals, first_id) = (self.refusals.lock(), writer_ids[0]);
+        let pause = self.context.settings().max_commit_delay / REFUSAL_PAUSE_DIVISOR;
+        refusals.retain(|_, (_, time)| time.elapsed() < pause);
+        writer_ids.retain(|node_id| !refusals.contains_key(node_id));
+        if writer_ids.is_empty() { Err(refusals[&first_id].0.clone()) } else { Ok(writer_ids) }
     }
 
     async fn update_plan(self: Arc<Self>) {
