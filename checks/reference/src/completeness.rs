@@ -1,8 +1,7 @@
 //! The marks `open` and `partial`.
 
-use jiff::civil::Date;
 use userseq_model::query::{Analysis, Direction, Funnel, Interval, RetentionMode};
-use userseq_model::{Query, QueryResult, Timestamp};
+use userseq_model::{Period, Query, QueryResult, Timestamp};
 
 use crate::calendar::Calendar;
 
@@ -18,10 +17,10 @@ pub fn is_response_open(query: &Query, complete_until: Timestamp) -> bool {
 
 /// Sets the marks of the rows of `result` that have a period or a cohort.
 pub fn mark_rows(query: &Query, result: &mut QueryResult, complete_until: Timestamp) {
-    let compute_marks = |interval: Option<Interval>, period: Option<Date>, window: i64| {
+    let compute_marks = |interval: Option<Interval>, period: Option<Period>, window: i64| {
         let (Some(interval), Some(period)) = (interval, period) else { return (false, false) };
         let calendar = Calendar { timezone: &query.timezone, interval };
-        let (start, end) = (calendar.get_start(period), calendar.get_start(calendar.add_periods(period, 1)));
+        let (start, end) = calendar.get_bounds(period);
         (end.min(query.range.end) + window > complete_until, query.range.start > start || query.range.end < end)
     };
     match (&query.analysis, result) {
@@ -42,7 +41,7 @@ pub fn mark_rows(query: &Query, result: &mut QueryResult, complete_until: Timest
         }
         (Analysis::Retention(retention), QueryResult::Retention { rows, .. }) => {
             for row in rows {
-                (_, row.partial) = compute_marks(Some(retention.interval), Some(row.cohort), 0);
+                (_, row.partial) = compute_marks(Some(retention.interval), Some(Period::Date(row.cohort)), 0);
                 row.open = retention.mode == RetentionMode::OnOrAfter;
             }
         }

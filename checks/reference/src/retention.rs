@@ -1,7 +1,7 @@
 //! The `retention` analysis. The counters of a row are the cohort size, then the users of each period.
 
 use userseq_model::query::{Retention, RetentionMode};
-use userseq_model::{Query, QueryResult, RetentionRow, Timestamp};
+use userseq_model::{Period, Query, QueryResult, RetentionRow, Timestamp};
 
 use crate::calendar::Calendar;
 use crate::event::EventRef;
@@ -30,14 +30,14 @@ pub fn add_user(query: &Query, retention: &Retention, events: &[EventRef], table
             RetentionMode::OnOrAfter => has_returned[..=period_index.min(retention.periods)].fill(1),
         }
     }
-    let key = RowKey { group: start.get_group(&query.breakdown), period: Some(cohort) };
+    let key = RowKey { group: start.get_group(&query.breakdown), period: Some(Period::Date(cohort)) };
     table.add(key, &[vec![1], has_returned].concat());
 }
 
 pub fn finish(query: &Query, retention: &Retention, table: Table, complete_until: Timestamp) -> QueryResult {
     let calendar = Calendar { timezone: &query.timezone, interval: retention.interval };
     let (rows, truncated) = table.select_rows(query.limit, |RowKey { group, period }, counters| {
-        let cohort = period.expect("a retention row has a cohort");
+        let cohort = period.and_then(Period::to_date).expect("a retention row has a cohort");
         let get_end = |index: usize| calendar.get_start(calendar.add_periods(cohort, index + 1));
         let period_ends = (0..=retention.periods).map(|index| match retention.rolling_period {
             Some(length) => get_end(0) + (index as i64 + 1) * length,

@@ -3,10 +3,9 @@
 use std::cmp::Reverse;
 
 use foldhash::HashMap;
-use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::Interval;
-use userseq_model::{Query, Value};
+use userseq_model::{Period, Query, Value};
 
 use crate::calendar::Calendar;
 use crate::event::EventRef;
@@ -16,14 +15,14 @@ use crate::event::EventRef;
 pub struct RowKey {
     #[serde(with = "crate::tagged_values")]
     pub group: Vec<Value>,
-    pub period: Option<Date>,
+    pub period: Option<Period>,
 }
 
 impl RowKey {
     /// Returns the row that `event` belongs to under the breakdown of `query` and `interval`.
     pub fn from_event(query: &Query, interval: Option<Interval>, event: EventRef) -> Self {
         let calendar = interval.map(|interval| Calendar { timezone: &query.timezone, interval });
-        let period = calendar.map(|calendar| calendar.find_period(event.timestamp));
+        let period = calendar.map(|calendar| calendar.name_period(event.timestamp));
         Self { group: event.get_group(&query.breakdown), period }
     }
 }

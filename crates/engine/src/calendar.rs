@@ -6,15 +6,32 @@ use std::ops::{Range, RangeInclusive};
 use jiff::ToSpan;
 use jiff::civil::{Date, date};
 use jiff::tz::TimeZone;
-use userseq_model::Timestamp;
 use userseq_model::query::Interval;
+use userseq_model::{MICROS_PER_SECOND, Period, Timestamp};
 
 use crate::scan::simd;
 
 /// A Monday and the first day of a month, so it starts a period of every interval.
 const ORIGIN: Date = date(2001, 1, 1);
 /// A bucket of 2^35 microseconds (9.5 hours) is shorter than any day that has a length.
-const BUCKET_SHIFT: u32 = 35;
+const DATE_BUCKET_SHIFT: u32 = 35;
+/// 2^31 microseconds are 36 minutes.
+const HOUR_BUCKET_SHIFT: u32 = 31;
+const MICROS_PER_HOUR: i64 = 3600 * MICROS_PER_SECOND;
+/// 2025-01-01T00:00:00Z. Hours are aligned with the offset that a zone has then.
+const HOUR_ALIGNMENT_TIME: jiff::Timestamp = jiff::Timestamp::constant(1_735_689_600, 0);
+
+/// Returns the start of the hour with the ordinal 0.
+fn get_hour_origin(timezone: &TimeZone) -> Timestamp {
+    -i64::from(timezone.to_offset(HOUR_ALIGNMENT_TIME).seconds()) * MICROS_PER_SECOND
+}
+
+pub(crate) fn get_period(interval: Interval, timezone: &TimeZone, ordinal: i32) -> Period {
+    match interval {
+        Interval::Hour => Period::from_hour_start(get_period_start(interval, timezone, ordinal), timezone),
+        _ => Period::Date(get_first_date(interval, ordinal)),
+    }
+}
 
 /// Returns the first date of the period `ordinal`.
 pub(crate) fn get_first_date(interval: Interval, ordinal: i32) -> Date {
@@ -23,17 +40,23 @@ pub(crate) fn get_first_date(interval: Interval, ordinal: i32) -> Date {
             Interval::Day => ordinal.days(),
             Interval::Week => ordinal.weeks(),
             Interval::Month => ordinal.months(),
+            Interval::Hour => unreachable!("an hour is not named by a date"),
         }
 }
 
 pub(crate) fn get_period_start(interval: Interval, timezone: &TimeZone, ordinal: i32) -> Timestamp {
+    if interval == Interval::Hour {
+        return get_hour_origin(timezone) + i64::from(ordinal) * MICROS_PER_HOUR;
+    }
     let midnight = get_first_date(interval, ordinal).into();
     timezone.to_timestamp(midnight).expect("periods of events lie within the calendar").as_microsecond()
 }
 
-/// Returns the times of the period that is named `first_date`.
-pub(crate) fn get_period_times(interval: Interval, timezone: &TimeZone, first_date: Date) -> Range<Timestamp> {
-    let ordinal = find_date_ordinal(interval, first_date);
+pub(crate) fn get_period_times(interval: Interval, timezone: &TimeZone, period: Period) -> Range<Timestamp> {
+    let ordinal = match period {
+        Period::Date(first_date) => find_date_ordinal(interval, first_date),
+        Period::Hour { start, .. } => find_ordinal(interval, timezone, start),
+    };
     get_period_start(interval, timezone, ordinal)..get_period_start(interval, timezone, ordinal + 1)
 }
 
@@ -43,11 +66,15 @@ fn find_date_ordinal(interval: Interval, date: Date) -> i32 {
         Interval::Day => day_count,
         Interval::Week => day_count.div_euclid(7),
         Interval::Month => i32::from(date.year() - ORIGIN.year()) * 12 + i32::from(date.month() - 1),
+        Interval::Hour => unreachable!("an hour is not named by a date"),
     }
 }
 
 /// Returns the ordinal of the period that contains `timestamp`.
 pub(crate) fn find_ordinal(interval: Interval, timezone: &TimeZone, timestamp: Timestamp) -> i32 {
+    if interval == Interval::Hour {
+        return (timestamp - get_hour_origin(timezone)).div_euclid(MICROS_PER_HOUR) as i32;
+    }
     let instant = jiff::Timestamp::from_microsecond(timestamp).expect("timestamps lie within the calendar");
     let ordinal = find_date_ordinal(interval, timezone.to_datetime(instant).date());
     // Where clocks go back across midnight, the earlier date recurs inside the next period.
@@ -63,6 +90,7 @@ pub(crate) struct Calendar {
     /// The start of each period, and the end of the last.
     starts: Vec<Timestamp>,
     first_bucket_time: Timestamp,
+    bucket_shift: u32,
     buckets: Vec<Bucket>,
     /// Per period: how many consecutive periods from it on have its length.
     equal_length_counts: Vec<u32>,
@@ -113,7 +141,8 @@ impl Calendar {
         }
         let search_period = |time: Timestamp| search_period(&starts, time);
         let bucket_times = occupied_times.iter().max_by_key(|times| times.end - times.start).cloned().unwrap_or(0..0);
-        let buckets = bucket_times.clone().step_by(1 << BUCKET_SHIFT).map(|bucket_start| {
+        let bucket_shift = if interval == Interval::Hour { HOUR_BUCKET_SHIFT } else { DATE_BUCKET_SHIFT };
+        let buckets = bucket_times.clone().step_by(1 << bucket_shift).map(|bucket_start| {
             let period = search_period(bucket_start);
             let boundary = starts[period + 1];
             Bucket { boundary, periods: [period as u32, search_period(boundary) as u32] }
@@ -127,6 +156,7 @@ impl Calendar {
         Self {
             ordinals,
             first_bucket_time: bucket_times.start,
+            bucket_shift,
             buckets: buckets.collect(),
             starts,
             equal_length_counts,
@@ -140,7 +170,7 @@ impl Calendar {
     /// Returns the index of the period that contains `timestamp`, which must be in the calendar's span.
     #[inline]
     pub fn find_period(&self, timestamp: Timestamp) -> usize {
-        match self.buckets.get(((timestamp - self.first_bucket_time) >> BUCKET_SHIFT) as usize) {
+        match self.buckets.get(((timestamp - self.first_bucket_time) >> self.bucket_shift) as usize) {
             Some(bucket) => bucket.periods[usize::from(timestamp >= bucket.boundary)] as usize,
             None => search_period(&self.starts, timestamp),
         }
@@ -206,7 +236,7 @@ mod tests {
             let timezone = TimeZone::get(zone).unwrap();
             let start = parse_timestamp(&format!("{first_date}T00:00:00Z")).unwrap();
             let span = start..=start + 7 * userseq_model::MICROS_PER_DAY;
-            for interval in [Interval::Day, Interval::Week, Interval::Month] {
+            for interval in [Interval::Hour, Interval::Day, Interval::Week, Interval::Month] {
                 let calendar =
                     Calendar::new(interval, &timezone, span.clone(), std::slice::from_ref(&(start..span.end() + 1)), 0);
                 for time in span.clone().step_by(600_000_000) {

@@ -2,9 +2,8 @@
 
 use std::ops::Range;
 
-use jiff::civil::Date;
 use userseq_model::query::{Analysis, RetentionMode};
-use userseq_model::{Query, QueryResult, Timestamp};
+use userseq_model::{Period, Query, QueryResult, Timestamp};
 
 use crate::calendar::get_period_times;
 
@@ -17,9 +16,9 @@ pub(crate) fn mark_rows(query: &Query, result: &mut QueryResult, complete_until:
         Analysis::Retention(retention) => Some(retention.interval),
         _ => None,
     };
-    let get_marks = |period: Option<Date>| {
-        let Some((interval, first_date)) = interval.zip(period) else { return (false, false) };
-        let Range { start, end } = get_period_times(interval, &query.timezone, first_date);
+    let get_marks = |period: Option<Period>| {
+        let Some((interval, period)) = interval.zip(period) else { return (false, false) };
+        let Range { start, end } = get_period_times(interval, &query.timezone, period);
         let is_open = end.min(query.range.end) + query.find_forward_window().unwrap_or(0) > complete_until;
         (is_open, start < query.range.start || end > query.range.end)
     };
@@ -36,7 +35,7 @@ pub(crate) fn mark_rows(query: &Query, result: &mut QueryResult, complete_until:
         (Analysis::Retention(retention), QueryResult::Retention { rows, .. }) => {
             for row in rows {
                 row.open = retention.mode == RetentionMode::OnOrAfter;
-                (_, row.partial) = get_marks(Some(row.cohort));
+                (_, row.partial) = get_marks(Some(Period::Date(row.cohort)));
             }
         }
         _ => {}

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
-use crate::query::{Analysis, Interval};
-use crate::{Amount, Property, PropertyType, Query, QueryResponse, QueryResult, Schema, Value};
+use crate::query::{Analysis, Field, Interval};
+use crate::{Amount, Measure, Property, PropertyType, Query, QueryResponse, QueryResult, Schema, Value};
 
 const TEXT: PropertyType = PropertyType::String;
 const COUNT: PropertyType = PropertyType::Integer;
@@ -25,7 +25,8 @@ pub struct FlatLayout {
 impl FlatLayout {
     /// With `has_own_limit`, which says that the query sets its limit, the column `is_truncated` is added.
     pub fn new(query: &Query, schema: &Schema, has_own_limit: bool) -> Self {
-        let mut own_columns = list_analysis_columns(query);
+        let measure_columns = list_measure_columns(query);
+        let mut own_columns = list_analysis_columns(query, &measure_columns);
         own_columns.push(("snapshot", COUNT));
         own_columns.extend(has_own_limit.then_some(("is_truncated", FLAG)));
         let (prefix, named_columns) = match &query.analysis {
@@ -64,6 +65,10 @@ impl FlatLayout {
             QueryResult::Count { rows, .. } => {
                 let row = rows.get(index)?;
                 let values = [row.events, row.users].map(convert_count).into_iter().chain(row.sum.map(Value::Decimal));
+                let list_values = |measure: &Measure| {
+                    [convert_count(measure.count)].into_iter().chain(measure.list_amounts().map(convert_amount))
+                };
+                let values = values.chain(row.measures.iter().flat_map(list_values));
                 vec![build_record(&row.group, row.period, (row.open, row.partial), values)]
             }
             QueryResult::Funnel { rows, .. } => {
@@ -136,7 +141,19 @@ impl FlatLayout {
     }
 }
 
-fn list_analysis_columns(query: &Query) -> Vec<(&'static str, PropertyType)> {
+fn list_measure_columns(query: &Query) -> Vec<(String, PropertyType)> {
+    let Analysis::Count(count) = &query.analysis else { return Vec::new() };
+    let statistics = || [("count", COUNT)].into_iter().chain(Measure::AMOUNT_NAMES.map(|name| (name, AMOUNT)));
+    let list_columns = |field: &Field| {
+        Vec::from_iter(statistics().map(|(name, column_type)| (format!("{name}_of_{}", field.name), column_type)))
+    };
+    count.measures.iter().flat_map(list_columns).collect()
+}
+
+fn list_analysis_columns<'a>(
+    query: &Query,
+    measure_columns: &'a [(String, PropertyType)],
+) -> Vec<(&'a str, PropertyType)> {
     let add_period = |interval: Option<Interval>, name, mut columns: Vec<_>| {
         if interval.is_some() {
             columns.insert(0, (name, TEXT));
@@ -149,6 +166,7 @@ fn list_analysis_columns(query: &Query) -> Vec<(&'static str, PropertyType)> {
         Analysis::Count(count) => {
             let mut columns = vec![("events", COUNT), ("users", COUNT)];
             columns.extend(count.sum.as_ref().map(|_| ("sum", AMOUNT)));
+            columns.extend(measure_columns.iter().map(|(name, column_type)| (name.as_str(), *column_type)));
             add_period(count.interval, "period", columns)
         }
         Analysis::Funnel(funnel) => {

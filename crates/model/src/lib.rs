@@ -13,9 +13,11 @@ mod event;
 mod flat_result;
 mod hash_range;
 mod id;
+mod measure;
 mod occurrence;
 mod offsets;
 mod panic_guard;
+mod period;
 pub mod query;
 mod result;
 mod schema;
@@ -41,9 +43,11 @@ pub use event::Event;
 pub use flat_result::FlatLayout;
 pub use hash_range::HashRange;
 pub use id::{Id, IdColumn, OwnedId};
+pub use measure::Measure;
 pub use occurrence::{OccurrenceCounter, fingerprint_events, fingerprint_rows};
 pub use offsets::{OffsetRange, OffsetUpdate};
 pub use panic_guard::{catch_panic, is_panic_recoverable};
+pub use period::Period;
 pub use query::Query;
 pub use result::{
     AttributionRow, CountRow, Credit, DurationBucket, FlowLink, FlowNode, FlowNodeKind, Flows, FrequencyRow, FunnelRow,

@@ -9,7 +9,10 @@ use serde_json::value::RawValue;
 
 use crate::CriticalPath;
 use crate::query::{AttributionModel, CreditMeasure, QueryType};
-use crate::{Amount, Error, ErrorCode, MIN_TIMESTAMP, Result, Timestamp, Value, format_timestamp, parse_timestamp};
+use crate::{
+    Amount, Error, ErrorCode, MIN_TIMESTAMP, Measure, Period, Result, Timestamp, Value, format_timestamp,
+    parse_timestamp,
+};
 
 /// One group and period of a count.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,10 +20,10 @@ use crate::{Amount, Error, ErrorCode, MIN_TIMESTAMP, Result, Timestamp, Value, f
 pub struct CountRow {
     /// The values of the breakdown.
     pub group: Vec<Value>,
-    /// The first date of the period, if the query has an interval.
+    /// The first date of the period or the start of the hour, if the query has an interval.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
-    pub period: Option<Date>,
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub period: Option<Period>,
     /// The number of events.
     pub events: u64,
     /// The number of distinct users.
@@ -28,6 +31,9 @@ pub struct CountRow {
     /// The sum of the property, if the query asks for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sum: Option<Amount>,
+    /// The statistics of each property in the query's `measures`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub measures: Vec<Measure>,
     /// Whether events after `complete_until` can still change the row.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub open: bool,
@@ -42,10 +48,10 @@ pub struct CountRow {
 pub struct FunnelRow {
     /// The values of the breakdown.
     pub group: Vec<Value>,
-    /// The first date of the period, if the query has an interval.
+    /// The first date of the period or the start of the hour, if the query has an interval.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
-    pub period: Option<Date>,
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub period: Option<Period>,
     /// The number of users who reach each step.
     pub users: Vec<u64>,
     /// How long the users who reach the last step took, if the query asks for it.
@@ -204,8 +210,8 @@ pub struct AttributionRow {
     pub group: Vec<Value>,
     /// The first date of the conversions' period, if the query has an interval.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>, format = Date))]
-    pub period: Option<Date>,
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub period: Option<Period>,
     /// The share of conversions.
     pub conversions: Amount,
     /// The share of their value.

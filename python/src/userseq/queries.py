@@ -8,7 +8,7 @@ from typing import Any, ClassVar, Literal, TypeAlias
 from userseq._json import FLATTENED, convert_to_fields, encode_json
 from userseq.matchers import Buckets, Duration, Event, Exclusion, Extract, Instant, Step, Touch, UserFilter
 
-Interval: TypeAlias = Literal["day", "week", "month"]
+Interval: TypeAlias = Literal["hour", "day", "week", "month"]
 Model: TypeAlias = Literal["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"]
 
 
@@ -60,6 +60,8 @@ class Count(Query):
     breakdown: Sequence[str] | None = None
     interval: Interval | None = None
     sum: str | None = None
+    measures: Sequence[str] | None = None
+    first_time: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -86,6 +88,7 @@ class Funnel(Query):
     attempts: Literal["all", "first"] | None = None
     breakdown_step: int | None = None
     time_to_convert: bool | Sequence[Duration] | None = None
+    first_time: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -100,6 +103,7 @@ class Retention(Query):
     periods: int | None = None
     mode: Literal["on", "on_or_after"] | None = None
     rolling: bool | None = None
+    first_time: bool | None = None
     breakdown: Sequence[str] | None = None
 
 
@@ -119,6 +123,7 @@ class Paths(Query):
     end: Event | None = None
     idle_gap: Duration | None = None
     flows: int | None = None
+    first_time: bool | None = None
 
 
 @dataclass(frozen=True)

@@ -60,7 +60,7 @@ class Result:
 
         Raises `TruncatedResultError` if the default `limit` removed groups, unless `allow_truncated`.
         """
-        rows = self._list_marked_rows(allow_truncated)
+        rows = [_flatten_measures(self.query, row) for row in self._list_marked_rows(allow_truncated)]
         records = [record for row in rows for record in _expand_row(self.query["type"], row)]
         return self._build_table(_get_column_types(self.query) | _get_mark_types(self.query), records)
 
@@ -87,8 +87,7 @@ class Result:
         ]
 
     def _list_breakdown(self) -> list[str]:
-        breakdown = self.query.get("breakdown") or []
-        return [breakdown] if isinstance(breakdown, str) else list(breakdown)
+        return _list_names(self.query, "breakdown")
 
     def _get_metadata(self) -> dict[str, Any]:
         return {name: self.response[name] for name in ("snapshot", "watermark", "complete_until", "truncated")}
@@ -128,7 +127,24 @@ class Result:
 
 
 def _get_period_type(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
+    if query.get("interval") == "hour":
+        return {"period": pa.timestamp("us", query.get("timezone") or "UTC")}
     return {"period": pa.date32()} if query.get("interval") else {}
+
+
+def _list_names(query: Mapping[str, Any], field_name: str) -> list[str]:
+    names = query.get(field_name) or []
+    return [names] if isinstance(names, str) else list(names)
+
+
+def _get_measure_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
+    types = {"count": pa.int64(), "sum": DECIMAL_TYPE} | dict.fromkeys(("mean", "user_mean", "user_variance"), pa.float64())
+    return {f"{key}_of_{name}": column_type for name in _list_names(query, "measures") for key, column_type in types.items()}
+
+
+def _flatten_measures(query: Mapping[str, Any], row: dict[str, Any]) -> dict[str, Any]:
+    measures = zip(_list_names(query, "measures"), row.get("measures", []), strict=True)
+    return row | {f"{key}_of_{name}": value for name, measure in measures for key, value in measure.items()}
 
 
 def _get_mark_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
@@ -142,7 +158,7 @@ def _get_column_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
     match query["type"]:
         case "count":
             total = {"sum": DECIMAL_TYPE} if query.get("sum") else {}
-            return {**period, "events": pa.int64(), "users": pa.int64(), **total}
+            return {**period, "events": pa.int64(), "users": pa.int64(), **total, **_get_measure_types(query)}
         case "funnel":
             return {**period, "step": pa.int64(), "users": pa.int64(), "share": pa.float64()}
         case "retention":
@@ -198,6 +214,8 @@ def _divide(count: int, total: int) -> float | None:
 def _convert_value(value: Any, column_type: pa.DataType) -> Any:
     if column_type == pa.date32():
         return date.fromisoformat(value)
+    if pa.types.is_timestamp(column_type):
+        return datetime.fromisoformat(value)
     return float(value) if isinstance(value, Decimal) and column_type == pa.float64() else value
 
 

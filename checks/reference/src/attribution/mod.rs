@@ -10,10 +10,9 @@ mod touches;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use userseq_model::query::{Attribution, AttributionModel, CreditMeasure};
-use userseq_model::{Amount, AttributionRow, Credit, Query, QueryResult, Result, Value};
+use userseq_model::{Amount, AttributionRow, Credit, Period, Query, QueryResult, Result, Value};
 
 use self::journeys::Journey;
 use self::markov::Transitions;
@@ -27,7 +26,7 @@ use crate::table::{RowKey, Table};
 const UNITS_PER_AMOUNT_UNIT: i128 = 100;
 const UNITS_PER_ONE: i128 = Amount::SCALE * UNITS_PER_AMOUNT_UNIT;
 
-type JourneysByPeriod = BTreeMap<Option<Date>, Vec<Journey>>;
+type JourneysByPeriod = BTreeMap<Option<Period>, Vec<Journey>>;
 
 /// The aggregate of an attribution.
 #[derive(Default, Serialize, Deserialize)]

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use userseq_model::query::{Analysis, Count, Direction, Frequency, Paths, Retention, RetentionMode};
-use userseq_model::{CountRow, Event, FrequencyRow, PathRow, Query, QueryResult, RetentionRow, Timestamp, Value};
+use userseq_model::query::{Analysis, Count, Direction, Field, Frequency, Paths, Retention, RetentionMode};
+use userseq_model::{
+    CountRow, Event, FrequencyRow, Measure, PathRow, Query, QueryResult, RetentionRow, Timestamp, Value,
+};
 
 use crate::attribution::run_attribution;
 use crate::definitions::*;
@@ -24,7 +26,8 @@ pub fn run_query(query: &Query, users: &[Vec<Event>], complete_until: Timestamp)
 
 fn run_count(query: &Query, count: &Count, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {
     let events = users.concat();
-    let matches = list_matches_in_range(query, &count.events, &events);
+    let mut matches = list_matches_in_range(query, &count.events, &events);
+    matches.dedup_by(|later, earlier| count.is_first_only && events[*later].user_id == events[*earlier].user_id);
     let matches = matches.iter().map(|index| &events[*index]);
     let rows = list_cells(query, count.interval, matches.clone()).into_iter().map(|cell| {
         let events: Vec<&Event> =
@@ -36,6 +39,7 @@ fn run_count(query: &Query, count: &Count, users: &[Vec<Event>], complete_until:
             events: events.len() as u64,
             users: events.chunk_by(|left, right| left.user_id == right.user_id).count() as u64,
             sum: count.sum.as_ref().map(|field| sum_field(Some(field), events.iter().copied())),
+            measures: count.measures.iter().map(|field| compute_measure(field, &events)).collect(),
             open,
             partial,
         };
@@ -43,6 +47,16 @@ fn run_count(query: &Query, count: &Count, users: &[Vec<Event>], complete_until:
     });
     let (rows, truncated) = apply_limit(query, rows);
     QueryResult::Count { rows, truncated }
+}
+
+fn compute_measure(field: &Field, events: &[&Event]) -> Measure {
+    let (mut counters, users) =
+        ([0; Measure::COUNTER_COUNT], events.chunk_by(|left, right| left.user_id == right.user_id));
+    for events in users.clone() {
+        let value_count = events.iter().filter(|event| event.properties.contains_key(&field.name)).count();
+        Measure::add_user(&mut counters, value_count as u64, sum_field(Some(field), events.iter().copied()).0);
+    }
+    Measure::from_counters(&counters, users.count() as u64, userseq_model::Amount(1)).unwrap()
 }
 
 fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {
@@ -61,7 +75,7 @@ fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], com
         let (_, partial) = compute_marks(query, Some(retention.interval), &cell, 0, complete_until);
         let row = rows.entry(cell.clone()).or_insert(RetentionRow {
             group: cell.0,
-            cohort: cell.1.unwrap(),
+            cohort: cell.1.unwrap().to_date().unwrap(),
             cohort_size: 0,
             users: vec![0; ends.len()],
             complete_periods: cohort_ends.iter().filter(|end| **end <= complete_until).count(),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::civil::{Date, Weekday};
 use userseq_model::query::{Field, Interval, Matcher, Predicate};
-use userseq_model::{Amount, Event, OwnedId, Query, Schema, Timestamp, Value};
+use userseq_model::{Amount, Event, OwnedId, Period, Query, Schema, Timestamp, Value};
 
 use crate::derived::{Tables, add_derived_values};
 
@@ -105,16 +105,27 @@ pub fn iter_periods(
         Interval::Day => true,
         Interval::Week => date.weekday() == Weekday::Monday,
         Interval::Month => date.day() == 1,
+        Interval::Hour => unreachable!("an hour has no first date"),
     });
     let starts = first_dates.clone().map(|date| query.timezone.to_timestamp(date.into()).unwrap().as_microsecond());
     first_dates.zip(starts.skip(1)).skip_while(move |(_, end)| *end <= timestamp)
 }
 
 /// The group and period of a row.
-pub type Cell = (Vec<Value>, Option<Date>);
+pub type Cell = (Vec<Value>, Option<Period>);
 
 pub fn get_cell(query: &Query, interval: Option<Interval>, event: &Event) -> Cell {
-    (get_group(query, event), interval.map(|interval| iter_periods(query, interval, event.timestamp).next().unwrap().0))
+    let find_period = |interval| match interval {
+        Interval::Hour => Period::from_hour_start(find_hour_start(query, event.timestamp), &query.timezone),
+        _ => Period::Date(iter_periods(query, interval, event.timestamp).next().unwrap().0),
+    };
+    (get_group(query, event), interval.map(find_period))
+}
+
+fn find_hour_start(query: &Query, timestamp: Timestamp) -> Timestamp {
+    let offset = query.timezone.to_offset("2025-01-01T00:00:00Z".parse().unwrap());
+    let time = offset.to_datetime(jiff::Timestamp::from_microsecond(timestamp).unwrap());
+    offset.to_timestamp(time.date().at(time.hour(), 0, 0, 0)).unwrap().as_microsecond()
 }
 
 /// Returns the marks `open` and `partial` of the row of `cell`. `window` is how far the analysis looks ahead.
@@ -126,8 +137,13 @@ pub fn compute_marks(
     complete_until: Timestamp,
 ) -> (bool, bool) {
     let (Some(interval), Some(period)) = (interval, cell.1) else { return (false, false) };
-    let start = query.timezone.to_timestamp(period.into()).unwrap().as_microsecond();
-    let last_instant = iter_periods(query, interval, start).next().unwrap().1 - 1;
+    let (start, last_instant) = match period {
+        Period::Hour { start, .. } => (start, start + userseq_model::MICROS_PER_DAY / 24 - 1),
+        Period::Date(date) => {
+            let start = query.timezone.to_timestamp(date.into()).unwrap().as_microsecond();
+            (start, iter_periods(query, interval, start).next().unwrap().1 - 1)
+        }
+    };
     let is_open = [last_instant, query.range.end - 1].iter().all(|instant| instant + window >= complete_until);
     (is_open, !query.range.contains(&start) || !query.range.contains(&last_instant))
 }

@@ -9,6 +9,7 @@ fn create_read(second: i64, snapshot: u64, event_count: u64) -> Read {
     let row = CountRow {
         group: Vec::new(),
         period: None,
+        measures: Vec::new(),
         events: event_count,
         users: 1,
         sum: None,

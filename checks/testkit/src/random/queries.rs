@@ -12,7 +12,8 @@ use userseq_model::{MICROS_PER_DAY, PropertyType, Table, Value, format_timestamp
 use super::{Domain, EXTREME_PROPERTY, Random, TEXTS, pick, pick_skewed};
 use crate::parse_query;
 
-const INTERVALS: [&str; 4] = ["day", "day", "week", "month"];
+/// Retention takes all but the first.
+const INTERVALS: [&str; 5] = ["hour", "day", "day", "week", "month"];
 const MODELS: [&str; 7] = ["first_touch", "last_touch", "linear", "time_decay", "position_based", "shapley", "markov"];
 /// Parts of the errors for options that are valid alone, but not together.
 const REFUSALS: [&str; 4] =
@@ -93,6 +94,8 @@ impl Domain {
             "events": keep_sometimes(0.7, self.generate_matcher(random), random),
             "interval": keep_sometimes(0.5, pick(random, &INTERVALS).into(), random),
             "sum": keep_sometimes(0.6, self.pick_sum_field(random).into(), random),
+            "measures": keep_sometimes(0.3, json!(["revenue", "quantity"][..random.random_range(1..=2)]), random),
+            "first_time": keep_sometimes(0.2, true.into(), random),
         })
     }
 
@@ -133,9 +136,10 @@ impl Domain {
     fn generate_retention(&self, random: &mut Random) -> Json {
         json!({
             "type": "retention",
+            "first_time": keep_sometimes(0.15, true.into(), random),
             "start": self.generate_matcher(random),
             "return": self.generate_matcher(random),
-            "interval": keep_sometimes(0.7, pick(random, &INTERVALS).into(), random),
+            "interval": keep_sometimes(0.7, pick(random, &INTERVALS[1..]).into(), random),
             "periods": keep_sometimes(0.85, pick(random, &[0, 1, 2, 3, 5, 63, 64, 130]).into(), random),
             "mode": keep_sometimes(0.7, pick(random, &["on", "on_or_after"]).into(), random),
             "rolling": keep_sometimes(0.5, random.random_bool(0.8).into(), random),
@@ -145,6 +149,7 @@ impl Domain {
     fn generate_paths(&self, random: &mut Random) -> Json {
         json!({
             "type": "paths",
+            "first_time": keep_sometimes(0.15, true.into(), random),
             "anchor": self.generate_matcher(random),
             "direction": keep_sometimes(0.8, pick(random, &["forward", "backward", "backward"]).into(), random),
             "events": keep_sometimes(0.5, self.generate_matcher(random), random),

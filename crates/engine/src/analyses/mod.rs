@@ -9,11 +9,10 @@ mod lists;
 pub(crate) mod paths;
 mod retention;
 
-use jiff::civil::Date;
 use userseq_model::query::{Field, Interval};
-use userseq_model::{Amount, Error, ErrorCode, PropertyType, Result};
+use userseq_model::{Amount, Error, ErrorCode, Period, PropertyType, Query, Result};
 
-use crate::calendar::get_first_date;
+use crate::calendar::get_period;
 use crate::memory::reserve_charged;
 
 /// Returns `states` with at least `len` elements, since groups may be numbered while a scan runs. The scan fails
@@ -43,8 +42,8 @@ fn to_amount(sum: i128, field: &Field) -> Result<Amount> {
     sum.checked_mul(unit).map(Amount).ok_or_else(describe)
 }
 
-fn name_period(interval: Option<Interval>, ordinal: Option<i32>) -> Option<Date> {
-    Some(get_first_date(interval?, ordinal?))
+fn name_period(query: &Query, interval: Option<Interval>, ordinal: Option<i32>) -> Option<Period> {
+    Some(get_period(interval?, &query.timezone, ordinal?))
 }
 
 /// Turns counts of users who stop at each index into counts of users who reach it.

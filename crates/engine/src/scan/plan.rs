@@ -24,6 +24,8 @@ pub(crate) struct Reads {
     pub key: Option<Field>,
     /// A field whose values the analysis sums or reports.
     pub operand: Option<Field>,
+    /// Further numeric fields, which a source holds after the breakdown and the key.
+    pub measures: Vec<Field>,
     /// The calendar periods that the analysis uses.
     pub interval: Option<Interval>,
     /// How many periods it needs after each one that has an event in the range.
@@ -59,6 +61,7 @@ pub(crate) struct Plan {
     pub breakdown: Vec<FieldPlan>,
     pub key: Option<FieldPlan>,
     pub operand: Option<FieldPlan>,
+    pub measures: Vec<FieldPlan>,
     pub calendar: Option<Calendar>,
     pub(super) inputs: Vec<(Snapshot, HashRange)>,
     pub(super) runs: Vec<RunPlan>,
@@ -158,6 +161,7 @@ impl Plan {
             breakdown: query.breakdown.iter().map(|field| planner.plan_field(field)).collect::<Result<_, _>>()?,
             key: reads.key.map(|field| planner.plan_field(&field)).transpose()?,
             operand: reads.operand.map(|field| planner.plan_field(&field)).transpose()?,
+            measures: reads.measures.iter().map(|field| planner.plan_field(field)).collect::<Result<_, _>>()?,
             calendar: reads.interval.map(build_calendar).transpose()?,
             selections: reads.selections.iter().map(|selection| planner.plan_selection(selection)).collect(),
             required_selections: (0..reads.selections.len())
@@ -172,7 +176,7 @@ impl Plan {
 
     /// Iterates over the fields in the order in which a source holds them.
     pub(super) fn iter_fields(&self) -> impl Iterator<Item = &FieldPlan> {
-        self.breakdown.iter().chain(&self.key).chain(&self.operand)
+        self.breakdown.iter().chain(&self.key).chain(&self.measures).chain(&self.operand)
     }
 
     /// Returns whether the selections `left` and `right` both accept some event type, so may share an event.

@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 use super::fields::Fields;
 use super::json_types::{Duration, JsonType, Objects, define_object};
 use super::matcher::MatcherJson;
+use super::parse::exclude_earlier_users;
 use super::parse::{DEFAULT_WINDOW, GroupedFields, MAX_MATCHER_LIST_LENGTH};
 use super::{Analysis, Field, Interval, MAX_FUNNEL_STEPS, Matcher, Query};
 use crate::{Result, parse_duration};
@@ -94,6 +95,8 @@ define_object! {
         hold_constant: Option<HoldConstantJson>,
         order: StepOrder = "sequential",
         attempts: Attempts = "all",
+        /// Leaves out the users who have a match of the first step before `from`, and sets `attempts` to `first`.
+        first_time: bool = false,
         /// The step that the breakdown reads, from 1.
         breakdown_step: usize = 1,
         /// The increasing upper bounds of a histogram's buckets, or `true` for the default ones.
@@ -145,12 +148,13 @@ impl FunnelQuery {
                 .map(|hold| resolve_hold_constant(fields, hold, step_count))
                 .transpose()?,
             order: self.order,
-            attempts: self.attempts,
+            attempts: if self.first_time { Attempts::First } else { self.attempts },
             breakdown_step_index: fields.check_bounds("breakdown_step", self.breakdown_step, 1..=step_count)? - 1,
             time_to_convert: self.time_to_convert,
         };
         check_options(fields, &funnel, &self.grouped.breakdown)?;
-        self.grouped.build_query(fields, Analysis::Funnel(funnel))
+        let first_events = self.first_time.then(|| funnel.steps[0].clone());
+        exclude_earlier_users(fields, self.grouped.build_query(fields, Analysis::Funnel(funnel))?, first_events)
     }
 }
 

@@ -111,6 +111,7 @@ impl PlainType for u64 {}
 impl PlainType for usize {}
 impl PlainType for String {}
 impl PlainType for Date {}
+impl PlainType for crate::Period {}
 impl PlainType for Amount {}
 impl PlainType for Value {}
 impl PlainType for Attempts {}

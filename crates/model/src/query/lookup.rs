@@ -9,7 +9,7 @@ use super::json_types::{Integer, JsonType, Objects, define_object};
 use super::matcher::MatcherJson;
 use super::parse::CommonFields;
 use super::{Analysis, AttributionModel, MAX_PATH_DEPTH, Matcher, Query};
-use crate::{Error, OwnedId, QueryResult, Result, Value};
+use crate::{Error, OwnedId, Period, QueryResult, Result, Value};
 
 const MAX_LOOKUP_LIMIT: usize = 10_000;
 const MAX_SAMPLE_LIMIT: usize = 1_000;
@@ -50,7 +50,7 @@ pub struct Sample {
 #[derive(Clone, Debug, Deserialize)]
 pub(super) struct RowKey {
     group: Option<Vec<Value>>,
-    period: Option<Date>,
+    period: Option<Period>,
     cohort: Option<Date>,
     path: Option<Vec<String>>,
     model: Option<AttributionModel>,
@@ -220,7 +220,7 @@ define_object! {
     /// Selects the rows that have all of the given values.
     pub(super) struct RowSelector -> RowKey {
         group: Option<Vec<Value>>,
-        period: Option<Date>,
+        period: Option<Period>,
         cohort: Option<Date>,
         path: Option<Vec<String>>,
         model: Option<AttributionModel>,
@@ -264,7 +264,7 @@ impl JsonType for CountPointer {
 
     fn read(fields: &Fields, name: &str, raw: &RawValue) -> Result<String> {
         let pointer: String = fields.decode(name, raw)?;
-        if ["/sum", "/value", "_seconds"].iter().any(|suffix| pointer.ends_with(suffix)) {
+        if ["/sum", "/value", "_seconds", "mean", "_variance"].iter().any(|suffix| pointer.ends_with(suffix)) {
             let message = format!("expected a count of users, events or conversions, found the amount {pointer:?}");
             return Err(fields.reject(name, message));
         }

@@ -161,6 +161,8 @@ pub enum Interval {
     Week,
     /// A calendar month.
     Month,
+    /// 60 minutes.
+    Hour,
 }
 
 /// Counts events and their distinct users.
@@ -172,6 +174,10 @@ pub struct Count {
     pub interval: Option<Interval>,
     /// A numeric property to sum.
     pub sum: Option<Field>,
+    /// The numeric properties whose statistics each row has.
+    pub measures: Vec<Field>,
+    /// Whether only each user's first match in the range counts.
+    pub is_first_only: bool,
 }
 
 /// Counts the users of each cohort who return in later periods.

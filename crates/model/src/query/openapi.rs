@@ -100,7 +100,7 @@ macro_rules! describe_types {
 describe_types! {
     bool, i32, u64, usize, String, Value => Self::schema();
     Attempts, AttributionModel, CreditMeasure, Direction, Interval, Operator, RetentionMode, StepOrder => Self::schema();
-    Field, NumericField, CountPointer => String::schema();
+    Field, NumericField, CountPointer, crate::Period => String::schema();
     Amount => Object::with_type(Type::Number);
     OwnedId => Object::with_type(SchemaType::from_iter([Type::String, Type::Integer]));
     Date => ObjectBuilder::new().schema_type(Type::String).format(Some(SchemaFormat::KnownFormat(KnownFormat::Date)));

@@ -19,6 +19,7 @@ const MAX_FLOW_LABEL_COUNT: usize = 100;
 const MAX_FREQUENCY_BUCKETS: usize = 1_000;
 pub(super) const MAX_MATCHER_LIST_LENGTH: usize = 32;
 const MAX_RETENTION_PERIODS: usize = 4_000;
+const MAX_MEASURE_COUNT: usize = 16;
 
 /// Lists the object of each [`QueryType`].
 macro_rules! define_query_types {
@@ -146,6 +147,22 @@ impl CommonFields {
     }
 }
 
+/// Adds to `query` the user filter that rejects the users with a match of `matcher` before its range.
+pub(super) fn exclude_earlier_users(fields: &Fields, mut query: Query, matcher: Option<Matcher>) -> Result<Query> {
+    let range = UNBOUNDED_RANGE.start..query.range.start;
+    query.user_filters.extend(matcher.filter(|_| !range.is_empty()).map(|matcher| UserFilter {
+        matcher,
+        counts: 0..=0,
+        range,
+    }));
+    if query.user_filters.len() > MAX_MATCHER_LIST_LENGTH {
+        return Err(
+            fields.reject("first_time", format!("it counts as one of at most {MAX_MATCHER_LIST_LENGTH} user filters"))
+        );
+    }
+    Ok(query)
+}
+
 fn resolve_range(fields: &Fields, [from, to]: [Option<String>; 2], timezone: &TimeZone) -> Result<Range<Timestamp>> {
     let resolve_bound = |name: &str, text: Option<String>, default: Timestamp| {
         let bound = text.map_or(Ok(default), |text| parse_bound(&text, timezone, fields.context.scope.now));
@@ -227,13 +244,24 @@ define_object! {
         interval: Option<Interval>,
         /// A numeric property to sum.
         sum: Option<NumericField>,
+        /// Numeric properties, of which each row gets the sum, the mean, and the mean and variance per user.
+        measures: OneOrMany<NumericField> = [""; 0],
+        /// Counts only the first match that each user ever had.
+        first_time: bool = false,
     }
 }
 
 impl CountQuery {
     fn resolve(self, fields: &Fields) -> Result<Query> {
-        let Self { grouped, events, interval, sum } = self;
-        grouped.build_query(fields, Analysis::Count(Count { events: events.unwrap_or_default(), interval, sum }))
+        let Self { grouped, events, interval, sum, measures, first_time } = self;
+        fields.check_bounds("measures", measures.len(), 0..=MAX_MEASURE_COUNT)?;
+        if let Some(index) = (1..measures.len()).find(|index| measures[..*index].contains(&measures[*index])) {
+            return Err(fields.reject("measures", format!("{:?} is listed twice", measures[index].name)));
+        }
+        let events = events.unwrap_or_default();
+        let first_events = first_time.then(|| events.clone());
+        let count = Count { events, interval, sum, measures, is_first_only: first_time };
+        exclude_earlier_users(fields, grouped.build_query(fields, Analysis::Count(count))?, first_events)
     }
 }
 
@@ -246,6 +274,8 @@ define_object! {
         /// The last period to report; period 0 is the cohort's own.
         periods: Integer<0, MAX_RETENTION_PERIODS> = 30,
         mode: RetentionMode = "on",
+        /// Leaves out the users who have a match of `start` before `from`.
+        first_time: bool = false,
         start: MatcherJson,
         r#return: MatcherJson,
     }
@@ -253,11 +283,15 @@ define_object! {
 
 impl RetentionQuery {
     fn resolve(self, fields: &Fields) -> Result<Query> {
-        let Self { grouped, interval, rolling, periods, mode, start, r#return: returning } = self;
+        let Self { grouped, interval, rolling, periods, mode, first_time, start, r#return: returning } = self;
+        if interval == Interval::Hour {
+            return Err(fields.reject("interval", "retention takes day, week or month"));
+        }
+        let first_events = first_time.then(|| start.clone());
         fields.reject_combinations("rolling", rolling, &[("interval month", interval == Interval::Month)])?;
         let rolling_period = rolling.then_some(if interval == Interval::Week { 7 } else { 1 } * MICROS_PER_DAY);
         let retention = Retention { start, returning, interval, periods, mode, rolling_period };
-        grouped.build_query(fields, Analysis::Retention(retention))
+        exclude_earlier_users(fields, grouped.build_query(fields, Analysis::Retention(retention))?, first_events)
     }
 }
 
@@ -283,6 +317,8 @@ define_object! {
         idle_gap: Option<Duration>,
         /// Adds `flows` to the response, which name this many labels at each step.
         flows: Option<Integer<1, MAX_FLOW_LABEL_COUNT>>,
+        /// Leaves out the users who have a match of `anchor` before `from`.
+        first_time: bool = false,
         anchor: MatcherJson,
         sample: Option<SampleJson>,
     }
@@ -290,6 +326,7 @@ define_object! {
 
 impl PathsQuery {
     fn resolve(self, fields: &Fields) -> Result<Query> {
+        let first_events = self.first_time.then(|| self.anchor.clone());
         let paths = Paths {
             anchor: self.anchor,
             direction: self.direction,
@@ -302,7 +339,11 @@ impl PathsQuery {
             idle_gap: self.idle_gap,
             flow_label_count: self.flows,
         };
-        self.common.build_query(fields, Analysis::Paths(paths), self.limit, self.sample)
+        exclude_earlier_users(
+            fields,
+            self.common.build_query(fields, Analysis::Paths(paths), self.limit, self.sample)?,
+            first_events,
+        )
     }
 }
 

@@ -1,7 +1,7 @@
 //! The tables of counts, funnels, paths and attribution.
 
 use userseq_model::query::{Attribution, AttributionModel, Count, CreditMeasure, Direction, Funnel, Paths, StepOrder};
-use userseq_model::{AttributionRow, CountRow, Credit, FlowNodeKind, Flows, FunnelRow, PathRow, Query, Value};
+use userseq_model::{AttributionRow, CountRow, Credit, FlowNodeKind, Flows, FunnelRow, Measure, PathRow, Query, Value};
 
 use super::marks::{format_period, is_funnel_row_open, mark_open};
 use super::matcher::describe_matcher;
@@ -30,6 +30,10 @@ pub fn build_count_table(query: &Query, count: &Count, rows: &[CountRow]) -> Tab
     let mut table = create_group_table(query, count.interval.map(|_| "period"));
     table.add_number_columns(["events", "users"]);
     table.add_number_columns(count.sum.iter().map(|field| format!("sum of {}", escape_text(&field.name))));
+    for field in &count.measures {
+        let names = Measure::AMOUNT_NAMES.map(|name| name.replace('_', " "));
+        table.add_number_columns(names.map(|name| format!("{name} of {}", escape_text(&field.name))));
+    }
     if rows.len() > 1 {
         table.add_number_columns(["of listed events"]);
         table.add_text_columns([""]);
@@ -40,6 +44,8 @@ pub fn build_count_table(query: &Query, count: &Count, rows: &[CountRow]) -> Tab
         let mut cells = format_group(&row.group, format_period(row.period, row.open, row.partial));
         cells.extend([row.events, row.users].map(format_count));
         cells.extend(row.sum.map(|sum| group_digits(&sum.to_string())));
+        let amounts = row.measures.iter().flat_map(Measure::list_amounts);
+        cells.extend(amounts.map(|amount| amount.map(|amount| group_digits(&amount.to_string())).unwrap_or_default()));
         if rows.len() > 1 {
             cells.extend([format_percentage(row.events as f64, total), format_bar(row.events as f64, largest)]);
         }

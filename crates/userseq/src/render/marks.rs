@@ -1,6 +1,7 @@
 //! The marks of rows that can still change, or whose period the range cuts.
 
-use jiff::civil::Date;
+use std::fmt::Display;
+
 use userseq_model::{FunnelRow, QueryResult};
 
 pub const OPEN_MARK: char = '*';
@@ -12,7 +13,7 @@ pub fn mark_open(text: String, is_open: bool) -> String {
 }
 
 /// Returns the cell for the period of a row, if it has one.
-pub fn format_period(period: Option<Date>, is_open: bool, is_partial: bool) -> Option<String> {
+pub fn format_period(period: Option<impl Display>, is_open: bool, is_partial: bool) -> Option<String> {
     Some(mark_open(period?.to_string(), is_open) + &String::from_iter(is_partial.then_some(PARTIAL_MARK)))
 }
 

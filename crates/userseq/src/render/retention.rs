@@ -24,6 +24,7 @@ pub fn build_retention_table(
         Interval::Day => "day",
         Interval::Week => "week",
         Interval::Month => "month",
+        Interval::Hour => "hour",
     };
     let mut table = create_group_table(query, Some("cohort"));
     table.add_number_columns(["users"]);

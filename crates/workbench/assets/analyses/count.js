@@ -1,22 +1,48 @@
 // Trends: events, users and a sum, over time or by group.
 
 import { createNumberColumn, createTable } from "../charts/table.js";
-import { createSection } from "../controls/form.js";
+import { createRow, createSection } from "../controls/form.js";
 import { createMatcherField } from "../controls/matcher.js";
 import { NUMERIC_TYPES, createBreakdownSection, createIntervalRow } from "../controls/sections.js";
 import { loadInto } from "../controls/status.js";
 import { createCard, createTiles } from "../controls/widgets.js";
 import { runQueryAt } from "../lib/api.js";
 import { html } from "../lib/dom.js";
-import { describeMatcher, formatAmount, formatCompact, formatNumber } from "../lib/format.js";
+import { describeMatcher, formatAmount, formatCompact, formatIdentifier, formatNumber, toList } from "../lib/format.js";
 
 const MAX_FILLED_ROW_COUNT = 100_000;
+const STATISTICS = ["count", "sum", "mean", "user_mean", "user_variance"];
 
 export const title = "Trends";
 export const summary = "How many events and users, over time or by group";
 
 export function createQuery() {
   return { type: "count", events: {}, interval: "day", breakdown: ["event_type"] };
+}
+
+/** One picker for each of `measures`, and an empty one that adds another. */
+function createMeasureRows(form, query) {
+  const names = toList(query.measures);
+  return [...names, undefined].map((name, index) => {
+    const onPick = (picked) =>
+      form.setList(query, "measures", [...new Set(names.toSpliced(index, 1, ...toList(picked)))]);
+    return createRow("Statistics of", "measures", form.createPropertyPicker(name, { types: NUMERIC_TYPES }, onPick));
+  });
+}
+
+/** Returns `{name, label, getValue}` for each statistic of each of `measures`. */
+function listStatistics(query) {
+  return toList(query.measures).flatMap((property, index) =>
+    STATISTICS.map((key) => ({
+      name: `${key}_of_${property}`,
+      label: `${formatIdentifier(key)} of ${property}`,
+      getValue: (row) => row.measures?.[index][key] ?? (["count", "sum"].includes(key) ? 0 : undefined),
+    })),
+  );
+}
+
+function formatStatistic(value) {
+  return value === undefined ? "–" : formatNumber(value);
 }
 
 export function createBuilder(form, query) {
@@ -27,6 +53,7 @@ export function createBuilder(form, query) {
       createMatcherField(form, query, "events"),
       createIntervalRow(form, query),
       form.createPropertyRow("Sum of", query, "sum", { types: NUMERIC_TYPES }),
+      createMeasureRows(form, query),
     ),
     createBreakdownSection(form, query),
   ];
@@ -58,6 +85,7 @@ export function createResult(report) {
     users: "Users",
     ...(query.sum && { sum: `Sum of ${query.sum}` }),
   });
+  const statistics = listStatistics(query);
   const getFormat = (name) =>
     name === "sum" && report.dataset.properties[query.sum] === "decimal" ? formatAmount : formatNumber;
   const describeTarget = (row) => ({
@@ -70,13 +98,19 @@ export function createResult(report) {
   const createTotals = (row) => {
     const createValue = (name) =>
       name === "sum" ? getFormat(name)(row.sum) : report.createSampleLink({ ...describeTarget({}), count: row[name] });
-    return createTiles(metrics.map(([name, label]) => ({ label, value: createValue(name) })));
+    return createTiles([
+      ...metrics.map(([name, label]) => ({ label, value: createValue(name) })),
+      ...statistics.map(({ label, getValue }) => ({ label, value: formatStatistic(getValue(row)) })),
+    ]);
   };
   if (!query.interval && report.breakdown.length === 0) return createTotals(rows[0]);
   const totals = html.div({ class: "totals" });
   loadInto(totals, report.signal, () => fetchTotalRow(report).then(createTotals));
   const columns = metrics.map(([name, label]) =>
     createNumberColumn(label, (row) => row[name], { format: getFormat(name), getAction, barRows: rows }),
+  );
+  columns.push(
+    ...statistics.map(({ label, getValue }) => createNumberColumn(label, getValue, { format: formatStatistic })),
   );
   const table = createCard({ note: report.describeMarks() }, createTable([report.createKeyColumns(), columns], rows));
   if (!query.interval) return [totals, table];
@@ -99,5 +133,11 @@ export function createResult(report) {
 
 export function buildCsv(report) {
   const names = ["events", "users", ...(report.query.sum ? ["sum"] : [])];
-  return report.buildCsv(names, (row) => [names.map((name) => row[name])], listFilledRows(report));
+  const columns = [...names.map((name) => ({ name, getValue: (row) => row[name] })), ...listStatistics(report.query)];
+  const listCells = (row) => [columns.map(({ getValue }) => getValue(row))];
+  return report.buildCsv(
+    columns.map(({ name }) => name),
+    listCells,
+    listFilledRows(report),
+  );
 }

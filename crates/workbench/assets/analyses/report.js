@@ -11,6 +11,7 @@ import {
   getPeriodStart,
   isAbsolute,
   isDate,
+  listHours,
   listPeriods,
 } from "../lib/dates.js";
 import {
@@ -132,11 +133,19 @@ export class Report {
 
   /**
    * Returns `{period, open, partial}` for the last `limit` periods from the start of the range to its end or that of the
-   * data, those without rows included.
+   * data, those without rows included. Hours run from the first row to the last.
    */
   listAllPeriods(limit, rows = this.rows) {
     const { from, to, interval, timezone } = this.query;
     const rowsByPeriod = new Map(rows.map((row) => [row.period, row]));
+    if (interval === "hour") {
+      const hours = listHours([...rowsByPeriod.keys()], timezone, limit);
+      return hours.map((period) => ({
+        period,
+        open: rowsByPeriod.get(period)?.open,
+        partial: rowsByPeriod.get(period)?.partial,
+      }));
+    }
     const lastDataDate = this.response.complete_until && getLocalTime(this.response.complete_until, timezone).date;
     const lastDate = isDate(to) && lastDataDate ? [addPeriods(to, -1), lastDataDate].sort()[0] : lastDataDate;
     const bounds = [from, (!to || isDate(to)) && lastDate].filter(

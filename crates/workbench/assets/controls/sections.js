@@ -22,7 +22,16 @@ export const INTERVAL_OPTIONS = [
 ];
 
 export function createIntervalRow(form, query) {
-  return form.createSelectRow("Over time", query, "interval", [[undefined, "Whole range"], ...INTERVAL_OPTIONS]);
+  return form.createSelectRow("Over time", query, "interval", [
+    [undefined, "Whole range"],
+    ["hour", "Hour"],
+    ...INTERVAL_OPTIONS,
+  ]);
+}
+
+function createFirstTimeRow(form, query) {
+  const hasOption = ["count", "funnel", "retention", "paths"].includes(query.type);
+  return hasOption && form.createCheckboxRow("First time ever", query, "first_time");
 }
 
 export function createBreakdownSection(form, query, ...rows) {
@@ -127,6 +136,7 @@ function createUserFilterSection(form, query) {
     "user_filters",
     createMatcherList(form, query, "user_filters", { createRows }),
     form.createAddButton("Add user filter", query, "user_filters", () => ({})),
+    createFirstTimeRow(form, query),
   );
 }
 

@@ -55,6 +55,23 @@ export function listPeriods(dates, interval, limit) {
   return periods.reverse();
 }
 
+/** Like `listPeriods`, for the names of `hours`, which are times with the offset of `timeZone`. */
+export function listHours(hours, timeZone, limit) {
+  const names = new Map(hours.map((hour) => [Date.parse(hour), hour]));
+  const [starts, periods] = [[...names.keys()].sort((left, right) => left - right), []];
+  for (let start = starts.at(-1); start >= starts[0] && periods.length < limit; start -= UNIT_SECONDS.h * 1000) {
+    periods.push(names.get(start) ?? formatLocalInstant(start, timeZone));
+  }
+  return periods.reverse();
+}
+
+function formatLocalInstant(instant, timeZone) {
+  const { date, time } = getLocalTime(instant, timeZone);
+  const offset = Date.parse(`${date}T${time}Z`) - instant;
+  return `${date}T${time}${offset < 0 ? "-" : "+"}${new Date(Math.abs(offset)).toISOString().slice(11, 16)}`;
+}
+
 export function formatPeriod(date, interval) {
+  if (interval === "hour") return `${formatPeriod(date.slice(0, 10), "day")} ${date.slice(11, 16)}`;
   return (interval === "month" ? monthFormat : dayFormat).format(new Date(date));
 }

@@ -66,7 +66,7 @@ pub(super) fn build_result(query: &Query, attribution: &Attribution, partial: Gr
             Some(AttributionRow {
                 model,
                 group: row.group,
-                period: name_period(attribution.interval, row.period),
+                period: name_period(query, attribution.interval, row.period),
                 conversions,
                 value,
                 open: false,

@@ -2,6 +2,7 @@
 
 mod event_counter;
 mod group_counts;
+mod measures;
 mod small_cells;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use userseq_model::query::Count;
 use userseq_model::{CountRow, Query, QueryResult, Result, Timestamp};
 
 pub(super) use self::event_counter::EventCounter;
+use self::measures::{MeasureScanner, build_measures, count_counters};
 use super::{name_period, to_amount};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
@@ -87,10 +89,19 @@ impl BatchScanner for CountScanner {
 impl GroupedAnalysis for Count {
     fn describe_reads(&self, query: &Query) -> Reads {
         let selections = vec![Selection::new_required(&self.events, query.range.clone())];
-        Reads { selections, operand: self.sum.clone(), interval: self.interval, ..Reads::default() }
+        Reads {
+            selections,
+            operand: self.sum.clone(),
+            measures: self.measures.clone(),
+            interval: self.interval,
+            ..Reads::default()
+        }
     }
 
     fn scan(&self, scan: &Scan) -> Result<ScanOutput, ScanError> {
+        if self.is_first_only || !self.measures.is_empty() {
+            return scan.scan_groups(MeasureScanner::new(scan.plan, self));
+        }
         let scanner = CountScanner::new(scan.plan, None);
         if self.interval.is_none() || scan.request.query().sample.is_some() {
             return scan.scan_groups(scanner);
@@ -114,16 +125,21 @@ impl GroupedAnalysis for Count {
     fn build_result(&self, query: &Query, partial: GroupPartial, _: Timestamp) -> Result<QueryResult> {
         let mut table = partial.groups;
         if query.breakdown.is_empty() && self.interval.is_none() {
-            table.ensure_total_row(SUM + 1);
+            table.ensure_total_row(count_counters(self.measures.len()));
         }
         let (rows, truncated) = table.rank_rows(&query.breakdown, query.limit, |counters| Some(counters[EVENTS]));
         let rows = rows.into_iter().map(|row| {
             Ok(CountRow {
                 group: row.group,
-                period: name_period(self.interval, row.period),
+                period: name_period(query, self.interval, row.period),
                 events: row.counters[EVENTS] as u64,
                 users: row.counters[USERS] as u64,
-                sum: self.sum.as_ref().map(|field| to_amount(row.counters[SUM], field)).transpose()?,
+                sum: self
+                    .sum
+                    .as_ref()
+                    .map(|field| to_amount(row.counters.get(SUM).copied().unwrap_or(0), field))
+                    .transpose()?,
+                measures: build_measures(&self.measures, row.counters)?,
                 open: false,
                 partial: false,
             })

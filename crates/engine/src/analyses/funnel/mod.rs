@@ -107,7 +107,7 @@ impl GroupedAnalysis for Funnel {
             let (depth_counts, duration_counters) = row.counters.split_at(step_count.min(row.counters.len()));
             FunnelRow {
                 group: row.group,
-                period: name_period(self.interval, row.period),
+                period: name_period(query, self.interval, row.period),
                 users: accumulate_from_end(depth_counts, step_count),
                 time_to_convert: self
                     .time_to_convert
