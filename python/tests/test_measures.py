@@ -21,15 +21,19 @@ def load_events(client: Client, dataset: str, rows: list[tuple[str, int, str, De
 
 def test_the_variance_is_exact_for_large_and_close_sums(client: Client, dataset: str) -> None:
     values = {"ana": ["9000000000.25", "1"], "ben": ["9000000000.5"], "cho": ["9000000003", "-0.000001"]}
-    rows = [(user, index, "purchase", Decimal(text)) for user, texts in values.items() for index, text in enumerate(texts)]
+    rows = [
+        (user, index, "purchase", Decimal(text)) for user, texts in values.items() for index, text in enumerate(texts)
+    ]
     load_events(client, dataset, [*rows, ("ana", 9, "click", None)])
     result = client.query(dataset, Count(measures=["revenue"]))
-    sums, measure = [sum(map(Fraction, texts)) for texts in values.values()], result.rows[0]["measures"][0]
+    sums, measure = [sum(map(Fraction, texts), Fraction()) for texts in values.values()], result.rows[0]["measures"][0]
     assert (measure["count"], Fraction(measure["sum"])) == (5, sum(sums))
     assert Fraction(measure["user_mean"]) == round(statistics.mean(sums), 12)
     assert Fraction(measure["user_variance"]) == round(statistics.variance(sums), 12)
     assert result.to_pandas()["mean_of_revenue"].tolist() == [pytest.approx(float(sum(sums) / 5))]
-    assert client.query(dataset, Count(Event("absent"), measures=["revenue"])).to_arrow()["mean_of_revenue"].null_count == 1
+    assert (
+        client.query(dataset, Count(Event("click"), measures=["revenue"])).to_arrow()["mean_of_revenue"].null_count == 1
+    )
     with pytest.raises(RequestError, match="listed twice"):
         client.query(dataset, Count(measures=["revenue", "revenue"]))
 
@@ -38,7 +42,10 @@ def test_a_repeated_local_hour_is_two_periods(client: Client, dataset: str) -> N
     load_events(client, dataset, [("ana", 30, "click", Decimal(1)), ("ana", 90, "click", None)])
     result = client.query(dataset, Count(interval="hour", timezone="Europe/Berlin"))
     assert [row["period"] for row in result.rows] == ["2026-10-25T02:00:00+02:00", "2026-10-25T02:00:00+01:00"]
-    assert [time.astimezone(UTC) for time in result.to_arrow()["period"].to_pylist()] == [START, START + timedelta(hours=1)]
+    assert [time.astimezone(UTC) for time in result.to_arrow()["period"].to_pylist()] == [
+        START,
+        START + timedelta(hours=1),
+    ]
 
 
 def test_a_funnel_starts_from_the_first_time_ever(client: Client, dataset: str) -> None:

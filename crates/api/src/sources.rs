@@ -68,6 +68,9 @@ pub struct ObjectInput {
 pub struct ReadSettings {
     /// `(from, to)` column names. An empty `to` drops the column.
     pub renames: Vec<(String, String)>,
+    /// The columns of which the first that has a value is `user_id`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub user_id_columns: Vec<String>,
     /// The column names of a CSV file that has no header.
     pub header: Option<Vec<String>>,
     /// The type of every event.

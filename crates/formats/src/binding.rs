@@ -56,7 +56,9 @@ impl Binding {
                 |message| Error::from_input(&self.input, format!("column {:?}: {message}", shorten_text(column)));
             let target = if column.is_empty() { Ok(Target::Dropped) } else { self.find_target(column) };
             let target = target.map_err(|problem| fail(problem.to_string()))?;
-            if let Some(index) = targets.iter().position(|&other| other == target && target != Target::Dropped) {
+            if let Some(index) = targets.iter().position(|&other| other == target && target != Target::Dropped)
+                && self.names.rank_user_id_columns([&header[index], column]).is_none()
+            {
                 return Err(fail(format!("repeats column {:?}", header[index])));
             }
             targets.push(target);
@@ -166,14 +168,14 @@ impl Binding {
         let properties = &self.schema.properties;
         let known: Vec<_> = properties.iter().take(40).map(|property| &property.name).collect();
         let message = format!(
-            "unknown column; the dataset's properties are {known:?}; add it to the dataset, or map or drop it with --rename"
+            "unknown column; the dataset's properties are {known:?}; add it to the dataset with --add-columns, or map or drop it with --rename"
         );
         Err(Problem::Column(message.into()))
     }
 }
 
 /// Returns the index of the property that is called `spelling` or `name`, or else of the only one with a similar name.
-fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
+pub(crate) fn find_property(schema: &Schema, name: &str, spelling: &str) -> Option<usize> {
     let exact = [spelling, name, &name.replace('.', "_")].into_iter().find_map(|name| schema.find_property(name));
     exact.map(|(index, _)| index).or_else(|| {
         let mut similar =
@@ -187,6 +189,10 @@ pub(crate) fn check_header(input: &str, header: &[String], options: &ReadOptions
     if header.len() > MAX_COLUMN_COUNT {
         let message = format!("{} columns exceed the limit of {MAX_COLUMN_COUNT}", header.len());
         return Err(Error::TooLarge { input: input.to_owned(), message });
+    }
+    let is_absent = |name: &&String| !header.is_empty() && !header.iter().any(|column| is_same_name(column, name));
+    if let Some(name) = options.user_id_columns.iter().find(is_absent) {
+        return Err(Error::from_input(input, format!("no column {name:?}, which --user-id names")));
     }
     // A Parquet part without rows may have no columns either.
     describe_missing_columns(header, options)

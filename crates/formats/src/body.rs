@@ -26,6 +26,11 @@ pub fn read_body(bytes: Bytes, format: Format, schema: &Schema) -> Result<Body> 
     read_input(&open_body(bytes, Some(format), &ReadOptions::default())?, schema)
 }
 
+/// Returns the schema that the columns of a request body imply.
+pub fn infer_body_schema(bytes: Bytes, format: Format) -> Result<Schema> {
+    infer_schema(&[open_body(bytes, Some(format), &ReadOptions::default())?])
+}
+
 /// Like [`read_body`], for the rows of a table whose key column is `key`. Returns them with `schema`, or else with the
 /// inferred one. Without a `format`, the content decides.
 pub fn read_table_body(

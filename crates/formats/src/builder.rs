@@ -104,7 +104,9 @@ impl<'a> BatchBuilder<'a> {
             let result = match self.targets[column_index] {
                 Ok(Target::Reserved(reserved)) => match reserved_cells[reserved as usize].replace((column, cell)) {
                     None => Ok(()),
-                    Some(_) => Err(Problem::RepeatedColumn),
+                    Some(other) => self
+                        .choose_user_id([other, (column, cell)])
+                        .map(|chosen| reserved_cells[reserved as usize] = Some(chosen)),
                 },
                 Ok(Target::Property(index)) => self.convert_property(index, column, cell),
                 Ok(Target::Dropped) => Ok(()),
@@ -117,6 +119,25 @@ impl<'a> BatchBuilder<'a> {
         self.append_reserved_columns(header, &reserved_cells)?;
         self.append_properties();
         Ok(())
+    }
+
+    /// Returns which of two `cells` of one reserved column counts, each with the name of its column.
+    #[cold]
+    fn choose_user_id<'r>(&self, cells: [(&'r str, Cell<'r>); 2]) -> Result<(&'r str, Cell<'r>), Problem> {
+        let ranks =
+            self.binding.names.rank_user_id_columns(cells.map(|(column, _)| column)).ok_or(Problem::RepeatedColumn)?;
+        let [preferred, other] = if ranks.0 < ranks.1 { cells } else { [cells[1], cells[0]] };
+        let is_null = match preferred.1 {
+            Cell::Bare(text) | Cell::Quoted(text) => {
+                text.is_empty()
+                    || matches!(
+                        Cell::Bare(text).respell_key(Reserved::UserId, &self.binding.conventions),
+                        Err(Problem::NullKey)
+                    )
+            }
+            cell => matches!(cell.to_id(), Ok(None)),
+        };
+        Ok(if is_null { other } else { preferred })
     }
 
     pub(crate) fn finish(mut self) -> EventBatch {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow_schema::DataType;
-use userseq_model::{PropertyType, Schema};
+use userseq_model::{Property, PropertyType, Schema};
 
 use crate::arrow::{EVENT_ORDER_KEY, infer_property_type};
 use crate::binding::check_header;
@@ -73,6 +73,20 @@ pub fn infer_schema_with_notes(inputs: &[Input]) -> Result<(Schema, Vec<String>)
         }
     }
     Ok((schema, notes))
+}
+
+/// Adds to `schema` the properties of `inferred` that it lacks under every spelling of their names.
+pub fn add_new_properties(schema: &mut Schema, inferred: &[Property]) -> userseq_model::Result<()> {
+    let is_new = |Property { name, property_type }: &&Property| {
+        // An object that is null in every row is no property beside its members.
+        let is_object = *property_type == PropertyType::Unknown
+            && schema.properties.iter().any(|other| is_within(&other.name, name));
+        !is_object && crate::binding::find_property(schema, name, name).is_none()
+    };
+    let new_properties = Vec::from_iter(inferred.iter().filter(is_new));
+    new_properties
+        .into_iter()
+        .try_for_each(|property| schema.add_property(&property.name, property.property_type).map(drop))
 }
 
 /// A property of the future schema.

@@ -55,6 +55,7 @@ pub(crate) enum Role {
 #[derive(Clone, Debug)]
 pub(crate) struct ColumnNames {
     renames: Vec<(String, String)>,
+    user_id_columns: Vec<String>,
     /// The reserved columns that the header spells exactly. A similar name beside one of them is a property.
     exact_columns: Vec<Reserved>,
     /// Whether the header spells reserved columns like `User ID`; properties then become snake case too.
@@ -66,8 +67,15 @@ pub(crate) struct ColumnNames {
 
 impl ColumnNames {
     pub(crate) fn new(header: &[String], options: &ReadOptions) -> Self {
+        let rename_to_user_id = |column: &String| (column.clone(), Reserved::UserId.name().to_owned());
         let mut names = Self {
-            renames: options.renames.clone(),
+            renames: options
+                .user_id_columns
+                .iter()
+                .map(rename_to_user_id)
+                .chain(options.renames.iter().cloned())
+                .collect(),
+            user_id_columns: options.user_id_columns.clone(),
             exact_columns: Vec::new(),
             is_restyled: false,
             table_key: None,
@@ -101,6 +109,18 @@ impl ColumnNames {
             .then(|| Vec::from_iter(spelling.split('.').map(str::to_snake_case)).join("."));
         let name = restyled.filter(|name| !name.split('.').any(str::is_empty)).unwrap_or_else(|| spelling.to_owned());
         Role::Property { name, spelling: spelling.to_owned() }
+    }
+
+    /// Returns the index of `column` among the columns that `user_id` is taken from.
+    pub(crate) fn find_user_id_rank(&self, column: &str) -> Option<usize> {
+        let find =
+            |is_match: fn(&str, &str) -> bool| self.user_id_columns.iter().position(|name| is_match(name, column));
+        find(|name, column| name == column).or_else(|| find(is_same_name))
+    }
+
+    /// Returns the ranks of two `columns`, if `user_id` may be taken from either.
+    pub(crate) fn rank_user_id_columns(&self, [left, right]: [&str; 2]) -> Option<(usize, usize)> {
+        Some((self.find_user_id_rank(left)?, self.find_user_id_rank(right)?)).filter(|ranks| ranks.0 != ranks.1)
     }
 
     pub(crate) fn has_column(&self, header: &[String], reserved: Reserved) -> bool {

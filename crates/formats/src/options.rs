@@ -151,6 +151,8 @@ name_variants!(FloatLabels, "reading of float labels", Integer => "integer", Tex
 pub struct ReadOptions {
     /// `(from, to)` column names. An empty `to` drops the column.
     pub renames: Vec<(String, String)>,
+    /// If not empty: the columns of which the first that has a value in a row is its `user_id`.
+    pub user_id_columns: Vec<String>,
     /// The column names of a CSV file that has no header.
     pub header: Option<Vec<String>>,
     /// The type of every event of a file that has no `event_type` column.

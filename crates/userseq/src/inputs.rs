@@ -30,6 +30,9 @@ pub struct InputArguments {
     /// Read the column FROM as TO, or drop it if TO is empty (repeatable)
     #[arg(long = "rename", value_name = "FROM=TO", value_parser = parse_rename)]
     renames: Vec<(String, String)>,
+    /// Take user_id from the first of these columns that has a value. They are not read as properties
+    #[arg(long = "user-id", value_name = "A,B,...", value_delimiter = ',')]
+    user_id_columns: Vec<String>,
     /// The column names of files that have no header row
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     header: Option<Vec<String>>,
@@ -66,6 +69,7 @@ impl InputArguments {
     pub fn create_read_options(&self) -> Result<ReadOptions> {
         Ok(ReadOptions {
             renames: self.renames.clone(),
+            user_id_columns: self.user_id_columns.clone(),
             header: self.header.clone(),
             event_type: self.event_type.clone(),
             date_order: self.date_order,
@@ -90,6 +94,7 @@ impl InputArguments {
     pub fn describe_settings(&self) -> ReadSettings {
         ReadSettings {
             renames: self.renames.clone(),
+            user_id_columns: self.user_id_columns.clone(),
             header: self.header.clone(),
             event_type: self.event_type.clone(),
             date_order: self.date_order.map(|order| order.name().to_owned()),
@@ -125,6 +130,12 @@ pub fn infer_schema(inputs: &[Input]) -> Result<Schema> {
     let (schema, notes) = userseq_formats::infer_schema_with_notes(inputs)?;
     drop(spinner);
     notes.iter().for_each(|note| print_warning(note));
+    Ok(schema)
+}
+
+/// Returns `schema` with the columns of `inputs` that it lacks.
+pub fn extend_schema(mut schema: Schema, inputs: &[Input]) -> Result<Schema> {
+    userseq_formats::add_new_properties(&mut schema, &infer_schema(inputs)?.properties)?;
     Ok(schema)
 }
 

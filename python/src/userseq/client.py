@@ -139,11 +139,16 @@ class Client:
             warnings.warn(message, stacklevel=2)
         return Result(fields, response)
 
-    def ingest(self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None) -> Commit:
-        """Commit `frame` as one live batch, which never replaces an event that the dataset has."""
+    def ingest(
+        self, dataset: str, frame: DataFrame, *, idempotency_key: str | None = None, add_columns: bool = False
+    ) -> Commit:
+        """Commit `frame` as one live batch, which never replaces an event that the dataset has.
+
+        With `add_columns`, the columns that the dataset lacks become properties.
+        """
         body = _frames.encode_table(_frames.convert_to_table(frame))
         return self._record_commit(
-            dataset, self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, idempotency_key)
+            dataset, self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, add_columns, idempotency_key)
         )
 
     def load(
@@ -154,6 +159,8 @@ class Client:
         idempotency_key: str | None = None,
         on_conflict: Literal["fail", "keep-first"] = "fail",
         replace_range: tuple[Instant, Instant] | None = None,
+        add_columns: bool = False,
+        event_order: Sequence[str] | None = None,
     ) -> Commit:
         """Commit `frame` as one atomic bulk load, which replaces earlier copies of its events.
 
@@ -161,12 +168,18 @@ class Client:
         if over 1% of an event type's rows have the identity of an earlier row but other values, unless `on_conflict`
         is `"keep-first"`.
 
+        With `add_columns`, the columns whose exact names an existing dataset lacks become properties. `event_order` is
+        as for `put_dataset`.
+
         With `replace_range`, a start and an excluded end, the commit also deletes the events that the dataset has in
         that range, and every row must lie in it. Dates and times without a zone are in UTC.
         """
         table = _frames.convert_to_table(frame)
         fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
-        request: dict[str, Any] = {"dataset": self._define_missing_dataset(dataset, table), "fingerprint": fingerprint}
+        definition = self._define_additions(dataset, table, add_columns)
+        if event_order is not None:
+            definition["event_order"] = event_order
+        request: dict[str, Any] = {"dataset": definition or None, "fingerprint": fingerprint}
         if replace_range is not None:
             request["replace"] = {"from": replace_range[0], "to": replace_range[1]}
         return self._run_load(dataset, request, table, idempotency_key, on_conflict)
@@ -254,11 +267,15 @@ class Client:
         query_string = urlencode({name: value for name, value in parameters.items() if value is not None})
         return self._download_table(f"{_get_path(dataset, 'export')}?{query_string}")
 
-    def create_producer(self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2) -> Producer:
+    def create_producer(
+        self, dataset: str, *, batch_size: int = 1000, linger_seconds: float = 0.2, add_columns: bool = False
+    ) -> Producer:
         """Return a producer that commits a batch at `batch_size` events, or `linger_seconds` after its first."""
         self.get_dataset(dataset)
         return Producer(
-            lambda body: self._send_batch(dataset, body, "application/x-ndjson")["sequence"], batch_size, linger_seconds
+            lambda body: self._send_batch(dataset, body, "application/x-ndjson", add_columns)["sequence"],
+            batch_size,
+            linger_seconds,
         )
 
     def erase_users(self, dataset: str, user_ids: Iterable[str | int]) -> int:
@@ -323,14 +340,17 @@ class Client:
         )
         return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
-    def _define_missing_dataset(self, dataset: str, table: pa.Table) -> dict[str, Any] | None:
+    def _define_additions(self, dataset: str, table: pa.Table, add_columns: bool) -> dict[str, Any]:
         try:
-            self.get_dataset(dataset)
+            known_properties = self.get_dataset(dataset).properties
         except RequestError as error:
             if error.code != "not_found":
                 raise
             return {"properties": _frames.infer_properties(table)}
-        return None
+        if not add_columns:
+            return {}
+        properties = _frames.infer_properties(table).items()
+        return {"properties": {name: type_name for name, type_name in properties if name not in known_properties}}
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:
         attempt, slices = secrets.randbits(63), list(_frames.split_table(table))
@@ -345,9 +365,12 @@ class Client:
         part = {"attempt": attempt, "slice_count": len(slices), "event_count": table.num_rows}
         self._request("PUT", part_path, encode_json(part).encode())
 
-    def _send_batch(self, dataset: str, body: bytes, content_type: str, key: str | None = None) -> dict[str, Any]:
+    def _send_batch(
+        self, dataset: str, body: bytes, content_type: str, add_columns: bool, key: str | None = None
+    ) -> dict[str, Any]:
         headers = {"Content-Type": content_type, **_build_key_header(key)}
-        return self._request("POST", f"{_get_path(dataset)}/events", body, headers=headers)
+        path = _get_path(dataset, "events") + ("?add_columns=true" if add_columns else "")
+        return self._request("POST", path, body, headers=headers)
 
     def _record_commit(self, dataset: str, body: Mapping[str, Any]) -> Commit:
         self._written_sequences[dataset] = max(body["sequence"], self._written_sequences.get(dataset, 0))

@@ -138,8 +138,12 @@ def _list_names(query: Mapping[str, Any], field_name: str) -> list[str]:
 
 
 def _get_measure_types(query: Mapping[str, Any]) -> dict[str, pa.DataType]:
-    types = {"count": pa.int64(), "sum": DECIMAL_TYPE} | dict.fromkeys(("mean", "user_mean", "user_variance"), pa.float64())
-    return {f"{key}_of_{name}": column_type for name in _list_names(query, "measures") for key, column_type in types.items()}
+    types = {"count": pa.int64(), "sum": DECIMAL_TYPE} | dict.fromkeys(
+        ("mean", "user_mean", "user_variance"), pa.float64()
+    )
+    return {
+        f"{key}_of_{name}": column_type for name in _list_names(query, "measures") for key, column_type in types.items()
+    }
 
 
 def _flatten_measures(query: Mapping[str, Any], row: dict[str, Any]) -> dict[str, Any]:

@@ -38,7 +38,7 @@ pub(crate) fn convert_record_batch(
         row_count: batch.num_rows(),
         respellings: RefCell::default(),
     };
-    if binding.is_table() {
+    if binding.is_table() || binding.conventions.options.user_id_columns.len() > 1 {
         return converter.convert_by_row(first_row);
     }
     converter.convert_by_column().or_else(|_| converter.convert_by_row(first_row))

@@ -8,25 +8,35 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
+use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
 use userseq_catalog::Dataset;
 use userseq_cluster::{BatchKey, CommitReceipt};
-use userseq_formats::{Format, read_body, read_table_body};
-use userseq_model::{Error, EventBatch, OccurrenceCounter, Result, count_conflicts};
+use userseq_formats::{Format, add_new_properties, infer_body_schema, read_body, read_table_body};
+use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, Result, count_conflicts};
 use userseq_runtime::JobPriority;
+use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
 use super::error::ApiResult;
-use super::extract::IdempotencyKey;
+use super::extract::{IdempotencyKey, QueryString};
 use super::offsets::parse_offsets_header;
 use super::{Api, ApiState};
 use crate::security::Role;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EventParameters {
+    /// Adds the columns that the dataset lacks to it, with their inferred types.
+    #[serde(default)]
+    add_columns: bool,
+}
 
 /// Commits one live batch of CSV, NDJSON, Arrow or Parquet atomically.
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/events",
-    params(("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
+    params(EventParameters, ("Idempotency-Key" = Option<String>, Header), ("Userseq-Offsets" = Option<String>, Header)),
     request_body(content(
         ("application/x-ndjson"),
         ("text/csv"),
@@ -39,6 +49,7 @@ pub(super) async fn commit_events(
     State(api): ApiState,
     access: DatasetAccess,
     IdempotencyKey(key): IdempotencyKey,
+    QueryString(EventParameters { add_columns }): QueryString<EventParameters>,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<ReadReport<Commit>>> {
@@ -49,12 +60,33 @@ pub(super) async fn commit_events(
     let ticket = api.node.issue_ingest_ticket()?;
     let inspect =
         move |batches: &[EventBatch]| (count_conflicts(batches), key.map(|text| BatchKey::new(&text, batches)));
-    let (batches, (conflict_count, key)) = parse_events(&api, &dataset, format, bytes, inspect).await?;
+    let (batches, (conflict_count, key)) =
+        match parse_events(&api, &dataset, format, bytes.clone(), inspect.clone()).await {
+            Err(error) if add_columns && error.code == ErrorCode::InvalidRequest => {
+                let dataset = add_new_columns(&api, &dataset.name, format, bytes.clone()).await?;
+                parse_events(&api, &dataset, format, bytes, inspect).await?
+            }
+            outcome => outcome?,
+        };
     let rounded_value_count = EventBatch::count_rounded_values(&batches);
     let CommitReceipt { sequence, event_count } =
         api.node.ingest_with_offsets(ticket, &dataset.name, batches, key, offsets).await?;
     api.metrics.record_live_events(event_count);
     Ok(Json(ReadReport { outcome: Commit { sequence: sequence.0, event_count, conflict_count }, rounded_value_count }))
+}
+
+/// Adds the columns of `bytes` that the dataset `name` lacks, unless a row is invalid even with them.
+async fn add_new_columns(api: &Api, name: &str, format: Format, bytes: Bytes) -> Result<Arc<Dataset>> {
+    let mut schema = api.node.get_dataset(name).await?.schema.clone();
+    let slot = Arc::clone(&api.parser_slots).acquire_owned().await;
+    let list_new_properties = move || -> Result<_> {
+        let (_slot, old_count) = (slot, schema.properties.len());
+        add_new_properties(&mut schema, &infer_body_schema(bytes.clone(), format)?.properties)?;
+        read_body(bytes, format, &schema)?;
+        Ok(schema.properties.split_off(old_count))
+    };
+    let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
+    api.node.put_dataset(name, properties, None).await
 }
 
 pub(super) fn get_content_type(headers: &HeaderMap) -> &str {

@@ -121,6 +121,7 @@ fn parse_settings(settings: ReadSettings) -> Result<ReadOptions, String> {
         decimal_separator: settings.decimal_separator.as_deref().map(str::parse).transpose()?,
         timezone: settings.timezone.as_deref().map(TimeZone::get).transpose().map_err(|error| error.to_string())?,
         quoting: settings.quoting.as_deref().map(str::parse).transpose()?,
+        user_id_columns: settings.user_id_columns.clone(),
         float_labels: settings.float_labels.as_deref().map(str::parse).transpose()?,
         ..ReadOptions::default()
     })

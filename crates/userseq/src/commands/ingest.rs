@@ -7,19 +7,19 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::{iter, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use indicatif::ProgressBar;
 use serde::Serialize;
 use userseq_client::Client;
-use userseq_client::wire::ReadReport;
+use userseq_client::wire::{DatasetDefinition, ReadReport};
 use userseq_formats::{BatchGroup, Format, ReadOptions, Units, encode_live_body, open_inputs, read_stream};
 use userseq_loader::check_reload;
 use userseq_model::{EventBatch, OccurrenceCounter, Schema};
 
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
-use crate::inputs::{InputArguments, count_cores, parse_inputs, start_input_bar};
+use crate::inputs::{InputArguments, count_cores, extend_schema, parse_inputs, start_input_bar};
 use crate::output::print_json;
 use crate::progress::start_spinner;
 use crate::render::format_count;
@@ -36,6 +36,9 @@ pub struct IngestArguments {
     /// The events. A file or directory is validated before any of it is sent; standard input is sent as it arrives
     #[arg(default_value = "-")]
     file: PathBuf,
+    /// Add the columns of the file that the dataset lacks to it
+    #[arg(long)]
+    add_columns: bool,
     #[command(flatten)]
     input: InputArguments,
 }
@@ -55,11 +58,18 @@ struct Summary {
 impl IngestArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
-        let schema = find_schema(&client, &self.dataset).await?.with_context(|| {
+        let mut schema = find_schema(&client, &self.dataset).await?.with_context(|| {
             format!("dataset {:?} does not exist; `userseq load` or `userseq dataset put` creates it", self.dataset)
         })?;
         let options = self.input.create_read_options()?;
+        if self.add_columns {
+            ensure!(self.file != Path::new("-"), "--add-columns requires a file or a directory");
+            schema = extend_schema(schema, &open_inputs(std::slice::from_ref(&self.file), &options)?)?;
+        }
         let (files, progress) = open_files(&self.file, &options, &schema)?;
+        if self.add_columns {
+            client.put_dataset(&self.dataset, &DatasetDefinition::from_schema(&schema)).await?;
+        }
         let batches = start_reader(files, progress.clone());
         let mut summary = Summary::default();
         let outcome = send_batches(&client, &self.dataset, batches, &mut summary, &progress).await;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use userseq_client::Client;
 use userseq_client::wire::{DatasetDefinition, LoadCommit, LoadRequest, ReadReport};
-use userseq_formats::{ReadOptions, check_inputs, open_inputs};
+use userseq_formats::{Input, ReadOptions, check_inputs, open_inputs};
 use userseq_loader::Loader;
 use userseq_model::{EventSelection, Schema, Timestamp};
 
@@ -14,7 +14,7 @@ use super::load_objects::{ObjectLoad, find_object_urls};
 use super::replacement::ReplacementArguments;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
 use crate::fingerprint::fingerprint_inputs;
-use crate::inputs::{InputArguments, infer_schema};
+use crate::inputs::{InputArguments, extend_schema, infer_schema};
 use crate::output::{OutputFormat, print_json, print_text};
 use crate::progress::start_spinner;
 use crate::render::escape_text;
@@ -37,6 +37,12 @@ pub struct LoadArguments {
     /// and the events that --replace-from would delete are counted
     #[arg(long)]
     dry_run: bool,
+    /// Add the columns that an existing dataset lacks to it
+    #[arg(long)]
+    add_columns: bool,
+    /// The event types that come first among events with one timestamp, if the load creates the dataset
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    event_order: Option<Vec<String>>,
     #[command(flatten)]
     conflicts: ConflictArguments,
     #[command(flatten)]
@@ -65,6 +71,8 @@ impl LoadArguments {
                     on_conflict: self.conflicts.on_conflict,
                     objects_per_node: self.source.threads.map(usize::from),
                     replace: replaced_range.as_ref().map(Into::into),
+                    adds_columns: self.add_columns,
+                    event_order: self.event_order.clone(),
                 };
                 load.run(&client, arguments).await?
             }
@@ -72,6 +80,17 @@ impl LoadArguments {
         };
         wait_until_visible(&client, commit.outcome.sequence).await;
         print_json(&commit)
+    }
+
+    /// Returns the schema that the dataset has after the load.
+    fn choose_schema(&self, existing_schema: Option<Schema>, inputs: &[Input]) -> Result<Schema> {
+        let mut schema = match existing_schema {
+            Some(schema) if self.add_columns => extend_schema(schema, inputs)?,
+            Some(schema) => schema,
+            None => infer_schema(inputs)?,
+        };
+        schema.event_order = self.event_order.clone().unwrap_or(schema.event_order);
+        Ok(schema)
     }
 
     async fn load_files(
@@ -83,11 +102,14 @@ impl LoadArguments {
         let options = ReadOptions { replaced_range, ..self.input.create_read_options()? };
         let inputs = open_inputs(&self.source.files, &options)?;
         let existing_schema = find_schema(client, &self.dataset).await?;
-        let schema = existing_schema.clone().map_or_else(|| infer_schema(&inputs), Ok)?;
+        let schema = self.choose_schema(existing_schema.clone(), &inputs)?;
         let fingerprint = self.idempotency_key.as_ref().map(|_| fingerprint_inputs(&inputs, &self.input));
         let fingerprint = fingerprint.transpose()?;
         let part = self.source.read_part(inputs, &schema).await?;
-        let dataset = existing_schema.is_none().then(|| DatasetDefinition::from_schema(&schema));
+        let definition = DatasetDefinition::from_schema(&schema);
+        let definition =
+            DatasetDefinition { event_order: self.event_order.clone().or(definition.event_order), ..definition };
+        let dataset = (existing_schema.as_ref() != Some(&schema)).then_some(definition);
         let request = LoadRequest { dataset, fingerprint, replace, table: None };
         let load = client.begin_load_with(&self.dataset, self.idempotency_key.as_deref(), &request).await?;
         if let Some(commit) = load.committed {
@@ -106,6 +128,7 @@ impl LoadArguments {
             Ok(_) => find_schema(&arguments.create_reader()?, &self.dataset).await?,
             Err(_) => None,
         };
+        let schema = schema.map(|schema| self.choose_schema(Some(schema), &inputs)).transpose()?;
         let spinner = start_spinner("Checking");
         let mut report = check_inputs(&inputs, schema.as_ref(), self.conflicts.on_conflict)?;
         if let Some(range) = replaced_range {

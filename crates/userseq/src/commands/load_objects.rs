@@ -39,6 +39,8 @@ pub struct ObjectLoad<'a> {
     pub on_conflict: ConflictPolicy,
     pub objects_per_node: Option<usize>,
     pub replace: Option<TimeRange>,
+    pub adds_columns: bool,
+    pub event_order: Option<Vec<String>>,
 }
 
 impl ObjectLoad<'_> {
@@ -48,10 +50,19 @@ impl ObjectLoad<'_> {
             let objects = client.list_objects(self.dataset, url).await?;
             inputs.extend(objects.into_iter().map(|object| ObjectInput { object, settings: self.settings.clone() }));
         }
-        let definition = match find_schema(client, self.dataset).await? {
+        let mut definition = match find_schema(client, self.dataset).await? {
+            Some(mut schema) if self.adds_columns => {
+                let inferred = self.infer_definition(client, &inputs, arguments).await?.properties.into_iter();
+                let inferred = Vec::from_iter(
+                    inferred.map(|(name, property_type)| userseq_model::Property { name, property_type }),
+                );
+                userseq_formats::add_new_properties(&mut schema, &inferred)?;
+                DatasetDefinition::from_schema(&schema)
+            }
             Some(schema) => DatasetDefinition::from_schema(&schema),
             None => self.infer_definition(client, &inputs, arguments).await?,
         };
+        definition.event_order = self.event_order.clone().or(definition.event_order);
         // The fingerprint discards the parts of an earlier run if its listing, which numbered them, was another.
         let fingerprint = Some(fingerprint_value(&inputs)?);
         let request =
