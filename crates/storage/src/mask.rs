@@ -1,7 +1,7 @@
 //! Bitmaps of the rows of a run that a snapshot must not see.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,9 +11,36 @@ use crate::{PADDING_BYTES, PackedColumn, Result, Run, Section};
 /// The hidden rows of one run.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct Mask {
-    /// One padded bitmap for each (block index, type code) that has a hidden row.
-    sections: BTreeMap<(usize, u32), Vec<u8>>,
+    /// One for each (block index, type code) that has a hidden row.
+    sections: BTreeMap<(usize, u32), SectionMask>,
     hidden_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+struct SectionMask {
+    /// Padded.
+    bitmap: Vec<u8>,
+    /// The latest timestamp of a hidden row, once a scan has asked for it.
+    #[serde(skip)]
+    last_time: OnceLock<Option<i64>>,
+}
+
+impl SectionMask {
+    /// Returns the bitmap, which has `byte_count` bytes if it is new.
+    fn edit_bitmap(&mut self, byte_count: usize) -> &mut [u8] {
+        self.last_time.take();
+        self.bitmap.resize(byte_count.max(self.bitmap.len()), 0);
+        &mut self.bitmap
+    }
+
+    fn find_last_time(&self, timestamps: PackedColumn) -> Option<i64> {
+        let list_rows = |(index, &byte): (usize, &u8)| {
+            let remainders = std::iter::successors(Some(byte), |bits| Some(bits & bits.wrapping_sub(1)));
+            remainders.take_while(|bits| *bits != 0).map(move |bits| 8 * index + bits.trailing_zeros() as usize)
+        };
+        let rows = || self.bitmap.iter().enumerate().flat_map(list_rows).take_while(|row| *row < timestamps.len());
+        *self.last_time.get_or_init(|| rows().map(|row| timestamps.get(row)).max())
+    }
 }
 
 fn count_bitmap_bytes(row_count: usize) -> usize {
@@ -31,8 +58,8 @@ impl Mask {
         if rows.peek().is_none() {
             return;
         }
-        let entry = self.sections.entry((block_index, section.type_code()));
-        let bitmap = entry.or_insert_with(|| vec![0; count_bitmap_bytes(section.row_count())]);
+        let mask = self.sections.entry((block_index, section.type_code())).or_default();
+        let bitmap = mask.edit_bitmap(count_bitmap_bytes(section.row_count()));
         for row in rows {
             self.hidden_count += usize::from(bitmap[row / 8] >> (row % 8) & 1 == 0);
             bitmap[row / 8] |= 1 << (row % 8);
@@ -54,8 +81,8 @@ impl Mask {
 
     /// Returns the number of hidden rows that `other`, a mask of the same run, does not hide.
     pub fn count_rows_not_in(&self, other: Option<&Self>) -> usize {
-        let count_section = |(key, bitmap): (_, &Vec<u8>)| {
-            let pairs = bitmap.iter().zip(other?.sections.get(key)?);
+        let count_section = |(key, mask): (_, &SectionMask)| {
+            let pairs = mask.bitmap.iter().zip(&other?.sections.get(key)?.bitmap);
             Some(pairs.map(|(byte, other_byte)| (byte & other_byte).count_ones() as usize).sum::<usize>())
         };
         self.hidden_count - self.sections.iter().filter_map(count_section).sum::<usize>()
@@ -63,8 +90,8 @@ impl Mask {
 
     /// Also hides the rows that `other`, a mask of the same run, hides.
     pub fn extend(&mut self, other: &Self) {
-        for (key, other_bitmap) in &other.sections {
-            let bitmap = self.sections.entry(*key).or_insert_with(|| vec![0; other_bitmap.len()]);
+        for (key, SectionMask { bitmap: other_bitmap, .. }) in &other.sections {
+            let bitmap = self.sections.entry(*key).or_default().edit_bitmap(other_bitmap.len());
             for (byte, other_byte) in bitmap.iter_mut().zip(other_bitmap) {
                 self.hidden_count += (other_byte & !*byte).count_ones() as usize;
                 *byte |= other_byte;
@@ -75,14 +102,20 @@ impl Mask {
     /// Returns a column in which 1 marks a hidden row of a section of `run`, if it has any.
     #[inline]
     pub fn find_bitmap(&self, run: &Run, block_index: usize, type_code: u32) -> Option<PackedColumn<'_>> {
-        let bitmap = self.sections.get(&(block_index, type_code))?;
+        let bitmap = &self.sections.get(&(block_index, type_code))?.bitmap;
         let len = run.count_section_rows(block_index, type_code)?;
         Some(PackedColumn::new(bitmap, Packing { len, base: 0, scale: 1, width: 1 }))
     }
 
+    /// Returns the latest timestamp among the hidden rows of `section`, which is in the block `block_index`.
+    pub fn find_last_time(&self, block_index: usize, section: Section) -> Result<Option<i64>> {
+        let Some(mask) = self.sections.get(&(block_index, section.type_code())) else { return Ok(None) };
+        Ok(mask.find_last_time(section.timestamps()?))
+    }
+
     /// Returns whether every bitmap has the size of a section of `run`.
     pub fn matches_run(&self, run: &Run) -> bool {
-        self.sections.iter().all(|(&(block_index, type_code), bitmap)| {
+        self.sections.iter().all(|(&(block_index, type_code), SectionMask { bitmap, .. })| {
             run.count_section_rows(block_index, type_code).map(count_bitmap_bytes) == Some(bitmap.len())
         })
     }

@@ -6,7 +6,7 @@ use userseq_model::{EventBatch, HashRange, Schema, Sequence};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
-use crate::{DerivedProperty, MergeInput, PackedColumn, Result, Run, Slice, StoreOptions};
+use crate::{DerivedProperty, MergeInput, PackedColumn, Result, Run, Section, Slice, StoreOptions};
 
 /// A run, its rows that are hidden in one snapshot, and the hash range for which it is valid.
 #[derive(Clone, Debug)]
@@ -33,6 +33,19 @@ impl RunView {
     #[inline]
     pub fn hidden_rows(&self, block_index: usize, type_code: u32) -> Option<PackedColumn<'_>> {
         self.mask.as_ref()?.find_bitmap(&self.run, block_index, type_code)
+    }
+
+    /// Like [`Self::hidden_rows`], but also `None` if all hidden rows precede `min_time`, as they usually do after an expiry.
+    pub fn find_hidden_rows_from(
+        &self,
+        block_index: usize,
+        section: Section,
+        min_time: i64,
+    ) -> Result<Option<PackedColumn<'_>>> {
+        let Some(mask) = &self.mask else { return Ok(None) };
+        let is_relevant =
+            min_time <= section.time_range().0 || mask.find_last_time(block_index, section)? >= Some(min_time);
+        Ok(self.hidden_rows(block_index, section.type_code()).filter(|_| is_relevant))
     }
 
     fn count_events(&self, range: HashRange) -> Result<u64> {

@@ -80,3 +80,19 @@ fn a_prepared_expiry_reads_no_file_at_its_commit_and_covers_later_events() -> Re
     }
     Ok(())
 }
+
+#[test]
+fn expired_rows_concern_only_scans_that_start_before_the_cutoff() -> Result<()> {
+    let (store, _) = open_store()?;
+    store.apply_load(Sequence(1), store.prepare_load(&create_schema(1), &[create_slice(10)])?)?;
+    for (sequence, cutoff) in [(Sequence(2), 13), (Sequence(3), 15)] {
+        store.apply_deletion(sequence, &Arc::new(DeletionFilter::Before(cutoff)))?;
+        let snapshot = store.snapshot(sequence)?;
+        let (view, reader) = (&snapshot.runs()[0], snapshot.runs()[0].run().open_reader());
+        let section = reader.read_block(0)?.sections().next().unwrap();
+        for (min_time, is_masked) in [(0, true), (cutoff - 1, true), (cutoff, false)] {
+            assert_eq!(view.find_hidden_rows_from(0, section, min_time)?.is_some(), is_masked);
+        }
+    }
+    Ok(())
+}

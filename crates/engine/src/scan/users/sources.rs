@@ -73,9 +73,10 @@ impl<'a> UnitSources<'a> {
                     control,
                 };
                 let context = SectionContext { plan, input, section_id, error };
-                let hidden_rows = run.view.hidden_rows(address.block_index, section.type_code());
                 for (selection, bound_sources) in plan.selections.iter().zip(&mut sources.selections) {
                     let Some((entries, has_matches, source)) = context.bind_source(selection)? else { continue };
+                    let hidden_rows =
+                        run.view.find_hidden_rows_from(address.block_index, section, selection.times.start)?;
                     let (source, unmasked) = match hidden_rows {
                         Some(hidden_rows) => (source.without_rows(hidden_rows), Some((hidden_rows, source))),
                         None => (source, None),
