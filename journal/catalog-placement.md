@@ -31,6 +31,8 @@ Records that delete data are conditional on the boot ids behind the reports. Lis
 one counter that grows with every change of any member.
 
 ## Voters during moves
+[Another entry](work-stealing.md#roles) has their positions on the ring.
+
 The voters were chosen from the groups, which are goals. The promise concerns replicas, which follow later.
 
 | option | outcome |

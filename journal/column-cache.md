@@ -20,7 +20,7 @@ unit, so `Block`, `Section` and `PackedColumn` stayed as they were. A slot refer
 knowledge of readers. Rejected on paper: a thread-local scope of pins, which is unsound if a view escapes; and an anonymous
 mapping per run, whose sparse columns would waste huge pages.
 
-**Eviction** is random with a second chance. A loop over 1.1 times the capacity misses under 40% of the time, and LRU always.
+**Eviction** was first random with a second chance; [see below](#when-the-cache-is-full).
 Merges, scrubs and exports insert nothing. They keep the previous chunk's reader alive instead, so a dictionary is read once.
 
 **The page cache** is left to the kernel unless the limit is explicit. Its copy is clean and used once, so it is reclaimed first,
@@ -59,3 +59,34 @@ is the heap and the page cache together.
 **The limit is missed at this size**, with the cache at its floor, so the excess is the rest of the heap. Turning off huge pages saved
 only 20 MB. Scans from disk are far from the disk's rate: each column is one synchronous read, and nothing reads ahead. Neither was
 measured at the 1 GB of the earlier design.
+
+## When the cache is full
+
+On 4 GB machines the used columns of a node's three replicas take 2.2 GB, and the cache had 1.8 to 2.6. A night's swap made each of 60
+nodes read 20 GB to write 4.
+
+**Eviction.** Each eviction takes the worst of 16 random entries: first the stale ones, by their distance from the node's share; then
+the newest of those used once; then the oldest of the rest. An entry is stale once readers have used four capacities since. A loop over
+1.1 times the capacity misses 17% (the optimum is 9%, the test of the second chance allowed 36%), and one over twice the capacity under
+65% (optimum 50%, LRU all). The cost is that a new loop of half the capacity needs eight passes to replace an old one. Counts that
+halve periodically were rejected on paper: any period near the length of a loop turns them into LRU.
+
+**Warm-up.** Passes cache the used columns outward from the share, and may evict only what is more distant. The first version stopped
+whenever the cache was full, so it never repaired a gap near the share. A merge's output was first cached like any new entry, and so
+evicted itself; it now outranks the columns that it replaces. The ids of the used columns are stored. With queries at 2/s from four
+seconds after a restart of 60 machines, the slowest took 3.1 s in the first four seconds, 1.5 s in the next four, and then 0.8 s. Without
+that file it was 15.5 s.
+
+**The governor chased its tail.** The capacity was the cache's size plus the free memory. But the allocator returns little of what
+random evictions free: one trace shows the cache falling from 2,474 to 1,984 MB for 85 MB less resident memory, after which the warm-up
+read it all again. Filling only the lowest capacity of the last minute did not stop that. A dead band of a sixteenth of the limit did,
+and the capacity now stays at 2.6 to 2.7 GB with no reads. An arena for the columns would also save the allocator's rounding, about
+12%; it was not built.
+
+**Reading ahead.** After two misses in nearby blocks, a reader advises the kernel of its own columns in the next four. A restarted node
+caches 2.0 GB in 7 s, which is no faster than scans read before, because it is bound by its one core: of the process's CPU, a third
+clears fresh pages and most of the rest is the page cache. `dd` with direct I/O reads 2 to 3 GB/s there in requests of 1 MB, and 750 MB/s
+in those of 64 KB. Direct I/O might halve the CPU, but would need its own threads to overlap with a scan. Not built.
+
+**Masks.** With the thrashing gone, a night at 5.5 queries/s still failed 140 of 2,888, from the moment of the expiry. Its mask covers every
+section, and made the mix about 30% more costly on one node. A scan now ignores a mask whose rows all precede its time range.

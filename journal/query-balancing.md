@@ -8,7 +8,8 @@ the priority of scans, so every query waited for whichever machine was worst at 
 of two, equal shares give 8/s, and one machine at a third of its speed 3 to 4/s.
 
 ## The model
-`experiments/queueing` has 300 machines with speeds uniform in 2/3 to 4/3, each of which drops to 30% for a second at a
+[A later entry](work-stealing.md) replaces the takeovers and the lateness penalty of this one, and its model; the first is in commit
+`09866e7`. It has 300 machines with speeds uniform in 2/3 to 4/3, each of which drops to 30% for a second at a
 time, 3% of the time. Speeds are known within 5%. *Degraded* adds 3 dead machines and 15 at a third. It has no merges,
 network or cache, so it ranks designs and predicts nothing. Seconds, 1,000 queries, one seed; a dash is a query over 10 s.
 
