@@ -44,7 +44,7 @@ pub(crate) use grouping::slots::{SlotBuffers, Slots};
 pub(crate) use plan::{Plan, Reads, Selection};
 pub(crate) use search::cursor::{Cursor, NEVER};
 pub(crate) use search::cursors::{Cursors, Probe};
-pub(crate) use search::ranks::rank_times;
+pub(crate) use search::ranks::{SEARCH_LANES, rank_times};
 pub(crate) use search::seeker::{Seek, seek_all, seek_near_ends};
 pub(crate) use search::work_list::WorkList;
 pub(crate) use users::User;

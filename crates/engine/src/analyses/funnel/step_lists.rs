@@ -1,14 +1,22 @@
 //! Decodes the events of each step of a sequential funnel, once for all steps that have the same matcher.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use userseq_model::Timestamp;
 use userseq_model::query::{Attempts, Funnel, Matcher};
 
 use super::super::lists::{Columns, EventList, ListReader};
 use super::Steps;
 use super::held_starts::find_held_starts;
 use super::steps::list_selections;
-use crate::scan::{EventRef, Grouper, NEVER, Plan, User};
+use crate::scan::{EventRef, Grouper, NEVER, Plan, Series, User};
+
+/// Returns times that hold all rows of `series`, if it has any.
+fn find_span(series: Series) -> Option<Range<Timestamp>> {
+    let spans = series.pieces.iter().map(|piece| piece.first_time..piece.last_time + 1);
+    spans.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+}
 
 #[derive(Clone)]
 pub(super) struct StepLists {
@@ -78,7 +86,14 @@ impl StepLists {
             self.reader.key_grouper.align_codes(steps.get_series(user, steps.held.start), |_, _| {});
         }
         let mut times = steps.start_times.clone();
-        times.end += if self.list_indexes[1..].contains(&0) { steps.window } else { 0 };
+        if self.list_indexes[1..].contains(&0) {
+            times.end += steps.window;
+        } else if steps.breakdown_step > 0 {
+            let Some(grouped_times) = find_span(steps.get_series(user, steps.breakdown_step)) else {
+                return self.max_depth = 0;
+            };
+            times = times.start.max(grouped_times.start - steps.window)..times.end.min(grouped_times.end);
+        }
         for step in 0..steps.count {
             self.max_depth = step;
             if self.list_indexes[step] < step {

@@ -7,8 +7,8 @@ use fearless_simd::{Level, dispatch, i64x8, mask64x8};
 use userseq_model::Timestamp;
 
 use super::{Column, EventList, PADDING};
-use crate::scan::rank_times;
 use crate::scan::simd::vectorize;
+use crate::scan::{SEARCH_LANES, rank_times};
 
 const LANE_COUNT: usize = 8;
 /// If one list is this many times longer than the other, binary searches cost less than a merge.
@@ -22,7 +22,9 @@ impl EventList {
         }
         let ranks = ranks.reset(count);
         if count * MAX_MERGED_RATIO <= self.len() {
-            return rank_times(&self.times, &targets.times[..count], |time| time + offset, ranks);
+            // Searches of the padding are free, and complete the last group that advances together.
+            let targets = &targets.times.get_padded()[..count.next_multiple_of(SEARCH_LANES)];
+            return rank_times(&self.times, targets, |time| time + offset, ranks);
         }
         let (times, targets) = (self.times.get_padded(), targets.times.get_padded());
         // A block of targets is compared with a block of times, and the one that ends earlier is replaced.

@@ -29,7 +29,6 @@ impl Default for Columns<'_> {
 #[derive(Clone)]
 pub(crate) struct ListReader {
     pub key_grouper: Grouper,
-    timestamps: ChunkBuffer<Timestamp>,
     rows: ChunkBuffer<u32>,
     runs: Runs,
     /// The indexes of the pieces of a series, by event type.
@@ -38,8 +37,8 @@ pub(crate) struct ListReader {
 
 impl ListReader {
     pub fn new(plan: &Arc<Plan>) -> Self {
-        let (timestamps, rows, runs, piece_order) = Default::default();
-        Self { key_grouper: Grouper::for_key(plan, size_of::<u32>()), timestamps, rows, runs, piece_order }
+        let (rows, runs, piece_order) = Default::default();
+        Self { key_grouper: Grouper::for_key(plan, size_of::<u32>()), rows, runs, piece_order }
     }
 
     /// Sets `list` to the events of `series` in `times`. Those that share a timestamp are in no particular order.
@@ -80,7 +79,7 @@ impl ListReader {
         let grouped_end = piece.seek(columns.grouped_until).max(rows.start).min(rows.end);
         for (rows, is_grouped) in [(rows.start..grouped_end, true), (grouped_end..rows.end, false)] {
             piece.for_each_chunk(rows, |chunk| {
-                list.times.extend_from_slice(chunk.read_timestamps(&mut self.timestamps));
+                chunk.decode_column(&chunk.source.timestamps, list.times.append(chunk.len()));
                 if columns.has_ids {
                     let first_id = EventRef { source: chunk.source, row: 0, time: 0 }.id() as i64;
                     let pairs = list.ids.append(chunk.len()).iter_mut().zip(chunk.read_rows(0, &mut self.rows));

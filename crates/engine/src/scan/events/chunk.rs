@@ -171,19 +171,25 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         if self.listed_rows.is_empty() {
             simd::unpack_raw_values(column, self.rows.clone(), self.mask, &mut buffer.0.0);
         } else {
-            self.gather_values(buffer, |row| column.get_raw(row) as i64);
+            self.gather_values(&mut buffer.0.0, |row| column.get_raw(row) as i64);
         }
         RawTimes::new(buffer.get_slice(self), column)
     }
 
     #[inline]
     pub fn read_column<'b>(&self, column: &PackedColumn, buffer: &'b mut ChunkBuffer<i64>) -> &'b mut [i64] {
-        if self.is_dense() {
-            simd::unpack_numbers(column, self.rows.clone(), self.mask, &mut buffer.0.0);
-        } else {
-            self.gather_values(buffer, |row| column.get(row));
-        }
+        self.decode_column(column, &mut buffer.0.0);
         buffer.get_slice(self)
+    }
+
+    /// Like [`Self::read_column`], into `output`, which must have [slack](simd::OUTPUT_SLACK).
+    #[inline]
+    pub fn decode_column(&self, column: &PackedColumn, output: &mut [i64]) {
+        if self.is_dense() {
+            simd::unpack_numbers(column, self.rows.clone(), self.mask, output);
+        } else {
+            self.gather_values(output, |row| column.get(row));
+        }
     }
 
     #[inline]
@@ -191,7 +197,7 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         if self.is_dense() {
             simd::unpack_codes(codes, self.rows.clone(), self.mask, &mut buffer.0.0);
         } else {
-            self.gather_values(buffer, |row| codes.get(row) as u32);
+            self.gather_values(&mut buffer.0.0, |row| codes.get(row) as u32);
         }
         buffer.get_slice(self)
     }
@@ -202,7 +208,7 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
         if self.listed_rows.is_empty() {
             simd::number_rows(offset.wrapping_add(self.rows.start as u32), self.rows.len(), self.mask, &mut buffer.0.0);
         } else {
-            self.gather_values(buffer, |row| offset.wrapping_add(row as u32));
+            self.gather_values(&mut buffer.0.0, |row| offset.wrapping_add(row as u32));
         }
         buffer.get_slice(self)
     }
@@ -218,16 +224,11 @@ impl<'a, 'mask> Chunk<'a, 'mask> {
     }
 
     #[inline(never)]
-    fn gather_values<T>(&self, buffer: &mut ChunkBuffer<T>, get_value: impl Fn(usize) -> T) {
+    fn gather_values<T>(&self, output: &mut [T], get_value: impl Fn(usize) -> T) {
         if !self.listed_rows.is_empty() {
-            return buffer
-                .0
-                .0
-                .iter_mut()
-                .zip(self.listed_rows)
-                .for_each(|(value, row)| *value = get_value(*row as usize));
+            return output.iter_mut().zip(self.listed_rows).for_each(|(value, row)| *value = get_value(*row as usize));
         }
-        buffer.0.0.iter_mut().zip(self.iter_rows()).for_each(|(value, row)| *value = get_value(row));
+        output.iter_mut().zip(self.iter_rows()).for_each(|(value, row)| *value = get_value(row));
     }
 
     /// Returns the ids of a text field.

@@ -5,7 +5,7 @@ use std::hint::select_unpredictable;
 use userseq_model::Timestamp;
 
 /// The searches that advance together, so that none waits for its own loads.
-const SEARCH_LANES: usize = 4;
+pub(crate) const SEARCH_LANES: usize = 4;
 
 /// Sets each of `ranks` to the number of `sorted_times` that are below the time of the corresponding target.
 #[inline]
