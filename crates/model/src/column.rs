@@ -101,7 +101,7 @@ pub struct DictionaryColumn {
 
 impl DictionaryColumn {
     /// Returns the string of `row`.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> Option<&str> {
         self.codes[row].checked_sub(1).map(|index| self.dictionary.get(index as usize))
     }

@@ -8,9 +8,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{DictionaryColumn, EventBatch, Id, IdColumn, PropertyColumn, StoredDecimal};
 
-const PRELOADED_ROW_COUNT: usize = 32;
-/// A smaller dictionary stays in the cache.
-const MIN_PRELOADED_ENTRY_COUNT: usize = 1024;
+/// The rows that are encoded together, one column at a time. Their bytes stay in the second-level cache.
+const CHUNK_LEN: usize = 256;
 
 /// Counts identical rows across the batches of one commit or file. Decimals are compared to six places.
 ///
@@ -24,14 +23,15 @@ pub struct OccurrenceCounter {
 impl OccurrenceCounter {
     /// Gives each derived id of `batch` the number of identical rows that this counter saw before it.
     pub fn assign(&mut self, batch: &mut EventBatch) {
-        let mut encoding = RowEncoding::new(batch);
-        for row in 0..batch.timestamps.len() {
-            if !matches!(batch.event_ids.get(row), Id::Derived(_)) {
-                continue;
-            }
-            let fingerprint = encoding.hash_row(batch, row, None);
+        let is_derived = |word: &u64| *word >= IdColumn::DERIVED_TAG;
+        if !batch.event_ids.words.iter().any(is_derived) {
+            return;
+        }
+        let fingerprints = hash_rows(batch, false);
+        for (word, fingerprint) in batch.event_ids.words.iter_mut().zip(fingerprints).filter(|pair| is_derived(pair.0))
+        {
             let row_count = self.row_counts.entry([fingerprint as u64, (fingerprint >> 64) as u64]).or_default();
-            batch.event_ids.words[row] = IdColumn::DERIVED_TAG | u64::from(*row_count);
+            *word = IdColumn::DERIVED_TAG | u64::from(*row_count);
             *row_count += 1;
         }
     }
@@ -44,70 +44,72 @@ pub fn fingerprint_events(batches: &[EventBatch]) -> u32 {
 
 /// Returns a fingerprint of each event of `batch`, with its id and all its values.
 pub fn fingerprint_rows(batch: &EventBatch) -> impl Iterator<Item = u32> {
-    let mut encoding = RowEncoding::new(batch);
-    (0..batch.len()).map(move |row| encoding.hash_row(batch, row, Some(batch.event_ids.get(row))) as u32)
+    hash_rows(batch, true).into_iter().map(|hash| hash as u32)
+}
+
+/// Hashes each row's user id, timestamp, type and optional event id, followed by its values in the order of their names.
+fn hash_rows(batch: &EventBatch, has_event_id: bool) -> Vec<u128> {
+    let mut properties = Vec::from_iter(&batch.properties);
+    properties.sort_by_key(|(name, _)| name);
+    let (mut encodings, mut hashes) = (vec![RowEncoding::default(); CHUNK_LEN.min(batch.len())], Vec::new());
+    for first_row in (0..batch.len()).step_by(CHUNK_LEN) {
+        let encodings = &mut encodings[..CHUNK_LEN.min(batch.len() - first_row)];
+        let rows = first_row..first_row + encodings.len();
+        for (encoding, row) in encodings.iter_mut().zip(rows.clone()) {
+            let event_id: Option<Id> = has_event_id.then(|| batch.event_ids.get(row));
+            encoding.0.clear();
+            (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(encoding);
+        }
+        for (name, column) in &properties {
+            if let PropertyColumn::Sparse(column) = column {
+                let [start, end] =
+                    [rows.start, rows.end].map(|end| column.rows.partition_point(|&row| row < end as u32));
+                let get_position = |index: usize| column.rows[index] as usize - first_row;
+                add_values(name, &column.values, start..end, get_position, has_event_id, encodings);
+            } else {
+                add_values(name, column, rows.clone(), |row| row - first_row, has_event_id, encodings);
+            }
+        }
+        hashes.extend(encodings.iter().map(|encoding| xxh3_128(&encoding.0)));
+    }
+    hashes
+}
+
+/// Appends each value at `indexes` of the dense `column` to the one of `encodings` that `get_position` gives.
+fn add_values(
+    name: &str,
+    column: &PropertyColumn,
+    indexes: Range<usize>,
+    get_position: impl Fn(usize) -> usize,
+    has_event_id: bool,
+    encodings: &mut [RowEncoding],
+) {
+    // Without an `event_id` the hash is that of a derived identity, which has six decimal places.
+    let to_number = |decimal: StoredDecimal| if has_event_id { decimal.to_amount().0 } else { decimal.to_millionths() };
+    if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
+        && !dictionary.is_empty()
+    {
+        dictionary.load_into_cache(codes[indexes.clone()].iter().map(|code| code.saturating_sub(1) as usize));
+    }
+    for index in indexes {
+        let encoding = &mut encodings[get_position(index)];
+        match column {
+            PropertyColumn::String(texts) => encoding.add_property(name, texts.get(index)),
+            PropertyColumn::Decimal(numbers) => encoding.add_property(name, numbers.get_decimal(index).map(to_number)),
+            PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
+                encoding.add_property(name, numbers.get(index).map(StoredDecimal::from_integer).map(to_number));
+            }
+            PropertyColumn::Sparse(_) => unreachable!("the values of a sparse column are dense"),
+        }
+    }
 }
 
 /// Collects the prefix-free byte sequence that [`Hash`] writes for a row.
-struct RowEncoding {
-    bytes: Vec<u8>,
-    /// The indexes of the batch's properties, in the order of their names. A position in it is a *rank*.
-    property_indexes: Vec<usize>,
-    dense_ranks: Vec<usize>,
-    /// The row and the rank of each value of a sparse property, ascending.
-    sparse_cells: Vec<(u32, usize)>,
-    /// The ranks that may have a value in the current row.
-    ranks: Vec<usize>,
-}
+#[derive(Clone, Default)]
+struct RowEncoding(Vec<u8>);
 
 impl RowEncoding {
-    fn new(batch: &EventBatch) -> Self {
-        let mut property_indexes = Vec::from_iter(0..batch.properties.len());
-        property_indexes.sort_by_key(|index| &batch.properties[*index].0);
-        let (mut dense_ranks, mut sparse_cells) = (Vec::new(), Vec::new());
-        for (rank, &index) in property_indexes.iter().enumerate() {
-            match &batch.properties[index].1 {
-                PropertyColumn::Sparse(column) => sparse_cells.extend(column.rows.iter().map(|&row| (row, rank))),
-                _ => dense_ranks.push(rank),
-            }
-        }
-        sparse_cells.sort_unstable();
-        Self { bytes: Vec::new(), property_indexes, dense_ranks, sparse_cells, ranks: Vec::new() }
-    }
-
-    fn hash_row(&mut self, batch: &EventBatch, row: usize, event_id: Option<Id>) -> u128 {
-        if row.is_multiple_of(PRELOADED_ROW_COUNT) {
-            preload_strings(batch, row..batch.len().min(row + PRELOADED_ROW_COUNT));
-        }
-        self.bytes.clear();
-        (batch.user_ids.get(row), batch.timestamps[row], batch.event_types.get(row), event_id).hash(self);
-        let cells = &self.sparse_cells[self.sparse_cells.partition_point(|cell| (cell.0 as usize) < row)..];
-        self.ranks.clone_from(&self.dense_ranks);
-        self.ranks.extend(cells.iter().take_while(|cell| cell.0 as usize == row).map(|cell| cell.1));
-        self.ranks.sort_unstable();
-        for position in 0..self.ranks.len() {
-            let (name, column) = &batch.properties[self.property_indexes[self.ranks[position]]];
-            self.add_cell(name, column, row, event_id.is_some());
-        }
-        xxh3_128(&self.bytes)
-    }
-
-    fn add_cell(&mut self, name: &str, column: &PropertyColumn, row: usize, has_event_id: bool) {
-        // Without an `event_id` the hash is that of a derived identity, which has six decimal places.
-        let to_number =
-            |decimal: StoredDecimal| if has_event_id { decimal.to_amount().0 } else { decimal.to_millionths() };
-        match column {
-            PropertyColumn::String(texts) => self.add_property(name, texts.get(row)),
-            PropertyColumn::Decimal(numbers) => self.add_property(name, numbers.get_decimal(row).map(to_number)),
-            PropertyColumn::Integer(numbers) | PropertyColumn::Boolean(numbers) => {
-                self.add_property(name, numbers.get(row).map(StoredDecimal::from_integer).map(to_number))
-            }
-            PropertyColumn::Sparse(column) => {
-                column.find_row(row).inspect(|&index| self.add_cell(name, &column.values, index, has_event_id));
-            }
-        }
-    }
-
+    #[inline(always)]
     fn add_property(&mut self, name: &str, value: Option<impl Hash>) {
         if let Some(value) = value {
             (name, value).hash(self);
@@ -115,25 +117,14 @@ impl RowEncoding {
     }
 }
 
-/// Loads the strings of `rows` column by column, so that their cache misses overlap.
-fn preload_strings(batch: &EventBatch, rows: Range<usize>) {
-    for (_, column) in &batch.properties {
-        if let PropertyColumn::String(DictionaryColumn { codes, dictionary }) = column
-            && dictionary.len() >= MIN_PRELOADED_ENTRY_COUNT
-        {
-            dictionary.load_into_cache(codes[rows.clone()].iter().map(|code| code.saturating_sub(1) as usize));
-        }
-    }
-}
-
 impl Hasher for RowEncoding {
     #[inline(always)]
     fn write(&mut self, bytes: &[u8]) {
-        self.bytes.extend_from_slice(bytes);
+        self.0.extend_from_slice(bytes);
     }
 
     fn finish(&self) -> u64 {
-        xxh3_128(&self.bytes) as u64
+        xxh3_128(&self.0) as u64
     }
 }
 
@@ -141,6 +132,28 @@ impl Hasher for RowEncoding {
 mod tests {
     use super::*;
     use crate::{Event, OwnedId, PropertyType, Schema};
+
+    /// The catalog keeps fingerprints across upgrades, so the bytes of a row must never change.
+    #[test]
+    fn a_fingerprint_covers_the_keys_and_then_the_values_by_name() {
+        let schema =
+            Schema::with_properties([("page", PropertyType::String), ("cost", PropertyType::Integer)]).unwrap();
+        let create_event = |index: i64| Event {
+            user_id: OwnedId::parse("user"),
+            timestamp: index,
+            event_type: "view".into(),
+            event_id: OwnedId::Integer(7),
+            properties: [("page".into(), "/a".into()), ("cost".into(), crate::Value::Integer(index))].into(),
+        };
+        let hash_event = |index: i64| {
+            let (mut encoding, cost) = (RowEncoding::default(), StoredDecimal::from_integer(index).to_amount().0);
+            (Id::Text("user"), index, Some("view"), Some(Id::Integer(7)), "cost", cost, "page", "/a")
+                .hash(&mut encoding);
+            encoding.finish() as u32
+        };
+        let batch = EventBatch::from_events(&schema, &Vec::from_iter((0..600).map(create_event)));
+        assert!(fingerprint_rows(&batch).eq((0..600).map(hash_event)));
+    }
 
     #[test]
     fn numbers_identical_rows_across_batches() {

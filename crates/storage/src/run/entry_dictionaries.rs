@@ -35,8 +35,6 @@ pub struct EntryDictionaries<'a> {
     pub values: PropertyView<'a>,
     /// The number of rows of each slot.
     pub row_counts: PackedColumn<'a>,
-    /// The first row of each slot.
-    pub first_rows: PackedColumn<'a>,
     /// The slot of each row, less the first slot of its entry.
     pub row_slots: PackedColumn<'a>,
 }
@@ -47,13 +45,12 @@ pub(crate) struct OwnedEntryDictionaries {
     slot_offsets: OwnedColumn,
     values: ExpandedProperty,
     row_counts: OwnedColumn,
-    first_rows: OwnedColumn,
     row_slots: OwnedColumn,
 }
 
 impl CacheValue for OwnedEntryDictionaries {
     fn byte_count(&self) -> usize {
-        let columns = [&self.slot_offsets, &self.row_counts, &self.first_rows, &self.row_slots];
+        let columns = [&self.slot_offsets, &self.row_counts, &self.row_slots];
         self.values.byte_count() + columns.map(OwnedColumn::byte_count).iter().sum::<usize>()
     }
 }
@@ -100,7 +97,6 @@ impl<'a> Section<'a> {
             slot_offsets: owned.slot_offsets.as_column(),
             values: self.widen(owned.values.as_view(), property_index, property_type),
             row_counts: owned.row_counts.as_column(),
-            first_rows: owned.first_rows.as_column(),
             row_slots: owned.row_slots.as_column(),
         }))
     }
@@ -169,7 +165,7 @@ impl<'a> EntryKeys<'a> {
             table.add_entry(rows.start, &mut row_slots[rows]);
             slot_offsets.push(table.first_rows.len() as i64);
         }
-        let SlotTable { mut first_rows, mut row_counts, .. } = table;
+        let SlotTable { first_rows, mut row_counts, .. } = table;
         let pack_values = |column: PackedColumn| match column.width() {
             0 => OwnedColumn::zeroed(Packing::constant(first_rows.len(), column.base())),
             _ => OwnedColumn::pack(&mut Vec::from_iter(first_rows.iter().map(|&row| column.get(row as usize)))),
@@ -181,7 +177,6 @@ impl<'a> EntryKeys<'a> {
                 validity: pack_values(self.view.validity),
             },
             row_counts: OwnedColumn::pack(&mut row_counts),
-            first_rows: OwnedColumn::pack(&mut first_rows),
             row_slots: OwnedColumn::pack(&mut row_slots),
         }
     }
@@ -199,7 +194,7 @@ struct Bucket {
 /// Lists the slots of consecutive entries.
 #[derive(Default)]
 struct SlotTable {
-    first_rows: Vec<i64>,
+    first_rows: Vec<u32>,
     row_counts: Vec<i64>,
     /// With linear probing. All are empty between entries.
     buckets: Vec<Bucket>,
@@ -221,7 +216,7 @@ impl SlotTable {
                 if buckets[index].row_count == 0 {
                     buckets[index] = Bucket { key: *key, slot: used_buckets.len() as u32, row_count: 0 };
                     used_buckets.push(index);
-                    first_rows.push(row as i64);
+                    first_rows.push(row as u32);
                     break;
                 }
                 index = (index + 1) & (bucket_count - 1);

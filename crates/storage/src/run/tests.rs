@@ -82,16 +82,16 @@ fn check_entry_dictionaries(dictionaries: EntryDictionaries, view: PropertyView,
         let mut expected_slots = Vec::new();
         for row in entry_offsets.get_offset_range(entry..entry + 1) {
             let value = view.get_decimal(row);
-            let slot = expected_slots.iter().position(|&(other, _, _)| other == value).unwrap_or_else(|| {
-                expected_slots.push((value, row as i64, 0));
+            let slot = expected_slots.iter().position(|&(other, _)| other == value).unwrap_or_else(|| {
+                expected_slots.push((value, 0));
                 expected_slots.len() - 1
             });
-            expected_slots[slot].2 += 1;
+            expected_slots[slot].1 += 1;
             assert_eq!(dictionaries.row_slots.get(row), slot as i64);
         }
-        let EntryDictionaries { slot_offsets, values, row_counts, first_rows, .. } = dictionaries;
+        let EntryDictionaries { slot_offsets, values, row_counts, .. } = dictionaries;
         let slots = slot_offsets.get_offset_range(entry..entry + 1);
-        let actual_slots = slots.map(|slot| (values.get_decimal(slot), first_rows.get(slot), row_counts.get(slot)));
+        let actual_slots = slots.map(|slot| (values.get_decimal(slot), row_counts.get(slot)));
         assert_eq!(Vec::from_iter(actual_slots), expected_slots);
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, i64x8, mask32x8, mask32x16, mask64x4, mask64x8, u8x16, u8x64, u32x16, u64x8};
-use userseq_storage::PackedColumn;
+use userseq_storage::{PackedColumn, has_wide_vectors};
 
 use super::{BLOCK_WORD_COUNT, is_zero_block, prefetch_address};
 
@@ -17,12 +17,6 @@ const MAX_WIDE_WIDTH: u32 = 57;
 const STREAM_PREFETCH_BYTES: usize = 768;
 /// Every instruction set can permute the bytes within a block of this size.
 const BLOCK_BYTES: usize = 16;
-
-/// Returns whether one instruction permutes or compresses 64 bytes. Otherwise that is cheap only for parts of them.
-#[inline(always)]
-fn has_wide_vectors<S: Simd>(_: S) -> bool {
-    size_of::<S::u8s>() == 64
-}
 
 /// Defines a reader of consecutive vectors of values.
 ///
