@@ -130,6 +130,11 @@ impl<'a> Dictionary<'a> {
         }
     }
 
+    /// Returns whether entries are compressed, so that [`Self::compile_regex`] may succeed.
+    pub fn is_compressed(&self) -> bool {
+        self.texts.is_compressed()
+    }
+
     /// Returns an automaton that matches `regex` against the compressed entries, if there are any and `regex` allows
     /// one. That takes a few hundred microseconds.
     pub fn compile_regex(&self, regex: &str) -> Option<CodeAutomaton> {

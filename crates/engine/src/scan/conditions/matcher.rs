@@ -13,8 +13,6 @@ use super::texts::{AcceptedCodes, is_text_match};
 use crate::scan::bitmap::Bitmap;
 use crate::{ScanControl, ScanError};
 
-/// Reading one dictionary entry by itself costs as much as reading this many in sequence.
-const SINGLE_ENTRY_COST: usize = 4;
 /// An index lists the entries of all event types. A section with a smaller share of its block's rows is read instead.
 const MIN_INDEXED_SHARE_DIVISOR: usize = 16;
 
@@ -200,8 +198,7 @@ impl ConditionPlan {
         let (codes, predicate) = (self.get_codes(input)?, &self.condition.predicate);
         if !codes.is_complete() {
             let dictionary = input.reader.dictionary(self.property_index)?;
-            // The other blocks of the run are likely to need as many entries.
-            let max_count = dictionary.len() / (SINGLE_ENTRY_COST * input.reader.blocks().len());
+            let max_count = codes.get_single_entry_budget(&dictionary, input.reader.blocks().len());
             match list_codes(input.section, property.values, entries, max_count)? {
                 Some(listed_codes) => codes.evaluate_codes(predicate, &dictionary, listed_codes.into_iter())?,
                 None => codes.evaluate_all(predicate, &dictionary, input.control)?,

@@ -18,6 +18,9 @@ use crate::{ScanControl, ScanError};
 const TASK_ENTRY_COUNT: usize = 1 << 14;
 /// Decompressing fewer entries is faster than compiling an automaton for them.
 const MIN_AUTOMATON_ENTRY_COUNT: usize = 1 << 13;
+/// Testing one entry by itself costs as much as testing this many in sequence: plain ones, and compressed ones.
+const SINGLE_ENTRY_COST: usize = 4;
+const SINGLE_COMPRESSED_ENTRY_COST: usize = 16;
 /// More ranges are tested with one bit per code.
 const MAX_COMPARED_RANGES: usize = 4;
 /// With more ranges than this, looking each up in an index costs more than it is likely to save.
@@ -34,6 +37,8 @@ pub(super) struct AcceptedCodes {
     bits: Box<[AtomicU64]>,
     tasks: Box<[OnceCell<()>]>,
     next_task: AtomicUsize,
+    /// The entries that were evaluated one by one.
+    single_entry_count: AtomicUsize,
     automaton: OnceCell<Option<CodeAutomaton>>,
 }
 
@@ -137,6 +142,7 @@ impl AcceptedCodes {
             bits: bits.into_iter().map(AtomicU64::new).collect(),
             tasks: (0..task_count).map(|_| OnceCell::new()).collect(),
             next_task: AtomicUsize::new(0),
+            single_entry_count: AtomicUsize::new(0),
             automaton: OnceCell::new(),
         })
     }
@@ -202,6 +208,14 @@ impl AcceptedCodes {
         self.automaton.get_or_try_init(compile).map(Option::as_ref)
     }
 
+    /// Returns how many entries one section may evaluate one by one before evaluating all is cheaper. The other blocks
+    /// are likely to need as many, and the sections so far have used a part of the run's budget.
+    pub fn get_single_entry_budget(&self, dictionary: &Dictionary, block_count: usize) -> usize {
+        let cost = if dictionary.is_compressed() { SINGLE_COMPRESSED_ENTRY_COST } else { SINGLE_ENTRY_COST };
+        let run_budget = dictionary.len() / cost;
+        run_budget.saturating_sub(self.single_entry_count.load(Ordering::Relaxed)).min(run_budget / block_count)
+    }
+
     /// Evaluates only the entries of `codes`.
     pub fn evaluate_codes(
         &self,
@@ -212,6 +226,7 @@ impl AcceptedCodes {
         let mut indexes: Vec<usize> = codes.filter_map(|code| (code as usize).checked_sub(1)).collect();
         indexes.sort_unstable();
         indexes.dedup();
+        self.single_entry_count.fetch_add(indexes.len(), Ordering::Relaxed);
         dictionary.visit_entries(indexes.into_iter(), |index, text| {
             if is_text_match(predicate, text) {
                 self.accept_entry(index);

@@ -119,6 +119,10 @@ impl Texts<'_> {
             && (self.descriptor.symbols.is_none() || self.visit_decompressed(0..self.len(), |_, _| {}).is_ok())
     }
 
+    pub fn is_compressed(&self) -> bool {
+        self.descriptor.symbols.is_some()
+    }
+
     /// Returns an automaton for [`Self::search`], if strings are compressed and `regex` allows one.
     pub fn compile_regex(&self, regex: &str) -> Option<CodeAutomaton> {
         CodeAutomaton::new(regex, self.descriptor.symbols.as_deref()?)

@@ -38,14 +38,14 @@ impl<'a> StoredText<'a> {
     }
 }
 
-/// Like [`str::from_utf8`], and several times faster on short ASCII text.
+/// Like [`str::from_utf8`], and several times faster.
 #[inline]
 pub(super) fn decode_utf8(bytes: &[u8]) -> Option<&str> {
     if bytes.is_ascii() {
         // SAFETY: ASCII is valid UTF-8.
         return Some(unsafe { str::from_utf8_unchecked(bytes) });
     }
-    str::from_utf8(bytes).ok()
+    simdutf8::basic::from_utf8(bytes).ok()
 }
 
 impl<'a> From<&'a str> for StoredText<'a> {
