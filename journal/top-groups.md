@@ -1,5 +1,7 @@
 # Grouping by millions of values
 
+Counts have since moved to the codes of a run: see [counting by run](counting-by-run.md).
+
 ## Problem
 
 Grouping was tuned for 5,000 values. On 60 million wide events (200,000 campaigns, 2 million creatives, 3 million mostly
