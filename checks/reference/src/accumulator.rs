@@ -107,7 +107,7 @@ impl<'a> Accumulator<'a> {
         let mut result = match &query.analysis {
             Analysis::Users(_) => listing.finish_users(query.limit),
             Analysis::Timeline(analysis) => listing.finish_timeline(analysis, query.limit),
-            Analysis::Count(analysis) => count::finish(query, analysis, table),
+            Analysis::Count(analysis) => count::finish(query, analysis, table)?,
             Analysis::Funnel(analysis) => funnel::finish(query, analysis, table),
             Analysis::Retention(analysis) => retention::finish(query, analysis, table, complete_until),
             Analysis::Paths(analysis) => paths::finish(query, analysis, table),

@@ -20,6 +20,7 @@ mod frequency;
 mod funnel;
 mod lookups;
 mod matcher;
+mod measures;
 mod paths;
 mod retention;
 mod table;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use num_bigint::BigInt;
 use userseq_model::query::{Analysis, Count, Direction, Field, Frequency, Paths, Retention, RetentionMode};
 use userseq_model::{
-    CountRow, Event, FrequencyRow, Measure, PathRow, Query, QueryResult, RetentionRow, Timestamp, Value,
+    Amount, CountRow, Event, FrequencyRow, Measure, PathRow, Query, QueryResult, RetentionRow, Timestamp, Value,
 };
 
 use crate::attribution::run_attribution;
@@ -49,14 +50,24 @@ fn run_count(query: &Query, count: &Count, users: &[Vec<Event>], complete_until:
     QueryResult::Count { rows, truncated }
 }
 
+/// Computes the variance from the differences between all pairs of users.
 fn compute_measure(field: &Field, events: &[&Event]) -> Measure {
-    let (mut counters, users) =
-        ([0; Measure::COUNTER_COUNT], events.chunk_by(|left, right| left.user_id == right.user_id));
-    for events in users.clone() {
-        let value_count = events.iter().filter(|event| event.properties.contains_key(&field.name)).count();
-        Measure::add_user(&mut counters, value_count as u64, sum_field(Some(field), events.iter().copied()).0);
+    let users = events.chunk_by(|left, right| left.user_id == right.user_id);
+    let sums = Vec::from_iter(users.map(|events| sum_field(Some(field), events.iter().copied()).0));
+    let count = events.iter().filter(|event| get_value(event, field) != Value::Null).count() as i128;
+    let (sum, user_count) = (sums.iter().sum::<i128>(), sums.len() as i128);
+    let squares = sums.iter().flat_map(|left| sums.iter().map(move |right| BigInt::from(left - right).pow(2)));
+    let divide = |dividend: BigInt, divisor: i128| {
+        let rounded = || &dividend / divisor + &dividend % divisor * 2 / divisor;
+        (divisor > 0).then(|| Amount(i128::try_from(rounded()).unwrap()))
+    };
+    Measure {
+        count: count as u64,
+        sum: Amount(sum),
+        mean: divide(sum.into(), count),
+        user_mean: divide(sum.into(), user_count),
+        user_variance: divide(squares.sum(), 2 * user_count * (user_count - 1) * Amount::SCALE),
     }
-    Measure::from_counters(&counters, users.count() as u64, userseq_model::Amount(1)).unwrap()
 }
 
 fn run_retention(query: &Query, retention: &Retention, users: &[Vec<Event>], complete_until: Timestamp) -> QueryResult {

@@ -216,3 +216,36 @@ pub fn one_ranking_lists_the_same_groups_for_all_models(dataset: &mut dyn TestDa
     );
     expect_result(dataset, query, json!({"rows": rows, "truncated": true, "total": {"conversions": 3, "value": 102}}))
 }
+
+/// The first user began before the range. The second converts only from a later start, which does not count.
+pub fn a_first_time_precedes_the_range_or_starts_the_analysis(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C@9 C@10 P@11", "V@5 C@10 C@200 P@201", "C@10 P@11"])?;
+    let (click, purchase, from) = (json!({"event": "click"}), json!({"event": "purchase"}), "2025-06-01T00:00:10Z");
+    let count = json!({"type": "count", "events": click, "first_time": true, "from": from});
+    expect_result(dataset, count, json!({"rows": [{"group": [], "events": 2, "users": 2}]}))?;
+    let funnel =
+        json!({"type": "funnel", "steps": [click, purchase], "window": "100s", "first_time": true, "from": from});
+    expect_funnel(dataset, funnel, &[2, 1])?;
+    let paths = json!({"type": "paths", "anchor": click, "window": "100s", "first_time": true, "from": from});
+    let rows = json!([{"path": ["click"], "users": 1}, {"path": ["click", "purchase"], "users": 1}]);
+    expect_result(dataset, paths, json!({"rows": rows, "total_users": 2}))
+}
+
+/// The users' sums are 3, 0 and -1, with the mean 2/3 and the variance 13/3.
+pub fn measures_count_users_without_a_value(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["P$1@1 P$2@2", "P@1", "P$-1@1 P$0@2"])?;
+    let measure =
+        json!({"count": 4, "sum": 2, "mean": 0.5, "user_mean": 0.666666666667, "user_variance": 4.333333333333});
+    let rows = json!([{"group": [], "events": 5, "users": 3, "measures": [measure]}]);
+    expect_result(dataset, json!({"type": "count", "measures": ["revenue"]}), json!({"rows": rows}))
+}
+
+/// In Kathmandu an hour begins 15 minutes after one of UTC.
+pub fn hours_follow_the_offset_of_the_time_zone(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["V@899 V@900 V@4499 C@999999"])?;
+    let query =
+        json!({"type": "count", "events": {"event": "page_view"}, "interval": "hour", "timezone": "Asia/Kathmandu"});
+    let rows = json!([{"group": [], "period": "2025-06-01T05:00:00+05:45", "events": 1, "users": 1},
+                      {"group": [], "period": "2025-06-01T06:00:00+05:45", "events": 2, "users": 1}]);
+    expect_result(dataset, query, json!({"rows": rows}))
+}

@@ -89,12 +89,15 @@ impl Domain {
     }
 
     fn generate_count(&self, random: &mut Random) -> Json {
+        // The variance of the extreme values is refused.
+        let measures = (0..random.random_range(1..=3)).map(|_| self.pick_sum_field(random));
+        let measures = json!(BTreeSet::from_iter(measures.map(|name| name.replace(EXTREME_PROPERTY, "revenue"))));
         json!({
             "type": "count",
             "events": keep_sometimes(0.7, self.generate_matcher(random), random),
             "interval": keep_sometimes(0.5, pick(random, &INTERVALS).into(), random),
             "sum": keep_sometimes(0.6, self.pick_sum_field(random).into(), random),
-            "measures": keep_sometimes(0.3, json!(["revenue", "quantity"][..random.random_range(1..=2)]), random),
+            "measures": keep_sometimes(0.3, measures, random),
             "first_time": keep_sometimes(0.2, true.into(), random),
         })
     }
@@ -121,6 +124,7 @@ impl Domain {
         let hold = json!({"property": self.pick_field(random).0, "steps": keep_sometimes(0.7, held_steps, random)});
         json!({
             "type": "funnel",
+            "first_time": keep_sometimes(0.08, true.into(), random),
             "steps": steps,
             "window": keep_sometimes(0.8, self.generate_duration(random, 0), random),
             "interval": keep_sometimes(0.25, pick(random, &INTERVALS).into(), random),
