@@ -336,3 +336,21 @@ async fn a_coordinator_with_a_stale_placement_finds_a_range_whose_replicas_have_
         cluster.shut_down().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_caches_the_columns_of_earlier_queries_by_itself() {
+    let config = create_config();
+    let cache = config.settings.store.column_cache.clone();
+    let mut cluster = Cluster::start(1, config).await;
+    let fields =
+        &format!(r#""type": "count", "breakdown": ["version"], "min_snapshot": {}"#, cluster.load(0, 0..600).await);
+    run_query(&cluster, 0, fields).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    cluster.cut_power(0).await;
+    cluster.start_node(0).await;
+    sleep(Duration::from_secs(30)).await;
+    let warmed_bytes = cache.get_statistics().byte_count;
+    run_query(&cluster, 0, fields).await.unwrap();
+    // The query adds little besides the values that it derives from the columns.
+    assert!(warmed_bytes > cache.get_statistics().byte_count / 4 * 3, "{warmed_bytes} bytes of {cache:?}");
+}

@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use super::{BlockDescriptor, RunReader};
-use crate::CacheSlot;
-use crate::format::{ColumnDescriptor, ExpandedProperty};
+use crate::format::{ColumnDescriptor, PropertyDescriptor};
 
 /// Enough to keep a disk busy at about 3 MB a block.
 const READ_AHEAD_BLOCK_COUNT: usize = 4;
@@ -28,13 +27,14 @@ struct Extent<'a> {
     key: ColumnKey,
     byte_range: Range<usize>,
     column: &'a ColumnDescriptor,
-    expanded: Option<&'a CacheSlot<ExpandedProperty>>,
+    /// The values derived from it stand for the column.
+    property: Option<&'a PropertyDescriptor>,
 }
 
 /// Returns the columns that scans read.
 fn list_extents(block: &BlockDescriptor) -> Vec<Extent<'_>> {
     let describe =
-        |key, column| Extent { key, byte_range: ColumnDescriptor::get_byte_range(column), column, expanded: None };
+        |key, column| Extent { key, byte_range: ColumnDescriptor::get_byte_range(column), column, property: None };
     let mut extents = vec![describe(ColumnKey::UserHashes, &block.user_hashes)];
     for section in &block.sections {
         let (type_code, rows) = (section.type_code, &section.rows);
@@ -54,12 +54,7 @@ fn list_extents(block: &BlockDescriptor) -> Vec<Extent<'_>> {
             let end = [&property.values, &property.validity].map(|column| column.get_byte_range().end);
             let end = end.into_iter().fold(start, usize::max);
             let key = ColumnKey::Property { type_code, index: property.index };
-            extents.push(Extent {
-                key,
-                byte_range: start..end,
-                column: &property.values,
-                expanded: Some(&property.expanded),
-            });
+            extents.push(Extent { key, byte_range: start..end, column: &property.values, property: Some(property) });
             start = end;
         }
     }
@@ -76,13 +71,16 @@ impl Drop for RunReader {
             return;
         }
         let is_used = |extent: &Extent| {
-            container.has_used(&extent.column.slot) || extent.expanded.is_some_and(|slot| container.has_used(slot))
+            container.has_used(&extent.column.slot)
+                || extent.property.is_some_and(|property| {
+                    container.has_used(&property.expanded) || container.has_used(&property.entry_dictionaries)
+                })
         };
         let used_keys = BTreeSet::from_iter(list_extents(block).into_iter().filter(is_used).map(|extent| extent.key));
         let is_missing = |extent: &Extent| {
             used_keys.contains(&extent.key)
                 && !extent.column.is_loaded()
-                && !extent.expanded.is_some_and(CacheSlot::is_loaded)
+                && !extent.property.is_some_and(|property| property.was_used_since(0))
         };
         let extents = blocks[block_index + 1..].iter().take(READ_AHEAD_BLOCK_COUNT).flat_map(list_extents);
         extents.filter(is_missing).for_each(|extent| file.prefetch_range(extent.byte_range));

@@ -3,9 +3,13 @@
 #[path = "../../tests/store/wide_events.rs"]
 mod wide_events;
 
+use std::collections::BTreeSet;
 use std::hint::black_box;
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use parking_lot::Mutex;
 use userseq_model::{EventBatch, HashRange, PropertyType, Schema, Sequence};
 use userseq_testkit::mutation::mutate_bytes;
 use userseq_testkit::random::{Domain, Random, create_random};
@@ -14,8 +18,8 @@ use userseq_testkit::scenario::{ScenarioSize, list_seeds};
 use super::{RUN_MAGIC, Run, RunFooter, RunReader};
 use crate::format::ContainerWriter;
 use crate::{
-    EntryDictionaries, MemoryDisk, PackedColumn, PropertyView, Result, Slice, Store, StoreOptions, StoredIds,
-    StoredValue, TextBuffer,
+    DiskReader, EntryDictionaries, MemoryDisk, PackedColumn, PropertyView, Result, Slice, Store, StoreOptions,
+    StoredIds, StoredValue, TextBuffer,
 };
 
 const MUTATIONS_PER_SEED: usize = 1_000;
@@ -53,6 +57,57 @@ fn the_wide_run_uses_every_encoding() -> Result<()> {
     ] {
         assert!(footer.contains(encoding), "{encoding}");
     }
+    Ok(())
+}
+
+/// A file that compares what is read with what was prefetched.
+#[derive(Debug)]
+struct PrefetchedFile {
+    bytes: Bytes,
+    /// The offsets that were prefetched and not read yet, and the number of other bytes that were read.
+    state: Mutex<(BTreeSet<usize>, usize)>,
+}
+
+impl DiskReader for PrefetchedFile {
+    fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: usize) -> std::io::Result<()> {
+        let (offsets, unexpected_bytes) = &mut *self.state.lock();
+        *unexpected_bytes += (offset..offset + buffer.len()).filter(|offset| !offsets.remove(offset)).count();
+        self.bytes.read_exact_at(buffer, offset)
+    }
+
+    fn prefetch_range(&self, range: Range<usize>) {
+        self.state.lock().0.extend(range);
+    }
+}
+
+#[test]
+fn from_its_third_block_on_a_scan_reads_exactly_what_was_prefetched() -> Result<()> {
+    let schema = wide_events::create_schema();
+    let batch = EventBatch::from_events(&schema, &wide_events::generate_events(1, wide_events::MIN_USER_COUNT));
+    let options = StoreOptions { block_rows: batch.len() / 8, ..StoreOptions::default() };
+    let store = Store::open(Arc::new(MemoryDisk::new()), "store", HashRange::FULL, options)?;
+    store.apply_live(Sequence(1), &schema, &[Slice::from_batches(&[batch])?])?;
+    let bytes = store.snapshot(Sequence(1))?.runs()[0].run().stored.get_memory_bytes().unwrap().clone();
+    let file = Arc::new(PrefetchedFile { bytes, state: Mutex::default() });
+    let run = Arc::new(Run::open_file(file.clone(), &Arc::default(), "run")?);
+    assert!(run.blocks().len() > 6);
+    for block_index in 0..run.blocks().len() {
+        if block_index == 2 {
+            file.state.lock().1 = 0;
+        }
+        let reader = run.open_reader();
+        let section = reader.read_block(block_index)?.find_section(0).unwrap();
+        section.user_offsets()?;
+        section.timestamps()?;
+        for property_index in (0..schema.properties.len()).step_by(2) {
+            section.property(property_index)?;
+        }
+    }
+    assert_eq!(*file.state.lock(), (BTreeSet::new(), 0));
     Ok(())
 }
 
