@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use hashbrown::HashTable;
 use userseq_model::query::Scalar;
-use userseq_model::{EventBatch, Id, IdColumn, Property, PropertyColumn, PropertyType, Result, StoredDecimal};
+use userseq_model::{
+    EventBatch, Id, IdColumn, Property, PropertyColumn, PropertyType, Result, StoredDecimal, TextColumn,
+};
 use userseq_storage::ValueFunction;
 
 use crate::{MemoryPool, Reservation};
@@ -31,7 +33,7 @@ struct Page {
 
 impl Page {
     fn count_bytes(&self) -> usize {
-        let count_texts = |texts: &userseq_model::TextColumn| texts.byte_count() + texts.len() * size_of::<usize>();
+        let count_texts = |texts: &TextColumn| texts.byte_count() + texts.len() * size_of::<usize>();
         let count_column = |column: &PropertyColumn| match column {
             PropertyColumn::String(strings) => size_of_val(&strings.codes[..]) + count_texts(&strings.dictionary),
             _ => self.keys.len() * (size_of::<i64>() + size_of::<bool>()),
@@ -89,9 +91,33 @@ impl LookupTable {
                 .any(|column| matches!(column, PropertyColumn::Decimal(numbers) if !numbers.extensions.is_empty()))
     }
 
+    fn get_key(&self, (page, row): (u32, u32)) -> Id<'_> {
+        self.pages[page as usize].keys.get(row as usize)
+    }
+
     fn find_value(&self, key: Id, column_index: usize) -> Option<Scalar<'_>> {
-        let has_key = |&(page, row): &(u32, u32)| self.pages[page as usize].keys.get(row as usize) == key;
-        let &(page, row) = self.index.find(self.hasher.hash_one(key), has_key)?;
+        let address = self.index.find(self.hasher.hash_one(key), |address| self.get_key(*address) == key)?;
+        self.get_value(*address, column_index)
+    }
+
+    /// Like [`Self::find_value`] for each of `keys`. A search is a chain of cache misses, so each step is a pass of its
+    /// own, in which those of different keys overlap.
+    fn find_values(&self, keys: &[Id], column_index: usize) -> Vec<Option<Scalar<'_>>> {
+        let hashes = Vec::from_iter(keys.iter().map(|key| self.hasher.hash_one(key)));
+        let buckets = Vec::from_iter(hashes.into_iter().map(|hash| self.index.iter_hash(hash).next()));
+        let addresses = Vec::from_iter(buckets.into_iter().map(|bucket| bucket.copied()));
+        let candidate_keys =
+            Vec::from_iter(addresses.iter().map(|address| address.map(|address| self.get_key(address))));
+        let mut values = Vec::from_iter(addresses.iter().map(|address| self.get_value((*address)?, column_index)));
+        for ((value, key), candidate_key) in values.iter_mut().zip(keys).zip(candidate_keys) {
+            if candidate_key.is_some_and(|candidate_key| candidate_key != *key) {
+                *value = self.find_value(*key, column_index);
+            }
+        }
+        values
+    }
+
+    fn get_value(&self, (page, row): (u32, u32), column_index: usize) -> Option<Scalar<'_>> {
         let row = row as usize;
         match self.pages[page as usize].columns[column_index].as_ref()? {
             PropertyColumn::String(strings) => strings.get(row).map(Scalar::Text),
@@ -124,5 +150,10 @@ impl ValueFunction for LookupColumn {
             },
         };
         value.unwrap_or(Scalar::Null)
+    }
+
+    fn apply_to_texts<'a>(&'a self, texts: &'a TextColumn) -> Vec<Scalar<'a>> {
+        let values = self.table.find_values(&Vec::from_iter(texts.iter().map(Id::parse)), self.column_index);
+        values.into_iter().map(|value| value.unwrap_or(Scalar::Null)).collect()
     }
 }

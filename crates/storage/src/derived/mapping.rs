@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use userseq_model::query::Scalar;
-use userseq_model::{DictionaryBuilder, HashRange, PropertyType, StoredDecimal};
+use userseq_model::{DictionaryBuilder, HashRange, PropertyType, StoredDecimal, TextColumn};
 
 use super::user_rows::list_user_outputs;
 use super::{DerivedProperty, DerivedSource, ValueFunction};
@@ -20,6 +20,7 @@ use crate::selection::convert_number;
 use crate::{CacheValue, PackedColumn, PropertyView, Result, RunReader};
 
 const DICTIONARY_MAGIC: Magic = *b"USQD";
+const TEXT_BATCH_SIZE: usize = 512;
 
 /// The dictionary of a mapping, which never leaves memory.
 impl Footer for TextsDescriptor {
@@ -131,14 +132,21 @@ fn apply_function(
     function: &dyn ValueFunction,
     builder: &mut OutputBuilder,
 ) -> Result<Outputs> {
-    let mut apply = |input: Scalar| builder.add_value(function.apply(input));
     let Some(index) = input_index else {
-        return Ok(Outputs::Indexed(run.event_types().iter().map(|name| apply(Scalar::Text(name))).collect()));
+        return Ok(Outputs::Indexed(
+            run.event_types().iter().map(|name| builder.add_value(function.apply(Scalar::Text(name)))).collect(),
+        ));
     };
     let input_type = run.get_value_type(index);
     if input_type == PropertyType::String {
-        let (dictionary, mut outputs) = (run.dictionary(index)?, vec![0]);
-        dictionary.visit_texts(0..dictionary.len(), |_, text| outputs.push(apply(Scalar::Text(text))))?;
+        let (dictionary, mut outputs, mut texts) = (run.dictionary(index)?, vec![0], TextColumn::default());
+        dictionary.visit_texts(0..dictionary.len(), |_, text| {
+            texts.push(text);
+            if texts.len() == TEXT_BATCH_SIZE || outputs.len() + texts.len() > dictionary.len() {
+                let texts = std::mem::take(&mut texts);
+                outputs.extend(function.apply_to_texts(&texts).into_iter().map(|value| builder.add_value(value)));
+            }
+        })?;
         return Ok(Outputs::Indexed(outputs));
     }
     let mut outputs = HashMap::new();
@@ -147,7 +155,7 @@ fn apply_function(
         for section in reader.read_block(block_index)?.sections() {
             let values = section.read_entry_values(index)?.map_or_else(|| section.property(index), Ok)?;
             map_numbers(values, |cell| {
-                let compute_output = || apply(convert_number(cell.to_number(), input_type));
+                let compute_output = || builder.add_value(function.apply(convert_number(cell.to_number(), input_type)));
                 *outputs.entry((cell.number, cell.code)).or_insert_with(compute_output)
             });
         }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use userseq_model::query::{FIRST_DERIVED_INDEX, Scalar};
-use userseq_model::{HashRange, PropertyType};
+use userseq_model::{HashRange, PropertyType, TextColumn};
 
 use self::mapping::Mapping;
 use crate::format::{ColumnDescriptor, ExpandedProperty, LayoutDescriptor, PropertyDescriptor, Texts};
@@ -24,6 +24,11 @@ const MAX_CACHED_COUNT: usize = 32;
 pub trait ValueFunction: Send + Sync {
     /// Returns the value for `input`, which is not null.
     fn apply<'a>(&'a self, input: Scalar<'a>) -> Scalar<'a>;
+
+    /// Returns the value for each of `texts`.
+    fn apply_to_texts<'a>(&'a self, texts: &'a TextColumn) -> Vec<Scalar<'a>> {
+        texts.iter().map(|text| self.apply(Scalar::Text(text))).collect()
+    }
 }
 
 /// The definition of a derived property.

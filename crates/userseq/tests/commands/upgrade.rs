@@ -71,3 +71,20 @@ fn a_data_directory_and_a_backup_of_the_second_release_open() {
         assert_eq!(get_complete_until("ads", &shell.run_json("ingest ads live.csv")["sequence"]), expected);
     }
 }
+
+/// 1. A bulk load of three purchases worth 7 into `ads`, and a checkpoint of the catalog, which has version 4.
+/// 2. Two purchases on 2026-11-03, worth 8 and 16, as a live batch and as a bulk load.
+#[test]
+fn a_catalog_without_tables_opens_and_takes_tables_reports_and_replacements() {
+    let mut shell = Shell::create_offline();
+    let _nodes = start_sample(&mut shell, "0.3.0-dev");
+    assert_eq!(summarize_dataset(&shell, "ads", 3), json!([5, 4, 31]));
+
+    shell.write_file("campaigns.csv", "campaign,advertiser\nspring,acme\n");
+    shell.write_file("day.csv", "user_id,timestamp,event_type,campaign,revenue\neve,2026-11-03,purchase,spring,32\n");
+    shell.run("table put ads campaigns campaigns.csv --key campaign");
+    shell.run("load ads day.csv --replace-from 2026-11-03 --replace-to 2026-11-04 --yes");
+    shell.run(r#"report save ads revenue {"type":"count","sum":"revenue","breakdown":["campaigns.advertiser"]}"#);
+    let rows = shell.run_json("report run ads revenue")["rows"].take();
+    assert_eq!(rows[0], json!({"group": ["acme"], "events": 3, "users": 3, "sum": 37}));
+}

@@ -5,6 +5,7 @@ import { createChart, createLegend, createValueAxis, getColor, hideTooltip, show
 
 const HEIGHT = 260;
 const MIN_TICK_SPACING = 72;
+const TICK_SPACING_PER_CHARACTER = 9;
 const MAX_MARKED_POINTS = 45;
 
 /** Returns a path through `points`, with a gap at each null. */
@@ -75,10 +76,11 @@ export function createLineChart({ label, labels, series, formatValue, formatTick
     const { gridlines, getY } = createValueAxis(series.flatMap(({ values }) => values).map(Number), plot, formatTick);
     const spacing = (plot.right - plot.left) / labels.length;
     const getX = (index) => plot.left + (index + 0.5) * spacing;
-    const tickStep = Math.ceil(MIN_TICK_SPACING / spacing);
+    const tickSpacing = Math.max(MIN_TICK_SPACING, (labels.at(-1)?.length ?? 0) * TICK_SPACING_PER_CHARACTER);
+    const tickStep = Math.ceil(tickSpacing / spacing);
     const drawTick = (text, index) =>
       index % tickStep === 0 &&
-      getX(index) < width - 24 &&
+      getX(index) < width - tickSpacing / 3 &&
       svg.text({ class: "tick", x: getX(index), y: HEIGHT - 8, "text-anchor": "middle" }, text);
     const lines = series.map(({ values }, seriesIndex) => {
       const points = values.map((value, index) => (value == null ? null : [getX(index), getY(value)]));
