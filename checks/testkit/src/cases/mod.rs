@@ -34,7 +34,7 @@ macro_rules! define_case_tests {
             a_tie_matches_when_loaded_in_reverse_order retention_days_follow_the_time_zone
             totals_ignore_the_truncation a_touch_serves_repeat_purchases decay_weights_are_normalised
             a_late_live_event_survives_the_swap one_id_on_two_types_is_two_events
-            alternatives_narrow_a_step
+            alternatives_narrow_a_step a_step_before_the_hold_takes_any_value
             a_step_limit_picks_a_later_event only_the_first_attempt_counts a_later_step_gives_the_group
             adjacent_steps_allow_no_event_between any_order_needs_distinct_events the_earliest_chain_gives_the_time
             rolling_periods_start_at_the_start_event a_path_stops_at_its_end_or_an_idle_gap

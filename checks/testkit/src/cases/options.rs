@@ -38,6 +38,15 @@ pub fn alternatives_narrow_a_step(dataset: &mut dyn TestDataset) -> Result<()> {
     expect_funnel(dataset, query, &[3, 2])
 }
 
+/// The first step has the matcher of the held ones. It takes the click on y, whatever the order of the tie.
+pub fn a_step_before_the_hold_takes_any_value(dataset: &mut dyn TestDataset) -> Result<()> {
+    load_users(dataset, &["C(x)@1 C(y)@1 C(x)@2", "C(y)@1 C(x)@1 C(x)@2", "C(x)@1 C(y)@2 C(x)@3"])?;
+    let mut query = create_funnel(&["click", "click", "click"]);
+    query["steps"][0]["where"] = json!([{"property": "campaign", "op": "is_not_null"}]);
+    query["hold_constant"] = json!({"property": "campaign", "steps": [2, 3]});
+    expect_funnel(dataset, query, &[3, 3, 2])
+}
+
 /// The purchase is within the window of the second click alone.
 pub fn only_the_first_attempt_counts(dataset: &mut dyn TestDataset) -> Result<()> {
     load_users(dataset, &["C@0 C@150 P@200"])?;

@@ -39,7 +39,9 @@ impl StepLists {
     pub fn new(plan: &Arc<Plan>, funnel: &Funnel, steps: &Steps) -> Self {
         let find_list = |step: usize| {
             let first_shared_step = usize::from(funnel.attempts == Attempts::First);
-            (first_shared_step..step).find(|other| steps.selections[*other] == steps.selections[step]).unwrap_or(step)
+            // A step that asks for a non-null value has the matcher of a held one, but not its rules.
+            let get_key = |step: usize| (steps.selections[step], steps.held.contains(&step));
+            (first_shared_step..step).find(|other| get_key(*other) == get_key(step)).unwrap_or(step)
         };
         let list_indexes = Vec::from_iter((0..steps.count).map(find_list));
         let may_share_event = |step: usize, other: usize| {
