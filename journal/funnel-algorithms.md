@@ -167,10 +167,9 @@ What failed:
 No older fast path became needless. The batch search and the forward join are two or more times faster than the passes
 on their shapes, and the sweep's bulk starts and neighbor searches still serve bots.
 
-## Known slow cases
+These passes were later replaced; see [decoded-lists.md](decoded-lists.md).
 
-- Steps in any order whose matchers overlap without being equal cost about 40 ns per event with groups.
-- Two dense held steps cost 10 to 20 ns per event on the loaded machine. The passes never stop early at a final user.
-- If the first two steps have the same matcher, every tiny user is scanned alone.
+## Known slow cases of the sweep
+
 - 32 dense steps cost about 110 ns per event by campaign, and 300 ns with all steps held or grouped by step 16.
 - A slab never divides a timestamp. It needs about 100 bytes for each event of one user at one time.
