@@ -169,6 +169,27 @@ on their shapes, and the sweep's bulk starts and neighbor searches still serve b
 
 These passes were later replaced; see [decoded-lists.md](decoded-lists.md).
 
+## Searching for held starts in batches
+
+With many held values, each user who clicked went through the general scanner: about 110 of the 540 ms of a held funnel on
+60 million wide events, or a microsecond per click. The clicks of many users are now listed, located among the starts by
+one batched seek, and searched back from there, which takes about 25 ms. The starts are counted like a reach.
+
+The same search was meant to replace the forward join too, at an estimated 30 ns per click. It takes about 110 there, since
+a click every 36 impressions makes the seeks miss every cache line that the join streams: 434 ms against 256 on 100 million
+narrow events. So both stay, and share the steps after the second.
+
+The forward join itself has no large part left. Its stores of stamps run at about one per cycle and are a sixth of its
+time. Builds were compared while sharing one core, which resolves about 2%; alternating runs could not resolve 10%.
+
+| change, on narrow data with time ranges | held funnel | time decay |
+|---|--:|--:|
+| Prefetch up to 1,536 rows of the user after next, instead of 128 rows four users ahead. Kept. | -2% | -6% |
+| The same into the second-level cache only | -2% | -5% |
+| Eight searches for ranks at once instead of four, and no list of row numbers for unfiltered starts | 0 | 0 |
+| One loop over blocks and pauses, without a branch on their distances | +4% | |
+| The engine compiled for x86-64-v3, or as one code generation unit; no time ranges | +3%, +1% | +1%, 0 |
+
 ## Known slow cases of the sweep
 
 - 32 dense steps cost about 110 ns per event by campaign, and 300 ns with all steps held or grouped by step 16.

@@ -59,6 +59,49 @@ Wrong guesses:
 - Loading the indexed entries ahead and gathering sparse rows did not measurably speed up one advertiser's count by
   creative: 27 ms before, and 28 after.
 
+## Sets of users as bitmaps
+
+The passes above still decoded an entry of every user: 40 ms for a funnel in which 2% of users click. The roofline for
+such a query is a bit per user, and three cache misses for each entry that it needs, or about 5 ms.
+
+A section now has a cached bitmap of its users. Its entries are numbered in the order of those bits, so `pext` turns a set
+of users into a set of entries, and `pdep` turns it back. A set covers a whole unit, and only what remains of it is divided
+into batches, by counting bits instead of searching hashes. An index on codes is exact, so without a time range it decides
+who has an event, and no row is read.
+
+CPU ms of the engine alone on the same data, 16 threads, median of five to seven executions that alternated between the two
+builds. The load average was 30 to 160 on 32 cores, and equal builds differ by 10%, so figures compare only within a row.
+
+| change | query | before | after |
+|---|---|--:|--:|
+| Bitmaps, compact chunks of selected entries, exact indexes | funnel | 47 | 25 |
+| | filtered funnel | 85 | 52 |
+| | one advertiser's funnel | 17 | 11 |
+| Take the users of entries from the bitmap, not their column; prefetch the other three columns | funnel | 14 | 12 |
+| | filtered funnel | 54 | 45 |
+| Start a job on two threads | one advertiser's funnel | 12 | 8.7 |
+| | one advertiser's count by creative | 26 | 14 |
+| | `eq` on a unique property | 9.1 | 5.4 |
+| Keep each source's users as a bitmap; skip empty words | one advertiser's funnel | 7.5 | 6.1 |
+| | last touch | 15 | 11 |
+| Build no row for a group without credit | time decay | 173 | 133 |
+| Look up hashed groups by run code, instead of moving the credit to an array of all ids | time decay | 130 | 111 |
+| Cache the users that a delta shares with the base; 30 million events and a day of delta, one thread, eight queries | retention | 129 | 58 |
+| | last touch | 89 | 51 |
+
+**Why 16 threads cost more than 4.** Twelve queries took 365, 273 and 196 ms on 16, 4 and 1 threads. Each thread is woken,
+which is slow in a virtual machine, and starts with cold caches. It also builds its own table of groups: time decay cleared
+and then walked 200,000 counters per thread for the 17,000 that it had used. A job now gets enough threads to end in about
+6 ms, judged by its progress after 1 and 6 ms, and all of them after 14. The price is up to those milliseconds of latency.
+
+What did not work:
+
+- **A search inside the plain walk of paths**, for the 100 impressions between two page views: 40 ms before, 38 after. Its
+  cache misses still come one at a time. Leaving the user to the batched walk after 32 rows instead of 96 gave 7%.
+- **A longer target for the threads of large breakdowns** was not built: 2, 4 and 16 threads differed by less than the noise.
+- **Fewer allocations.** The allocator has 5 to 9% of these profiles, but a query makes only 20,000 to 75,000 allocations.
+  Its hottest instruction is the first access to a free block, which is a cache miss that the caller would take instead.
+
 ## Calendars
 
 A calendar had every period from the first event to the last, so one event in the year 9000 made 2.5 million days. Lazy
