@@ -38,8 +38,8 @@ At 60 million events it is 56.3. Other shapes, all measured:
 | The same in one run, against 19.9 for 10 dense properties | | 38.8 |
 
 A sparse value needs about 9 bits for its row, 11 bytes per event here, of which 10 are entropy. The rest is 500
-dictionaries, which a larger run amortizes. Loading such data is still slow (11 µs per event), because a batch holds every
-property densely until it becomes a slice.
+dictionaries, which a larger run amortizes. Loading such data was slow (11 µs per event), because a batch held every
+property densely until it became a slice; [load-speed.md](load-speed.md) continues from there.
 
 ## Decisions
 

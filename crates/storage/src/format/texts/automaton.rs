@@ -64,6 +64,8 @@ struct TableBuilder {
     /// Each state in the order of the table, and whether the next code is a literal byte.
     states: Vec<(State, bool)>,
     offsets: HashMap<(State, bool), StateOffset>,
+    /// Most transitions of a state lead to the same one.
+    last_offset: StateOffset,
 }
 
 impl TableBuilder {
@@ -74,7 +76,7 @@ impl TableBuilder {
         let dfa = DFA::builder().configure(config).build(regex).ok().filter(|dfa| !dfa.get_nfa().has_empty())?;
         let mut cache = dfa.create_cache();
         let start = dfa.start_state_forward(&mut cache, &Input::new("")).ok()?;
-        let mut builder = Self { dfa, cache, start, states: Vec::new(), offsets: HashMap::new() };
+        let mut builder = Self { dfa, cache, start, states: Vec::new(), offsets: HashMap::new(), last_offset: 0 };
         let outcomes = [Outcome::Rejected, Outcome::Accepted, Outcome::Unknown];
         for is_escaped in [false, true] {
             for state in [outcomes.map(State::Start), outcomes.map(State::Decided)].concat() {
@@ -86,7 +88,10 @@ impl TableBuilder {
 
     /// Adds the state to the table if it is new and there is room.
     fn find_offset(&mut self, state: State, is_escaped: bool) -> StateOffset {
-        if let Some(&offset) = self.offsets.get(&(state, is_escaped)) {
+        if self.states.get(usize::from(self.last_offset) / CODE_COUNT) == Some(&(state, is_escaped)) {
+            return self.last_offset;
+        } else if let Some(&offset) = self.offsets.get(&(state, is_escaped)) {
+            self.last_offset = offset;
             return offset;
         } else if self.states.len() == MAX_STATE_COUNT {
             return self.offsets[&(State::Decided(Outcome::Unknown), is_escaped)];
