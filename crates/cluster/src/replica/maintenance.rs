@@ -17,7 +17,7 @@ use userseq_storage::{StorageError, StoreStatistics};
 
 use super::Replicas;
 use super::expiry::ExpiryPreparer;
-use super::purge::purge_store;
+use super::purge::{get_deleted_sequence, purge_store};
 use super::state::{Interruption, OpenStore, Replica};
 use super::swap::Rewriter;
 use crate::context::{Context, wait_for};
@@ -105,7 +105,10 @@ impl Maintenance {
             let is_requested = timeout(delay, store.flush_request.notified()).await.is_ok();
             let StoreStatistics { disk_bytes, layer_count, .. } = store.statistics();
             // A merge writes files that only the next manifest lists.
-            if is_requested || store.has_unflushed_changes() || disk_bytes != flushed_disk_bytes {
+            // The size does not show a merge that left nothing of a store which this task has not flushed yet.
+            let has_changed_files = disk_bytes != flushed_disk_bytes
+                || store.purged_sequence() < get_deleted_sequence(&self.context.catalog.get_state(), store);
+            if is_requested || store.has_unflushed_changes() || has_changed_files {
                 self.flush_store(store).await?;
                 flushed_disk_bytes = disk_bytes;
             } else if layer_count > 1 {

@@ -71,6 +71,6 @@ pub(crate) async fn find_unpurged_files(
 }
 
 /// Returns the sequence of the last deletion in the dataset of `store`, or 0.
-fn get_deleted_sequence(state: &CatalogState, store: &OpenStore) -> Sequence {
+pub(super) fn get_deleted_sequence(state: &CatalogState, store: &OpenStore) -> Sequence {
     state.get_dataset_by_id(store.key().dataset_id).map_or(Sequence::ZERO, |dataset| dataset.deleted_sequence)
 }
