@@ -1,0 +1,17 @@
+# Reports and flat results
+
+**Reports live in the catalog.** They are small and every node must serve their links, so they are replicated state with a
+bound of 16 MiB per dataset. They are not part of a snapshot: no answer depends on them. A change names the version that it
+replaces, so the check of its owner cannot race with another change.
+
+**A link has a random token, not a signed one.** A signed token needs a cluster secret, and revoking one needs stored state
+anyway. The catalog keeps the token's SHA-256, so neither it nor a backup can leak a link. The token is in the query string
+because spreadsheets cannot set headers, and logs omit query strings. A link ends with its creator's token, or it would
+outlive that person's access.
+
+**The columns of a flat result follow from the query alone,** so that a scheduled job does not break on an empty day. A
+result that the default `limit` cuts is a 413: a CSV has no place for a flag that its reader would notice.
+
+Writing about 160,000 groups as CSV or Parquet took the node 0.3 CPU-seconds, the count of 11 million events included.
+
+**Queries saved in a browser move only on a click.** Reports are visible to all readers, and those queries were private.
