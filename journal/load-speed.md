@@ -28,6 +28,7 @@ was the previous run's pages being still warm. A node that stores every partitio
 from the page cache, which saves one copy of the input. Its gain could not be told from that noise.
 
 `compare.py` at 12 million events, seed 3, 8 shared cores: 19 CPU s before against ClickHouse's 39, and 18 against 41 after. A run with seed 1 gave 17 against 40.
+At 44 million events, with 8 threads and files on tmpfs, two alternating pairs took 107 and 98 CPU s before, and 86 and 79 after.
 
 On another shape (4 million events with 40 types, session and campaign UUIDs, titles and 3 million SKUs), user time went from 10.2 to 7.5 s.
 

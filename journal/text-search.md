@@ -25,6 +25,8 @@ CPU ms on 12 million events, 4 or 8 threads, on an oversubscribed machine. Runs 
 | `compare.py` at 12 million events: before; ClickHouse beside it | 50; 58 | 119; 143 |
 | The same after | 24; 55 | 32; 133 |
 
+At 44 million events the two queries take 68 and 115 ms.
+
 Neutral codes are those that only end a partial match. They do nothing for this regex, whose class of digits touches most
 symbols of the click ids.
 
