@@ -18,6 +18,8 @@ const MERGED_ROW_BYTES: u64 = 24;
 const BUILD_ROW_BYTES: u64 = 256;
 /// The most bytes of segments that one node reads at a time for its stores, if memory allows.
 const MAX_NODE_STEP_BYTES: u64 = 64 << 20;
+/// About what the allocator holds beyond the live heap of a busy node, whatever its limit.
+const ALLOCATOR_OVERHEAD_BYTES: u64 = 192 << 20;
 const MIN_BLOCK_ROWS: u64 = 1 << 16;
 /// The memory for scans on a node without a memory limit.
 const DEFAULT_SCAN_BYTES: u64 = 16 << 30;
@@ -36,14 +38,19 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Returns the memory from which the buffers of writes are sized.
+    fn get_write_memory_limit(&self) -> Option<u64> {
+        self.memory_limit.map(|limit| limit - ALLOCATOR_OVERHEAD_BYTES.min(limit / 2))
+    }
+
     /// Returns the memory that all replicas together may use for applied events that are not flushed yet.
     pub(crate) fn get_unflushed_byte_limit(&self) -> u64 {
-        self.memory_limit.map_or(DEFAULT_UNFLUSHED_BYTES, |limit| limit / 8)
+        self.get_write_memory_limit().map_or(DEFAULT_UNFLUSHED_BYTES, |limit| limit / 8)
     }
 
     /// Returns the memory that all replicas together may use for flushed events that are merged in memory only.
     pub(crate) fn get_cached_byte_limit(&self) -> u64 {
-        self.memory_limit.map_or(DEFAULT_CACHED_BYTES, |limit| limit / 12)
+        self.get_write_memory_limit().map_or(DEFAULT_CACHED_BYTES, |limit| limit / 12)
     }
 
     /// Returns the memory that all running scans together may use.
@@ -58,25 +65,25 @@ impl NodeConfig {
 
     /// Returns the number of events that may wait for their commit on this node.
     pub(crate) fn get_pending_event_limit(&self) -> usize {
-        let affordable_count = self.memory_limit.map_or(u64::MAX, |limit| limit / 8 / PENDING_EVENT_BYTES);
+        let affordable_count = self.get_write_memory_limit().map_or(u64::MAX, |limit| limit / 8 / PENDING_EVENT_BYTES);
         affordable_count.min(self.settings.max_pending_event_count as u64).clamp(1, u32::MAX.into()) as usize
     }
 
     /// Returns the most bytes of segments that this node reads at a time. Merging them takes about eight times as much.
     pub(crate) fn get_node_step_byte_limit(&self) -> u64 {
-        self.memory_limit.map_or(MAX_NODE_STEP_BYTES, |limit| (limit / 64).min(MAX_NODE_STEP_BYTES))
+        self.get_write_memory_limit().map_or(MAX_NODE_STEP_BYTES, |limit| (limit / 64).min(MAX_NODE_STEP_BYTES))
     }
 
     /// Returns the memory for the segments that this node has read for its own and for other replicas.
     pub(crate) fn get_loaded_segment_bytes(&self) -> usize {
-        self.memory_limit.map_or(usize::MAX, |limit| (limit / 32) as usize)
+        self.get_write_memory_limit().map_or(usize::MAX, |limit| (limit / 32) as usize)
     }
 
     /// Returns the options of a store. Under a memory limit, building a block takes at most an eighth of it, and so do
     /// the layers merged in memory by as many stores as a node starts with.
     pub(crate) fn get_store_options(&self) -> StoreOptions {
         let mut options = self.settings.store.clone();
-        if let Some(limit) = self.memory_limit {
+        if let Some(limit) = self.get_write_memory_limit() {
             let row_count = limit / 8 / self.catalog.initial_partition_count.max(1) as u64 / MERGED_ROW_BYTES;
             options.block_rows = options.block_rows.min((limit / 8 / BUILD_ROW_BYTES).max(MIN_BLOCK_ROWS) as usize);
             options.max_dictionary_bytes = options.max_dictionary_bytes.min((limit / 12) as usize);
@@ -104,7 +111,7 @@ impl NodeConfig {
     /// Returns the number of background jobs of one kind that may run at a time.
     pub(crate) fn get_job_limit(&self) -> usize {
         let job_bytes = self.get_store_options().block_rows as u64 * BUILD_ROW_BYTES;
-        let affordable_count = self.memory_limit.map_or(u64::MAX, |limit| limit / 8 / job_bytes.max(1));
+        let affordable_count = self.get_write_memory_limit().map_or(u64::MAX, |limit| limit / 8 / job_bytes.max(1));
         affordable_count.min(self.thread_count.div_ceil(2) as u64).max(1) as usize
     }
 }

@@ -116,6 +116,10 @@ impl DiskReader for LocalReader {
 
     #[cfg(target_os = "linux")]
     fn prefetch_range(&self, range: Range<usize>) {
+        // Only a read evicts pages, so those of a scan that ends early would stay beyond the memory limit.
+        if !self.uses_page_cache {
+            return;
+        }
         let (Some(file), end) = (self.descriptor.get(), range.end.min(self.byte_count)) else { return };
         for start in (range.start..end).step_by(PREFETCH_STEP_BYTES) {
             let byte_count = std::num::NonZero::new((end - start).min(PREFETCH_STEP_BYTES) as u64);
