@@ -63,6 +63,21 @@ The automaton rests on this: the earliest events that fill distinct steps are a 
 displaces at most one, and which one depends only on the sequence of their step sets. Steps join a component only when an
 event is seen to match both. Eight page views with different conditions thus have 256 states, not 110,000.
 
+## Whole nodes, on queries that were not used for tuning
+
+`measure_random_mix.py` on another seed of data and queries. Both builds were started together on the same four cores. The
+later one also has the other changes to the scan of that day. Mean / greatest:
+
+| mix | before | after |
+|---|--:|--:|
+| The extended mix, 700 queries, narrow | 1.49 / 49 | 1.10 / 52 |
+| its funnels; its held funnels | 2.12 / 17; 4.32 / 23 | 1.53 / 14; 2.50 / 13 |
+| The mix before it was extended, 350 queries, narrow | 1.24 / 15.6 | 0.99 / 8.7 |
+| The extended mix, 350 queries, wide | 3.63 / 76 | 3.33 / 57 |
+
+The targets were 1 ns and 6 ns. The fresh queries gained less than those that were profiled, and their worst is an attribution
+with page views as conversions and a `match_property`, which nothing here addressed.
+
 ## What failed
 
 - **The first version gained a third, not the factor of three that was estimated.** The estimate assumed one or two cycles
@@ -76,6 +91,8 @@ event is seen to match both. Eight page views with different conditions thus hav
   the ranges directly, with no depths, beat those.
 - Counting up to 32 chains one by one, a shorter prefetch of the lists, and a second prefetched line for plain paths: no gain.
   The standard paths and retention did not change; their time is spread over searches and cache misses.
+- **A panic, at seed 136 of the tied scenarios**, beyond the 40 that the tests run. Equal matchers were taken to be both held or
+  both not, since a hold adds a condition. A query can spell that condition itself.
 - **A wrong answer.** Ties are skipped without ids if one step includes the other. That test read the types and conditions of
   a matcher, and was silently wrong once matchers got alternatives. It now names every field.
 
