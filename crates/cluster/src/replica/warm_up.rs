@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use userseq_catalog::DatasetId;
 use userseq_model::HashRange;
 use userseq_runtime::{JobPriority, frame};
@@ -30,6 +31,8 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(10);
 const PASS_COUNT: usize = 24;
 /// The warm-up leaves one part in this many of the cache to the columns that scans add.
 const FREE_CACHE_DIVISOR: usize = 25;
+/// After the cache has had to shrink, it is not filled further for this long. Each peak of a merge would evict that again.
+const SHORTAGE_PERIOD: Duration = Duration::from_secs(40);
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A column is warmed up for this many days after a scan has read it.
 const RETENTION_DAY_COUNT: i64 = 7;
@@ -119,8 +122,12 @@ pub(super) async fn warm_up_datasets(replicas: Arc<Replicas>) {
     let read_used_columns = move || frame::decode::<UsedColumns>(&context.disk.read(PATH).ok()?).ok();
     let mut used_columns = environment.run_blocking(read_used_columns).await.unwrap_or_default();
     used_columns.keys().for_each(|(dataset_id, _)| replicas.warm_up_requests.add_dataset(*dataset_id));
+    let mut shortages = Vec::new();
     for pass_number in 1.. {
-        let capacity_bytes = cache.get_statistics().capacity_bytes;
+        shortages.retain(|(time, _): &(Instant, usize)| time.elapsed() < SHORTAGE_PERIOD);
+        shortages.push((Instant::now(), cache.take_shrunken_capacity()));
+        let capacity_bytes =
+            shortages.iter().map(|(_, byte_count)| *byte_count).fold(cache.get_statistics().capacity_bytes, usize::min);
         let (owner, targets) = (replicas.clone(), list_targets(&replicas));
         if !targets.is_empty() {
             let run_pass = move || {

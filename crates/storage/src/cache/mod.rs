@@ -122,6 +122,8 @@ struct State {
     summary_bytes: usize,
     capacity_bytes: usize,
     displaced_bytes: u64,
+    /// The lowest capacity that has forced evictions since [`ColumnCache::take_shrunken_capacity`].
+    shrunken_bytes: usize,
     /// The state of the generator that picks candidates for eviction.
     random_state: u64,
 }
@@ -196,6 +198,7 @@ impl ColumnCache {
             summary_bytes: 0,
             capacity_bytes,
             displaced_bytes: 0,
+            shrunken_bytes: usize::MAX,
             random_state: 0,
         };
         Self { state: Mutex::new(state), next_owner_id: 0.into(), read_bytes: 0.into(), clock: START_TIME.into() }
@@ -205,6 +208,9 @@ impl ColumnCache {
     pub fn set_capacity(&self, capacity_bytes: usize) {
         let mut state = self.state.lock();
         state.capacity_bytes = capacity_bytes;
+        if capacity_bytes < state.byte_count {
+            state.shrunken_bytes = state.shrunken_bytes.min(capacity_bytes);
+        }
         let _evicted_entries = state.evict_excess(self.clock.load(Ordering::Relaxed));
         drop(state);
     }
@@ -227,6 +233,11 @@ impl ColumnCache {
     /// Returns the time from which a use keeps an entry from being stale.
     pub(crate) fn get_stale_time(&self) -> u64 {
         self.state.lock().get_stale_time(self.clock.load(Ordering::Relaxed))
+    }
+
+    /// Returns the lowest capacity that has forced evictions since the previous call, or `usize::MAX`.
+    pub fn take_shrunken_capacity(&self) -> usize {
+        std::mem::replace(&mut self.state.lock().shrunken_bytes, usize::MAX)
     }
 
     /// Returns the current counters.

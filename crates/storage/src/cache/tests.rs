@@ -31,6 +31,7 @@ fn a_pinned_value_outlives_its_eviction_and_is_shared() -> Result<()> {
     let value = pins.get_or_load(&slot, Some((&owner, Demand::Actual)), || Ok(vec![7u8; VALUE_BYTES]))?;
     cache.set_capacity(0);
     assert_eq!(cache.get_statistics().byte_count, 0);
+    assert_eq!([(); 2].map(|()| cache.take_shrunken_capacity()), [0, usize::MAX]);
     assert_eq!(Pins::default().get_or_load(&slot, None, || unreachable!())?, value);
     drop(pins);
     assert!(!slot.is_loaded());
