@@ -12,6 +12,8 @@ const GROWTH_BYTES_PER_MILLISECOND: u64 = 3_000_000;
 /// This fraction of the limit is left free, for what the heap gains between two measurements and for file buffers.
 const HEADROOM_DIVISOR: u64 = 4;
 const MAX_HEADROOM_BYTES: u64 = 8 << 30;
+/// This part of the headroom must also be available on the machine.
+const MACHINE_HEADROOM_PERCENTAGE: i64 = 66;
 /// The cache grows only outside the headroom, but shrinks only once the process has entered this fraction of it. The
 /// allocator can return little of what an eviction frees, so following every peak of the heap would evict far more.
 const TOLERANCE_DIVISOR: u64 = 4;
@@ -85,7 +87,7 @@ impl CacheGovernor {
         let unused_bytes = self.limit_bytes as i64 - read_size_field("/proc/self/status", "RssAnon:")? as i64;
         let available_bytes = read_size_field("/proc/meminfo", "MemAvailable:")? as i64;
         let headroom_bytes = self.get_headroom_bytes() as i64;
-        Ok((unused_bytes - headroom_bytes).min(available_bytes - headroom_bytes / 2))
+        Ok((unused_bytes - headroom_bytes).min(available_bytes - headroom_bytes / 100 * MACHINE_HEADROOM_PERCENTAGE))
     }
 
     fn get_tolerance_bytes(&self) -> i64 {
