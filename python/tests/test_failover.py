@@ -62,10 +62,21 @@ def test_overload_and_unavailability_are_retried(client: Client, proxy: Proxy, d
     assert proxy.statuses == []
 
 
-def test_overload_does_not_move_the_request_to_another_node(node_url: str, proxy: Proxy, dataset: str) -> None:
+def test_overload_does_not_move_a_query_to_another_node(node_url: str, proxy: Proxy, dataset: str) -> None:
     proxy.statuses = [429, 400]
     with pytest.raises(RequestError, match="HTTP status 400"):
-        Client([proxy.url, node_url], retry_timeout=120).ingest(dataset, FRAME)
+        Client([proxy.url, node_url], retry_timeout=120).query(dataset, {"type": "count"})
+
+
+def test_a_refused_batch_moves_to_the_next_node_only_after_a_backoff(
+    client: Client, node_url: str, proxy: Proxy, dataset: str
+) -> None:
+    client.put_dataset(dataset, {})
+    proxy.statuses = [429, 429, 400]
+    with pytest.raises(UnavailableError, match="429"):
+        Client([proxy.url, node_url], retry_timeout=0).ingest(dataset, FRAME)
+    Client([proxy.url, node_url], retry_timeout=120).ingest(dataset, FRAME)
+    assert proxy.statuses == [400]
 
 
 def test_dead_and_silent_nodes_are_skipped(node_url: str) -> None:
