@@ -76,12 +76,12 @@ impl ResponseBody for Response {
 /// requests that wait for a slow node do not each open a further connection to it.
 type LastProbe = Mutex<Option<(Result<(), Arc<reqwest::Error>>, Instant)>>;
 
-/// Whether a request that gets status 429 moves on to the next URL.
+/// What a request does that gets status 429.
 #[derive(Clone, Copy, PartialEq)]
 enum OverloadPolicy {
-    /// For queries, which one queue admits for the whole cluster.
-    KeepUrl,
-    /// For the others. Their retries would otherwise collect on the slowest node.
+    /// For queries. One queue admits them for the whole cluster, but may refuse only those of a zone with a backlog.
+    TryOneMoreUrl,
+    /// The others return at once and prefer the next URL, or their retries would collect on the slowest node.
     LeaveUrl,
 }
 
@@ -192,10 +192,10 @@ impl Connection {
             // After any other failure than a timeout, the first request fails over by itself.
             let error = repeat_until_failure(HEDGE_PROBE_DELAY, || self.probe_node(index, HEDGE_PROBE_TIMEOUT)).await;
             error.is_timeout().then_some(())?;
-            self.prefer_url(index + 1).try_each_url(&route, &customize, OverloadPolicy::KeepUrl).await.ok()
+            self.prefer_url(index + 1).try_each_url(&route, &customize, OverloadPolicy::TryOneMoreUrl).await.ok()
         };
         tokio::select! {
-            outcome = self.send_with_policy(route.clone(), &customize, OverloadPolicy::KeepUrl) => outcome,
+            outcome = self.send_with_policy(route.clone(), &customize, OverloadPolicy::TryOneMoreUrl) => outcome,
             Some(body) = hedge, if self.urls.len() > 1 => {
                 self.leave_url(index);
                 Ok(body)
@@ -225,13 +225,17 @@ impl Connection {
                 error = self.wait_until_unresponsive(index) => Err(error),
             };
             match outcome {
-                // Overload is usually cluster-wide: asking the next node at once would only add to it.
+                // Overload is usually cluster-wide: asking every node at once would only add to it.
                 Err(error) if error.code() == Some(ErrorCode::Overloaded) => {
                     self.refusal_count.fetch_add(1, Ordering::Relaxed);
+                    if errors.iter().any(|earlier: &ClientError| earlier.code() == error.code()) {
+                        return Err(error);
+                    }
                     if policy == OverloadPolicy::LeaveUrl {
                         self.leave_url(index);
+                        return Err(error);
                     }
-                    return Err(error);
+                    errors.push(error);
                 }
                 Err(error) if error.is_retryable() => errors.push(error),
                 outcome => return outcome,

@@ -15,7 +15,8 @@ use userseq_model::{Error, ErrorCode};
 
 const COMMIT: Commit = Commit { sequence: 7, event_count: 1, conflict_count: 0 };
 
-/// Answers with the scripted errors, then with `COMMIT`, and records the idempotency key of each batch.
+/// Answers with the scripted errors, then with `COMMIT`, and records the idempotency key of each batch. Every query gets
+/// the first error, if there is one.
 struct MockNode {
     url: String,
     received_keys: Arc<Mutex<Vec<String>>>,
@@ -26,6 +27,11 @@ impl MockNode {
         let errors = Arc::new(Mutex::new(VecDeque::from(errors.to_vec())));
         let received_keys = Arc::new(Mutex::new(Vec::new()));
         let keys = Arc::clone(&received_keys);
+        let query_error = errors.lock().unwrap().front().map(|code| Error::new(*code, "scripted"));
+        let query_handler = move || async move {
+            let Some(error) = query_error else { return "answer".into_response() };
+            (StatusCode::from_u16(error.code.http_status()).unwrap(), axum::Json(ErrorBody { error })).into_response()
+        };
         let handler = move |headers: HeaderMap| async move {
             keys.lock().unwrap().push(headers[IDEMPOTENCY_KEY_HEADER].to_str().unwrap().to_owned());
             let Some(code) = errors.lock().unwrap().pop_front() else { return axum::Json(COMMIT).into_response() };
@@ -35,7 +41,7 @@ impl MockNode {
         };
         let router = Router::new()
             .route("/v1/datasets/events/events", axum::routing::post(handler))
-            .route("/v1/datasets/events/query", axum::routing::post("answer"));
+            .route("/v1/datasets/events/query", axum::routing::post(query_handler));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(async { axum::serve(listener, router).await });
@@ -124,6 +130,15 @@ async fn does_not_retry_before_retry_after_or_on_another_node() {
     let client = create_client(&[&overloaded.url, &other.url], Duration::from_millis(900));
     assert_eq!(send_batch(&client).await.unwrap_err().code(), Some(ErrorCode::Overloaded));
     assert_eq!((overloaded.get_keys().len(), other.get_keys().len()), (1, 0));
+}
+
+#[tokio::test]
+async fn a_refused_query_asks_one_more_node() {
+    let (overloaded, other) = (MockNode::start(&[ErrorCode::Overloaded]).await, MockNode::start(&[]).await);
+    let run_query = async |urls: &[&str]| create_client(urls, Duration::ZERO).query("events", "{}").await;
+    assert_eq!(run_query(&[&overloaded.url, &other.url]).await.unwrap(), "answer");
+    let error = run_query(&[&overloaded.url, &overloaded.url, &other.url]).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::Overloaded));
 }
 
 #[tokio::test]

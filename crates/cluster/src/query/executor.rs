@@ -116,7 +116,15 @@ impl Executor {
                 let pool = self.tree.scanner.memory_pool().clone();
                 Some(self.context.environment().run_blocking(move || answer.decode(query_type, &pool)).await)
             }
-            Err(error) if matches!(error.code, ErrorCode::PartitionUnavailable | ErrorCode::NoQuorum) => None,
+            // A refusal may concern only the zone of `coordinator`.
+            Err(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::PartitionUnavailable | ErrorCode::NoQuorum | ErrorCode::Overloaded
+                ) =>
+            {
+                None
+            }
             Err(error) => Some(Err(error)),
         }
     }
