@@ -87,7 +87,9 @@ def measure_usage(hosts: Sequence[str], read_host: Callable[[str], Counters]) ->
     before = collect_counters(hosts, read_host)
     yield rates
     after = collect_counters(hosts, read_host)
-    rates.update({host: compute_rates(before[host], after[host]) for host in hosts if host in before and host in after})
+    # The clock of a machine that was restarted or replaced starts again.
+    kept_hosts = [host for host in before if host in after and after[host]["seconds"] > before[host]["seconds"]]
+    rates.update({host: compute_rates(before[host], after[host]) for host in kept_hosts})
 
 
 @contextlib.contextmanager
