@@ -161,7 +161,9 @@ impl Session {
             let LoadCommit { sequence, event_count, counts } = self.retry_request(Operation::BulkLoad, send).await?;
             self.record_acknowledgement(index, Commit { sequence, event_count, conflict_count: 0 });
             if has_counts {
-                check_load_counts(&batches, &counts.context("a load reported no counts")?)?;
+                let is_deletion = |write: &Write| matches!(write.kind, CommitKind::Deletion(_));
+                let has_deletions = self.record.lock().histories[dataset_index].writes.iter().any(is_deletion);
+                check_load_counts(&batches, &counts.context("a load reported no counts")?, has_deletions)?;
             }
             anyhow::Ok(sequence)
         };

@@ -295,3 +295,34 @@ async fn a_deletion_frees_space_on_a_disk_that_is_below_its_reserve() {
     cluster.commits.push(Commit { sequence: sequence.0, kind: CommitKind::Deletion(filter), batches: Vec::new() });
     cluster.check_events().await;
 }
+
+/// A merge drops the files that the empty half of a split shares with the other, and no commit follows to cause a flush.
+#[tokio::test(start_paused = true)]
+async fn the_empty_half_of_a_split_is_purged_without_another_commit() {
+    // The user decides which halves are empty.
+    for user_id in 0..8 {
+        check_purge_after_split(user_id).await;
+    }
+}
+
+async fn check_purge_after_split(user_id: i64) {
+    let mut config = create_config();
+    config.settings.purge_events_per_second = 1;
+    let mut cluster = Cluster::start(3, config).await;
+    for event_id in (0..20).map(|index| index * 97 + user_id) {
+        cluster.ingest(0, event_id..event_id + 1).await;
+    }
+    cluster.wait_until_log_is_truncated().await;
+    cluster.node(0).compact(DATASET).await.unwrap();
+    let filter = DeletionFilter::Users(["absent".to_owned()].into());
+    let sequence = retry(async || cluster.node(0).delete_events(DATASET, filter.clone(), Some("key")).await).await;
+    wait_until("the deletion is durable", async || cluster.get_state().log_floor >= sequence).await;
+    let partition_count = cluster.get_state().placement.partitions.len();
+    for _ in 0..3 {
+        cluster.add_node().await;
+    }
+    wait_until("a partition is split", async || cluster.get_state().placement.partitions.len() > partition_count).await;
+    assert!(!cluster.node(0).list_unpurged_nodes(sequence).await.unwrap().is_empty(), "the purge preceded the split");
+    cluster.wait_until_purged(sequence.0).await;
+    cluster.shut_down().await;
+}
