@@ -139,7 +139,8 @@ def test_trends_have_hours_statistics_and_first_times(workbench: Workbench) -> N
     expect(page.get_by_text("User variance of revenue").first).to_be_visible()
     header, *rows = workbench.download_csv()
     assert header[:6] == ["period", "events", "users", "count_of_revenue", "sum_of_revenue", "mean_of_revenue"]
-    assert len(rows) == 25 and rows[1][:6] == ["2025-06-01T15:00:00+05:30", "0", "0", "0", "0", ""]
+    assert len(rows) == 25
+    assert rows[1][:6] == ["2025-06-01T15:00:00+05:30", "0", "0", "0", "0", ""]
     assert rows[-1][:8] == ["2025-06-02T14:00:00+05:30", "4", "4", "4", "41", "10.25", "10.25", "0"]
     assert len(workbench.list_sample(page.locator("tbody").get_by_role("button", name="4", exact=True).first)) == 4
     page.get_by_label("First time ever").check()
