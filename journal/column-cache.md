@@ -80,7 +80,7 @@ that file it was 15.5 s.
 **The governor chased its tail.** The capacity was the cache's size plus the free memory. But the allocator returns little of what
 random evictions free: one trace shows the cache falling from 2,474 to 1,984 MB for 85 MB less resident memory, after which the warm-up
 read it all again. Filling only the lowest capacity of the last minute did not stop that. A dead band of a sixteenth of the limit did,
-and the capacity now stays at 2.6 to 2.7 GB with no reads. An arena for the columns would also save the allocator's rounding, about
+and the capacity then stayed at 2.6 to 2.7 GB with no reads. An arena for the columns would also save the allocator's rounding, about
 12%; it was not built.
 
 **Reading ahead.** After two misses in nearby blocks, a reader advises the kernel of its own columns in the next four. A restarted node
@@ -90,3 +90,11 @@ in those of 64 KB. Direct I/O might halve the CPU, but would need its own thread
 
 **Masks.** With the thrashing gone, a night at 5.5 queries/s still failed 140 of 2,888, from the moment of the expiry. Its mask covers every
 section, and made the mix about 30% more costly on one node. A scan now ignores a mask whose rows all precede its time range.
+A first night at 6/s on 36 machines then had no failure, with a p99 of 7.9 s and a maximum of 8.4 s.
+
+**The swap is still the weak phase.** In that night the machines were 10% idle, and a profile gave scans 38% of a core, the merge and the
+warm-up 29%, and the kernel's reclaim 8%. The merge's heap moved the capacity between 2.1 and 2.5 GB, and left 220 MB available. Two changes
+followed: the cache now shrinks at a tenth of the machine's memory, not a sixteenth, and is not refilled for 40 s after that. Their effect
+is unknown. The only night with them was that cluster's second, and was not seen to its end. After 11 minutes, against 7 for the whole first
+one, three sampled nodes had read 55 to 59 GB and had caches of 1.9 to 2.1 GB. Its feed consisted of duplicates, as did that of the
+night that failed above, so the masks may not be all of the difference between those two either.

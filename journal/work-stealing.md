@@ -47,6 +47,10 @@ ids cost each node 23 MB/s of reading.
 | 4. A stable cache capacity | 60 | 79 ms | 10/s | 0 of 600 | 3.1 s | 6.2 s | 7% | 63 |
 | 5. Only cached users; waiting scans too | 36 | 73 ms | 10/s | 0 of 600 | 0.65 s | 1.6 s | 19% | 66 |
 | The same | 24 | 74 ms | 9/s | 0 of 3,000 | 0.60 s | 2.1 s | 16% | 71 |
+| The same, commit `15ec608` | 24 | 75 ms | 10/s | 0 of 3,000 | 0.96 s | 2.5 s | 9% | 76 |
+
+The runs on 24 machines were checked: 12 answers of all ten shapes and the event counts of 725 snapshots match the reference. Right after
+the first load, 2/s had a p99 of 0.58 s there and of 0.71 s on 36 machines, over 120 queries.
 
 With the build of row 4, one dead machine and three at a third of their speed held 8/s (p99 4.7 s). A zone that was killed for 45 s
 and restarted, at 4.5/s, left a maximum of 2.3 s.
