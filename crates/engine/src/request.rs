@@ -132,10 +132,10 @@ impl ScanRequest {
     }
 
     /// Returns no request, unless the aggregate of this one would exceed the size limit. Then each request is for a
-    /// slice of the groups, and their merged [top groups](Self::keep_top_groups) can replace that aggregate.
-    pub fn list_slices(&self) -> Vec<Self> {
-        let slices = self.round.as_group_round().into_iter().flat_map(GroupRound::list_slices);
-        slices.map(|slice| self.with_round(Round::Groups(slice))).collect()
+    /// shard of the groups, and their merged [top groups](Self::keep_top_groups) can replace that aggregate.
+    pub fn list_shards(&self) -> Vec<Self> {
+        let shards = self.round.as_group_round().into_iter().flat_map(GroupRound::list_shards);
+        shards.map(|shard| self.with_round(Round::Groups(shard))).collect()
     }
 
     pub(crate) fn create_group_search(&self) -> GroupSearch {
@@ -149,7 +149,7 @@ impl ScanRequest {
     pub fn reduce_partial(&self, mut partial: Partial, has_all_users: bool) -> Result<Partial> {
         self.parse_query()?;
         match (self.round.as_group_round(), &mut partial.aggregate) {
-            (Some(GroupRound::Slice(_)), _) if has_all_users => return self.keep_top_groups(partial),
+            (Some(GroupRound::Shard(_)), _) if has_all_users => return self.keep_top_groups(partial),
             (round, Aggregate::Groups(groups)) if !has_all_users => {
                 catch_panic(|| self.create_group_search().shrink_partial(round, groups))?
             }
@@ -158,7 +158,7 @@ impl ScanRequest {
         partial.fit_reservation()
     }
 
-    /// Drops the groups that cannot affect the result from `partial`, which aggregates some slices over all users.
+    /// Drops the groups that cannot affect the result from `partial`, which aggregates some shards over all users.
     pub fn keep_top_groups(&self, partial: Partial) -> Result<Partial> {
         let query = self.parse_query()?;
         let Some(analysis) = get_analysis(query).as_grouped() else { return Ok(partial) };

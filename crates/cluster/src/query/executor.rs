@@ -21,7 +21,7 @@ use super::admission::{Admission, Grant, Permit};
 use super::answer::{Answer, EncodedAnswer};
 use super::health::FAILOVER_SILENCE;
 use super::protocol::{CALL_TIMEOUT, Cost, Round};
-use super::reducers::gather_slices;
+use super::reducers::gather_shards;
 use super::scan_slots::Priority;
 use super::sharing::{RecentAnswers, SharedExecutions};
 use super::tree::Tree;
@@ -183,9 +183,9 @@ impl Executor {
         let (mut stats, start) = (QueryStats::default(), Instant::now());
         let mut latest_timestamp = pinned.completeness.latest_timestamp;
         loop {
-            let (partial, cost) = match round.request.list_slices() {
-                slices if slices.is_empty() => self.tree.gather_all(&round, &shares).await?,
-                slices => gather_slices(&self.tree, &round, &shares, slices).await?,
+            let (partial, cost) = match round.request.list_shards() {
+                shards if shards.is_empty() => self.tree.gather_all(&round, &shares).await?,
+                shards => gather_shards(&self.tree, &round, &shares, shards).await?,
             };
             if round.priority == Priority::FirstRound {
                 self.admission.report_scans(&cost);

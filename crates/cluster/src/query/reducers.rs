@@ -1,7 +1,7 @@
-//! Gathers an aggregate with very many groups in slices.
+//! Gathers an aggregate with very many groups in shards.
 //!
-//! Each slice has a *reducer*: a node that gathers the slice from all users and returns only its top groups. So no node
-//! holds more than a few slices, and the coordinator merges little more than the result.
+//! Each shard has a *reducer*: a node that gathers the shard from all users and returns only its top groups. So no node
+//! holds more than a few shards, and the coordinator merges little more than the result.
 
 use std::sync::Arc;
 
@@ -13,22 +13,22 @@ use super::plan::Share;
 use super::protocol::{Cost, Round};
 use super::tree::Tree;
 
-/// The number of slices of one query that are gathered at a time.
+/// The number of shards of one query that are gathered at a time.
 const MAX_REDUCER_COUNT: usize = 4;
 
-/// Returns the top groups of the `slices` of `round`.
-pub(super) async fn gather_slices(
+/// Returns the top groups of the `shards` of `round`.
+pub(super) async fn gather_shards(
     tree: &Tree,
     round: &Round,
     shares: &[Share],
-    slices: Vec<ScanRequest>,
+    shards: Vec<ScanRequest>,
 ) -> Result<(Partial, Cost)> {
-    let reduce_slice = |(index, slice): (usize, ScanRequest)| async move {
-        // Each slice has other delegates.
+    let reduce_shard = |(index, shard): (usize, ScanRequest)| async move {
+        // Each shard has other delegates.
         let rotation = round.rotation + index;
-        tree.call_reducer(&Round { request: Arc::new(slice), rotation, ..round.clone() }, shares, index).await
+        tree.call_reducer(&Round { request: Arc::new(shard), rotation, ..round.clone() }, shares, index).await
     };
-    let mut replies = futures::stream::iter(slices).enumerate().map(reduce_slice).buffer_unordered(MAX_REDUCER_COUNT);
+    let mut replies = futures::stream::iter(shards).enumerate().map(reduce_shard).buffer_unordered(MAX_REDUCER_COUNT);
     let (mut merged, mut cost, mut reduced_bytes) = (Partial::default(), Cost::default(), 0);
     while let Some(reply) = replies.try_next().await? {
         cost.add(reply.cost);

@@ -63,7 +63,7 @@ impl Tree {
         Ok(self.gather_shares(round, shares, Exclusions::new()).await?.check_tiling(&[range])?.partial)
     }
 
-    /// Returns the top groups of the slice that `round` asks for. `index` selects among the nodes that this one calls.
+    /// Returns the top groups of the shard that `round` asks for. `index` selects among the nodes that this one calls.
     pub async fn call_reducer(&self, round: &Round, shares: &[Share], index: usize) -> Result<Aggregate> {
         let mut calls = self.planner.plan_calls(round, shares, &Exclusions::new())?;
         let call = calls.swap_remove(index.checked_rem(calls.len()).ok_or_else(describe_missing_placement)?);

@@ -13,7 +13,7 @@ use crate::analysis::{GroupedAnalysis, Scan};
 use crate::control::get_heap_bytes;
 use crate::memory::charge_growth;
 use crate::scan::simd::prefetch_address;
-use crate::scan::{Batch, GroupSums, Grouper, Groups, Piece, Plan, Reads, Scanner, Selection, User};
+use crate::scan::{GroupSums, Grouper, Groups, Piece, Plan, Reads, Scanner, Selection, User, UserBatch};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
 
@@ -100,7 +100,7 @@ impl FrequencyScanner {
 impl Scanner for FrequencyScanner {
     type Output = GroupSums;
 
-    fn narrow_batch(&self, batch: &mut Batch) {
+    fn narrow_batch(&self, batch: &mut UserBatch) {
         batch.narrow_to(EVENTS, &self.plan.range);
     }
 

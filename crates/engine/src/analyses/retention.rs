@@ -15,8 +15,8 @@ use crate::calendar::{Calendar, find_ordinal, get_first_date, get_period_start};
 use crate::control::get_heap_bytes;
 use crate::memory::charge_growth;
 use crate::scan::{
-    Batch, BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe,
-    Reads, Selection, Series, simd,
+    BatchScanner, ChunkBuffer, Cursor, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Piece, Plan, Probe, Reads,
+    Selection, Series, UserBatch, simd,
 };
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupPartial, Ranking};
@@ -179,7 +179,7 @@ fn search_returns(
 impl BatchScanner for RetentionScanner {
     type Output = GroupSums;
 
-    fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, mut batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         let probes = batch.find_first_times(START, &self.plan.range);
         if self.mode == RetentionMode::On
             && (batch.selections[RETURN].is_filtered() || self.plan.may_overlap(START, RETURN))

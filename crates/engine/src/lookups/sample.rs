@@ -16,7 +16,7 @@ use crate::analysis::{Conclusion, Scan, get_analysis};
 use crate::group_key::GroupValue;
 use crate::memory::MemoryAccount;
 use crate::partial::Aggregate;
-use crate::scan::{Batch, BatchScanner, GroupSums, IdentifiedUser, KeyReader, OpenUnit, Plan, visit_units};
+use crate::scan::{BatchScanner, GroupSums, IdentifiedUser, KeyReader, OpenUnit, Plan, UserBatch, visit_units};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::GroupRows;
 use crate::{ScanControl, ScanError, ScanRequest};
@@ -108,7 +108,7 @@ impl<S: BatchScanner> Sampler<S> {
     /// Returns the result for `users` alone.
     fn run_analysis(&self, users: &[IdentifiedUser]) -> Result<QueryResult, ScanError> {
         let (mut scanner, mut output) = (self.empty_scanner.clone(), S::Output::default());
-        let batch = Batch::from_users(&Vec::from_iter(users.iter().map(|user| user.events)));
+        let batch = UserBatch::from_users(&Vec::from_iter(users.iter().map(|user| user.events)));
         let account = MemoryAccount::new(&self.control);
         account.run_charged(|| scanner.scan_batch(batch, &|bytes| account.set_usage(bytes)))??;
         account.set_usage(scanner.memory_bytes())?;

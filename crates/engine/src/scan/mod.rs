@@ -5,7 +5,7 @@
 //! are never merged or decoded in advance. An analysis either searches them by time, or streams them in [`Chunk`]s.
 //! So delta runs, multi-type matchers and the time slices of a bot are all just more pieces.
 //!
-//! An analysis that mostly searches takes a whole [`Batch`] of users instead, and advances their [`Cursors`] together,
+//! An analysis that mostly searches takes a whole [`UserBatch`] of users instead, and advances their [`Cursors`] together,
 //! so that their cache misses overlap.
 
 mod bitmap;
@@ -48,7 +48,7 @@ pub(crate) use search::ranks::{SEARCH_LANES, rank_times};
 pub(crate) use search::seeker::{Seek, seek_all, seek_near_ends};
 pub(crate) use search::work_list::WorkList;
 pub(crate) use users::User;
-pub(crate) use users::batch::Batch;
+pub(crate) use users::batch::UserBatch;
 pub(crate) use users::single_entries::SingleEntries;
 pub(crate) use users::small_users::{MAX_SMALL_USER_ROWS, RowUsers};
 pub(crate) use users::user_set::UserSet;

@@ -4,7 +4,7 @@
 //! drop the others. Any other node returns the sizes of its largest groups and [`Bounds`](bounds::Bounds) on the rest.
 //! Users are spread over the nodes by hash, so these usually leave few more candidates than the limit, and the second
 //! round fetches their rows. Where sizes are too even for that, even with longer lists, all groups are gathered in
-//! [`slices`].
+//! [`shards`].
 
 mod bounds;
 mod filter;
@@ -14,7 +14,7 @@ mod partial;
 mod ranking;
 mod rounds;
 mod rows;
-mod slices;
+mod shards;
 mod top_list;
 
 pub(crate) use self::filter::GroupFilter;
@@ -23,4 +23,4 @@ pub(crate) use self::partial::GroupPartial;
 pub(crate) use self::ranking::Ranking;
 pub(crate) use self::rounds::{GroupRound, GroupSearch};
 pub(crate) use self::rows::GroupRows;
-pub(crate) use self::slices::select_result_groups;
+pub(crate) use self::shards::select_result_groups;

@@ -25,7 +25,7 @@ pub(crate) struct GroupOutput {
     last_kept_hash: Option<u64>,
     /// Present if `rows` has only sizes.
     second_pass: Option<SecondPass>,
-    /// The output of `second_pass` for all groups, which the slices share.
+    /// The output of `second_pass` for all groups, which the shards share.
     complete_rows: Mutex<Option<(Arc<GroupRows>, Reservation)>>,
 }
 
@@ -58,8 +58,8 @@ impl GroupOutput {
             Some(GroupRound::Bounds(len)) => self.build_bounds(tasks, &self.find_listed_groups(tasks, *len)?)?,
             Some(GroupRound::Candidates(filter)) => self.select_candidates(tasks, filter.clone())?.into(),
             Some(GroupRound::Sample) => self.draw_sample(tasks)?,
-            Some(GroupRound::AllSlices(_)) => self.select_hashes(tasks, ALL_HASHES)?.into(),
-            Some(GroupRound::Slice(slice)) => self.select_hashes(tasks, slice.get_hashes())?.into(),
+            Some(GroupRound::AllShards(_)) => self.select_hashes(tasks, ALL_HASHES)?.into(),
+            Some(GroupRound::Shard(shard)) => self.select_hashes(tasks, shard.get_hashes())?.into(),
         };
         if round.is_none_or(GroupRound::carries_totals) {
             partial.merge(tasks.run_charged(|| self.rows.sum_totals())?);

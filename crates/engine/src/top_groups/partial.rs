@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::bounds::Bounds;
-use super::slices::Sampling;
+use super::shards::Sampling;
 use crate::group_table::{GroupTable, add_counters};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::bounds::Bounds;
-use super::slices::{GroupSlice, Sampling};
+use super::shards::{GroupShard, Sampling};
 use super::{GroupFilter, GroupPartial, Ranking};
 
 /// The typical memory of a row of a table or of bounds.
@@ -29,9 +29,9 @@ pub(crate) enum GroupRound {
     Candidates(Arc<GroupFilter>),
     /// All rows, or else a sample from which their size follows.
     Sample,
-    /// All rows, which fit the size budget only in this many slices.
-    AllSlices(u32),
-    Slice(GroupSlice),
+    /// All rows, which fit the size budget only in this many shards.
+    AllShards(u32),
+    Shard(GroupShard),
 }
 
 /// The parameters of the search for the top groups, on which all nodes agree.
@@ -112,7 +112,7 @@ impl GroupSearch {
     /// Returns the round after `round`, unless `partial`, which aggregates all users, has the rows of the result.
     pub fn plan_next_round(&self, round: Option<&GroupRound>, partial: &mut GroupPartial) -> Option<GroupRound> {
         if partial.bounds.is_empty() {
-            return partial.sampling?.count_slices(&partial.groups).map(GroupRound::AllSlices);
+            return partial.sampling?.count_shards(&partial.groups).map(GroupRound::AllShards);
         }
         self.absorb_rows(partial);
         let find_candidates =
@@ -129,14 +129,14 @@ impl GroupSearch {
 }
 
 impl GroupRound {
-    /// Returns whether replies hold what belongs to no group. Slices are merged in the end, so only one of them does.
+    /// Returns whether replies hold what belongs to no group. Shards are merged in the end, so only one of them does.
     pub fn carries_totals(&self) -> bool {
-        !matches!(self, Self::Slice(slice) if slice.index > 0)
+        !matches!(self, Self::Shard(shard) if shard.index > 0)
     }
 
-    /// Returns the rounds that together replace this one, if it is for all slices.
-    pub fn list_slices(&self) -> impl Iterator<Item = Self> {
-        let count = if let Self::AllSlices(count) = *self { count } else { 0 };
-        (0..count).map(move |index| Self::Slice(GroupSlice { index, count }))
+    /// Returns the rounds that together replace this one, if it is for all shards.
+    pub fn list_shards(&self) -> impl Iterator<Item = Self> {
+        let count = if let Self::AllShards(count) = *self { count } else { 0 };
+        (0..count).map(move |index| Self::Shard(GroupShard { index, count }))
     }
 }

@@ -17,7 +17,7 @@ use userseq_testkit::random::Random;
 use crate::tables::StoredTables;
 
 const MAX_ROUND_COUNT: usize = 40;
-/// A few groups exceed these, so they are gathered in slices or, if the limit is small, found from bounds.
+/// A few groups exceed these, so they are gathered in shards or, if the limit is small, found from bounds.
 const SMALL_PARTIAL_BYTES: [usize; 3] = [200, 800, 4000];
 const MEMORY_BUDGET_BYTES: usize = 1 << 30;
 
@@ -77,8 +77,8 @@ pub fn scatter_query(
     let mut assignments = assign_ranges(snapshots, user_hashes, random);
     for round_index in 0..MAX_ROUND_COUNT {
         let mut top_groups: Option<Partial> = None;
-        for slice in request.list_slices() {
-            let partial = gather_partials(&slice, &case.tables, &mut assignments, false, random)?;
+        for shard in request.list_shards() {
+            let partial = gather_partials(&shard, &case.tables, &mut assignments, false, random)?;
             top_groups.get_or_insert_default().merge(partial);
         }
         let partial = top_groups

@@ -102,6 +102,6 @@ fn top_groups_match_the_reference_after_every_kind_of_round() -> Result<()> {
         scenario.check(&mut dataset)?;
         check_signed_sizes(&mut dataset, &scenario.schema)?;
     }
-    assert_eq!(Vec::from_iter(take_round_names()), ["AllSlices", "Bounds", "Candidates", "Sample"]);
+    assert_eq!(Vec::from_iter(take_round_names()), ["AllShards", "Bounds", "Candidates", "Sample"]);
     Ok(())
 }

@@ -14,7 +14,7 @@ use userseq_model::Timestamp;
 
 use super::super::grow_to;
 use super::super::lists::{Columns, EventList, ListReader};
-use super::tier::Batch;
+use super::tier::ConversionBatch;
 use crate::control::get_heap_bytes;
 use crate::scan::{GroupSums, Grouper, NEVER, Plan, Series};
 
@@ -132,8 +132,8 @@ impl Journeys {
     }
 
     /// Adds the journey of each conversion of `batch`.
-    pub fn add_conversions(&mut self, batch: Batch, grouper: &mut Grouper) {
-        let Batch { conversions, tier, .. } = batch;
+    pub fn add_conversions(&mut self, batch: ConversionBatch, grouper: &mut Grouper) {
+        let ConversionBatch { conversions, tier, .. } = batch;
         grow_to(&mut self.counts.last_groups, conversions.len());
         for (class, lookback) in tier.lookbacks.iter().enumerate() {
             let end_offset = tier.lookbacks.get(class + 1).map_or(1, |next_lookback| -next_lookback);
@@ -145,7 +145,7 @@ impl Journeys {
     }
 
     /// Adds the touches in `times` as a journey that does not convert. `batch` has no conversions.
-    pub fn add_lost_journey(&mut self, batch: Batch, times: Range<Timestamp>, grouper: &mut Grouper) {
+    pub fn add_lost_journey(&mut self, batch: ConversionBatch, times: Range<Timestamp>, grouper: &mut Grouper) {
         self.counts.last_groups.push(None);
         self.extend_journeys(batch, batch.tier.lookbacks.len(), grouper, |_| times.clone());
         self.end_journeys(LOST);
@@ -155,7 +155,7 @@ impl Journeys {
     /// ends of those decrease from one journey to the next.
     fn extend_journeys(
         &mut self,
-        batch: Batch,
+        batch: ConversionBatch,
         class_count: usize,
         grouper: &mut Grouper,
         get_times: impl Fn(usize) -> Range<Timestamp>,
@@ -188,7 +188,7 @@ impl Journeys {
         &mut self,
         simd: S,
         pass: &mut Pass,
-        batch: Option<(Batch, Series)>,
+        batch: Option<(ConversionBatch, Series)>,
         group_count: usize,
         get_times: impl Fn(usize) -> Range<Timestamp>,
     ) {

@@ -9,7 +9,7 @@ use super::credit_table::CreditTable;
 use super::journeys::Journeys;
 use super::shapley::Shapley;
 use super::shares::Shares;
-use super::tier::{Batch, Conversion, Tier};
+use super::tier::{Conversion, ConversionBatch, Tier};
 use super::time_decay::TimeDecay;
 use crate::control::get_heap_bytes;
 use crate::scan::{EventRef, Grouper, Plan};
@@ -71,32 +71,33 @@ impl Models {
 
     /// Gives each conversion of `batch`, which has the first tier, to the first tier in which it has a touch.
     #[inline]
-    pub fn attribute(&mut self, plan: &Plan, tiers: &[Tier], batch: Batch) {
+    pub fn attribute(&mut self, plan: &Plan, tiers: &[Tier], batch: ConversionBatch) {
         self.attribute_by_period(plan, batch);
         if tiers.len() > 1 {
             let mut unattributed = std::mem::take(&mut self.unattributed);
             unattributed.splice(.., batch.conversions.iter().copied());
             for (previous_tier, tier) in tiers.iter().zip(&tiers[1..]) {
-                unattributed
-                    .retain(|conversion| Batch { tier: previous_tier, ..batch }.find_last_touch(conversion).is_none());
-                self.attribute_by_period(plan, Batch { conversions: &unattributed, tier, ..batch });
+                unattributed.retain(|conversion| {
+                    ConversionBatch { tier: previous_tier, ..batch }.find_last_touch(conversion).is_none()
+                });
+                self.attribute_by_period(plan, ConversionBatch { conversions: &unattributed, tier, ..batch });
             }
             self.unattributed = unattributed;
         }
     }
 
     #[inline]
-    fn attribute_by_period(&mut self, plan: &Plan, batch: Batch) {
+    fn attribute_by_period(&mut self, plan: &Plan, batch: ConversionBatch) {
         let get_period = |conversion: &Conversion| {
             plan.calendar.as_ref().map_or(0, |calendar| calendar.find_period(conversion.time()))
         };
         for conversions in batch.conversions.chunk_by(|left, right| get_period(left) == get_period(right)) {
             self.grouper.fix_period(get_period(&conversions[0]));
-            self.run_models(Batch { conversions, ..batch });
+            self.run_models(ConversionBatch { conversions, ..batch });
         }
     }
 
-    fn run_models(&mut self, batch: Batch) {
+    fn run_models(&mut self, batch: ConversionBatch) {
         let Self { grouper, shares, time_decay, shapley, tables, totals, .. } = self;
         // Every model attributes the same conversions.
         let has_other_model = tables.len() > 1;
@@ -122,7 +123,7 @@ impl Models {
 /// Gives each conversion to its first or last touch, as `model` says, and returns the credit given.
 #[inline]
 fn credit_one_touch(
-    batch: Batch,
+    batch: ConversionBatch,
     model: AttributionModel,
     mut add_credit: impl FnMut(&EventRef, FixedCredit),
 ) -> FixedCredit {

@@ -7,7 +7,7 @@ use userseq_model::query::{Attribution, UNBOUNDED_RANGE};
 
 use super::CONVERSION;
 use super::models::{Models, PREFETCHED_CONVERSION_COUNT};
-use super::tier::{Batch, Conversion, Tier};
+use super::tier::{Conversion, ConversionBatch, Tier};
 use crate::control::get_heap_bytes;
 use crate::scan::{self, GroupSums, KeySplit, ListedEvent, Plan, Probe, Scanner, SortedRuns, User};
 
@@ -79,7 +79,8 @@ impl AttributionScanner {
             return self.attribute_by_key(user);
         }
         let Self { plan, tiers, conversions, models, .. } = self;
-        let batch = Batch { conversions, conversion_series: user.get_series(CONVERSION), tier: &tiers[0], user };
+        let batch =
+            ConversionBatch { conversions, conversion_series: user.get_series(CONVERSION), tier: &tiers[0], user };
         models.attribute(plan, tiers, batch);
         if let Some(journeys) = &mut models.journeys {
             journeys.add_conversions(batch, &mut models.grouper);
@@ -106,7 +107,7 @@ impl AttributionScanner {
                 models.attribute(
                     plan,
                     tiers,
-                    Batch { conversions: key_conversions, conversion_series, tier: &tiers[0], user },
+                    ConversionBatch { conversions: key_conversions, conversion_series, tier: &tiers[0], user },
                 )
             });
         }
@@ -116,7 +117,7 @@ impl AttributionScanner {
 impl Scanner for AttributionScanner {
     type Output = GroupSums;
 
-    fn narrow_batch(&self, batch: &mut scan::Batch) {
+    fn narrow_batch(&self, batch: &mut scan::UserBatch) {
         // Journeys that end without a conversion count too.
         if self.models.journeys.is_some() {
             return;
@@ -144,7 +145,7 @@ impl Scanner for AttributionScanner {
 
     fn prefetch(&self, user: User) {
         let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
-        let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
+        let batch = ConversionBatch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
         if self.models.has_fractional_model() {
             conversion_series.prefetch_stream(true);
             return batch.iter_classes().for_each(|(series, _)| series.prefetch_stream(true));
@@ -170,7 +171,7 @@ impl Scanner for AttributionScanner {
         let last_time = self.attribute_conversions(user);
         if let Models { grouper, journeys: Some(journeys), .. } = &mut self.models {
             let (range, conversion_series) = (&self.plan.range, user.get_series(CONVERSION));
-            let batch = Batch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
+            let batch = ConversionBatch { conversions: &[], conversion_series, tier: &self.tiers[0], user };
             journeys.add_lost_journey(batch, last_time.map_or(range.start, |time| time + 1)..range.end, grouper);
         }
     }

@@ -14,7 +14,7 @@ use super::super::grow_to;
 use super::super::lists::{Column, Columns, EventList, ListReader};
 use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
-use super::tier::Batch;
+use super::tier::ConversionBatch;
 use crate::control::get_heap_bytes;
 use crate::scan::{Grouper, Groups, NEVER, Plan, Series};
 
@@ -114,7 +114,12 @@ impl Shapley {
     }
 
     /// Adds the batch's credit to `table`, and returns that of the conversions that have touches.
-    pub fn share_credit(&mut self, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) -> FixedCredit {
+    pub fn share_credit(
+        &mut self,
+        batch: ConversionBatch,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) -> FixedCredit {
         self.begin_batch(batch, grouper);
         dispatch!(Level::new(), simd => self.slide_window(simd, batch, grouper, table))
     }
@@ -123,7 +128,7 @@ impl Shapley {
     fn slide_window<S: Simd>(
         &mut self,
         simd: S,
-        batch: Batch,
+        batch: ConversionBatch,
         grouper: &mut Grouper,
         table: &mut CreditTable,
     ) -> FixedCredit {
@@ -161,7 +166,7 @@ impl Shapley {
         attributed
     }
 
-    fn begin_batch(&mut self, batch: Batch, grouper: &mut Grouper) {
+    fn begin_batch(&mut self, batch: ConversionBatch, grouper: &mut Grouper) {
         let (first, last) = (batch.conversions[0], batch.conversions[batch.conversions.len() - 1]);
         grow_to(&mut self.classes, batch.tier.lookbacks.len());
         for ([entering, leaving], (series, lookback)) in self.classes.iter_mut().zip(batch.iter_classes()) {

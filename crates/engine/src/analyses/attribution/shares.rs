@@ -14,7 +14,7 @@ use super::credit::{FixedCredit, Rate};
 use super::credit_table::CreditTable;
 use super::decay::{Decay, UNIT_WEIGHT, to_fixed_weight};
 use super::passes::ClassPasses;
-use super::tier::{Batch, Conversion};
+use super::tier::{Conversion, ConversionBatch};
 use super::windows::Windows;
 use crate::control::get_heap_bytes;
 use crate::scan::{Grouper, Groups, Series};
@@ -73,7 +73,7 @@ impl Shares {
     }
 
     /// Returns the total weight of each conversion's touches. One that is set to 0 gives no credit.
-    pub fn sum_weights(&mut self, batch: Batch, weighting: &Weighting, grouper: &mut Grouper) -> &mut [i128] {
+    pub fn sum_weights(&mut self, batch: ConversionBatch, weighting: &Weighting, grouper: &mut Grouper) -> &mut [i128] {
         self.weight_sums.clear();
         let (sums, passes) = (grow_to(&mut self.weight_sums, batch.conversions.len()), &mut self.passes);
         grow_to(&mut passes.classes, batch.tier.lookbacks.len());
@@ -90,7 +90,7 @@ impl Shares {
     /// Adds to `table` the credit in proportion to the weights that [`Self::sum_weights`] has summed, and returns it.
     pub fn share_by_weight(
         &mut self,
-        batch: Batch,
+        batch: ConversionBatch,
         weighting: &Weighting,
         grouper: &mut Grouper,
         table: &mut CreditTable,
@@ -105,14 +105,24 @@ impl Shares {
     }
 
     /// Adds the batch's linear credit to `table`, and returns that of the conversions that have touches.
-    pub fn share_equally(&mut self, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) -> FixedCredit {
+    pub fn share_equally(
+        &mut self,
+        batch: ConversionBatch,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) -> FixedCredit {
         self.sum_weights(batch, EQUAL, grouper);
         self.share_by_weight(batch, EQUAL, grouper, table)
     }
 
     /// Like [`Self::share_equally`], for the position-based model. Every touch receives the rate of a middle one, and
     /// the two ends then get the difference.
-    pub fn share_by_position(&mut self, batch: Batch, grouper: &mut Grouper, table: &mut CreditTable) -> FixedCredit {
+    pub fn share_by_position(
+        &mut self,
+        batch: ConversionBatch,
+        grouper: &mut Grouper,
+        table: &mut CreditTable,
+    ) -> FixedCredit {
         self.sum_weights(batch, EQUAL, grouper);
         let Self { passes, position_weights, weight_sums: touch_counts, fixed_rate_sums } = self;
         let get_shares = |index: usize| get_position_shares(*position_weights, touch_counts[index] as u64);
@@ -136,7 +146,7 @@ impl Shares {
     }
 
     #[inline]
-    fn sum_attributed(&self, batch: Batch) -> FixedCredit {
+    fn sum_attributed(&self, batch: ConversionBatch) -> FixedCredit {
         let mut attributed = FixedCredit::default();
         for (conversion, _) in batch.conversions.iter().zip(&self.weight_sums).filter(|(_, sum)| **sum > 0) {
             attributed += FixedCredit::from_conversion(conversion.value);
@@ -156,7 +166,7 @@ impl TierPasses {
     #[inline]
     fn iter_classes<'a>(
         &mut self,
-        batch: Batch<'a>,
+        batch: ConversionBatch<'a>,
         weighting: &Weighting,
     ) -> impl Iterator<Item = (&mut ClassPasses, Series<'a>, Windows<'a>)> {
         let (conversions, includes_end) = (batch.conversions, !self.has_own_touches);
@@ -166,7 +176,7 @@ impl TierPasses {
     }
 
     /// Adds to `sums` the weights of the touches at each conversion's own time, and lists the `ties`.
-    fn add_tied_weights(&mut self, batch: Batch, weighting: &Weighting, sums: &mut [i128]) {
+    fn add_tied_weights(&mut self, batch: ConversionBatch, weighting: &Weighting, sums: &mut [i128]) {
         let (touches, mut start) = (batch.get_touches(0..batch.tier.lookbacks.len()), 0);
         for tied in batch.conversions.chunk_by(|left, right| left.time() == right.time()) {
             let time = tied[0].time();
@@ -192,7 +202,7 @@ impl TierPasses {
     #[inline]
     fn add_credits(
         &mut self,
-        batch: Batch,
+        batch: ConversionBatch,
         weighting: &Weighting,
         (get_rate, fixed_rate_sums): (impl Fn(usize) -> Rate, &[FixedCredit]),
         grouper: &mut Grouper,

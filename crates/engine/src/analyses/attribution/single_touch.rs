@@ -11,7 +11,7 @@ use super::tier::Tier;
 use super::touch_search::TouchSearch;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
-use crate::scan::{Batch, BatchScanner, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Plan, WorkList};
+use crate::scan::{BatchScanner, Cursors, EventRef, GroupSums, Grouper, MemoryCheck, Plan, UserBatch, WorkList};
 
 /// Conversions are attributed once this many are listed.
 const PENDING_CONVERSION_COUNT: usize = 256;
@@ -89,7 +89,7 @@ impl SingleTouchScanner {
 impl BatchScanner for SingleTouchScanner {
     type Output = GroupSums;
 
-    fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, mut batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         batch.narrow_to(CONVERSION, &self.plan.range);
         let (mut search, end_time, has_value) =
             (TouchSearch::default(), self.plan.range.end, self.plan.operand.is_some());

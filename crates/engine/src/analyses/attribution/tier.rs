@@ -64,7 +64,7 @@ impl Tier {
 
 /// Conversions of one user, in event order, and the touches that can serve them.
 #[derive(Clone, Copy)]
-pub(super) struct Batch<'a> {
+pub(super) struct ConversionBatch<'a> {
     pub conversions: &'a [Conversion],
     /// The series that the conversions were listed from.
     pub conversion_series: Series<'a>,
@@ -73,7 +73,7 @@ pub(super) struct Batch<'a> {
     pub user: User<'a>,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> ConversionBatch<'a> {
     #[inline]
     pub fn get_event(self, conversion: &Conversion) -> EventRef<'a> {
         conversion.event.resolve(self.conversion_series)

@@ -10,7 +10,7 @@ use super::credit::FixedCredit;
 use super::credit_table::CreditTable;
 use super::decay::{Decay, UNIT_WEIGHT};
 use super::shares::{Shares, Weighting};
-use super::tier::{Batch, Conversion};
+use super::tier::{Conversion, ConversionBatch};
 use crate::control::get_heap_bytes;
 use crate::scan::Grouper;
 
@@ -38,7 +38,7 @@ impl TimeDecay {
     /// Adds the batch's credit to `table`, and returns that of the conversions that have touches.
     pub fn share_credit(
         &mut self,
-        batch: Batch,
+        batch: ConversionBatch,
         shares: &mut Shares,
         grouper: &mut Grouper,
         table: &mut CreditTable,
@@ -56,7 +56,7 @@ impl TimeDecay {
         deferred.clear();
         while let Some(first) = remaining.first() {
             let len = remaining.partition_point(|conversion| conversion.time() - first.time() <= epoch_length);
-            let batch = Batch { conversions: &remaining[..len], ..batch };
+            let batch = ConversionBatch { conversions: &remaining[..len], ..batch };
             let weighting = &get_weighting(remaining[len - 1].time());
             for (conversion, sum) in batch.conversions.iter().zip(shares.sum_weights(batch, weighting, grouper)) {
                 if (*sum < MIN_WEIGHT_SUM || is_large(conversion)) && (std::mem::take(sum) > 0 || !reads_whole_windows)
@@ -71,7 +71,7 @@ impl TimeDecay {
         deferred.sort_by_key(get_epoch);
         for entries in deferred.chunk_by(|left, right| get_epoch(left) == get_epoch(right)) {
             epoch.splice(.., entries.iter().map(|(_, conversion)| *conversion));
-            let batch = Batch { conversions: epoch, ..batch };
+            let batch = ConversionBatch { conversions: epoch, ..batch };
             let weighting = &get_weighting(entries.iter().fold(Timestamp::MIN, |max, (time, _)| max.max(*time)));
             shares.sum_weights(batch, weighting, grouper);
             attributed += shares.share_by_weight(batch, weighting, grouper, table);

@@ -13,8 +13,8 @@ use super::group_counts::{GroupCounts, split_counts};
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    Batch, Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, Groups, IdLayout, IdTable, MAX_SMALL_USER_ROWS, Plan,
-    RowUsers, Series, SharedIdTables, SlotBuffers, Slots, Source, UserSet,
+    Chunk, ChunkBuffer, GroupSelector, GroupSums, Grouper, Groups, IdLayout, IdTable, MAX_SMALL_USER_ROWS, Plan,
+    RowUsers, Series, SharedIdTables, SlotBuffers, Slots, Source, UserBatch, UserSet,
 };
 use crate::top_groups::GroupFilter;
 
@@ -131,8 +131,8 @@ impl EventCounter {
         Ok(())
     }
 
-    /// Like [`Self::add_set`], but shares nothing. It may [narrow](Batch::narrow_to) the batch to the events.
-    pub fn add_batch(&mut self, batch: &mut Batch, times: &Range<Timestamp>) {
+    /// Like [`Self::add_set`], but shares nothing. It may [narrow](UserBatch::narrow_to) the batch to the events.
+    pub fn add_batch(&mut self, batch: &mut UserBatch, times: &Range<Timestamp>) {
         self.add_users(batch, times, None);
     }
 
@@ -164,7 +164,7 @@ impl EventCounter {
         });
     }
 
-    fn add_users(&mut self, batch: &mut Batch, times: &Range<Timestamp>, slots: Option<&Slots>) {
+    fn add_users(&mut self, batch: &mut UserBatch, times: &Range<Timestamp>, slots: Option<&Slots>) {
         if !batch.selections[0].is_within(times) {
             batch.narrow_to(0, times);
         }

@@ -8,7 +8,7 @@ use userseq_model::{Error, ErrorCode, Measure, Result};
 use super::super::{grow_to, to_amount};
 use super::{EVENTS, SUM, USERS};
 use crate::control::get_heap_bytes;
-use crate::scan::{Batch, GroupSums, Grouper, Plan, Scanner, Source, User};
+use crate::scan::{GroupSums, Grouper, Plan, Scanner, Source, User, UserBatch};
 
 const FIRST_MEASURE: usize = SUM + 1;
 
@@ -104,7 +104,7 @@ impl UserSums {
 impl Scanner for MeasureScanner {
     type Output = GroupSums;
 
-    fn narrow_batch(&self, batch: &mut Batch) {
+    fn narrow_batch(&self, batch: &mut UserBatch) {
         batch.narrow_to(0, &self.sums.plan.range);
     }
 

@@ -16,7 +16,7 @@ use self::measures::{MeasureScanner, build_measures, count_counters};
 use super::{name_period, to_amount};
 use crate::ScanError;
 use crate::analysis::{GroupedAnalysis, Scan};
-use crate::scan::{Batch, BatchScanner, GroupSums, MemoryCheck, Plan, Reads, Selection, Source, UserSet};
+use crate::scan::{BatchScanner, GroupSums, MemoryCheck, Plan, Reads, Selection, Source, UserBatch, UserSet};
 use crate::scan_output::ScanOutput;
 use crate::top_groups::{GroupFilter, GroupPartial, GroupRows, Ranking};
 
@@ -68,7 +68,7 @@ impl BatchScanner for CountScanner {
         })
     }
 
-    fn scan_batch(&mut self, mut batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, mut batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         self.counter.add_batch(&mut batch, &self.plan.range);
         Ok(())
     }

@@ -14,7 +14,7 @@ use userseq_model::query::Funnel;
 
 use super::Steps;
 use crate::ScanError;
-use crate::scan::{Batch, BatchScanner, Cursors, GroupSums, Grouper, IdSet, MemoryCheck, Plan, Probe, WorkList};
+use crate::scan::{BatchScanner, Cursors, GroupSums, Grouper, IdSet, MemoryCheck, Plan, Probe, UserBatch, WorkList};
 
 /// The number of steps whose bounds are raised together.
 const LANE_COUNT: usize = 4;
@@ -120,7 +120,7 @@ fn skip_known_groups(starts: &mut Cursors, probes: &mut Vec<Probe>, groups: &[Id
 impl BatchScanner for BatchFunnelScanner {
     type Output = GroupSums;
 
-    fn scan_batch(&mut self, batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         let starts = batch.build_probes(self.steps.start_times.start);
         let search = BatchSearch::new(&self.steps, batch.selections, batch.user_count);
         if self.grouper.is_trivial() {

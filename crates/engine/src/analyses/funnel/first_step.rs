@@ -11,7 +11,7 @@ use super::super::grow_to;
 use super::Steps;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
-use crate::scan::{Batch, BatchScanner, GroupSums, Grouper, MemoryCheck, Plan, UserSet};
+use crate::scan::{BatchScanner, GroupSums, Grouper, MemoryCheck, Plan, UserBatch, UserSet};
 
 /// Passes the other users to the scanner `S`.
 #[derive(Clone)]
@@ -69,7 +69,7 @@ impl StartCounter {
     }
 
     /// It may remove from `batch` users and rows that have no start.
-    fn add_batch(&mut self, steps: &Steps, batch: &mut Batch) {
+    fn add_batch(&mut self, steps: &Steps, batch: &mut UserBatch) {
         match self {
             Self::First { grouper, user_counts } => {
                 let (probes, mut groups) = (batch.find_first_times(0, &steps.start_times), Vec::new());
@@ -83,7 +83,7 @@ impl StartCounter {
 }
 
 impl<S: BatchScanner> FirstStepScanner<S> {
-    fn find_chains(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+    fn find_chains(&mut self, batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
         let counter_bytes = self.counter.as_ref().map_or(0, StartCounter::memory_bytes);
         self.chains.scan_batch(batch, &|byte_count| check_memory(counter_bytes + byte_count))
     }
@@ -112,7 +112,7 @@ impl<S: BatchScanner<Output = GroupSums>> BatchScanner for FirstStepScanner<S> {
         self.chains.scan_set(users, &|byte_count| check_memory(counter_bytes + byte_count))
     }
 
-    fn scan_batch(&mut self, mut batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
         if let Some(counter) = self.counter.as_mut().filter(|_| self.counts_all_starts) {
             counter.add_batch(&self.steps, &mut batch);
         }

@@ -16,7 +16,7 @@ use super::scanner::FunnelScanner;
 use super::start_stamps::StartStamps;
 use super::strategy::Strategy;
 use crate::control::get_heap_bytes;
-use crate::scan::{Batch, ChunkBuffer, GroupSums, Piece, Plan, Scanner, User};
+use crate::scan::{ChunkBuffer, GroupSums, Piece, Plan, Scanner, User, UserBatch};
 
 /// The funnel must be grouped by its held property.
 #[derive(Clone)]
@@ -91,7 +91,7 @@ impl ForwardJoinScanner {
 impl Scanner for ForwardJoinScanner {
     type Output = GroupSums;
 
-    fn narrow_batch(&self, batch: &mut Batch) {
+    fn narrow_batch(&self, batch: &mut UserBatch) {
         batch.narrow_to(0, &self.steps.start_times);
     }
 

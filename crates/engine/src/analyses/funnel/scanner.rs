@@ -16,7 +16,7 @@ use super::step_passes::StepPasses;
 use super::strategy::Strategy;
 use super::sweep::Sweep;
 use super::{Steps, adjacent};
-use crate::scan::{Batch, EventRef, GroupSums, Plan, Scanner, User};
+use crate::scan::{EventRef, GroupSums, Plan, Scanner, User, UserBatch};
 
 /// With more starts for each event that searches among them, most of their cache lines are never read.
 const MAX_PREFETCHED_STARTS_PER_SEARCH: usize = 128;
@@ -116,7 +116,7 @@ impl<const N: usize, const M: usize> FunnelScanner<N, M> {
 impl<const N: usize, const M: usize> Scanner for FunnelScanner<N, M> {
     type Output = GroupSums;
 
-    fn narrow_batch(&self, batch: &mut Batch) {
+    fn narrow_batch(&self, batch: &mut UserBatch) {
         if self.steps.order != StepOrder::Any {
             batch.retain_users_with(self.steps.selections[self.steps.breakdown_step]);
         }

@@ -17,7 +17,7 @@ use super::strategy::Strategy;
 use crate::ScanError;
 use crate::control::get_heap_bytes;
 use crate::scan::{
-    Batch, BatchScanner, Bitmap, Cursors, EventRef, GroupSums, MemoryCheck, Plan, Seek, Series, seek_all,
+    BatchScanner, Bitmap, Cursors, EventRef, GroupSums, MemoryCheck, Plan, Seek, Series, UserBatch, seek_all,
 };
 
 /// The starts are searched for once this many events of the second step are listed.
@@ -155,7 +155,7 @@ impl StartSearchScanner {
 impl BatchScanner for StartSearchScanner {
     type Output = GroupSums;
 
-    fn scan_batch(&mut self, mut batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
         let Range { start, end } = self.steps.start_times;
         batch.retain_users_with(0);
         batch.narrow_to(1, &(start..end + self.steps.window));
@@ -177,7 +177,7 @@ impl BatchScanner for StartSearchScanner {
             return Ok(());
         }
         let create_scanner = || Box::new(FunnelScanner::new(&self.plan, &self.funnel, Strategy::HeldStarts));
-        let batch = Batch { users: search.rejected_users.list_indexes(), ..batch };
+        let batch = UserBatch { users: search.rejected_users.list_indexes(), ..batch };
         self.general_scanner.get_or_insert_with(create_scanner).scan_batch(batch, check_memory)
     }
 

@@ -15,7 +15,7 @@ use super::plain::PlainWalk;
 use super::repeats::find_last_repeat;
 use super::{ANCHOR, END, EVENTS};
 use crate::ScanError;
-use crate::scan::{Batch, BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, WorkList, simd};
+use crate::scan::{BatchScanner, Cursor, Cursors, EventRef, MemoryCheck, Plan, Probe, UserBatch, WorkList, simd};
 
 /// The number of paths that are followed together; their state fits the second-level cache.
 const WALK_COUNT: usize = 256;
@@ -106,7 +106,7 @@ impl PathScanner {
     }
 
     #[inline(always)]
-    fn walk_paths<S: Simd, const IS_FORWARD: bool>(&mut self, simd: S, mut batch: Batch) {
+    fn walk_paths<S: Simd, const IS_FORWARD: bool>(&mut self, simd: S, mut batch: UserBatch) {
         let mut probes = batch.find_first_times(ANCHOR, &self.plan.range);
         let mut anchors = batch.selections[ANCHOR].list_found_events(&probes);
         if IS_FORWARD {
@@ -302,7 +302,7 @@ impl<'a, const IS_FORWARD: bool> Walk<'a, IS_FORWARD> {
 impl BatchScanner for PathScanner {
     type Output = ScannedPaths;
 
-    fn scan_batch(&mut self, batch: Batch, _: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, batch: UserBatch, _: MemoryCheck) -> Result<(), ScanError> {
         match self.direction {
             Direction::Forward => dispatch!(Level::new(), simd => self.walk_paths::<_, true>(simd, batch)),
             Direction::Backward => dispatch!(Level::new(), simd => self.walk_paths::<_, false>(simd, batch)),

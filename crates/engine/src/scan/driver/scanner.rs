@@ -1,7 +1,7 @@
 //! The two forms of an analysis: one user at a time, or a batch of users at once.
 
 use crate::ScanError;
-use crate::scan::{Batch, User, UserSet};
+use crate::scan::{User, UserBatch, UserSet};
 
 /// How many users ahead of the scan [`Scanner::prefetch`] runs.
 const PREFETCH_DISTANCE: usize = 2;
@@ -17,7 +17,7 @@ pub(crate) trait BatchScanner: Clone + Send + Sync + 'static {
     type Output: Default;
 
     /// Adds the users of `batch` to the state. A state that one user can grow by much must call `check_memory`.
-    fn scan_batch(&mut self, batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError>;
+    fn scan_batch(&mut self, batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError>;
 
     /// Adds the users of a unit, in batches. A scanner that can count some of them without their pieces replaces it.
     fn scan_set(&mut self, users: UserSet, check_memory: MemoryCheck) -> Result<(), ScanError> {
@@ -39,7 +39,7 @@ pub(crate) trait Scanner: Clone + Send + Sync + 'static {
     type Output: Default;
 
     /// Removes from `batch` users and rows that cannot affect the result, before their pieces are built.
-    fn narrow_batch(&self, _batch: &mut Batch) {}
+    fn narrow_batch(&self, _batch: &mut UserBatch) {}
 
     /// Starts loading the data that [`Self::scan_user`] will soon need for `user`.
     fn prefetch(&self, user: User);
@@ -55,7 +55,7 @@ pub(crate) trait Scanner: Clone + Send + Sync + 'static {
 impl<S: Scanner> BatchScanner for S {
     type Output = S::Output;
 
-    fn scan_batch(&mut self, mut batch: Batch, check_memory: MemoryCheck) -> Result<(), ScanError> {
+    fn scan_batch(&mut self, mut batch: UserBatch, check_memory: MemoryCheck) -> Result<(), ScanError> {
         self.narrow_batch(&mut batch);
         let (users, user_count) = (batch.list_users(), batch.users.len());
         for index in 0..user_count {

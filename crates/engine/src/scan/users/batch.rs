@@ -8,7 +8,7 @@ use userseq_model::Timestamp;
 use crate::scan::search::work_list::WorkList;
 use crate::scan::{Cursors, NEVER, Piece, Probe, User};
 
-pub(crate) struct Batch<'a> {
+pub(crate) struct UserBatch<'a> {
     /// The numbers of the users who are still to be scanned, ascending.
     pub users: Vec<u32>,
     /// Every user's number is below this.
@@ -24,7 +24,7 @@ pub(crate) struct UserList<'a> {
     selection_count: usize,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> UserBatch<'a> {
     pub fn new(user_count: usize, selections: Vec<Cursors<'a>>) -> Self {
         Self { users: (0..user_count as u32).collect(), user_count, selections }
     }
@@ -109,7 +109,7 @@ impl<'a> Batch<'a> {
 }
 
 impl UserList<'_> {
-    /// Returns the user at `index` of [`Batch::users`].
+    /// Returns the user at `index` of [`UserBatch::users`].
     #[inline]
     pub fn get_user(&self, index: usize) -> User<'_> {
         User::new(&self.pieces, &self.piece_offsets[index * self.selection_count..][..=self.selection_count])

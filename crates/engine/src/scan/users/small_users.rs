@@ -6,7 +6,7 @@ use userseq_model::Timestamp;
 
 use crate::scan::conditions::filter::MASK_ROWS;
 use crate::scan::events::chunk::{CHUNK_ROWS, ChunkMask, split_rows};
-use crate::scan::{Batch, Chunk, NEVER, SingleEntries, Source, simd};
+use crate::scan::{Chunk, NEVER, SingleEntries, Source, UserBatch, simd};
 
 /// A user with more rows is worth a chunk of their own.
 pub(crate) const MAX_SMALL_USER_ROWS: usize = 128;
@@ -18,7 +18,7 @@ const BLOCK_LEN: usize = 16;
 /// The users of consecutive rows of a source.
 pub(crate) type RowUsers = [u32; CHUNK_ROWS + simd::OUTPUT_SLACK];
 
-impl<'a> Batch<'a> {
+impl<'a> UserBatch<'a> {
     /// Passes to `visit` the events of the users whose rows in the selection `selection_index` are few, consecutive and
     /// all in `times`, with the user of each row from the chunk's first on. No user is divided among chunks.
     /// Returns the other users who have rows.
@@ -56,7 +56,7 @@ impl<'a> Batch<'a> {
 }
 
 impl<'a> SingleEntries<'a, '_> {
-    /// Like [`Batch::visit_small_users`], with an entry's index as its user. Only a user who is not small may be divided.
+    /// Like [`UserBatch::visit_small_users`], with an entry's index as its user. Only a user who is not small may be divided.
     #[inline]
     pub fn visit_rows(self, mut visit: impl FnMut(&Chunk<'a, '_>, &RowUsers)) {
         let mut window = Window::new();

@@ -1,7 +1,7 @@
 //! The users of a hash range, before their pieces are built.
 //!
 //! Operations on bitmaps, and flat passes over the entries of sections, remove the users who cannot affect the result.
-//! Only the others become a [`Batch`].
+//! Only the others become a [`UserBatch`].
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -14,7 +14,7 @@ use super::entries::EntryChunk;
 use super::numbering::{BlockNumbers, number_users};
 use super::sources::{BoundSource, UnitSources};
 use crate::scan::bitmap::Bitmap;
-use crate::scan::{Batch, Cursors};
+use crate::scan::{Cursors, UserBatch};
 
 /// The most users of a batch, give or take a few. The lists of their pieces stay in the second-level cache.
 pub(in crate::scan) const BATCH_USER_COUNT: usize = 4096;
@@ -147,13 +147,13 @@ impl<'a> UserSet<'a> {
 
     /// Returns the members with their rows in all selections of the analysis. A large set should be
     /// [split](Self::split) first.
-    pub fn read_batch(&self) -> Result<Batch<'a>, StorageError> {
+    pub fn read_batch(&self) -> Result<UserBatch<'a>, StorageError> {
         let plan = self.sources.plan;
         self.read_selections(0..plan.selections.len() - plan.user_filter_counts.len())
     }
 
     /// Returns the members, numbered in their order from 0, with their rows in `selections`.
-    pub fn read_selections(&self, selections: Range<usize>) -> Result<Batch<'a>, StorageError> {
+    pub fn read_selections(&self, selections: Range<usize>) -> Result<UserBatch<'a>, StorageError> {
         let (member_count, ranks) = (self.len(), self.members.build_ranks());
         let read_selection = |selection_index| {
             let capacity = self.sources.count_entries(selection_index).min(2 * member_count);
@@ -169,6 +169,6 @@ impl<'a> UserSet<'a> {
             })?;
             Ok::<_, StorageError>(cursors)
         };
-        Ok(Batch::new(member_count, selections.map(read_selection).collect::<Result<_, _>>()?))
+        Ok(UserBatch::new(member_count, selections.map(read_selection).collect::<Result<_, _>>()?))
     }
 }

@@ -1,8 +1,8 @@
 //! Bounds the partial aggregates of a query that needs all of very many groups.
 //!
 //! A table that outgrows its budget becomes a sample of its groups, chosen by their hashes. The merged sample estimates
-//! the size of the whole table. The coordinator then asks for it in *slices* of the hash space, each within the budget.
-//! A slice has the complete counts of its groups, so all but its top groups can be dropped.
+//! the size of the whole table. The coordinator then asks for it in *shards* of the hash space, each within the budget.
+//! A shard has the complete counts of its groups, so all but its top groups can be dropped.
 
 use std::ops::Range;
 
@@ -15,7 +15,7 @@ use crate::group_table::GroupTable;
 /// A sample is this many times smaller than the budget.
 const SAMPLE_DIVISOR: usize = 64;
 /// Bounds the rounds of a query. With the default budget, it is reached at about a billion groups.
-const MAX_SLICE_COUNT: u32 = 4096;
+const MAX_SHARD_COUNT: u32 = 4096;
 
 /// Which groups a table holds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub(crate) struct Sampling {
 
 /// One of `count` equal parts of the groups.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct GroupSlice {
+pub(crate) struct GroupShard {
     pub index: u32,
     pub count: u32,
 }
@@ -74,15 +74,15 @@ impl Sampling {
         self.shrink_table(table);
     }
 
-    /// Returns the number of slices to ask for, or `None` if `table` is complete.
-    pub fn count_slices(&self, table: &GroupTable) -> Option<u32> {
+    /// Returns the number of shards to ask for, or `None` if `table` is complete.
+    pub fn count_shards(&self, table: &GroupTable) -> Option<u32> {
         let byte_count = table.byte_count() as f64 * f64::from(self.zero_bits).exp2();
         (self.zero_bits > 0)
-            .then(|| ((byte_count / self.max_byte_count as f64).ceil() as u32).clamp(2, MAX_SLICE_COUNT))
+            .then(|| ((byte_count / self.max_byte_count as f64).ceil() as u32).clamp(2, MAX_SHARD_COUNT))
     }
 }
 
-impl GroupSlice {
+impl GroupShard {
     pub fn get_hashes(self) -> Range<u64> {
         let [start, end] = [0, 1].map(|offset| ((u64::from(self.index) + offset) << u32::BITS) / u64::from(self.count));
         start..end
@@ -97,7 +97,7 @@ pub(crate) fn select_result_groups(table: &GroupTable, field_count: usize, resul
         QueryResult::Retention { rows, .. } => rows.iter().map(|row| encode_group(&row.group)).collect(),
         QueryResult::Attribution { rows, .. } => rows.iter().map(|row| encode_group(&row.group)).collect(),
         QueryResult::Frequency { rows, .. } => rows.iter().map(|row| encode_group(&row.group)).collect(),
-        _ => unreachable!("only a query with a breakdown is sliced"),
+        _ => unreachable!("only a query with a breakdown is shardd"),
     };
     table.filter_rows(|_, key, _| keys.contains(split_key(key, field_count).0))
 }
