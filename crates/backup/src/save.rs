@@ -10,14 +10,15 @@ use userseq_loader::LoadError;
 use userseq_model::ErrorCode;
 
 use crate::manifest::{MANIFEST_NAME, PLAN_NAME, compute_sha256, read_document, write_document};
-use crate::snapshot::Downloader;
+use crate::snapshot::{Downloader, PlanScope};
 use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, SnapshotOptions, SnapshotPlan};
 
 const EXPORT_PIN_DURATION: Duration = Duration::from_secs(120);
 /// The time within which an interrupted backup can be resumed.
 const BACKUP_PIN_DURATION: Duration = Duration::from_secs(3600);
 
-/// Writes what `filter` selects of a snapshot of `dataset` to `location`, and returns its plan and the name and size of each file.
+/// Writes what `filter` selects of a snapshot of `dataset` to `location`, and returns its plan and the name and
+/// size of each file.
 pub async fn export_snapshot(
     client: &Client,
     dataset: &str,
@@ -27,7 +28,7 @@ pub async fn export_snapshot(
     report_progress: ReportProgress<'_>,
 ) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
     let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
-    let plan = SnapshotPlan::create(client, dataset, filter, options, pin_duration).await?;
+    let plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
     let SnapshotPlan { snapshot, part_count, .. } = plan;
     let save_part = async |part, event_count, content: Bytes| {
         let suffix = if part_count == 1 { String::new() } else { format!("-part-{part:06}-of-{part_count:06}") };
@@ -102,8 +103,7 @@ async fn open_plan(
     options: SnapshotOptions,
 ) -> Result<SnapshotPlan> {
     if names.is_empty() {
-        let plan = SnapshotPlan::create(client, dataset, ExportFilter::default(), options, BACKUP_PIN_DURATION).await?;
-        let plan = plan.with_tables_and_reports(client, options).await?;
+        let plan = SnapshotPlan::create(client, dataset, PlanScope::Backup, options, BACKUP_PIN_DURATION).await?;
         return write_document(location, PLAN_NAME, &plan).await.map(|()| plan);
     }
     let refuse = |problem: &str| Err(BackupError::Refused(format!("{location} {problem}; choose an empty location")));

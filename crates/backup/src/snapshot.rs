@@ -27,6 +27,14 @@ pub struct SnapshotOptions {
     pub concurrency: usize,
 }
 
+/// What a plan covers of its snapshot.
+pub(crate) enum PlanScope {
+    /// The events and the columns that a filter selects.
+    Export(ExportFilter),
+    /// All events, the tables and the reports.
+    Backup,
+}
+
 /// A pinned snapshot and its division into parts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotPlan {
@@ -93,13 +101,22 @@ impl SnapshotPlan {
     pub(crate) async fn create(
         client: &Client,
         dataset: &str,
-        filter: ExportFilter,
+        scope: PlanScope,
         options: SnapshotOptions,
         pin_duration: Duration,
     ) -> Result<Self> {
         let pin_id = rand::random::<u64>() >> (u64::BITS - f64::MANTISSA_DIGITS);
         let snapshot = client.create_pin(dataset, pin_id, options.snapshot, pin_duration).await?.snapshot;
         let offsets = Some(client.list_offsets(dataset, Some(snapshot)).await?);
+        // The tables are listed before the count, during which the snapshot may expire.
+        let (filter, tables, reports) = match scope {
+            PlanScope::Export(filter) => (filter, Vec::new(), Vec::new()),
+            PlanScope::Backup => {
+                let tables = client.list_tables(dataset, Some(snapshot)).await?.tables;
+                (ExportFilter::default(), tables, client.list_reports(dataset).await?)
+            }
+        };
+        let plan_table = |table: TableSummary| TablePlan { part_count: options.count_parts(table.row_count), table };
         let (event_count, QueryResponse { complete_until, .. }) =
             count_events(client, dataset, &filter, Some(snapshot)).await?;
         let part_count = options.count_parts(event_count);
@@ -112,18 +129,10 @@ impl SnapshotPlan {
             pin_id,
             offsets,
             complete_until,
-            tables: Vec::new(),
-            reports: Vec::new(),
+            tables: tables.into_iter().map(plan_table).collect(),
+            reports,
             filter,
         })
-    }
-
-    /// Adds the tables of the snapshot, and the reports.
-    pub(crate) async fn with_tables_and_reports(self, client: &Client, options: SnapshotOptions) -> Result<Self> {
-        let tables = client.list_tables(&self.dataset.name, Some(self.snapshot)).await?.tables.into_iter();
-        let tables =
-            tables.map(|table| TablePlan { part_count: options.count_parts(table.row_count), table }).collect();
-        Ok(Self { tables, reports: client.list_reports(&self.dataset.name).await?, ..self })
     }
 }
 

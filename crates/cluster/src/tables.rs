@@ -118,9 +118,20 @@ impl Node {
         outcome
     }
 
-    /// Returns the tables of a dataset in the snapshot `sequence`, which must be recent or pinned, and that sequence.
-    /// By default it is the first snapshot that has every acknowledged commit.
+    /// Returns all tables of a dataset in the snapshot `sequence`, and that sequence. By default it is the first snapshot
+    /// that has every acknowledged commit. Fails if it has expired, since a pin does not keep a replaced or dropped table.
     pub async fn list_tables(
+        &self,
+        dataset_name: &str,
+        sequence: Option<Sequence>,
+    ) -> Result<(Vec<Arc<Table>>, Sequence)> {
+        let (tables, sequence) = self.list_retained_tables(dataset_name, sequence).await?;
+        // The snapshot floor only grows, so a snapshot that is readable now was so during the listing.
+        self.coordinator.find_requested_snapshot(sequence).await.map(|_| (tables, sequence))
+    }
+
+    /// Like [`Self::list_tables`], but of an expired snapshot it returns the tables whose rows are still stored.
+    pub async fn list_retained_tables(
         &self,
         dataset_name: &str,
         sequence: Option<Sequence>,

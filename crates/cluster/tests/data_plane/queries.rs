@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
-use userseq_cluster::{Answer, NodeConfig};
+use userseq_cluster::{Answer, NodeConfig, TableDefinition};
 use userseq_model::{ErrorCode, Query, Result, compare_results};
 use userseq_reference::Dataset;
 
@@ -210,6 +210,20 @@ async fn a_returned_snapshot_is_readable_on_any_node_until_it_expires() {
     assert_eq!(read_snapshot(sequence + 1).await.unwrap_err().code, ErrorCode::InvalidRequest);
     sleep(2 * create_config().catalog.snapshot_retention).await;
     assert_eq!(read_snapshot(snapshot).await.unwrap_err().code, ErrorCode::SnapshotExpired);
+    cluster.shut_down().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_table_list_of_an_expired_snapshot_is_an_error_and_not_incomplete() {
+    let cluster = start_cluster(3).await;
+    let node = cluster.node(0);
+    let table = TableDefinition { name: "buyers".to_owned(), key: "user_id".to_owned(), columns: Vec::new() };
+    node.put_table(DATASET, table, Vec::new()).await.unwrap();
+    let (_, snapshot) = node.list_tables(DATASET, None).await.unwrap();
+    node.drop_table(DATASET, "buyers").await.unwrap();
+    assert_eq!(node.list_tables(DATASET, Some(snapshot)).await.unwrap().0.len(), 1);
+    sleep(2 * create_config().catalog.snapshot_retention).await;
+    assert_eq!(node.list_tables(DATASET, Some(snapshot)).await.unwrap_err().code, ErrorCode::SnapshotExpired);
     cluster.shut_down().await;
 }
 

@@ -150,7 +150,7 @@ pub(super) async fn export_table(
     QueryString(RowsParameters { snapshot, format, part, part_count }): QueryString<RowsParameters>,
 ) -> ApiResult<Response> {
     let (dataset, format) = (access.authorize(Role::Read)?, parse_file_format(format.as_deref())?);
-    let (tables, sequence) = api.node.list_tables(dataset, snapshot.map(Sequence)).await?;
+    let (tables, sequence) = api.node.list_retained_tables(dataset, snapshot.map(Sequence)).await?;
     let table = Table::find(&tables, &table)?;
     let snapshot = if part.is_some() { snapshot } else { Some(sequence.0) };
     let export = start_export(&api, &get_storage_name(table), snapshot, (part, part_count), None).await?;
