@@ -95,6 +95,10 @@ fn check_query_kind(query_json: &str) -> Result<()> {
         r#type: QueryType,
         snapshot: Option<u64>,
     }
+    // `Fields` would also deserialize from an array.
+    if !query_json.starts_with('{') {
+        return Err(Error::invalid_request("query: expected a JSON object"));
+    }
     match serde_json::from_str(query_json).map_err(|error| Error::invalid_request(format!("query: {error}")))? {
         Fields { snapshot: Some(_), .. } => {
             Err(Error::invalid_request("query: a report cannot name a snapshot, which expires"))
@@ -238,4 +242,17 @@ pub(super) async fn follow_link(
         answer_query(&api, &dataset, &format!("link of report {name}"), report.query_json.clone(), format).await?;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn even_an_unchecked_report_is_an_object_without_a_snapshot_or_a_timeline() {
+        assert!(check_query_kind(r#"{"type": "count", "sum": "unknown"}"#).is_ok());
+        for query_json in [r#"["count", null]"#, r#"{"type": "count", "snapshot": 1}"#, r#"{"type": "timeline"}"#] {
+            assert_eq!(check_query_kind(query_json).unwrap_err().code, ErrorCode::InvalidRequest, "{query_json}");
+        }
+    }
 }
