@@ -53,7 +53,7 @@ CPU ms on two bots of 1 and of 2 million events each, with a filter that matches
 | adjacent, 8 steps of any type | 702 | 2,265 | 664 | 1,404 |
 
 The first of these also affected `position_based` with its default weights. A source now keeps every gap of at least 512
-rows (`scan/long_gaps.rs`). The last row gains from two other changes, not measured apart: a tie that spans blocks or runs is
+rows (`scan/conditions/long_gaps.rs`). The last row gains from two other changes, not measured apart: a tie that spans blocks or runs is
 searched by bisection instead of row by row, and pieces outside the time sought are skipped. In three alternating runs, five
 ordinary queries showed no change beyond the noise of about 15% from these changes and the split rates.
 

@@ -18,7 +18,8 @@ use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, T
 /// One slice of a part is sent while the next is decoded.
 const SLICE_CONCURRENCY: usize = 2;
 
-/// Loads the tables, the reports and then the events of the backup into `dataset`, which must be missing or empty, reading `concurrency` files at a time.
+/// Loads the tables, the reports and then the events of the backup into `dataset`, which must be missing or empty,
+/// reading `concurrency` files at a time.
 ///
 /// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored.
 pub async fn restore_backup(

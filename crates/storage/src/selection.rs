@@ -65,7 +65,7 @@ fn list_rows_in(section: Section, rows: Range<usize>, times: &Range<Timestamp>) 
     Ok(selected_rows)
 }
 
-/// A matcher, and what it has learnt of the dictionaries of one run.
+/// A matcher, and its results for the dictionaries of one run.
 struct RunMatcher<'a> {
     matcher: &'a Matcher,
     conditions: Vec<RunCondition<'a>>,

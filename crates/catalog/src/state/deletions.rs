@@ -204,7 +204,8 @@ impl CatalogState {
     }
 }
 
-/// Deletes the matching events of all earlier commits, and erased users from user tables. Repeating it returns the same sequence.
+/// Deletes the matching events of all earlier commits, and erased users from user tables. Repeating it returns the
+/// same sequence.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DeleteEvents {
     /// The dataset of the events.

@@ -1,4 +1,4 @@
-// Downloads that are safe to open in a spreadsheet.
+// Downloads files: CSV that is built here and is safe to open in a spreadsheet, and responses of the API as they are.
 
 import { TRANSFER_TIMEOUT_SECONDS, callApi } from "./api.js";
 import { html } from "./dom.js";
