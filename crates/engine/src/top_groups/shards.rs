@@ -97,7 +97,7 @@ pub(crate) fn select_result_groups(table: &GroupTable, field_count: usize, resul
         QueryResult::Retention { rows, .. } => rows.iter().map(|row| encode_group(&row.group)).collect(),
         QueryResult::Attribution { rows, .. } => rows.iter().map(|row| encode_group(&row.group)).collect(),
         QueryResult::Frequency { rows, .. } => rows.iter().map(|row| encode_group(&row.group)).collect(),
-        _ => unreachable!("only a query with a breakdown is shardd"),
+        _ => unreachable!("only a query with a breakdown is sharded"),
     };
     table.filter_rows(|_, key, _| keys.contains(split_key(key, field_count).0))
 }
