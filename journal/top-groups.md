@@ -11,7 +11,7 @@ one advertiser by creative took 950, though it reads 0.2% of the rows. The profi
 - Every string of a property was interned before the scan, on one thread, outside the budget and the timeout.
 - Every thread permuted all its counters whenever it entered a run.
 - One thread summed the counters of all threads, and encoded and sorted the key of every group.
-- A table over 16 MiB was gathered whole, in slices, even on one node.
+- A table over 16 MiB was gathered whole, in shards, even on one node.
 
 ## Method
 
@@ -81,7 +81,7 @@ column were not timed apart. On 100 million narrow events, a count by a million 
 A node lists twice the limit of its largest groups, with the range of the sizes that it left out. Lists merge by addition,
 and an inner node truncates its list and widens that range. If no unlisted group can reach the last lower bound, a filter of
 about 2 bytes per candidate fetches their rows. Otherwise the lists grow 16 times, and in the end all groups are gathered in
-slices, which is inevitable for a property whose values are unique. Sending the candidates' keys instead would cost an inner
+shards, which is inevitable for a property whose values are unique. Sending the candidates' keys instead would cost an inner
 node 16 times their text. Rounded credit has a tolerance, and values may be negative, so both ends of a size are bounded.
 
 24 nodes on one machine, of which 8 scanned 7.5 million events each. Every answer equalled that of one node.
