@@ -64,6 +64,8 @@ With 48 nodes at 240,000 events/s, pausing the leader's zone for 20 s stopped ac
 less than 0.5 s.
 
 ## Overload
+The rule of admission below was [replaced](overload.md).
+
 Refusing everything above a lag oscillates: the lag is the age of the oldest unpublished epoch, so it stays high until the
 backlog is gone, and the replicas then idle. The refused share follows the backlog divided by the rate of publishing
 instead, which responds at once. In a fluid model of two minutes at twice the capacity, the replicas never idled, the lag
