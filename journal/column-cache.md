@@ -56,7 +56,7 @@ is the heap and the page cache together.
 | Each query twice | 436 MB | 456 MB | 390 MB/s, where `dd` reads 1,350. After a restart the heap stayed at 316 MB. |
 | Live ingest at 1.1 million events/s; nightly load | 628; 649 MB | 706 MB | |
 
-**The limit is missed at this size**, with the cache at its floor, so the excess is the rest of the heap. Turning off huge pages saved
+**The limit was missed at this size** ([since fixed](memory-limit.md#a-small-limit-with-the-column-cache)), with the cache at its floor, so the excess is the rest of the heap. Turning off huge pages saved
 only 20 MB. Scans from disk are far from the disk's rate: each column is one synchronous read, and nothing reads ahead. Neither was
 measured at the 1 GB of the earlier design.
 

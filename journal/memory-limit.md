@@ -36,3 +36,18 @@ I first blamed the second on evictions that came too often, then on the heap. Ne
 
 **Left.** Page faults read 2 MB, about a quarter of a block, so a scan from disk reads nearly every column. Reading only the
 columns that a query names would need the plan to request them. Loads under 1 GB build on one thread.
+
+## A small limit with the column cache
+A limit of 400 MB peaked at 706 MB during ingest. I first suspected the heap. A sampling profile found a peak of 251 MB live, 53 of it
+segments that were read and kept for two seconds, and an allocator that held 100 to 200 MB more whatever its options. The largest part
+was the page cache: 100 MB of unread segments, and 80 MB of the ends of runs.
+
+| `measure_memory.py`, 1.58 GB, single runs on a loaded machine, cumulative | peak in queries | in ingest | in the nightly swap |
+|---|---|---|---|
+| Before | 456 MB | 706 MB | 706 MB |
+| Closed files are evicted whole, read segments have a budget, no huge pages | 383 MB | 460 MB | 489 MB |
+| Write buffers sized without 192 MiB; the build also reads ahead | 433 MB | 536 MB | 563 MB |
+| No reading ahead under an explicit limit | 329 MB | 348 MB | at most 376 MB, in a separate run |
+
+Pages that were read ahead and never used took up to 170 MB. Without reading ahead, ten queries from disk took 13.2 and 10.7 s instead
+of 9.6 and 10.0. The cache stays at its floor during ingest, so queries evict the filters for late events and ingest is slow.

@@ -32,6 +32,9 @@ The models missed three things that the simulation found:
 - Replicas read up to three times the log. The wrong guess was hedged reads, and they now wait while every zone is late. But most came
   from moves: each new store read the backlog for all earlier ones again. Without that, the worst of six seeds fell from 3.1 to 1.7.
 
+The promise check then found that the first limit collapses when commits take over 1.5 s without any queue: fewer batches commit,
+so fewer are admitted, down to two. Its target is now at least twice the delay of a batch that found a short queue.
+
 The simulated overload fails if each store reads the log for itself, as in 0.2.0 (five of six seeds), or if a busy holder counts as
 silent (one seed). It still refuses everything for up to seven seconds after a first burst of seven times the capacity.
 
