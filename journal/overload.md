@@ -64,6 +64,11 @@ connection. It also parsed and forwarded five batches for each that committed. R
 pauses for a writer that refused, and a node that fails alone gets a last probe of 6 s. These were not measured apart. A bound on
 concurrent handshakes was not built: the connections of other nodes would wait in the same queue.
 
+The next run offered 12 million for two minutes, with two machines lost and their repair running. Refusals were then spread evenly,
+and the lag was normal within 30 s. But only 3.0 million were accepted, and 41 of 252 queries failed, most of them waiting for three
+voters of one replica group ([the production test](production-test.md)). That build still had the collapsing limit; whether it took
+part is unknown.
+
 A test with 45,000 requests in flight used up a node's descriptors and took it out of service, so clients now get half of them.
 
 ## CPU
