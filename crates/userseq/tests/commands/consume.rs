@@ -118,7 +118,9 @@ impl Broker {
     }
 
     fn read_dead_letters(&self) -> BaseConsumer {
-        let consumer: BaseConsumer = create_config(&self.address).set("group.id", "test").create().unwrap();
+        // `poll` returns `None` before its timeout when it handles the outcome of an automatic offset commit.
+        let consumer: BaseConsumer =
+            create_config(&self.address).set("group.id", "test").set("enable.auto.commit", "false").create().unwrap();
         let mut assignment = TopicPartitionList::new();
         assignment.add_partition_offset("invalid", 0, Offset::Beginning).unwrap();
         consumer.assign(&assignment).unwrap();
