@@ -212,6 +212,20 @@ mod tests {
         CommandLine::command().debug_assert();
     }
 
+    /// Splits `script` at each line break that is outside a quoted argument of `userseq`.
+    fn split_shell_lines(script: &str) -> Vec<&str> {
+        let (mut lines, mut start) = (Vec::new(), 0);
+        for (end, _) in script.match_indices('\n') {
+            let line = &script[start..end];
+            if !line.starts_with("userseq ") || shlex::split(line).is_some() {
+                lines.push(line);
+                start = end + 1;
+            }
+        }
+        assert_eq!(&script[start..], "", "a quote is not closed");
+        lines
+    }
+
     /// This includes the examples that no test can run, such as those that need other machines.
     #[test]
     fn every_command_of_the_documentation_parses() {
@@ -221,7 +235,7 @@ mod tests {
         for path in paths.filter(|path| path.is_file()).chain([repository.join("README.md")]) {
             let text = std::fs::read_to_string(&path).unwrap().replace("\\\n", "");
             let blocks = text.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix("sh\n"));
-            let commands = blocks.flat_map(str::lines).flat_map(|line| line.split(" | "));
+            let commands = blocks.flat_map(split_shell_lines).flat_map(|line| line.split(" | "));
             for command in commands.filter(|command| command.starts_with("userseq ")) {
                 let words = shlex::split(command).unwrap().into_iter();
                 let words = words.take_while(|word| !word.starts_with(['<', '>', '&']));
