@@ -54,6 +54,7 @@ async fn an_ambiguous_request_deletes_nothing() {
 
     let commit = cluster.send(Method::POST, DELETIONS_PATH, r#"{"user_ids": [1, "2", "03"]}"#).await.expect_json();
     assert_eq!(cluster.count_events(commit["sequence"].as_u64().unwrap()).await, 8);
-    let expected = json!({"deletions": [{"sequence": commit["sequence"], "user_count": 3, "before": null}]});
+    let expected =
+        json!({"deletions": [{"sequence": commit["sequence"], "user_count": 3, "from": null, "before": null}]});
     assert_eq!(cluster.send(Method::GET, DELETIONS_PATH, "").await.expect_json(), expected);
 }
