@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join;
 use userseq_catalog::CatalogConfig;
+use userseq_cluster::Node;
 use userseq_model::{ErrorCode, Sequence};
 use userseq_simulation::{Conditions, Crash, Fault, Interference, inject_fault, wait_until};
 use userseq_storage::Disk;
@@ -36,6 +37,26 @@ fn a_partition_without_a_live_replica_fails_the_query() {
             .await
         });
     }
+}
+
+#[test]
+fn a_query_of_a_new_dataset_waits_for_a_slow_disk_to_create_its_stores() {
+    check_script(async |simulation| {
+        let (client, cluster) = (simulation.start(1).await?, &simulation.cluster);
+        client.ingest(20).await;
+        simulation.wait_until_converged().await?;
+        inject_fault(cluster, &[0], &Fault::SlowDisk(Duration::from_secs(3)), async {
+            for name in (0..10).map(|index| format!("empty{index}")) {
+                let query_name = name.clone();
+                cluster.call(0, |node| async move { node.put_dataset(&name, Vec::new(), None).await }).await?;
+                let query = |node: Node| async move { node.query(&query_name, r#"{"type": "count"}"#).await };
+                let event_count = cluster.call(0, query).await?.stats.event_count;
+                ensure!(event_count == 0, "the new dataset has {event_count} events");
+            }
+            Ok(())
+        })
+        .await
+    });
 }
 
 #[test]

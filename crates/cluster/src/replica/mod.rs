@@ -149,7 +149,8 @@ impl Replicas {
 
     /// Returns snapshots at `sequence`, each with its part of `range`. The parts tile `range`.
     ///
-    /// `sequence` must have been published. Waits up to `timeout` for a replica that is about to reach it.
+    /// `sequence` must have been published. Waits up to `timeout` for a replica that is about to reach it, and up to
+    /// the RPC timeout for the stores of a new dataset.
     pub async fn get_snapshots(
         &self,
         dataset_id: DatasetId,
@@ -157,6 +158,10 @@ impl Replicas {
         sequence: Sequence,
         timeout: Duration,
     ) -> Result<Vec<(Snapshot, HashRange)>, Refusal> {
+        // A snapshot that precedes a dataset's commits is published before any replica has created the stores on disk.
+        let dataset = self.context.catalog.get_state().get_dataset_by_id(dataset_id).cloned();
+        let is_new_dataset = dataset.is_ok_and(|dataset| sequence <= dataset.created_sequence);
+        let timeout = if is_new_dataset { timeout.max(self.context.settings().rpc_timeout) } else { timeout };
         let find_snapshots = || match self.try_get_snapshots(dataset_id, range, sequence) {
             Err(Refusal::Behind) => None,
             result => Some(result),
