@@ -94,6 +94,11 @@ which is slow in a virtual machine, and starts with cold caches. It also builds 
 and then walked 200,000 counters per thread for the 17,000 that it had used. A job now gets enough threads to end in about
 6 ms, judged by its progress after 1 and 6 ms, and all of them after 14. The price is up to those milliseconds of latency.
 
+On a quiet machine with 16 threads, the ten wide queries went from 1,566 CPU ms at `21f9788` to 581 at `f08e425`, which also has
+[counting by run](counting-by-run.md). Time decay (171), the held funnel (175) and the filtered funnel (68) cost 1.5 times as
+much there as on the loaded machine. A likely reason, not tested, is that fewer of the threads ran at once on the loaded one. The
+two large ones still keep a table of groups per thread; shared tables by id, as the reach has, are the next thing to try.
+
 What did not work:
 
 - **A search inside the plain walk of paths**, for the 100 impressions between two page views: 40 ms before, 38 after. Its
