@@ -38,6 +38,8 @@ const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 const HTTP2_PREFACE_START: [u8; 3] = *b"PRI";
 /// The connections of clients take at most this fraction of the process's file descriptors.
 const DESCRIPTOR_LIMIT_DIVISOR: u64 = 2;
+/// Subtracted from the limit first, for the runtime and the files that concurrent jobs write, whatever the limit is.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 /// A connection has this long to send its first request before it may be closed for a new one.
 const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 
@@ -67,7 +69,9 @@ struct ConnectionLimit {
 
 impl ConnectionLimit {
     fn from_descriptor_limit() -> Self {
-        let permit_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_LIMIT_DIVISOR;
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let permit_count =
+            (descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / DESCRIPTOR_LIMIT_DIVISOR).max(1);
         let permits = Semaphore::new(permit_count.min(Semaphore::MAX_PERMITS as u64) as usize);
         Self { permits: Arc::new(permits), exhaustion: Arc::default() }
     }
