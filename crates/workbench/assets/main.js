@@ -96,7 +96,9 @@ async function openRoute() {
   hideTooltip();
   document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
   document.title = `${title} · userseq`;
-  setChildren(document.body, createNavigation(page, datasets, datasetName), html.main({}, content));
+  // A toast may confirm the action that changed the route.
+  const toasts = [...document.querySelectorAll("body > .toast")];
+  setChildren(document.body, createNavigation(page, datasets, datasetName), html.main({}, content), toasts);
 }
 
 addEventListener("hashchange", openRoute);
