@@ -82,6 +82,7 @@ def test_input_is_read_as_people_type_it(workbench: Workbench) -> None:
     for text, zone in [("New York", "America/New_York"), ("Kolkata", "Asia/Kolkata")]:
         page.locator("[data-field=timezone] button").click()
         page.get_by_label("Search time zones").fill(text)
+        expect(page.locator(".picker:popover-open").get_by_role("option")).to_have_count(1)
         workbench.pick_choice(zone)
     workbench.expect_column(1, ["12", "4"])
     workbench.find_button("Run").dblclick()
