@@ -142,3 +142,12 @@ rebuilds, and 1,873 after 48 s by 64.
 **Overload.** The senders use two threads of the checker, which limits the offered rate. At a load average above 100 the cluster
 took 100 million events in 45 s and refused 582 batches, and its lag was normal 5 s later. On a quieter machine it took 3.4
 million a second and refused six. On a faster machine the procedure may fail to cause any 429, and then says so.
+
+## Replacements, tables and longer pauses
+
+| found by | fault | fix |
+|---|---|---|
+| 8 of 300 seeds, and the promise check | Funnels undercounted if a step had `any`. The test of whether one step contains another ignored the alternatives. The engine's own random scenarios had missed it. | 75aa240 |
+| 1 of 1,000 seeds | After a split, a merge dropped the files of the empty half without a flush, so a purge stayed unconfirmed until the next commit. A first guess, a restart, gave a test that passed without the fix. | A pending purge causes flushes. |
+| Six pauses of 33 s | Three queries got 429 when the zone woke: one on a healthy node, and two through a client that did not try another zone. | a7398c7 |
+| Three such pauses at a load average of 300 | Commits fell to 2 a second and stayed there: slow commits lowered the limit on pending batches, and each refusal renewed it. | 06d5d79. Three pauses then passed, but at a load average of 35. |
