@@ -13,13 +13,14 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 DATASET = "events"
 ZONES = ("zone-a", "zone-b", "zone-c")
 WAIT_TIMEOUT_SECONDS = 300
 POLL_INTERVAL_SECONDS = 0.1
 
+Sample = TypeVar("Sample")
 Record = dict[str, Any]
 
 
@@ -56,7 +57,7 @@ def wait_until(condition: Callable[[], bool], description: str) -> float:
 
 
 @contextlib.contextmanager
-def sample_in_background(read_value: Callable[[], float], interval_seconds: float) -> Iterator[list[float]]:
+def sample_in_background(read_value: Callable[[], Sample], interval_seconds: float) -> Iterator[list[Sample]]:
     """Collect the results of `read_value` while the block runs. The list is never empty."""
     samples, stop_event = [read_value()], threading.Event()
 

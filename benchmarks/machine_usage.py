@@ -5,7 +5,6 @@ import functools
 import http.server
 import json
 import statistics
-import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Sequence
@@ -17,7 +16,6 @@ Counters = dict[str, float]
 USAGE_PATH = "/usage"
 TICKS_PER_SECOND = 100
 REQUEST_TIMEOUT_SECONDS = 10
-POLL_INTERVAL_SECONDS = 1
 CONCURRENT_REQUEST_COUNT = 64
 
 
@@ -90,26 +88,6 @@ def measure_usage(hosts: Sequence[str], read_host: Callable[[str], Counters]) ->
     # The clock of a machine that was restarted or replaced starts again.
     kept_hosts = [host for host in before if host in after and after[host]["seconds"] > before[host]["seconds"]]
     rates.update({host: compute_rates(before[host], after[host]) for host in kept_hosts})
-
-
-@contextlib.contextmanager
-def record_peaks(read_gauges: Callable[[], Counters]) -> Iterator[Counters]:
-    """Yield a dictionary that holds the highest value of each gauge once the block has ended."""
-    peaks: Counters = {}
-    has_ended = threading.Event()
-
-    def poll_gauges() -> None:
-        while not has_ended.wait(POLL_INTERVAL_SECONDS):
-            with contextlib.suppress(OSError):
-                peaks.update({name: max(value, peaks.get(name, value)) for name, value in read_gauges().items()})
-
-    poller = threading.Thread(target=poll_gauges)
-    poller.start()
-    try:
-        yield peaks
-    finally:
-        has_ended.set()
-        poller.join()
 
 
 def print_spread(rates: dict[str, Counters]) -> None:

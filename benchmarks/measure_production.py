@@ -24,8 +24,8 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from local_cluster import DATASET, Record, create_parser
-from machine_usage import USAGE_PATH, Counters, download_file, measure_usage, print_spread, record_peaks, serve_usage
+from local_cluster import DATASET, Record, create_parser, sample_in_background
+from machine_usage import USAGE_PATH, Counters, download_file, measure_usage, print_spread, serve_usage
 from measure_density import EVENTS_PER_CORE, HISTORY_TO_LIVE_RATE_RATIO
 from reports import print_feed, print_run
 
@@ -48,6 +48,7 @@ NODE_COUNTERS = {
 # A node that is declared down makes its partitions under-replicated. No fault kills the host that is asked.
 HEALTH_GAUGES = {"userseq_watermark_lag_seconds", "userseq_under_replicated_partitions"}
 HEALTH_HOST_INDEX = 1
+HEALTH_INTERVAL_SECONDS = 1
 
 
 @dataclass
@@ -180,7 +181,11 @@ class ProductionTest:
         return counters
 
     def read_health(self) -> Counters:
-        lines = [line.split() for line in self.read_metrics(self.hosts[HEALTH_HOST_INDEX])]
+        """Return the health gauges, or none if their host does not answer."""
+        try:
+            lines = [line.split() for line in self.read_metrics(self.hosts[HEALTH_HOST_INDEX])]
+        except OSError:
+            return {}
         return {line[0].removeprefix("userseq_"): float(line[1]) for line in lines if line[0] in HEALTH_GAUGES}
 
     def run_bench(self) -> None:
@@ -190,8 +195,13 @@ class ProductionTest:
         files = [f"--evidence={prefix}.evidence", f"--timeline={prefix}.csv"]
         data_options = [f"--dataset={DATASET}", "--already-loaded", *self.list_data_options()]
         _ = self.token, self.tls_context
-        with measure_usage(self.hosts, self.read_host_counters) as rates, record_peaks(self.read_health) as peaks:
+        with (
+            measure_usage(self.hosts, self.read_host_counters) as rates,
+            sample_in_background(self.read_health, HEALTH_INTERVAL_SECONDS) as samples,
+        ):
             run = self.run_command("bench", *options, *files, *data_options)["run"]
+        names = dict.fromkeys(name for sample in samples for name in sample)
+        peaks = {name: max(sample[name] for sample in samples if name in sample) for name in names}
         record = {"options": options, "run": run, "machines": rates, "peaks": peaks}
         Path(f"{prefix}.json").write_text(json.dumps(record))
         print_run(" ".join(options), run, has_shapes=True)

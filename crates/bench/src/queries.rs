@@ -29,7 +29,6 @@ pub struct Measurement {
 /// A query and its response, kept for the reference.
 #[derive(Serialize, Deserialize)]
 pub struct Answer {
-    #[serde(default)]
     pub shape: String,
     pub query_json: String,
     pub response_json: String,

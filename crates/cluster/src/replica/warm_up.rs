@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use userseq_catalog::DatasetId;
-use userseq_model::HashRange;
+use userseq_model::{HashRange, MICROS_PER_DAY};
 use userseq_runtime::{JobPriority, frame};
 use userseq_storage::{ColumnId, StorageError, WarmUpBudget};
 
@@ -33,7 +33,6 @@ const PASS_COUNT: usize = 24;
 const FREE_CACHE_DIVISOR: usize = 25;
 /// After the cache has had to shrink, it is not filled further for this long. Each peak of a merge would evict that again.
 const SHORTAGE_PERIOD: Duration = Duration::from_secs(40);
-const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 /// A column is warmed up for this many days after a scan has read it.
 const RETENTION_DAY_COUNT: i64 = 7;
 
@@ -167,7 +166,7 @@ fn list_targets(replicas: &Replicas) -> Vec<Target> {
 
 /// Adds the columns that scans of `targets` have read, drops the old ones, and stores the result. Blocks.
 fn update_used_columns(context: &Context, targets: &[Target], used_columns: &mut UsedColumns) {
-    let (today, state) = (context.environment().get_wall_time() / MICROSECONDS_PER_DAY, context.catalog.get_state());
+    let (today, state) = (context.environment().get_wall_time() / MICROS_PER_DAY, context.catalog.get_state());
     let previous_columns = used_columns.clone();
     for Target { dataset_id, stores, .. } in targets {
         let columns = stores.iter().flat_map(|store| store.list_used_columns());
