@@ -19,7 +19,7 @@ use crate::frame::{self, FrameError};
 use crate::{ClusterId, Environment, NodeId, Peer, Traffic, Transport};
 
 /// The version of all messages. A release that changes any of them raises it, and nodes refuse every other version.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 
 /// A timer that fires later than this shows that the node is short of CPU.
 const MIN_TIMER_LATENESS: Duration = Duration::from_millis(10);

@@ -3,7 +3,7 @@
 //! On disk, each sealed [`Generation`] of idempotency keys is a file `keys-<sealing time>` beside it, which is written
 //! only once. The frame then ends with a list of those times.
 //!
-//! Versions 1, 2 and 4 have only the leading fields of [`CatalogState`]. The later ones take their defaults. No
+//! Versions 1, 2, 4 and 5 have only the leading fields of [`CatalogState`]. The later ones take their defaults. No
 //! release wrote version 3.
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use serde::de::value::SeqAccessDeserializer;
-use serde::de::{SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use userseq_disk::Disk;
 use userseq_runtime::frame::{self, FrameError};
@@ -24,10 +24,11 @@ use crate::CatalogState;
 
 const PATH: &str = "catalog/raft/checkpoint";
 const KEY_FILE_PREFIX: &str = "keys-";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const VERSION_1_STATE_FIELD_COUNT: usize = 24;
 const VERSION_2_STATE_FIELD_COUNT: usize = 27;
 const VERSION_4_STATE_FIELD_COUNT: usize = 29;
+const VERSION_5_STATE_FIELD_COUNT: usize = 32;
 
 /// The result of the applied entries. A clone takes constant time.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -89,18 +90,22 @@ impl Content {
             1 => Self::decode_leading_fields::<VERSION_1_STATE_FIELD_COUNT>(payload),
             2 => Self::decode_leading_fields::<VERSION_2_STATE_FIELD_COUNT>(payload),
             4 => Self::decode_leading_fields::<VERSION_4_STATE_FIELD_COUNT>(payload),
-            _ => {
-                let (content, rest) = frame::decode_prefix(payload)?;
-                Ok((content, if rest.is_empty() { Vec::new() } else { frame::decode_payload(rest)? }))
-            }
+            5 => Self::decode_leading_fields::<VERSION_5_STATE_FIELD_COUNT>(payload),
+            _ => decode_with_sealing_times(payload),
         });
         decoded.map_err(|error| to_io_error(PATH, error))
     }
 
     fn decode_leading_fields<const FIELD_COUNT: usize>(payload: &[u8]) -> Result<(Self, Vec<Duration>), FrameError> {
-        let Content { meta, state: LeadingFields::<FIELD_COUNT>(state), keys } = frame::decode_payload(payload)?;
-        Ok((Self { meta, state, keys }, Vec::new()))
+        let (Content { meta, state: LeadingFields::<FIELD_COUNT>(state), keys }, sealing_times) =
+            decode_with_sealing_times(payload)?;
+        Ok((Self { meta, state, keys }, sealing_times))
     }
+}
+
+fn decode_with_sealing_times<T: DeserializeOwned>(payload: &[u8]) -> Result<(T, Vec<Duration>), FrameError> {
+    let (content, rest) = frame::decode_prefix(payload)?;
+    Ok((content, if rest.is_empty() { Vec::new() } else { frame::decode_payload(rest)? }))
 }
 
 fn format_key_file_name(sealed_at: Duration) -> String {
@@ -109,7 +114,7 @@ fn format_key_file_name(sealed_at: Duration) -> String {
 
 /// Returns the version and the payload of a file that is intact and that this release reads.
 fn verify(bytes: &[u8]) -> Result<(u8, &[u8]), FrameError> {
-    let version = bytes.first().copied().filter(|version| matches!(version, 1 | 2 | 4)).unwrap_or(VERSION);
+    let version = bytes.first().copied().filter(|version| matches!(version, 1 | 2 | 4 | 5)).unwrap_or(VERSION);
     Ok((version, frame::verify_with_version(version, bytes)?))
 }
 

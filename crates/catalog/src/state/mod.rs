@@ -144,6 +144,7 @@ pub struct CatalogState {
     /// The saved queries of each dataset, by name.
     #[serde(default)]
     reports: OrdMap<DatasetId, OrdMap<String, Arc<Report>>>,
+    // Version 5 of the checkpoint ends here.
 }
 
 impl CatalogState {
