@@ -1,8 +1,9 @@
 """Encodes data frames as Arrow streams. The server validates and converts their values."""
 
+import json
 import re
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Literal, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -14,7 +15,8 @@ ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 MAX_SLICE_BYTES = 32 << 20
 MAX_SLICE_CELL_COUNT = 8 << 20
 KEY_COLUMNS = ("user_id", "timestamp", "event_type", "event_id")
-IGNORED_COLUMNS = ("_occurrence", "__index_level_0__")
+IGNORED_COLUMNS = ("_occurrence",)
+EVENT_ORDER_KEY = b"userseq.event_order"
 
 
 class DataFrame(Protocol):
@@ -29,7 +31,37 @@ def convert_to_table(frame: DataFrame) -> pa.Table:
     fields = [
         field.with_type(pa.large_string()) if pa.types.is_string_view(field.type) else field for field in table.schema
     ]
-    return table.cast(pa.schema(fields))
+    return table.cast(pa.schema(fields, table.schema.metadata))
+
+
+def list_unnamed_index_columns(table: pa.Table) -> list[str]:
+    """Return the columns in which pandas stores the levels of an index that have no name."""
+    return [name for name in table.column_names if re.fullmatch(r"__index_level_\d+__", name)]
+
+
+def convert_index(table: pa.Table, required_columns: Sequence[str], properties: Container[str] = ()) -> pa.Table:
+    """Return `table` without its metadata, and without unnamed index levels that are not among `properties`.
+
+    pandas exports a named `RangeIndex` as metadata. It becomes a column if it is one of `required_columns`. Any other
+    may be data or only row numbers, which changes the identity of the events, so it raises `ValueError`.
+    """
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
+        if isinstance(index, str) or index["name"] is None or (name := str(index["name"])) in table.column_names:
+            continue
+        if _fold_name(name) not in map(_fold_name, required_columns):
+            raise ValueError(
+                f"the frame has the RangeIndex {name!r}; call reset_index() to write it as a column, or "
+                "reset_index(drop=True) to omit it, as release 0.3.0 did"
+            )
+        table = table.append_column(name, pa.array(range(index["start"], index["stop"], index["step"]), pa.int64()))
+    unused_columns = [name for name in list_unnamed_index_columns(table) if name not in properties]
+    return table.drop_columns(unused_columns).replace_schema_metadata()
+
+
+def read_event_order(table: pa.Table) -> list[str] | None:
+    """Return the `event_order` that an export records in `table`."""
+    text = (table.schema.metadata or {}).get(EVENT_ORDER_KEY)
+    return None if text is None else list(json.loads(text))
 
 
 def infer_properties(table: pa.Table, key_columns: Sequence[str] = KEY_COLUMNS) -> dict[str, PropertyType]:
@@ -77,9 +109,27 @@ def split_table(table: pa.Table, first_row: int = 0) -> Iterator[tuple[int, pa.T
     """Yield slices that each fit one request, with the index of their first row."""
     is_small = table.nbytes <= MAX_SLICE_BYTES and table.num_rows * table.num_columns <= MAX_SLICE_CELL_COUNT
     middle = table.num_rows // 2
-    # Halving does not shrink a table whose bytes are mostly dictionaries.
     if is_small or table.num_rows <= 256:
         yield first_row, table
     else:
-        yield from split_table(table.slice(0, middle), first_row)
-        yield from split_table(table.slice(middle), first_row + middle)
+        yield from split_table(_trim_dictionaries(table.slice(0, middle)), first_row)
+        yield from split_table(_trim_dictionaries(table.slice(middle)), first_row + middle)
+
+
+def _trim_dictionaries(table: pa.Table) -> pa.Table:
+    """Remove the dictionary entries that no row of `table` uses. A slice keeps those of the whole column."""
+    return pa.table(
+        [pa.chunked_array([*map(_trim_dictionary, column.chunks)]) for column in table.columns],
+        names=table.column_names,
+    )
+
+
+def _trim_dictionary(array: pa.Array) -> pa.Array:
+    if pa.types.is_struct(array.type) and array.type.num_fields:
+        children = [_trim_dictionary(child) for child in array.flatten()]
+        return pa.StructArray.from_arrays(children, [field.name for field in array.type])
+    if not pa.types.is_dictionary(array.type):
+        return array
+    entries, codes = array.dictionary, array.indices.dictionary_encode()
+    entries = entries.cast(pa.large_string()) if pa.types.is_string_view(entries.type) else entries
+    return pa.DictionaryArray.from_arrays(codes.indices, entries.take(codes.dictionary))

@@ -6,8 +6,12 @@ import math
 from collections.abc import Iterable, Mapping
 from datetime import date, timedelta
 from decimal import Decimal
-from typing import Any
+from typing import Any, cast
 from uuid import UUID
+
+import pyarrow as pa
+
+from userseq._frames import DataFrame, convert_to_table, list_unnamed_index_columns
 
 # The metadata of a dataclass field whose own fields belong in the enclosing JSON object.
 FLATTENED = {"flattened": True}
@@ -16,8 +20,7 @@ JSON_NAMES = {"from_": "from", "return_": "return"}
 
 
 def encode_json(value: object) -> str:
-    if isinstance(value, float) and math.isnan(value):
-        return "null"
+    value = convert_to_builtin(value)
     if value is None or isinstance(value, str | int | float):
         return json.dumps(value, allow_nan=False)
     if isinstance(value, Decimal):
@@ -30,11 +33,42 @@ def encode_json(value: object) -> str:
         return f'"{value}"'
     if isinstance(value, Mapping):
         return "{" + ",".join(f"{json.dumps(str(key))}:{encode_json(item)}" for key, item in value.items()) + "}"
-    if hasattr(value, "tolist"):
-        return encode_json(value.tolist())
     if isinstance(value, Iterable) and not isinstance(value, bytes):
-        return "[" + ",".join(map(encode_json, value)) + "]"
+        return "[" + ",".join(map(encode_json, list_items(value))) + "]"
     raise TypeError(f"cannot write {value!r} of type {type(value).__name__} as JSON")
+
+
+def convert_to_builtin(value: Any) -> Any:
+    """Return a NumPy scalar as a built-in value, and NaN, `NaT` and `pandas.NA` as `None`."""
+    if getattr(value, "ndim", None) == 0:
+        if value.dtype.kind == "f":
+            # Widening a float32 would change its shortest spelling, which is what a load stores.
+            value = float(str(value))
+        else:
+            # `item` returns nanoseconds as an integer.
+            value = (value.astype("datetime64[us]") if value.dtype == "datetime64[ns]" else value).item()
+    is_nan = isinstance(value, float | Decimal) and math.isnan(value)
+    return None if is_nan or type(value).__name__ in ("NaTType", "NAType") else value
+
+
+def list_items(values: Iterable[Any]) -> list[Any]:
+    """Return the items of a collection, or of the only column of a data frame."""
+    if isinstance(values, Mapping):
+        raise TypeError(f"expected a collection of values, found a {type(values).__name__}; pass its keys or values")
+    if hasattr(values, "columns"):
+        table = convert_to_table(cast(DataFrame, values))
+        table = table.drop_columns(list_unnamed_index_columns(table))
+        if table.num_columns != 1:
+            raise TypeError(f"expected one column of values, found a frame with the columns {table.column_names}")
+        values = table.column(0)
+    if str(getattr(values, "dtype", "")).lower() == "float32":
+        # Iterating over a series would widen its values.
+        values = pa.array(values, pa.float32())
+    if not isinstance(values, pa.Array | pa.ChunkedArray):
+        return list(values)
+    if values.type == pa.float32():
+        return [None if text is None else float(text) for text in values.cast(pa.string()).to_pylist()]
+    return list(values.to_pylist())
 
 
 def convert_to_fields(value: Any) -> Any:

@@ -2,10 +2,11 @@
 
 import base64
 import json
+import os
 import random
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from decimal import Decimal
 from http import HTTPStatus
 from typing import Any
@@ -15,6 +16,8 @@ import urllib3
 from userseq.errors import RequestError, UnavailableError
 
 CONNECT_TIMEOUT_SECONDS = 3.0
+# The timeout of a socket covers one whole write, so a body is written in chunks of this size.
+CHUNK_BYTES = 64 << 10
 FIRST_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 2.0
 # 502 comes from a proxy whose node is down.
@@ -28,12 +31,13 @@ class Transport:
         self._urls = [_normalize_url(url, has_token=token is not None) for url in urls]
         self._headers = {} if token is None else {"Authorization": f"Bearer {token.strip()}"}
         self._retry_timeout = retry_timeout
-        context = None if token is None else _create_tls_context(token)
-        self._pool = urllib3.PoolManager(num_pools=len(urls), maxsize=8, ssl_context=context, retries=False)
+        self._tls_context = None if token is None else _create_tls_context(token)
+        # By process id: processes that shared a connection after a fork would read each other's responses.
+        self._pools: dict[int, urllib3.PoolManager] = {}
         self._preferred_index = 0
 
     def close(self) -> None:
-        self._pool.clear()
+        self._get_pool().clear()
 
     def request_json(
         self, method: str, path: str, body: bytes | None = None, *, headers: Mapping[str, str] = {}, timeout: float
@@ -54,13 +58,7 @@ class Transport:
             first_index = self._preferred_index
             for index in [*range(first_index, len(self._urls)), *range(first_index)]:
                 try:
-                    response = self._pool.request(
-                        method,
-                        self._urls[index] + path,
-                        body=body,
-                        headers={**self._headers, **headers},
-                        timeout=urllib3.Timeout(connect=CONNECT_TIMEOUT_SECONDS, read=timeout),
-                    )
+                    response = self._send_request(method, self._urls[index] + path, body, headers, timeout)
                 except urllib3.exceptions.HTTPError as error:
                     failures.append(f"{self._urls[index]}: {error}")
                     continue
@@ -73,9 +71,9 @@ class Transport:
                 retry_after = response.headers.get("Retry-After", "")
                 retry_after_seconds = max(retry_after_seconds, int(retry_after) if retry_after.isdigit() else 0)
                 if response.status == HTTPStatus.TOO_MANY_REQUESTS:
-                    # Asking the next node at once would only add to an overload of the cluster. The retry of a batch
-                    # goes there, since retries would otherwise collect on the slowest node.
-                    if path.endswith("/events"):
+                    # Asking the next node at once would only add to an overload of the cluster. The retry goes there,
+                    # since a node may be overloaded alone, except for a query: those share one queue.
+                    if not path.endswith("/query"):
                         self._preferred_index = (index + 1) % len(self._urls)
                     break
             deadline = deadline or time.monotonic() + self._retry_timeout
@@ -84,6 +82,33 @@ class Transport:
                 raise UnavailableError(f"{method} {path} failed on every node: {'; '.join(failures)}")
             time.sleep(delay_seconds)
             backoff_seconds = min(backoff_seconds * 2, MAX_BACKOFF_SECONDS)
+
+    def _get_pool(self) -> urllib3.PoolManager:
+        if os.getpid() not in self._pools:
+            pool = urllib3.PoolManager(len(self._urls), maxsize=8, ssl_context=self._tls_context, retries=False)
+            self._pools.setdefault(os.getpid(), pool)
+        return self._pools[os.getpid()]
+
+    def _send_request(
+        self, method: str, url: str, body: bytes | None, headers: Mapping[str, str], timeout: float
+    ) -> urllib3.BaseHTTPResponse:
+        is_upload = body is not None and len(body) > CHUNK_BYTES
+        response = self._get_pool().request(
+            method,
+            url,
+            body=body and _split_body(body),
+            headers={**self._headers, **headers, **({"Content-Length": str(len(body))} if body else {})},
+            # urllib3 also applies the connect timeout to each write of the request.
+            timeout=urllib3.Timeout(connect=timeout if is_upload else CONNECT_TIMEOUT_SECONDS, read=timeout),
+        )
+        # http.client takes the end of the stream as the end of the headers.
+        if not response.data and response.headers.get("Content-Length") != "0":
+            raise urllib3.exceptions.ProtocolError("the connection closed within the headers of the response")
+        return response
+
+
+def _split_body(body: bytes) -> Iterator[bytes]:
+    return (body[start : start + CHUNK_BYTES] for start in range(0, len(body), CHUNK_BYTES))
 
 
 def _normalize_url(url: str, *, has_token: bool) -> str:

@@ -17,7 +17,7 @@ import pyarrow as pa
 
 from userseq import _frames
 from userseq._frames import DataFrame, PropertyType
-from userseq._json import convert_to_fields, encode_json
+from userseq._json import convert_to_fields, encode_json, list_items
 from userseq._transport import Transport
 from userseq.errors import RequestError, UserseqError
 from userseq.matchers import Event, Instant
@@ -146,7 +146,7 @@ class Client:
 
         With `add_columns`, the columns that the dataset lacks become properties.
         """
-        body = _frames.encode_table(_frames.convert_to_table(frame))
+        body = _frames.encode_table(self._convert_index(dataset, _frames.convert_to_table(frame)))
         return self._record_commit(
             dataset, self._send_batch(dataset, body, _frames.ARROW_CONTENT_TYPE, add_columns, idempotency_key)
         )
@@ -175,8 +175,11 @@ class Client:
         that range, and every row must lie in it. Dates and times without a zone are in UTC.
         """
         table = _frames.convert_to_table(frame)
+        recorded_order, table = _frames.read_event_order(table), self._convert_index(dataset, table)
         fingerprint = _frames.fingerprint_table(table) if idempotency_key else None
         definition = self._define_additions(dataset, table, add_columns)
+        if event_order is None and recorded_order and self._find_dataset(dataset) is None:
+            event_order = recorded_order
         if event_order is not None:
             definition["event_order"] = event_order
         request: dict[str, Any] = {"dataset": definition or None, "fingerprint": fingerprint}
@@ -197,7 +200,7 @@ class Client:
 
         It fails if two rows have one key and other values, unless `on_conflict` is `"keep-first"`.
         """
-        table = _frames.convert_to_table(frame)
+        table = _frames.convert_index(_frames.convert_to_table(frame), [key])
         request = {"table": {"name": name, "key": key, "columns": _frames.infer_properties(table, [key])}}
         return self._run_load(dataset, request, table, None, on_conflict).inserted_count or 0
 
@@ -282,7 +285,7 @@ class Client:
         """Delete the events of up to 10,000 users in one commit, and return its sequence. Later events are kept."""
         if isinstance(user_ids, str | bytes):
             raise TypeError(f"user_ids must be a collection of ids, not {type(user_ids).__name__}")
-        return self._delete_events(dataset, {"user_ids": list(user_ids)})
+        return self._delete_events(dataset, {"user_ids": list_items(user_ids)})
 
     def erase_events(
         self, dataset: str, events: Event | None = None, *, start: Instant | None = None, end: Instant | None = None
@@ -340,17 +343,26 @@ class Client:
         )
         return self._record_commit(dataset, {**commit, "event_count": 0}).sequence
 
-    def _define_additions(self, dataset: str, table: pa.Table, add_columns: bool) -> dict[str, Any]:
+    def _find_dataset(self, dataset: str) -> Dataset | None:
         try:
-            known_properties = self.get_dataset(dataset).properties
+            return self.get_dataset(dataset)
         except RequestError as error:
             if error.code != "not_found":
                 raise
+            return None
+
+    def _convert_index(self, dataset: str, table: pa.Table) -> pa.Table:
+        # An index level that is a property of the dataset is part of the identity of its events.
+        existing = self._find_dataset(dataset) if _frames.list_unnamed_index_columns(table) else None
+        return _frames.convert_index(table, ["user_id", "timestamp"], existing.properties if existing else ())
+
+    def _define_additions(self, dataset: str, table: pa.Table, add_columns: bool) -> dict[str, Any]:
+        if (existing := self._find_dataset(dataset)) is None:
             return {"properties": _frames.infer_properties(table)}
         if not add_columns:
             return {}
         properties = _frames.infer_properties(table).items()
-        return {"properties": {name: type_name for name, type_name in properties if name not in known_properties}}
+        return {"properties": {name: type_name for name, type_name in properties if name not in existing.properties}}
 
     def _stage_table(self, part_path: str, table: pa.Table) -> None:
         attempt, slices = secrets.randbits(63), list(_frames.split_table(table))

@@ -28,6 +28,6 @@ class TruncatedResultError(UserseqError):
 class DeliveryError(UserseqError):
     """A producer could not commit `events`. They carry their ids, so sending them again adds no duplicates."""
 
-    def __init__(self, events: list[dict[str, Any]], cause: Exception) -> None:
+    def __init__(self, events: list[dict[str, Any]], cause: BaseException) -> None:
         super().__init__(f"{len(events)} events were not acknowledged: {cause}")
         self.events = events

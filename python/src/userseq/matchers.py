@@ -6,7 +6,7 @@ from datetime import date, timedelta
 from decimal import Decimal
 from typing import TypeAlias
 
-from userseq._json import FLATTENED
+from userseq._json import FLATTENED, list_items
 
 Scalar: TypeAlias = str | int | float | Decimal | bool
 # A `timedelta`, or text such as "90s", "12h" or "30d".
@@ -73,7 +73,7 @@ class Property:
 
 def _list_values(values: Iterable[Scalar]) -> list[Scalar]:
     # A string is iterable too, and would silently become its characters.
-    return [values] if isinstance(values, str) else list(values)
+    return [values] if isinstance(values, str) else list_items(values)
 
 
 @dataclass(frozen=True)

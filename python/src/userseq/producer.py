@@ -1,26 +1,47 @@
 """Sends single events as live batches.
 
-Invariant: an event that `send` accepted is either acknowledged or listed in exactly one `DeliveryError`.
+Invariant: an event that `send` accepted is either acknowledged or listed in a `DeliveryError`. The first call of any
+thread raises that error. So do the next call of the thread that sent the event, and each `flush` that waited for it.
 """
 
-import atexit
 import json
+import multiprocessing.util
+import os
+import sys
 import threading
 import time
-import uuid
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Any, Self
 
-from userseq._json import encode_json
+from userseq._events import encode_event
 from userseq.errors import DeliveryError
+
+
+@dataclass(eq=False)
+class _Failures:
+    """The failed events that one thread, or any, has yet to be told of."""
+
+    # By the index of the event among all that the producer took.
+    lines: dict[int, str] = field(default_factory=dict)
+    cause: Exception | None = None
+    last_error: DeliveryError | None = None
+
+    def add_line(self, index: int, line: str, cause: Exception) -> None:
+        self.lines[index], self.cause = line, self.cause or cause
+
+
+class _ThreadState(threading.local):
+    def __init__(self) -> None:
+        self.failures = _Failures()
 
 
 class Producer:
     """Batches events and commits them in order from a background thread. Thread-safe.
 
     `Client.create_producer` creates it. Use it in a `with` block or call `close`. Otherwise it is closed when the
-    interpreter exits, and a failure is only printed.
+    process exits, and a failure is only printed. Only the process that created it can use it.
     """
 
     def __init__(self, commit_batch: Callable[[bytes], int], batch_size: int, linger_seconds: float) -> None:
@@ -29,18 +50,22 @@ class Producer:
         self._commit_batch = commit_batch
         self._batch_size = batch_size
         self._linger_seconds = linger_seconds
+        self._process_id = os.getpid()
         # Guards every attribute below.
         self._condition = threading.Condition()
-        self._lines: list[str] = []
+        # Each with the failures of the thread that sent it.
+        self._lines: list[tuple[str, _Failures]] = []
         self._batch_deadline = 0.0
         self._accepted_count = 0
         self._settled_count = 0
         self._sequence: int | None = None
-        self._failed_lines: list[str] = []
-        self._failure: Exception | None = None
+        self._unreported_failures = _Failures()
+        self._thread_state = _ThreadState()
+        self._flushing_threads: set[_Failures] = set()
         self._is_closed = False
         threading.Thread(target=self._commit_batches, name="userseq-producer", daemon=True).start()
-        atexit.register(self.close)
+        # Unlike `atexit`, this also runs at the end of a forked `multiprocessing` child.
+        self._finalizer = multiprocessing.util.Finalize(None, self.close, exitpriority=0)
 
     def __enter__(self) -> Self:
         return self
@@ -54,44 +79,68 @@ class Producer:
         An event without `event_id` gets a random one, so that two identical events both count whichever batches they
         fall in. If an earlier batch failed, this raises `DeliveryError`, whose `events` end with `event`.
         """
-        line = encode_json({**event, "event_id": uuid.uuid4()} if event.get("event_id") in (None, "") else event)
+        self._check_process()
+        line = encode_event(event)
         with self._condition:
             self._condition.wait_for(lambda: len(self._lines) < self._batch_size or self._is_closed)
             if self._is_closed:
                 raise ValueError("the producer is closed")
-            if self._failure:
-                self._failed_lines.append(line)
-                self._raise_failure()
+            self._raise_failure(line)
             if not self._lines:
                 self._batch_deadline = time.monotonic() + self._linger_seconds
-            self._lines.append(line)
+            self._lines.append((line, self._thread_state.failures))
             self._accepted_count += 1
             if len(self._lines) in (1, self._batch_size):
                 self._condition.notify_all()
 
     def flush(self) -> int | None:
         """Wait until every event sent so far is acknowledged. Return the last batch's sequence, for `min_snapshot`."""
+        self._check_process()
         with self._condition:
             expected_count, self._batch_deadline = self._accepted_count, 0.0
             self._condition.notify_all()
-            self._condition.wait_for(lambda: self._settled_count >= expected_count)
+            failures = self._thread_state.failures
+            # Another thread may raise these while this one waits.
+            failures.lines |= self._unreported_failures.lines
+            failures.cause = failures.cause or self._unreported_failures.cause
+            self._flushing_threads.add(failures)
+            try:
+                self._condition.wait_for(lambda: self._settled_count >= expected_count)
+            finally:
+                self._flushing_threads.remove(failures)
             self._raise_failure()
             return self._sequence
 
     def close(self) -> None:
-        """Flush, and stop the background thread."""
-        atexit.unregister(self.close)
+        """Flush, and stop the background thread. In a forked child it does nothing."""
+        if os.getpid() != self._process_id:
+            return
+        self._finalizer.cancel()
+        pending_error, last_error = sys.exception(), self._thread_state.failures.last_error
         with self._condition:
             self._is_closed = True
-            self.flush()
+            try:
+                self.flush()
+            except DeliveryError as error:
+                if last_error is None or pending_error is not last_error:
+                    raise
+                # In a `with` or `finally` block, this error replaces the one that is propagating.
+                raise DeliveryError(last_error.events + error.events, error.__cause__ or error) from error.__cause__
 
-    def _raise_failure(self) -> None:
-        if failure := self._failure:
-            events = [json.loads(line, parse_float=Decimal) for line in self._failed_lines]
-            self._failure, self._failed_lines = None, []
-            raise DeliveryError(events, failure) from failure
+    def _check_process(self) -> None:
+        if os.getpid() != self._process_id:
+            raise RuntimeError(f"the producer belongs to process {self._process_id}; create another after a fork")
 
-    def _take_batch(self) -> list[str]:
+    def _raise_failure(self, *refused_lines: str) -> None:
+        failures, unreported = self._thread_state.failures, self._unreported_failures
+        if cause := failures.cause or unreported.cause:
+            lines = [line for _, line in sorted((failures.lines | unreported.lines).items())]
+            events = [json.loads(line, parse_float=Decimal) for line in (*lines, *refused_lines)]
+            self._unreported_failures = _Failures()
+            failures.lines, failures.cause, failures.last_error = {}, None, DeliveryError(events, cause)
+            raise failures.last_error from cause
+
+    def _take_batch(self) -> list[tuple[str, _Failures]]:
         """Wait for the next batch; an empty one means that the producer is closed."""
         with self._condition:
             self._condition.wait_for(lambda: self._lines or self._is_closed)
@@ -105,12 +154,14 @@ class Producer:
         while lines := self._take_batch():
             sequence, failure = None, None
             try:
-                sequence = self._commit_batch("\n".join(lines).encode())
+                sequence = self._commit_batch("\n".join(line for line, _ in lines).encode())
             except Exception as error:  # The caller's thread raises it.
                 failure = error
             with self._condition:
                 self._sequence = sequence or self._sequence
-                self._failure = self._failure or failure
-                self._failed_lines += lines if failure else []
+                if failure:
+                    for index, (line, sender) in enumerate(lines, start=self._settled_count):
+                        for failures in (self._unreported_failures, sender, *self._flushing_threads):
+                            failures.add_line(index, line, failure)
                 self._settled_count += len(lines)
                 self._condition.notify_all()

@@ -56,18 +56,20 @@ class Result:
         return bool(self.response["truncated"])
 
     def to_arrow(self, *, allow_truncated: bool = False) -> pa.Table:
-        """Return one row per group and step, period, path, model or frequency.
+        """Return one row per group and step, period, path, model or frequency, or per user of a `sample`.
 
         Raises `TruncatedResultError` if the default `limit` removed groups, unless `allow_truncated`.
         """
+        if self.query.get("sample") is not None:
+            return self._build_table({"user_id": pa.string()}, self.rows)
         rows = [_flatten_measures(self.query, row) for row in self._list_marked_rows(allow_truncated)]
         records = [record for row in rows for record in _expand_row(self.query["type"], row)]
         return self._build_table(_get_column_types(self.query) | _get_mark_types(self.query), records)
 
     def time_to_convert_to_arrow(self, *, allow_truncated: bool = False) -> pa.Table:
         """Return one row per group, period and bucket of a funnel's `time_to_convert`."""
-        if self.query.get("time_to_convert") in (None, False):
-            raise ValueError("the query has no time_to_convert")
+        if self.query.get("time_to_convert") in (None, False) or self.query.get("sample") is not None:
+            raise ValueError("the query has no time_to_convert, or has a sample")
         records = [
             {**row, **row["time_to_convert"], **bucket, "share": _divide(bucket["users"], row["users"][-1])}
             for row in self._list_marked_rows(allow_truncated)
@@ -87,7 +89,7 @@ class Result:
         ]
 
     def _list_breakdown(self) -> list[str]:
-        return _list_names(self.query, "breakdown")
+        return _list_names(self.query, "breakdown") if self.query.get("sample") is None else []
 
     def _get_metadata(self) -> dict[str, Any]:
         return {name: self.response[name] for name in ("snapshot", "watermark", "complete_until", "truncated")}

@@ -1,0 +1,28 @@
+"""Encodes the single events of a producer, with the values that a load of the same rows would store."""
+
+import uuid
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Any
+
+from userseq._frames import _fold_name
+from userseq._json import convert_to_builtin, encode_json
+
+
+def encode_event(event: Mapping[str, Any]) -> str:
+    """Return `event` as a line of NDJSON. It gets a random `event_id` if its own is absent, null or empty."""
+    fields = _convert_timestamps(event)
+    similar_names = (name for name in fields if _fold_name(str(name)) == "eventid")
+    event_id = fields.pop("event_id" if "event_id" in fields else next(similar_names, None), None)
+    return encode_json({**fields, "event_id": uuid.uuid4() if event_id in (None, "") else event_id})
+
+
+def _convert_timestamps(value: Any) -> Any:
+    """Replace each `datetime` by RFC 3339 text in UTC, recursively. One without a zone is in UTC."""
+    if isinstance(value, Mapping):
+        return {name: _convert_timestamps(item) for name, item in value.items()}
+    value = convert_to_builtin(value)
+    if not isinstance(value, datetime):
+        return value
+    utc_time = value.astimezone(UTC).replace(tzinfo=None) if value.tzinfo else value
+    return utc_time.isoformat(timespec="microseconds").rstrip("0").rstrip(".") + "Z"

@@ -1,0 +1,106 @@
+"""Values of pandas, Polars and NumPy mean the same in loads, producers, conditions and erasures."""
+
+from datetime import datetime
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+from userseq import Client, Count, Event, Funnel, Property, Sample, Users, _frames
+
+CLICK = {"user_id": "ana", "timestamp": datetime(2024, 3, 1), "event_type": "click"}
+CLICKS = pd.DataFrame([CLICK, CLICK | {"user_id": "ben"}, CLICK | {"user_id": "cho"}])
+
+
+def count_events(client: Client, dataset: str, events: Event | None = None, min_snapshot: int | None = None) -> int:
+    return int(client.query(dataset, Count(events, min_snapshot=min_snapshot)).rows[0]["events"])
+
+
+@pytest.mark.parametrize("event_id", [float("nan"), np.float32("nan"), pd.NA, None, ""])
+@pytest.mark.parametrize("name", ["event_id", "eventId"])
+def test_a_null_event_id_becomes_a_random_one(client: Client, dataset: str, name: str, event_id: Any) -> None:
+    client.put_dataset(dataset, {})
+    with client.create_producer(dataset, batch_size=1) as producer:
+        for value in [event_id, event_id, "e1", "e1"]:
+            producer.send(CLICK | {name: value})
+        assert count_events(client, dataset, min_snapshot=producer.flush()) == 3
+
+
+def test_a_producer_spells_values_as_a_load_does(client: Client, dataset: str) -> None:
+    times = pd.to_datetime([None, "2024-02-01 10:00:00", "2024-02-01 10:00:00.250"], format="ISO8601")
+    columns = {"zoned": times.tz_localize("Europe/Berlin"), "naive": times, "numpy": times.as_unit("ns").to_numpy()}
+    prices = np.array([19.99, 0.1, np.nan], np.float32)
+    client.load(dataset, CLICKS.assign(**columns, price=prices))
+    query = Count(breakdown=["zoned", "naive"]), Count(breakdown=["numpy", "price"])
+    expected = [[row | {"events": 2} for row in client.query(dataset, count).rows] for count in query]
+    with client.create_producer(dataset) as producer:
+        for index, user_id in enumerate(CLICKS["user_id"]):
+            values = {name: column[index] for name, column in columns.items()}
+            producer.send(CLICK | values | {"user_id": user_id, "price": prices[index]})
+        sequence = producer.flush()
+    assert [client.query(dataset, count.to_dict() | {"min_snapshot": sequence}).rows for count in query] == expected
+
+
+def test_a_float32_condition_matches_the_loaded_value(client: Client, dataset: str) -> None:
+    frame = CLICKS.assign(price=np.array([19.99, 0.1, 0.1], np.float32))
+    client.load(dataset, frame)
+    prices, price = frame["price"][:1], Property("price")
+    collections: list[Any] = [prices, prices.unique(), prices.to_frame(), pl.Series(prices), pa.array(prices)]
+    for condition in [price.eq(prices[0]), *map(price.is_in, collections)]:
+        assert count_events(client, dataset, Event(where=[condition])) == 1
+
+
+def test_erase_users_takes_the_values_of_a_frame_and_not_its_column_names(client: Client, dataset: str) -> None:
+    client.load(dataset, CLICKS)
+    arguments: list[Any] = [CLICKS, {"user_id": ["cho"]}]
+    for argument in arguments:
+        with pytest.raises(TypeError, match="expected"):
+            client.erase_users(dataset, argument)
+    frames: list[Any] = [pd.DataFrame({"user_id": ["x", "ana"]}, index=[9, 2]), pl.DataFrame({"user_id": ["ben"]})]
+    for frame in frames:
+        client.erase_users(dataset, frame)
+    assert [row["user_id"] for row in client.query(dataset, Users()).rows] == ["cho"]
+
+
+def test_an_index_does_not_change_the_identity_of_events(client: Client, dataset: str) -> None:
+    with pytest.raises(ValueError, match=r"'event_id'.*reset_index"):
+        client.load(dataset, CLICKS.set_axis(pd.RangeIndex(1, 4, name="event_id")))
+    concatenated = pd.concat([CLICKS[2:], CLICKS[:2]], keys=["web", "app"])
+    client.load(dataset, concatenated)
+    client.ingest(dataset, concatenated)
+    client.load(dataset, CLICKS)
+    assert (client.get_dataset(dataset).properties, count_events(client, dataset)) == ({}, 3)
+    client.load(dataset, CLICKS.drop(columns="user_id").set_axis(pd.RangeIndex(1, 4, name="user_id")))
+    assert {row["user_id"] for row in client.query(dataset, Users()).rows} == {"1", "2", "3", "ana", "ben", "cho"}
+
+
+def test_an_index_level_that_a_dataset_stores_is_still_sent(client: Client, dataset: str) -> None:
+    client.put_dataset(dataset, {"__index_level_1__": "integer"})
+    client.load(dataset, pd.concat([CLICKS[2:], CLICKS[:2]], keys=["web", "app"]))
+    assert client.query(dataset, Count(sum="__index_level_1__")).rows[0]["sum"] == 3
+
+
+def test_a_copy_of_exported_events_has_their_event_order(client: Client, dataset: str) -> None:
+    client.load(dataset, CLICKS, event_order=["view", "click"])
+    client.load(f"{dataset}_copy", client.read_events(dataset))
+    assert client.get_dataset(f"{dataset}_copy").event_order == ["view", "click"]
+
+
+def test_a_sample_becomes_a_frame_of_user_ids(client: Client, dataset: str) -> None:
+    client.load(dataset, CLICKS)
+    funnel = Funnel([Event("click"), Event("click")], breakdown=["event_type"], sample=Sample("/users/0", rows=[{}]))
+    assert sorted(client.query(dataset, funnel).to_pandas()["user_id"]) == ["ana", "ben", "cho"]
+
+
+def test_slices_carry_only_the_dictionary_entries_that_they_use(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_frames, "MAX_SLICE_BYTES", 100_000)
+    texts = [None, *(f"{index:0100}" for index in range(5000))]
+    urls = pa.array(texts).dictionary_encode()
+    polars_urls = _frames.convert_to_table(pl.DataFrame({"url": pl.Series(texts, dtype=pl.Categorical)}))["url"]
+    table = pa.table({"url": urls, "page": pa.StructArray.from_arrays([urls], ["url"]), "polars": polars_urls})
+    slices = [rows for _, rows in _frames.split_table(table)]
+    assert sum(len(_frames.encode_table(rows)) for rows in slices) < 2 * table.nbytes
+    assert [row for rows in slices for row in rows.to_pylist()] == table.to_pylist()
