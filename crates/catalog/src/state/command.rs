@@ -108,4 +108,6 @@ define_commands![
     BeginTableLoad,
     DropTable,
     ChangeReport,
+    ApplyOnce,
+    ExtendDataset,
 ];

@@ -22,8 +22,10 @@ mod losses;
 mod members;
 mod offsets;
 mod placement;
+mod properties;
 mod replacements;
 mod reports;
+mod requests;
 mod revocations;
 mod tables;
 #[cfg(test)]
@@ -51,8 +53,10 @@ pub use members::*;
 pub use offsets::*;
 pub(crate) use placement::MIN_CHAINED_GROUP_COUNT;
 pub use placement::*;
+pub use properties::*;
 pub use replacements::*;
 pub use reports::*;
+pub use requests::*;
 pub use revocations::*;
 pub use tables::*;
 pub use userseq_model::Sequence;
@@ -145,6 +149,9 @@ pub struct CatalogState {
     #[serde(default)]
     reports: OrdMap<DatasetId, OrdMap<String, Arc<Report>>>,
     // Version 5 of the checkpoint ends here.
+    /// The recent requests of [`ApplyOnce`].
+    #[serde(default)]
+    requests: OrdMap<IdempotencyKey, RequestRecord>,
 }
 
 impl CatalogState {
