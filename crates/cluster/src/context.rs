@@ -79,6 +79,23 @@ impl Context {
         })
     }
 
+    /// Runs `operation` on the dataset `name`. Repeats it if it failed because this node's state still had a dropped
+    /// dataset of that name.
+    pub async fn retry_if_recreated<T, F>(&self, name: &str, operation: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let find_id = |state: Arc<CatalogState>| state.get_dataset(name).ok().map(|dataset| dataset.id);
+        let Some(first_id) = find_id(self.catalog.get_state()) else { return operation().await };
+        match operation().await {
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::SnapshotExpired) => {
+                let state = self.refresh_state().await.unwrap_or_else(|_| self.catalog.get_state());
+                if find_id(state).is_some_and(|id| id != first_id) { operation().await } else { Err(error) }
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Completes at the first catalog change after this call, other than a live commit, even if it is polled later.
     pub fn watch_next_change(&self) -> Notified<'_> {
         self.changes.notified()

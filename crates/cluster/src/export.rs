@@ -15,12 +15,12 @@ use userseq_model::{Error, ErrorCode, EventBatch, EventSelection, HashRange, Res
 use userseq_runtime::{NodeId, Request, Task, frame};
 use userseq_storage::{Snapshot, StorageError};
 
-use crate::Node;
 use crate::context::Context;
 use crate::download::{Download, FileServer, PinnedFileSet};
 use crate::error::ClusterError;
 use crate::pins::PinGuard;
 use crate::replica::{Refusal, Replicas};
+use crate::{Node, describe_losses};
 
 /// Encodes the events of a prefix of `range`, one file per batch.
 #[derive(Serialize, Deserialize)]
@@ -128,6 +128,13 @@ impl Export {
         &self.reader.dataset.schema
     }
 
+    /// Returns the warning for a dataset or table that has lost rows, or for an audience of a dataset that has.
+    pub fn describe_losses(&self) -> Option<String> {
+        let (state, Dataset { id, schema, .. }) = (self.reader.context.catalog.get_state(), &*self.reader.dataset);
+        let source_id = if schema.properties.is_empty() { state.get_owner_id(*id) } else { *id };
+        describe_losses(&state, *id).or_else(|| describe_losses(&state, source_id))
+    }
+
     /// Waits until a batch is buffered or the last page is read.
     async fn fill_buffer(&mut self) -> Result<()> {
         while let (true, Some((first_hash, task))) = (self.encoded_batches.is_empty(), &mut self.next_page) {
@@ -144,7 +151,13 @@ impl Export {
     pub async fn read_batch(&mut self) -> Result<Option<EventBatch>> {
         self.fill_buffer().await?;
         let Some(encoded_batch) = self.encoded_batches.pop_front() else { return Ok(None) };
-        let batch = self.reader.context.environment().run_blocking(move || frame::decode(&encoded_batch)).await;
+        let dataset = self.reader.dataset.clone();
+        let decode = move || {
+            let batch: EventBatch = frame::decode(&encoded_batch).map_err(|error| error.to_string())?;
+            // The replica may have merged the snapshot's events with later ones of wider types.
+            batch.narrow_to_schema(&dataset.schema).ok_or_else(|| "a value exceeds its property's type".to_owned())
+        };
+        let batch = self.reader.context.environment().run_blocking(decode).await;
         batch
             .map(Some)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("an exported batch is invalid: {error}")))
@@ -221,10 +234,8 @@ impl Node {
         sequence: Option<Sequence>,
         selection: Option<EventSelection>,
     ) -> Result<Export> {
-        self.get_dataset(dataset_name).await?;
-        let sequence = self.find_exported_snapshot(sequence).await?;
-        // Read after the snapshot, so that the schema has every property of its events.
-        let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
+        let (dataset, sequence) = self.find_exported_snapshot(dataset_name, sequence).await?;
+        let selection = validate_selection(selection, &dataset)?;
         let pin = PinGuard::acquire(self.context.clone(), dataset.id, sequence).await;
         Ok(Export {
             _pin: Some(pin),
@@ -240,21 +251,35 @@ impl Node {
         range: HashRange,
         selection: Option<EventSelection>,
     ) -> Result<Export> {
-        self.get_dataset(dataset_name).await?;
-        match self.find_exported_snapshot(Some(sequence)).await {
+        match self.find_exported_snapshot(dataset_name, Some(sequence)).await {
             // Only the replicas know whether it is pinned.
             Err(error) if error.code != ErrorCode::SnapshotExpired => return Err(error),
             _ => {}
         }
         let dataset = self.catalog().get_state().get_dataset(dataset_name)?.clone();
+        dataset.check_snapshot(sequence)?;
+        let selection = validate_selection(selection, &dataset)?;
         let mut export = Export::start_unpinned(self.context.clone(), dataset, sequence, range, selection);
         export.fill_buffer().await.map(|()| export)
     }
 
-    pub(crate) async fn find_exported_snapshot(&self, sequence: Option<Sequence>) -> Result<Sequence> {
-        match sequence {
-            Some(sequence) => Ok(self.coordinator.find_requested_snapshot(sequence).await?.sequence),
-            None => Ok(self.catalog().get_state().published.sequence),
-        }
+    /// Returns a dataset and its snapshot `sequence`, or its newest, for a reply that names that snapshot.
+    pub(crate) async fn find_exported_snapshot(
+        &self,
+        dataset_name: &str,
+        sequence: Option<Sequence>,
+    ) -> Result<(Arc<Dataset>, Sequence)> {
+        self.get_dataset(dataset_name).await?;
+        let (dataset, snapshot) = self.coordinator.find_dataset_snapshot(dataset_name, sequence).await?;
+        self.record_returned_snapshot();
+        Ok((dataset, snapshot.sequence))
     }
+}
+
+/// Resolves the properties of `selection` in `dataset`, which may have replaced the one that the caller saw.
+fn validate_selection(selection: Option<EventSelection>, dataset: &Dataset) -> Result<Option<EventSelection>> {
+    let validate = |selection: EventSelection| {
+        EventSelection::new(selection.range().clone(), Some(selection.matcher_json()), &dataset.schema)
+    };
+    selection.map(validate).transpose()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use userseq_catalog::{
     Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, LoadStatus, OFFSET_CONFLICT,
-    Progress, PutDataset, PutProvisionalDataset, Sequence,
+    Progress, PublishedSnapshot, PutDataset, PutProvisionalDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
@@ -103,7 +103,14 @@ impl Node {
     /// Returns the state of the cluster.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         self.catalog().check_ready()?;
-        Ok(status::collect_status(&self.context).await)
+        let status = status::collect_status(&self.context).await;
+        self.record_returned_snapshot();
+        Ok(status)
+    }
+
+    /// Returns the published snapshot, for a reply that discloses it. No later query returns an older one.
+    pub fn record_returned_snapshot(&self) -> PublishedSnapshot {
+        self.coordinator.record_returned_snapshot()
     }
 
     /// Returns the state of this node's replicas and disk.

@@ -88,15 +88,20 @@ impl Node {
         sequence: Option<Sequence>,
         duration: Duration,
     ) -> Result<Sequence> {
-        let dataset_id = self.get_dataset(dataset_name).await?.id;
-        let sequence = Some(self.find_exported_snapshot(sequence).await?);
-        self.send_pin(PinSnapshot { dataset_id, pin_id, sequence, duration }).await
+        let create = || async move {
+            let (dataset, sequence) = self.find_exported_snapshot(dataset_name, sequence).await?;
+            self.send_pin(PinSnapshot { dataset_id: dataset.id, pin_id, sequence: Some(sequence), duration }).await
+        };
+        self.context.retry_if_recreated(dataset_name, create).await
     }
 
     /// Makes a pin expire `duration` from now, and returns its snapshot. Zero releases it.
     pub async fn renew_pin(&self, dataset_name: &str, pin_id: u64, duration: Duration) -> Result<Sequence> {
-        let dataset_id = self.get_dataset(dataset_name).await?.id;
-        self.send_pin(PinSnapshot { dataset_id, pin_id, sequence: None, duration }).await
+        let renew = || async move {
+            let dataset_id = self.get_dataset(dataset_name).await?.id;
+            self.send_pin(PinSnapshot { dataset_id, pin_id, sequence: None, duration }).await
+        };
+        self.context.retry_if_recreated(dataset_name, renew).await
     }
 
     async fn send_pin(&self, request: PinSnapshot) -> Result<Sequence> {

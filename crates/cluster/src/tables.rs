@@ -38,7 +38,7 @@ impl Node {
         table: TableDefinition,
         idempotency_key: Option<&str>,
     ) -> Result<LoadHandle> {
-        self.begin_derived_load(self.get_dataset(dataset_name).await?.id, table, idempotency_key, None).await
+        self.begin_derived_load(self.refresh_dataset(dataset_name).await?.id, table, idempotency_key, None).await
     }
 
     async fn begin_derived_load(
@@ -136,13 +136,15 @@ impl Node {
         dataset_name: &str,
         sequence: Option<Sequence>,
     ) -> Result<(Vec<Arc<Table>>, Sequence)> {
-        let dataset_id = self.refresh_dataset(dataset_name).await?.id;
+        let dataset = self.refresh_dataset(dataset_name).await?;
         let min_sequence = sequence.unwrap_or(self.catalog().get_state().last_sequence);
         let publication = self.catalog().wait_until(|state| state.published.sequence >= min_sequence);
         let state = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await;
         let state = state.map_err(|_| ClusterError::ReplicaBehind(min_sequence))?;
         let sequence = sequence.unwrap_or(state.published.sequence);
-        Ok((state.list_tables(dataset_id, sequence), sequence))
+        dataset.check_snapshot(sequence)?;
+        self.record_returned_snapshot();
+        Ok((state.list_tables(dataset.id, sequence), sequence))
     }
 
     /// Removes a table, and returns the sequence of that commit.

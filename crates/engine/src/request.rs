@@ -107,6 +107,20 @@ impl ScanRequest {
         Self { lists_all_users: true, parsed_query: Arc::default(), ..self }
     }
 
+    /// Returns the same first round, with the types that its properties have in the later `schema`.
+    pub fn with_widened_types(&self, query_id: u128, schema: &Schema) -> Result<Self> {
+        let mut schema = schema.clone();
+        schema.properties.truncate(self.schema.properties.len());
+        let request = Self { query_id, schema: Arc::new(schema), parsed_query: Arc::default(), ..self.clone() };
+        request.parse_query()?;
+        Ok(request)
+    }
+
+    /// Returns the time that the relative times of the query refer to.
+    pub fn now(&self) -> Option<Timestamp> {
+        self.now
+    }
+
     /// Returns the tables that the query uses.
     pub fn tables(&self) -> &[Arc<Table>] {
         &self.tables

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DictionaryColumn, Event, IdColumn, Property, PropertyColumn, Schema, Timestamp, Value};
+use crate::{DictionaryColumn, Event, IdColumn, Property, PropertyColumn, PropertyType, Schema, Timestamp, Value};
 
 /// Events in input order. Every column has one entry per event.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,6 +53,18 @@ impl EventBatch {
             batch.properties.extend(column.map(|column| (property.name.clone(), column)));
         }
         batch
+    }
+
+    /// Converts the columns to the types of `schema`, which the events followed before their dataset was widened.
+    /// Returns `None` if a decimal is not the integer that `schema` requires.
+    pub fn narrow_to_schema(mut self, schema: &Schema) -> Option<Self> {
+        for (name, column) in std::mem::take(&mut self.properties) {
+            match schema.find_property(&name) {
+                None | Some((_, PropertyType::Unknown)) => {}
+                Some((_, property_type)) => self.properties.push((name, column.narrow(property_type)?)),
+            }
+        }
+        Some(self)
     }
 
     /// Returns the number of events.

@@ -245,6 +245,25 @@ impl PropertyColumn {
         }
     }
 
+    /// Reverses [`Self::widen`]. Returns `None` unless `property_type` holds every value.
+    pub fn narrow(self, property_type: PropertyType) -> Option<Self> {
+        match (self, property_type) {
+            (column, _) if property_type.holds(column.property_type()) => Some(column),
+            (Self::Decimal(numbers), PropertyType::Integer) => {
+                let convert_row = |row| match numbers.get_decimal(row) {
+                    Some(decimal) => decimal.to_amount().to_integer().map(Some),
+                    None => Some(None),
+                };
+                (0..numbers.values.len()).map(convert_row).collect::<Option<_>>().map(Self::Integer)
+            }
+            (Self::Sparse(column), _) => {
+                let values = column.values.narrow(property_type)?;
+                Some(Self::Sparse(Box::new(SparseColumn { values, ..*column })))
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the type of the values.
     pub fn property_type(&self) -> PropertyType {
         match self {

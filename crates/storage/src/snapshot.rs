@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_model::{EventBatch, HashRange, Schema, Sequence};
+use userseq_model::{EventBatch, HashRange, Property, Schema, Sequence};
 
 use crate::build::{BuildPlan, read_batches};
 use crate::mask::Mask;
@@ -108,6 +108,16 @@ impl Snapshot {
     #[inline]
     pub fn runs(&self) -> &[RunView] {
         &self.runs
+    }
+
+    /// Returns a property of `schema` that a run stores in a wider type, if any. A merge with later commits causes that,
+    /// and a scan under `schema` would misread the values.
+    pub fn find_widened_property<'a>(&self, schema: &'a Schema) -> Option<&'a Property> {
+        let is_widened = |(index, property): &(usize, &Property)| {
+            let mut stored_types = self.runs.iter().map(|view| view.run.footer.dictionaries.get_stored_type(*index));
+            stored_types.any(|stored_type| !property.property_type.holds(stored_type))
+        };
+        schema.properties.iter().enumerate().find(is_widened).map(|(_, property)| property)
     }
 
     /// Counts the visible events exactly.

@@ -39,6 +39,19 @@ pub struct Dataset {
     pub is_provisional: bool,
 }
 
+impl Dataset {
+    /// Fails with `snapshot_expired` if `snapshot` precedes the dataset. Its name may have meant another dataset then.
+    pub fn check_snapshot(&self, snapshot: Sequence) -> Result<(), Error> {
+        let Self { name, created_sequence, .. } = self;
+        if snapshot < *created_sequence {
+            let message =
+                format!("snapshot {snapshot} precedes dataset {name:?}, created at sequence {created_sequence}");
+            return Err(Error::new(ErrorCode::SnapshotExpired, message));
+        }
+        Ok(())
+    }
+}
+
 impl CatalogState {
     /// Returns the dataset `name`, or a `not_found` error.
     pub fn get_dataset(&self, name: &str) -> Result<&Arc<Dataset>, Error> {

@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, stream};
 use userseq_catalog::{DatasetId, Sequence};
 use userseq_engine::{Outcome, ScanRequest};
 use userseq_model::query::QueryType;
-use userseq_model::{Error, HashRange, QueryResult, Result, UserRow};
+use userseq_model::{Error, ErrorCode, HashRange, QueryResult, Result, UserRow};
 
 use super::Coordinator;
 use super::plan::Share;
@@ -70,7 +70,26 @@ impl UserListing {
         })
     }
 
+    /// Reads a page with the current types of the properties, and again if they widen meanwhile.
     async fn read_page(&self, page: u64, arrival_time: Duration) -> Result<Vec<UserRow>> {
+        let (coordinator, mut request) = (&self.coordinator, self.request.clone());
+        loop {
+            if let Some(dataset) = coordinator.find_widened_dataset(self.dataset_id, &request)? {
+                let query_id = coordinator.generate_query_id();
+                let widen = move || request.with_widened_types(query_id, &dataset.schema);
+                request = Arc::new(coordinator.context.environment().run_blocking(widen).await?);
+            }
+            match self.scan_page(page, arrival_time, request.clone()).await {
+                Err(error) if error.code == ErrorCode::PartitionUnavailable => {
+                    let _ = coordinator.context.refresh_state().await;
+                    coordinator.find_widened_dataset(self.dataset_id, &request)?.ok_or(error)?;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn scan_page(&self, page: u64, arrival_time: Duration, request: Arc<ScanRequest>) -> Result<Vec<UserRow>> {
         let (context, range) =
             (&self.coordinator.context, HashRange::FULL.get_part(page.into(), self.page_count.into()));
         let state = context.catalog.get_state();
@@ -86,7 +105,7 @@ impl UserListing {
             dataset_id: self.dataset_id,
             sequence: self.sequence,
             placement_version: state.placement.version,
-            request: self.request.clone(),
+            request,
             priority: Priority::FirstRound,
             arrival_time,
             dataset_size: None,

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use userseq_catalog::{Completeness, DatasetId, PublishedSnapshot};
 use userseq_engine::{Outcome, ScanRequest};
-use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result, Sequence};
-use userseq_runtime::{NodeId, Request};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use userseq_model::{ErrorCode, MIN_TIMESTAMP, QueryResponse, QueryStats, Result, Sequence, Timestamp};
+use userseq_runtime::{NodeId, Request, frame};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::{Admission, Grant, Permit};
 use super::answer::{Answer, EncodedAnswer};
@@ -37,6 +37,18 @@ pub(super) struct PinnedQuery {
     pub completeness: Completeness,
     /// The query may instead share an execution that reads this snapshot or any newer one.
     pub oldest_snapshot: PublishedSnapshot,
+}
+
+/// Queries with equal keys have equal answers in one snapshot.
+pub(super) type QueryKey = (DatasetId, Arc<str>, Vec<(Timestamp, Timestamp)>);
+
+impl PinnedQuery {
+    /// The key has the time ranges, because a relative time in the same text changes its meaning.
+    pub fn get_key(&self) -> QueryKey {
+        let query = self.first_request.query();
+        let ranges = query.user_filters.iter().map(|filter| &filter.range).chain([&query.range]);
+        (self.dataset_id, Arc::clone(&self.query_json), ranges.map(|range| (range.start, range.end)).collect())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +98,7 @@ impl Executor {
     }
 
     fn create_permit(&self, pinned: &PinnedQuery, is_shared: bool) -> Permit {
-        let query_hash = is_shared.then(|| xxh3_64_with_seed(pinned.query_json.as_bytes(), pinned.dataset_id.0));
+        let query_hash = is_shared.then(|| xxh3_64(&frame::encode(&pinned.get_key())));
         self.admission.create_permit(query_hash, self.tree.planner.divides_partitions(pinned.dataset_id))
     }
 
@@ -134,6 +146,9 @@ impl Executor {
         ForwardedQuery { pinned, age }: ForwardedQuery,
     ) -> Result<EncodedAnswer> {
         self.context.catalog.check_ready()?;
+        // Parses the query, which its key needs, off the asynchronous threads.
+        let request = Arc::clone(&pinned.first_request);
+        self.context.environment().run_blocking(move || request.query().query_type()).await;
         let response = match self.recent_answers.find_answer(&pinned, age) {
             Some(response) => response,
             None => self.run_shared_rounds(&pinned, self.create_permit(&pinned, true)).await?,

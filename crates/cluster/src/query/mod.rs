@@ -4,6 +4,7 @@
 //! - All rounds of an answer read one published snapshot, and every user is counted exactly once in each round.
 //! - A node answers nothing until its catalog has done the linearizable read of this boot. From then on its published
 //!   snapshot only grows, and so do the snapshots that it returns.
+//! - A snapshot is read only under the dataset and the tables that it had, and with types that hold the stored values.
 //! - A valid query whose replicas answer does not call the catalog, so queries continue without a quorum.
 
 mod admission;
@@ -37,7 +38,7 @@ use tokio::time::{Instant, timeout_at};
 use userseq_catalog::{CatalogState, Dataset, DatasetId, PublishedSnapshot, Sequence};
 use userseq_engine::ScanRequest;
 use userseq_model::query::Scope;
-use userseq_model::{Error, ErrorCode, Query, Result, Table, get_lag_seconds};
+use userseq_model::{Error, ErrorCode, Query, Result, Table, Timestamp, get_lag_seconds};
 
 pub use self::answer::Answer;
 pub(crate) use self::audiences::UserListing;
@@ -49,6 +50,7 @@ use self::scanner::Scanner;
 use self::sharing::SharedExecutions;
 use self::tree::Tree;
 use crate::context::Context;
+use crate::error::ClusterError;
 use crate::replica::Replicas;
 
 /// The pauses before a query that found a partition unavailable starts again. They outlast a replica that is a moment
@@ -86,6 +88,10 @@ impl Coordinator {
     /// Answers `query_json` over `dataset`. Dropping the future cancels the query on every node.
     pub async fn query(self: &Arc<Self>, dataset: &str, query_json: &str) -> Result<Arc<Answer>> {
         let start = Instant::now();
+        self.context.retry_if_recreated(dataset, || self.answer_query(dataset, query_json, start)).await
+    }
+
+    async fn answer_query(self: &Arc<Self>, dataset: &str, query_json: &str, start: Instant) -> Result<Arc<Answer>> {
         let pinned = self.pin_query(dataset, query_json, start).await?;
         let request = Arc::clone(&pinned.first_request);
         let query = request.query();
@@ -99,18 +105,23 @@ impl Coordinator {
         Ok(response)
     }
 
+    /// Returns the published snapshot, for a reply that discloses it or an older one. No later query returns less.
+    pub fn record_returned_snapshot(&self) -> PublishedSnapshot {
+        *self.newest_returned.lock().insert(self.context.catalog.get_state().published)
+    }
+
     /// Validates a query that arrived at `start`, and chooses its snapshot.
     async fn pin_query(&self, dataset: &str, query_json: &str, start: Instant) -> Result<PinnedQuery> {
         self.context.catalog.check_ready()?;
-        let query_json = Arc::from(query_json);
-        let (dataset_id, request) = self.prepare_query(dataset, &query_json).await?;
+        let (query_json, now) = (Arc::from(query_json), Some(self.context.environment().get_wall_time()));
+        let request = self.prepare_query(dataset, &query_json, now).await?;
         let query = request.query();
-        let snapshot = timeout_at(start + query.timeout, self.pin_snapshot(query)).await.map_err(|_| {
-            let published = self.context.catalog.get_state().published.sequence;
-            describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
-        })??;
-        let state = self.context.catalog.get_state();
-        let dataset_id = state.get_dataset(dataset).map_or(dataset_id, |current| current.id);
+        let (dataset, snapshot) =
+            timeout_at(start + query.timeout, self.pin_snapshot(dataset, query)).await.map_err(|_| {
+                let published = self.context.catalog.get_state().published.sequence;
+                describe_timeout(query, &format!("the requested snapshot is not visible; the newest is {published}"))
+            })??;
+        let (state, dataset_id) = (self.context.catalog.get_state(), dataset.id);
         let first_request = self.update_request(dataset_id, &query_json, &request, snapshot.sequence).await?;
         let oldest_snapshot = snapshot.min(*self.newest_returned.lock().get_or_insert(state.published));
         let completeness = state.get_completeness(dataset_id, snapshot);
@@ -119,12 +130,17 @@ impl Coordinator {
 
     /// A dataset, property or table may have been created through another node a moment ago, so an error is confirmed
     /// against a fresh state.
-    async fn prepare_query(&self, dataset: &str, query_json: &Arc<str>) -> Result<(DatasetId, Arc<ScanRequest>)> {
+    async fn prepare_query(
+        &self,
+        dataset: &str,
+        query_json: &Arc<str>,
+        now: Option<Timestamp>,
+    ) -> Result<Arc<ScanRequest>> {
         let prepare = async |state: Arc<CatalogState>| {
             let dataset = state.get_dataset(dataset)?;
             let sequence = Query::peek_snapshot(query_json).filter(|sequence| state.find_snapshot(*sequence).is_some());
             let tables = state.list_tables(dataset.id, sequence.unwrap_or(state.last_sequence));
-            Ok((dataset.id, self.parse_query(dataset.clone(), tables, query_json).await?))
+            self.parse_query(dataset.clone(), tables, query_json, now).await
         };
         let error: Error = match prepare(self.context.catalog.get_state()).await {
             Err(error) => error,
@@ -143,10 +159,15 @@ impl Coordinator {
     ) -> Result<Arc<ScanRequest>> {
         let state = self.context.catalog.get_state();
         let (dataset, tables) = (state.get_dataset_by_id(dataset_id)?, state.list_tables(dataset_id, sequence));
-        if dataset.schema == *request.schema() && request.tables().iter().all(|table| tables.contains(table)) {
+        let hides_property = |table: &Arc<Table>| {
+            dataset.schema.properties.iter().any(|property| Table::strip_prefix(&table.name, &property.name).is_some())
+        };
+        let has_same_tables =
+            request.tables().iter().all(|table| tables.contains(table)) && !tables.iter().any(hides_property);
+        if dataset.schema == *request.schema() && has_same_tables {
             return Ok(Arc::clone(request));
         }
-        self.parse_query(dataset.clone(), tables, query_json).await
+        self.parse_query(dataset.clone(), tables, query_json, request.now()).await
     }
 
     async fn parse_query(
@@ -154,25 +175,51 @@ impl Coordinator {
         dataset: Arc<Dataset>,
         tables: Vec<Arc<Table>>,
         query_json: &Arc<str>,
+        now: Option<Timestamp>,
     ) -> Result<Arc<ScanRequest>> {
-        let (environment, query_json) = (self.context.environment(), Arc::clone(query_json));
-        let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random()));
-        let (max_partial_bytes, now) =
-            (self.context.config.get_partial_byte_limit(), Some(environment.get_wall_time()));
+        let (query_id, query_json) = (self.generate_query_id(), Arc::clone(query_json));
+        let max_partial_bytes = self.context.config.get_partial_byte_limit();
         let parse = move || {
             let scope = Scope { schema: &dataset.schema, tables: &tables, now };
-            let request = ScanRequest::new_in_scope(high << 64 | low, &query_json, scope)?;
+            let request = ScanRequest::new_in_scope(query_id, &query_json, scope)?;
             Ok(request.with_max_partial_bytes(max_partial_bytes).into())
         };
-        environment.run_blocking(parse).await
+        self.context.environment().run_blocking(parse).await
     }
 
-    async fn pin_snapshot(&self, query: &Query) -> Result<PublishedSnapshot> {
-        if let Some(sequence) = query.snapshot {
-            return self.find_requested_snapshot(Sequence(sequence)).await;
+    fn generate_query_id(&self) -> u128 {
+        let [high, low] = [(); 2].map(|()| u128::from(self.context.environment().generate_random()));
+        high << 64 | low
+    }
+
+    async fn pin_snapshot(&self, dataset_name: &str, query: &Query) -> Result<(Arc<Dataset>, PublishedSnapshot)> {
+        let min_sequence = Sequence(query.min_snapshot.filter(|_| query.snapshot.is_none()).unwrap_or(0));
+        self.context.catalog.wait_until(|state| state.published.sequence >= min_sequence).await;
+        self.find_dataset_snapshot(dataset_name, query.snapshot.map(Sequence)).await
+    }
+
+    /// Returns a dataset and its snapshot `sequence`, or its newest. The schema holds every event of that snapshot.
+    pub async fn find_dataset_snapshot(
+        &self,
+        dataset_name: &str,
+        sequence: Option<Sequence>,
+    ) -> Result<(Arc<Dataset>, PublishedSnapshot)> {
+        let catalog = &self.context.catalog;
+        if let Some(sequence) = sequence {
+            let snapshot = self.find_requested_snapshot(sequence).await?;
+            let dataset = catalog.get_state().get_dataset(dataset_name)?.clone();
+            return dataset.check_snapshot(sequence).map(|()| (dataset, snapshot));
         }
-        let min_sequence = query.min_snapshot.unwrap_or(0);
-        Ok(self.context.catalog.wait_until(|state| state.published.sequence >= Sequence(min_sequence)).await.published)
+        let mut state = catalog.get_state();
+        loop {
+            let dataset = state.get_dataset(dataset_name)?.clone();
+            if state.published.sequence >= dataset.created_sequence {
+                return Ok((dataset, state.published));
+            }
+            let publication = catalog.wait_until(|state| state.published.sequence >= dataset.created_sequence);
+            let published = tokio::time::timeout(self.context.settings().rpc_timeout, publication).await;
+            state = published.map_err(|_| ClusterError::ReplicaBehind(dataset.created_sequence))?;
+        }
     }
 
     /// Returns the snapshot `sequence`, which a node that is ahead of this one may have returned.
@@ -205,25 +252,34 @@ impl Coordinator {
     async fn execute_with_restarts(self: Arc<Self>, mut pinned: PinnedQuery, start: Instant) -> Result<Arc<Answer>> {
         let mut restart_delays = RESTART_DELAYS.into_iter();
         let mut response = loop {
-            match (self.executor.execute_query(&pinned).await, restart_delays.next()) {
-                (Err(error), Some(delay)) if error.code == ErrorCode::PartitionUnavailable => {
-                    // The ranges may have moved without this node's knowledge. Without a quorum none has.
-                    let refresh = timeout_at(start + PLACEMENT_REFRESH_PERIOD, self.context.refresh_state());
-                    let _ = tokio::join!(biased; tokio::time::sleep(delay), refresh);
-                    pinned.snapshot = self.pin_snapshot(pinned.first_request.query()).await?;
-                    pinned.oldest_snapshot = pinned.snapshot;
-                    let PinnedQuery { dataset_id, query_json, first_request, snapshot, .. } = &pinned;
-                    pinned.first_request =
-                        self.update_request(*dataset_id, query_json, first_request, snapshot.sequence).await?;
-                    pinned.completeness =
-                        self.context.catalog.get_state().get_completeness(pinned.dataset_id, pinned.snapshot);
-                }
-                (outcome, _) => break outcome?,
+            let error = match self.executor.execute_query(&pinned).await {
+                Err(error) if error.code == ErrorCode::PartitionUnavailable => error,
+                outcome => break outcome?,
+            };
+            // A schema can widen only a bounded number of times, so those restarts are not counted.
+            if self.find_widened_dataset(pinned.dataset_id, &pinned.first_request)?.is_none() {
+                let delay = restart_delays.next().ok_or(error)?;
+                // The ranges may have moved without this node's knowledge. Without a quorum none has.
+                let refresh = timeout_at(start + PLACEMENT_REFRESH_PERIOD, self.context.refresh_state());
+                let _ = tokio::join!(biased; tokio::time::sleep(delay), refresh);
             }
+            let dataset = self.context.catalog.get_state().get_dataset_by_id(pinned.dataset_id)?.clone();
+            (_, pinned.snapshot) = self.pin_snapshot(&dataset.name, pinned.first_request.query()).await?;
+            pinned.oldest_snapshot = pinned.snapshot;
+            let PinnedQuery { dataset_id, query_json, first_request, snapshot, .. } = &pinned;
+            pinned.first_request =
+                self.update_request(*dataset_id, query_json, first_request, snapshot.sequence).await?;
+            pinned.completeness = self.context.catalog.get_state().get_completeness(pinned.dataset_id, pinned.snapshot);
         };
         response.stats.elapsed_seconds = start.elapsed().as_secs_f64();
         response.lag_seconds = get_lag_seconds(response.watermark, self.context.environment().get_wall_time());
         Ok(Arc::new(response))
+    }
+
+    /// Returns the dataset if one of its properties has a wider type than in `request`.
+    fn find_widened_dataset(&self, dataset_id: DatasetId, request: &ScanRequest) -> Result<Option<Arc<Dataset>>> {
+        let dataset = self.context.catalog.get_state().get_dataset_by_id(dataset_id)?.clone();
+        Ok(Some(dataset).filter(|dataset| !dataset.schema.properties.starts_with(&request.schema().properties)))
     }
 }
 

@@ -161,11 +161,17 @@ impl Scanner {
         Ok(Aggregate { partial, ranges, cost })
     }
 
+    /// Refuses runs that the types of the request cannot read. The coordinator then restarts with the wider types.
     async fn pin_sources(&self, round: &Round, ranges: &[HashRange]) -> Result<Sources, Failure> {
         let mut sources = Vec::new();
         for &range in ranges {
             let snapshots = self.replicas.get_snapshots(round.dataset_id, range, round.sequence, CATCH_UP_TIMEOUT);
             sources.extend(snapshots.await.map_err(Failure::from_unavailable_node)?);
+        }
+        let schema = round.request.schema();
+        if let Some(property) = sources.iter().find_map(|(snapshot, _)| snapshot.find_widened_property(schema)) {
+            let message = format!("property {:?} was widened after the query began", property.name);
+            return Err(Failure::from_unavailable_node(message));
         }
         Ok(sources.into())
     }

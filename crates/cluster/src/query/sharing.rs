@@ -10,24 +10,24 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use userseq_catalog::{DatasetId, PublishedSnapshot};
+use userseq_catalog::PublishedSnapshot;
 use userseq_model::Result;
 use userseq_runtime::Environment;
 
 use super::Answer;
-use super::executor::PinnedQuery;
+use super::executor::{PinnedQuery, QueryKey};
 
 /// Outlasts the way of a query from the admission queue to the coordinator of its duplicate.
 const ANSWER_RETENTION: Duration = Duration::from_millis(500);
 
 type Execution = BoxFuture<'static, Result<Arc<Answer>>>;
-type Key = ((DatasetId, Arc<str>), PublishedSnapshot);
+type Key = (QueryKey, PublishedSnapshot);
 
 #[derive(Default)]
 pub(super) struct SharedExecutions(Mutex<BTreeMap<Key, WeakShared<Execution>>>);
 
 impl SharedExecutions {
-    /// Returns a running execution of the same query text that returns at least the oldest snapshot that `pinned`
+    /// Returns a running execution of the same query that returns at least the oldest snapshot that `pinned`
     /// accepts. If there is none, it registers `execution`, which returns at least `snapshot`.
     pub fn join_or_start(
         &self,
@@ -35,7 +35,7 @@ impl SharedExecutions {
         snapshot: PublishedSnapshot,
         execution: Execution,
     ) -> Shared<Execution> {
-        let query_key = (pinned.dataset_id, Arc::clone(&pinned.query_json));
+        let query_key = pinned.get_key();
         let mut running = self.0.lock();
         let later_executions = running.range((query_key.clone(), pinned.oldest_snapshot)..);
         let mut candidates = later_executions.take_while(|(key, _)| key.0 == query_key);
@@ -65,8 +65,9 @@ impl RecentAnswers {
 
     /// Returns the answer of an execution that `pinned` could have joined `age` ago.
     pub fn find_answer(&self, pinned: &PinnedQuery, age: Duration) -> Option<Arc<Answer>> {
+        let query_key = pinned.get_key();
         self.0.lock().iter().find_map(|(other, end_time, response)| {
-            let is_same_query = other.dataset_id == pinned.dataset_id && other.query_json == pinned.query_json;
+            let is_same_query = other.get_key() == query_key;
             let was_joinable = other.snapshot >= pinned.oldest_snapshot && end_time.elapsed() <= age;
             (is_same_query && was_joinable).then(|| Arc::clone(response))
         })

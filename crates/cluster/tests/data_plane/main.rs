@@ -15,4 +15,5 @@ mod panics;
 mod queries;
 mod repair;
 mod scale;
+mod snapshots;
 mod staging;

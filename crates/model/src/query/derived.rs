@@ -90,13 +90,16 @@ impl Fields<'_> {
         if property == "event_type" {
             return Ok(Field::event_type());
         }
-        if let Some((index, property_type)) = scope.schema.find_property(property) {
+        // A property can take the name of a table's column only once the table is dropped. So in a snapshot that has the
+        // table, the name means the column.
+        let table = scope.tables.iter().find_map(|table| Some((table, Table::strip_prefix(&table.name, property)?)));
+        if let Some((index, property_type)) = scope.schema.find_property(property).filter(|_| table.is_none()) {
             return Ok(Field { name: property.to_owned(), property_index: Some(index), property_type });
         }
         if let Some(derived) = self.context.derived_fields.borrow().iter().find(|other| other.field.name == property) {
             return Ok(derived.field.clone());
         }
-        match scope.tables.iter().find_map(|table| Some((table, Table::strip_prefix(&table.name, property)?))) {
+        match table {
             Some((table, column)) => self.add_table_column(property, table, column),
             None => {
                 let error = scope.schema.require_property(property).expect_err("the schema lacks the property");

@@ -79,7 +79,7 @@ fn list_losses(state: &CatalogState, is_readable: impl Fn(&str) -> bool) -> Vec<
 pub(super) async fn get_snapshot(State(api): ApiState, Extension(claims): Caller) -> ApiResult<Json<SnapshotStatus>> {
     claims.authorize_cluster(Role::Read)?;
     api.node.catalog().check_ready()?;
-    let published = api.node.catalog().get_state().published;
+    let published = api.node.record_returned_snapshot();
     Ok(Json(SnapshotStatus {
         snapshot: published.sequence.0,
         watermark: format_timestamp(published.watermark),

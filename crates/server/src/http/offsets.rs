@@ -41,7 +41,9 @@ pub(super) async fn list_offsets(
 ) -> ApiResult<Json<SourceList>> {
     let name = access.authorize(Role::Read)?;
     let state = api.node.catalog().read_linearizable().await?;
-    let sources = state.list_offsets(state.get_dataset(name)?.id, snapshot.map(Sequence))?.into_iter();
+    let (dataset, snapshot) = (state.get_dataset(name)?, snapshot.map(Sequence));
+    snapshot.map(|snapshot| dataset.check_snapshot(snapshot)).transpose()?;
+    let sources = state.list_offsets(dataset.id, snapshot)?.into_iter();
     Ok(Json(SourceList { sources: sources.map(|(name, offsets)| (name, offsets.into_iter().collect())).collect() }))
 }
 
