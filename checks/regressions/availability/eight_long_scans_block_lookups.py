@@ -1,0 +1,70 @@
+"""Eight long scans take every scan slot of a node, so a lookup in another dataset times out.
+
+Promises: short lookups are served before long scans. docs/balancing.md admits the limit.
+Steps: one node. Load ten million events of 100,000 users, and a second dataset of one event. Start eight funnels that each need
+    seconds of CPU time. While all are running, request a `timeline` of the second dataset with `"timeout": "3s"`.
+Got: 504.
+Expected: an answer, as beside seven such funnels (`--control`), or a 429 for one of the funnels.
+Cause: `acquire_slot` (crates/cluster/src/query/scan_slots.rs) has `MAX_RUNNING_SCANS` = 8 permits in arrival order. The priority
+    of short scans applies only in the thread pool, after a slot is taken.
+"""
+
+import threading
+import time
+
+import numpy
+import pyarrow
+import pyarrow.parquet
+
+from harness import IS_CONTROL, Cluster, check, run_case, wait_until
+
+EVENT_COUNT, USER_COUNT = 10_000_000, 100_000
+SCAN_COUNT = 7 if IS_CONTROL else 8
+STEPS = [{"where": [{"property": "score", "op": "ge", "value": step}]} for step in range(32)]
+FUNNEL = {
+    "type": "funnel",
+    "steps": STEPS,
+    "breakdown": ["campaign"],
+    "time_to_convert": True,
+    "cache": False,
+    "timeout": "1h",
+}
+
+
+def write_events(path):
+    generator, rows = numpy.random.default_rng(1), numpy.arange(EVENT_COUNT)
+    pyarrow.parquet.write_table(
+        pyarrow.table(
+            {
+                "user_id": rows % USER_COUNT,
+                "timestamp": pyarrow.array(1_760_000_000_000_000 + rows * 250_000, pyarrow.timestamp("us", "UTC")),
+                "event_type": pyarrow.DictionaryArray.from_arrays(numpy.zeros(EVENT_COUNT, "int32"), ["click"]),
+                "campaign": generator.integers(0, 50, EVENT_COUNT),
+                "score": generator.integers(0, 100, EVENT_COUNT),
+            }
+        ),
+        path,
+    )
+
+
+def count_running_queries(cluster):
+    return len(cluster.request("GET", "/v1/queries")[1]["queries"])
+
+
+def case():
+    with Cluster(1, node_options=["--memory-limit", "4GB"], thread_count=1) as cluster:
+        write_events(cluster.directory / "ads.parquet")
+        small_path = cluster.write_file("small.csv", "user_id,timestamp,event_type\n7,2026-01-01T00:00:00Z,click\n")
+        for name, path in [("ads", cluster.directory / "ads.parquet"), ("small", small_path)]:
+            cluster.run_command("load", name, path).check_returncode()
+        for _ in range(SCAN_COUNT):
+            threading.Thread(target=cluster.query, args=("ads", FUNNEL), kwargs={"timeout": 120}, daemon=True).start()
+        wait_until(lambda: count_running_queries(cluster) >= 7, 10, "seven running funnels")
+        time.sleep(1)
+        status, response = cluster.query("small", {"type": "timeline", "user_id": 7, "timeout": "3s"})
+        running_count = count_running_queries(cluster)
+        assert running_count >= 7, f"only {running_count} funnels outlasted the lookup; raise EVENT_COUNT"
+        check(status == 200, f"beside {running_count} funnels, the lookup got {status}: {response}")
+
+
+run_case(case)
