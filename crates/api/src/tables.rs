@@ -56,6 +56,9 @@ pub struct TableSummary {
     pub columns: IndexMap<String, PropertyType>,
     /// The exact number of its keys.
     pub row_count: u64,
+    /// Present if an operator has abandoned some of its rows. Queries then refuse the table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 impl TableSummary {

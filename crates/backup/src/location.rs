@@ -13,10 +13,14 @@ use userseq_s3::S3Url;
 
 use crate::{BackupError, Result};
 
+/// Starts the name of a local file while it is written. Readers of a directory skip names that start with a dot.
+const STAGING_PREFIX: &str = ".unfinished-";
+
 /// Where the files of one backup or export are. A file appears whole and durable, or not at all.
 pub struct Location {
     name: String,
     store: Arc<dyn ObjectStore>,
+    is_local: bool,
 }
 
 impl Location {
@@ -36,12 +40,13 @@ impl Location {
                 Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix))
             }
         };
-        Ok(Self { name: name.trim_end_matches('/').to_owned(), store })
+        Ok(Self { name: name.trim_end_matches('/').to_owned(), store, is_local: !name.contains("://") })
     }
 
     pub(crate) async fn list_files(&self) -> Result<Vec<String>> {
         let objects = self.store.list_with_delimiter(None).await?.objects;
-        Ok(objects.iter().filter_map(|object| object.location.filename().map(str::to_owned)).collect())
+        let names = objects.iter().filter_map(|object| object.location.filename());
+        Ok(names.filter(|name| !name.starts_with(STAGING_PREFIX)).map(str::to_owned).collect())
     }
 
     pub(crate) async fn read_file(&self, name: &str) -> Result<Bytes> {
@@ -49,7 +54,13 @@ impl Location {
     }
 
     pub(crate) async fn write_file(&self, name: &str, content: Bytes) -> Result<()> {
-        Ok(self.store.put(&name.into(), content.into()).await.map(drop)?)
+        if !self.is_local {
+            return Ok(self.store.put(&name.into(), content.into()).await.map(drop)?);
+        }
+        // The library's own temporary file, which a killed process leaves behind, is named after its destination.
+        let staging_path = Path::from(format!("{STAGING_PREFIX}{name}"));
+        self.store.put(&staging_path, content.into()).await?;
+        Ok(self.store.rename(&staging_path, &name.into()).await?)
     }
 
     pub(crate) async fn remove_file(&self, name: &str) -> Result<()> {

@@ -21,7 +21,8 @@ const SLICE_CONCURRENCY: usize = 2;
 /// Loads the tables, the reports and then the events of the backup into `dataset`, which must be missing or empty,
 /// reading `concurrency` files at a time.
 ///
-/// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored.
+/// Repeating the call skips the parts that are staged, or returns the first commit. The time to live is not restored,
+/// nor is a table that had lost rows, which queries would otherwise take for complete.
 pub async fn restore_backup(
     client: &Client,
     dataset: &str,
@@ -60,7 +61,7 @@ pub async fn restore_backup(
         }
         None => {}
     }
-    for TablePlan { table, .. } in &manifest.plan.tables {
+    for TablePlan { table, .. } in manifest.plan.tables.iter().filter(|plan| plan.table.warning.is_none()) {
         let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
         let key = format!("restore-{}-{}", manifest.plan.pin_id, table.name);
         let load = client.begin_load_with(dataset, Some(&key), &request).await?;
@@ -147,12 +148,13 @@ async fn restore_offsets(client: &Client, dataset: &str, sources: &OffsetsBySour
     Ok(())
 }
 
-/// Returns the properties that were added while a release before 0.3.0 wrote the backup. The snapshot has no value of them.
-fn list_later_columns(file_name: &str, content: &Bytes, schema: &Schema) -> Result<Vec<String>> {
+/// Returns the renames that drop the properties that were added while a release before 0.3.0 wrote the backup. The
+/// snapshot has no value of them. Every other column keeps its name explicitly, since a rename also matches similar names.
+fn list_renames(file_name: &str, content: &Bytes, schema: &Schema) -> Result<Vec<(String, String)>> {
     let metadata = read_parquet_metadata(file_name, content)?;
     let names = metadata.file_metadata().schema_descr().columns().iter().map(|column| column.name());
-    let is_later = |name: &&str| !RESERVED_COLUMNS.contains(name) && schema.find_property(name).is_none();
-    Ok(names.filter(is_later).map(str::to_owned).collect())
+    let is_later = |name: &str| !RESERVED_COLUMNS.contains(&name) && schema.find_property(name).is_none();
+    Ok(names.map(|name| (name.to_owned(), if is_later(name) { "" } else { name }.to_owned())).collect())
 }
 
 async fn restore_part(
@@ -165,9 +167,7 @@ async fn restore_part(
     let content = location.read_file(&name).await?;
     let open_batches = move || -> Result<_> {
         verify_sha256(&name, &content, &sha256)?;
-        let later_columns =
-            if table_key.is_none() { list_later_columns(&name, &content, &schema)? } else { Vec::new() };
-        let renames = later_columns.into_iter().map(|name| (name, String::new())).collect();
+        let renames = if table_key.is_none() { list_renames(&name, &content, &schema)? } else { Vec::new() };
         let options = ReadOptions { renames, table_key, ..ReadOptions::default() };
         Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_batches(&schema)?)
     };
@@ -179,4 +179,32 @@ async fn restore_part(
         return Err(BackupError::corrupt(&file.format_name(), format!("it has {} events", totals.event_count)));
     }
     Ok(loader.finish_part(file.part, totals).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use userseq_formats::{EventWriter, WriteOptions};
+    use userseq_model::{Event, EventBatch, OwnedId, PropertyType};
+
+    use super::*;
+
+    #[test]
+    fn a_later_column_does_not_drop_those_with_similar_names() {
+        let names = ["campaign_id", "geo.city", "campaignId", "geo", "userId"].map(|name| (name, PropertyType::String));
+        let [schema, later_schema] = [2, 5].map(|count| Schema::with_properties(names[..count].to_vec()).unwrap());
+        let events = [Event {
+            user_id: OwnedId::parse("ana"),
+            timestamp: 1_790_000_000_000_000,
+            event_type: "click".into(),
+            event_id: OwnedId::Integer(1),
+            properties: [("campaign_id".into(), "spring".into()), ("geo.city".into(), "Oslo".into())].into(),
+        }];
+        let mut writer = EventWriter::new(Vec::new(), Format::Parquet, &later_schema, WriteOptions::default()).unwrap();
+        writer.write(&EventBatch::from_events(&later_schema, &events)).unwrap();
+        let content = Bytes::from(writer.finish().unwrap());
+        let options = ReadOptions { renames: list_renames("part", &content, &schema).unwrap(), ..Default::default() };
+        let input = Input::from_bytes("part", content, Some(Format::Parquet), &options).unwrap();
+        let batch = input.read_batches(&schema).unwrap().next().unwrap().unwrap();
+        assert_eq!(Vec::from_iter(batch.iter_events()), events);
+    }
 }

@@ -27,19 +27,44 @@ pub async fn export_snapshot(
     options: SnapshotOptions,
     report_progress: ReportProgress<'_>,
 ) -> Result<(SnapshotPlan, BTreeMap<String, u64>)> {
+    // Credentials that only write cannot list the location.
+    let names = location.list_files().await.unwrap_or_default();
     let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
     let plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
     let SnapshotPlan { snapshot, part_count, .. } = plan;
+    let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
+    if let Some(name) = find_unfinished_export(&names, dataset, (snapshot, part_count)) {
+        downloader.release_pin().await;
+        return Err(BackupError::Refused(format!(
+            "it holds only some parts of another export, such as {name:?}, whose events would be in two files; \
+             remove them, or choose another location"
+        )));
+    }
     let save_part = async |part, event_count, content: Bytes| {
         let suffix = if part_count == 1 { String::new() } else { format!("-part-{part:06}-of-{part_count:06}") };
         let (name, byte_count) = (format!("{dataset}-snapshot-{snapshot}{suffix}.parquet"), content.len() as u64);
         location.write_file(&name, content).await.map(|()| (event_count, (name, byte_count)))
     };
-    let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
     let parts = downloader.download_parts((0..part_count).collect(), save_part).await?;
     downloader.release_pin().await;
     downloader.check_event_count(parts.iter().map(|(event_count, _)| event_count).sum())?;
     Ok((plan, parts.into_iter().map(|(_, file)| file).collect()))
+}
+
+/// Returns one of `names` that belongs to an export of `dataset` that lacks parts, and that the export of the snapshot
+/// and the part count `next_export` does not overwrite.
+fn find_unfinished_export<'a>(names: &'a [String], dataset: &str, next_export: (u64, u32)) -> Option<&'a str> {
+    let parse_name = |name: &str| {
+        let stem = name.strip_prefix(dataset)?.strip_prefix("-snapshot-")?.strip_suffix(".parquet")?;
+        let [snapshot, "part", _, "of", part_count] = stem.split('-').collect::<Vec<_>>()[..] else { return None };
+        Some((snapshot.parse::<u64>().ok()?, part_count.parse::<u32>().ok()?))
+    };
+    let mut exports: BTreeMap<_, Vec<&str>> = BTreeMap::new();
+    for (export, name) in names.iter().filter_map(|name| Some((parse_name(name)?, name))) {
+        exports.entry(export).or_default().push(name);
+    }
+    exports.remove(&next_export);
+    exports.into_iter().find(|((_, part_count), names)| names.len() < *part_count as usize).map(|(_, names)| names[0])
 }
 
 /// Writes a backup of `dataset` to `location`, which must be empty or hold an unfinished backup of it to resume.

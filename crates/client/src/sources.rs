@@ -36,7 +36,9 @@ impl Client {
         update: &OffsetUpdate,
     ) -> Result<Commit, ClientError> {
         let key = generate_idempotency_key();
-        let update = serde_json::to_vec(update).expect("an update has only strings and numbers");
+        let update = serde_json::to_string(update).expect("an update has only strings and numbers");
+        // DEL is the only character that JSON leaves unescaped and a header cannot hold.
+        let update = update.replace('\x7f', r"\u007f").into_bytes();
         self.fetch((Method::POST, &["datasets", dataset, "events"]), |request| {
             let request = request.header(IDEMPOTENCY_KEY_HEADER, &key).header(OFFSETS_HEADER, update.as_slice());
             request.header(CONTENT_TYPE, content_type).body(body.clone())

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use userseq_catalog::{Dataset, DatasetId, DeleteEvents, DropDataset, IdempotencyKey, Sequence, SetTimeToLive};
+use userseq_catalog::{
+    Dataset, DatasetId, DeleteEvents, Deletion, DropDataset, IdempotencyKey, Sequence, SetTimeToLive,
+};
 use userseq_model::{DeletionFilter, Error, Result};
 use userseq_runtime::{Peer, Request};
 
@@ -48,7 +50,8 @@ pub struct UnpurgedNode {
 impl Node {
     /// Commits the deletion of the matching events of all earlier commits, and returns its sequence.
     ///
-    /// Repeating the call with the same `filter` and `idempotency_key` within a day returns the same sequence.
+    /// Repeating the call with the same `filter` and `idempotency_key` within a day returns the same sequence, unless
+    /// the dataset was dropped meanwhile.
     pub async fn delete_events(
         &self,
         dataset_name: &str,
@@ -69,6 +72,11 @@ impl Node {
             }
             filter => self.create_deletion_key(idempotency_key, &(dataset_name, filter)),
         };
+        // Release 0.3.0 used the key as it is, so its deletions are recognised that way. A later dataset of the same name
+        // must not share it.
+        let is_same_request = |deletion: &Deletion| deletion.dataset_id == dataset_id && deletion.has_key(key);
+        let is_repeated = self.catalog().get_state().deletions.values().any(is_same_request);
+        let key = if is_repeated { key } else { IdempotencyKey::hash_request(&(key, dataset_id)) };
         Ok(self.catalog().propose(DeleteEvents { dataset_id, filter, key }).await?)
     }
 

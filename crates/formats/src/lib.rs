@@ -29,6 +29,7 @@ mod reader;
 mod rejected;
 mod respellings;
 mod source;
+mod splitting;
 mod survey;
 mod text;
 mod unit;

@@ -11,6 +11,7 @@ use crate::builder::BatchBuilder;
 use crate::names::{ColumnNames, Reserved};
 use crate::parse::Conventions;
 use crate::reader::{Block, BlockReader, Blocks, Descriptor, Layout, MAX_BATCH_CELL_COUNT};
+use crate::splitting::split_batch;
 use crate::text::{Chunk, Syntax};
 use crate::{Input, Result};
 
@@ -109,7 +110,10 @@ impl Unit {
             let mut batch = batch?;
             outer_shared.binding.add_partition_values(&mut batch).map(|()| batch)
         });
-        Box::new(stop_after_error(batches))
+        let split = |batch: Result<EventBatch>| {
+            batch.map_or_else(|error| vec![Err(error)], |batch| split_batch(batch).into_iter().map(Ok).collect())
+        };
+        Box::new(stop_after_error(batches).flat_map(split))
     }
 }
 

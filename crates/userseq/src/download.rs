@@ -1,5 +1,6 @@
 //! Writes a response to a file or to standard output.
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -19,7 +20,7 @@ pub fn find_file_format(path: &Path) -> Result<Format> {
         .ok_or_else(|| anyhow!("{}: expected the extension .csv, .ndjson, .parquet or .arrow", path.display()))
 }
 
-/// Writes `download` to `path`, or to standard output for `-`. The file appears only once it is complete.
+/// Writes `download` to `path`, or to standard output for `-`. The file appears only once it is complete and durable.
 pub async fn save_download(download: Export, path: &Path) -> Result<()> {
     if path == "-" {
         return match copy_chunks(download, &mut io::stdout()).await {
@@ -31,7 +32,9 @@ pub async fn save_download(download: Export, path: &Path) -> Result<()> {
         let directory = path.parent().filter(|directory| *directory != "").unwrap_or(Path::new("."));
         let mut file = NamedTempFile::new_in(directory)?;
         copy_chunks(download, &mut file).await?;
-        anyhow::Ok(file.persist(path).map(drop)?)
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        anyhow::Ok(File::open(directory)?.sync_all()?)
     };
     save.await.with_context(|| format!("cannot write {}", path.display()))
 }

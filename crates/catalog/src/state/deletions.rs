@@ -59,6 +59,13 @@ pub struct Deletion {
     key: Option<IdempotencyKey>,
 }
 
+impl Deletion {
+    /// Returns whether the request with `key` committed it.
+    pub fn has_key(&self, key: IdempotencyKey) -> bool {
+        self.key == Some(key)
+    }
+}
+
 /// The expiry setting of a dataset.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExpiryPolicy {
@@ -116,7 +123,7 @@ fn to_micros(duration: Duration) -> i64 {
 
 impl CatalogState {
     fn find_deletion(&self, key: IdempotencyKey) -> Option<Sequence> {
-        self.deletions.iter().find(|(_, deletion)| deletion.key == Some(key)).map(|(sequence, _)| *sequence)
+        self.deletions.iter().find(|(_, deletion)| deletion.has_key(key)).map(|(sequence, _)| *sequence)
     }
 
     /// Commits the deletion of the events that match `filter` or, without one, of all events of the dataset.

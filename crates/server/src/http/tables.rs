@@ -73,7 +73,9 @@ async fn summarize_table(api: &Api, table: &Table, snapshot: Sequence) -> Result
     let query_json = format!(r#"{{"type": "count", "snapshot": {snapshot}}}"#);
     let row_count = api.node.query(&get_storage_name(table), &query_json).await?.stats.event_count;
     let TableDefinition { name, key, columns } = table.into();
-    Ok(TableSummary { name, key, columns, row_count })
+    let has_losses = !api.node.catalog().get_state().get_losses(DatasetId(table.version.storage_id)).is_empty();
+    let warning = has_losses.then(|| format!("table {name:?} is incomplete: an operator abandoned some of its rows"));
+    Ok(TableSummary { name, key, columns, row_count, warning })
 }
 
 /// Returns the tables and audiences of a dataset, with the number of their rows.

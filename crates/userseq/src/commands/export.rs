@@ -75,12 +75,13 @@ impl SnapshotArguments {
         let report_progress = create_reporter(start_bar("Backing up", 1));
         let plan = save_backup(&client, &self.dataset, &location, self.get_options(), &report_progress).await?.plan;
         drop(report_progress);
+        plan.tables.iter().filter_map(|plan| plan.table.warning.as_deref()).for_each(print_warning);
         print_json(&json!({"snapshot": plan.snapshot, "event_count": plan.event_count, "file_count": plan.part_count}))
     }
 
     async fn warn_about_losses(&self, client: &Client) -> Result<()> {
         if let Some(warning) = client.get_dataset(&self.dataset).await?.warning {
-            eprintln!("warning: {}", escape_text(&warning));
+            print_warning(&warning);
         }
         Ok(())
     }
@@ -115,6 +116,12 @@ impl RestoreArguments {
         let commit =
             restore_backup(&client, &self.dataset, (&location, &manifest), concurrency, &report_progress).await?;
         drop(report_progress);
+        if manifest.plan.dataset.warning.is_some() {
+            print_warning("the backup is incomplete: an operator had abandoned events of its dataset");
+        }
+        for warning in manifest.plan.tables.iter().filter_map(|plan| plan.table.warning.as_deref()) {
+            print_warning(&format!("{warning}, so it is not restored; put it again"));
+        }
         if let Some(duration) = manifest.plan.dataset.time_to_live_seconds.map(|seconds| format!("{seconds}s")) {
             if self.with_time_to_live {
                 client.set_time_to_live(&self.dataset, Some(&duration)).await?;
@@ -125,6 +132,10 @@ impl RestoreArguments {
         wait_until_visible(&client, commit.sequence).await;
         print_json(&commit)
     }
+}
+
+pub fn print_warning(warning: &str) {
+    eprintln!("warning: {}", escape_text(warning));
 }
 
 fn create_reporter(progress: ProgressBar) -> impl Fn(u64, u64) + Sync {

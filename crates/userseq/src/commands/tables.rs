@@ -10,6 +10,7 @@ use userseq_loader::Loader;
 use userseq_model::USER_KEY;
 
 use super::deletion::Confirmation;
+use super::export::print_warning;
 use super::query::read_query;
 use crate::connection::{ClientArguments, wait_until_visible};
 use crate::download::{find_file_format, save_download};
@@ -129,7 +130,12 @@ impl SharedCommand {
             }
             Self::Export { table: TableName { dataset, name }, file } => {
                 let format = find_file_format(&file)?.extension();
-                save_download(arguments.create_reader()?.export_table(&dataset, &name, format).await?, &file).await
+                let client = arguments.create_reader()?;
+                let tables = client.list_tables(&dataset, None).await?.tables.into_iter();
+                for warning in tables.filter(|table| table.name == name).filter_map(|table| table.warning) {
+                    print_warning(&warning);
+                }
+                save_download(client.export_table(&dataset, &name, format).await?, &file).await
             }
             Self::Drop { table: TableName { dataset, name }, confirmation } => {
                 confirmation.confirm(&format!("the table {name:?}"), &dataset)?;
@@ -175,6 +181,7 @@ fn describe_tables(list: &TableList) -> Table {
     output.add_number_columns(["rows"]);
     output.add_text_columns(["columns"]);
     for table in &list.tables {
+        table.warning.as_deref().inspect(|warning| print_warning(warning));
         let columns = Vec::from_iter(table.columns.iter().map(|(name, column_type)| format!("{name} ({column_type})")));
         output.add_row([
             table.name.clone(),

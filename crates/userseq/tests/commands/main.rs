@@ -19,6 +19,7 @@ mod objects;
 mod offline;
 mod operations;
 mod reports;
+mod restore;
 mod schemas;
 mod security;
 mod shell;
