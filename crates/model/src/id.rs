@@ -87,7 +87,7 @@ impl fmt::Display for Id<'_> {
 }
 
 /// An [`Id`] that owns its text.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum OwnedId {
     /// See [`Id::Derived`].
     Derived(u32),

@@ -2,16 +2,65 @@
 
 use std::cmp::Ordering;
 
-use userseq_model::{Id, StoredDecimal};
+use serde::{Deserialize, Serialize};
+use userseq_model::{Id, OwnedId, StoredDecimal};
 
-use crate::{Result, Section, StoredId, StoredText, StoredValue};
+use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
+use crate::{Result, Section, StoredId, StoredText, StoredValue, TextBuffer};
 
 /// A non-null property value, as derived ids compare it.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Scalar<'a> {
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+pub(crate) enum Scalar<T> {
     /// In millionths, so that an identity changes neither when integers widen nor with further decimal places.
     Number(i128),
-    Text(StoredText<'a>),
+    Text(T),
+}
+
+impl<T> Scalar<T> {
+    fn from_value<'a>(value: StoredValue<'a>, convert_text: impl FnOnce(StoredText<'a>) -> T) -> Self {
+        match value {
+            StoredValue::Text(text) => Self::Text(convert_text(text)),
+            StoredValue::Integer(integer) => Self::Number(StoredDecimal::from_integer(integer).to_millionths()),
+            StoredValue::Decimal(decimal) => Self::Number(decimal.to_millionths()),
+        }
+    }
+}
+
+/// An event id that refers to no container. It has the order of [`compare_event_ids`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+pub(crate) enum IdKey {
+    /// The non-null (name, value) pairs in name order, and the occurrence.
+    Derived(Vec<(String, Scalar<String>)>, u32),
+    Explicit(OwnedId),
+}
+
+impl IdKey {
+    /// Reads the key of `row` of a section or a slice.
+    pub fn read(
+        container: &Container,
+        dictionaries: &Dictionaries,
+        (columns, entry_offsets): (&RowColumns, &ColumnDescriptor),
+        row: usize,
+    ) -> Result<Self> {
+        let occurrence = match columns.read_event_id(container, row)? {
+            StoredId::Plain(Id::Derived(occurrence)) => occurrence,
+            id => return Ok(Self::Explicit(id.into())),
+        };
+        let mut pairs = Vec::new();
+        for descriptor in &columns.properties {
+            if let Some(value) = descriptor.read_value(container, dictionaries, entry_offsets, row)? {
+                let scalar = Scalar::from_value(value, |text| text.spell(&mut TextBuffer::default()).to_owned());
+                pairs.push((dictionaries.properties[descriptor.index].property.name.clone(), scalar));
+            }
+        }
+        pairs.sort_unstable();
+        Ok(Self::Derived(pairs, occurrence))
+    }
+
+    /// Returns the key of the first occurrence.
+    pub fn clear_occurrence(self) -> Self {
+        if let Self::Derived(pairs, _) = self { Self::Derived(pairs, 0) } else { self }
+    }
 }
 
 /// Orders two rows of any runs that have the same user, timestamp and type. `Equal` means the same identity.
@@ -40,14 +89,9 @@ fn compare_values(left: (Section, usize), right: (Section, usize)) -> Result<Ord
 }
 
 /// Iterates over the non-null (name, value) pairs of `row` in name order.
-fn iter_pairs(section: Section<'_>, row: usize) -> impl Iterator<Item = Result<(&str, Scalar<'_>)>> {
+fn iter_pairs(section: Section<'_>, row: usize) -> impl Iterator<Item = Result<(&str, Scalar<StoredText<'_>>)>> {
     section.iter_values(row).map(move |pair| {
         let (index, value) = pair?;
-        let scalar = match value {
-            StoredValue::Text(text) => Scalar::Text(text),
-            StoredValue::Integer(integer) => Scalar::Number(StoredDecimal::from_integer(integer).to_millionths()),
-            StoredValue::Decimal(decimal) => Scalar::Number(decimal.to_millionths()),
-        };
-        Ok((section.get_property(index).name.as_str(), scalar))
+        Ok((section.get_property(index).name.as_str(), Scalar::from_value(value, |text| text)))
     })
 }

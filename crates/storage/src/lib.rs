@@ -21,7 +21,7 @@ mod snapshot;
 mod store;
 pub mod sync;
 
-pub use build::{MergeInput, Origins};
+pub use build::{MergeInput, Origins, PageLimits, ReadPosition};
 pub use cache::{CacheSlot, CacheStatistics, CacheValue, ColumnCache};
 pub use derived::{DerivedProperty, DerivedSource, FunctionInput, ValueFunction};
 pub use error::{Result, StorageError, WithPath};

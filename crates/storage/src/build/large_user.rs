@@ -1,114 +1,250 @@
-//! Reads a user that exceeds a block as time slices, so that a bot of any size needs the memory of one block.
+//! Divides a large user into time slices, so that a bot of any size needs the memory of one block.
+//!
+//! Invariant: slices are ranges of [`EventKey`]s, so the rows of one identity are always in one slice.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
-use userseq_model::HashRange;
+use serde::{Deserialize, Serialize};
+use userseq_model::{HashRange, OwnedId};
 
-use super::source::{RowGroup, Source};
-use crate::{PackedColumn, Result, RunReader, StoredId};
+use super::source::{Entry, RowGroup, Source};
+use super::{BuildPlan, DuplicatePolicy};
+use crate::format::Container;
+use crate::identity::IdKey;
+use crate::packed::{OwnedColumn, Packing};
+use crate::{PackedColumn, Result};
 
-/// The number of timestamps that are sampled for each time slice.
-const SAMPLES_PER_TIME_SLICE: usize = 1024;
+/// The number of rows that are sampled for each part of a split.
+pub(super) const SAMPLES_PER_PART: usize = 64;
+/// Bounds the sampled keys of one split, which may hold long strings.
+const MAX_PART_COUNT: usize = 16;
 
-/// Consecutive rows of one user in a source.
+/// A position in the events of one user, which is the same in every source.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+pub(super) struct EventKey {
+    timestamp: i64,
+    /// `None` precedes all events of `timestamp`.
+    id: Option<IdKey>,
+}
+
+/// Ascending row numbers.
+#[derive(Clone)]
+enum RowSet {
+    /// Rows of a section, whose keys ascend too. Some may be hidden.
+    Sorted(Range<usize>),
+    /// Visible rows of a slice.
+    Unsorted(Vec<u32>),
+}
+
+/// Rows of one user in one section or slice. It keeps no column in memory.
 pub(super) struct UserRows<'a> {
-    pub hash: u64,
-    pub id: StoredId<'a>,
-    pub group: RowGroup<'a>,
-    pub type_codes: PackedColumn<'a>,
-    timestamps: PackedColumn<'a>,
-    /// A column, and its values that mark a row as hidden.
-    hidden: Option<(PackedColumn<'a>, &'a [u32])>,
-    rows: Range<usize>,
-    /// Bounds on the timestamps of `rows`.
-    time_range: (i64, i64),
+    source: &'a Source<'a>,
+    pub id: OwnedId,
+    entry: Entry<'a>,
+    rows: RowSet,
+    /// A load numbers identical rows itself, so their stored occurrences must not separate them.
+    ignores_occurrences: bool,
 }
 
 impl UserRows<'_> {
-    /// Returns the visible rows whose timestamp is in `window`.
-    pub fn select_rows(&self, window: &RangeInclusive<i64>) -> Vec<usize> {
-        if self.time_range.0 > *window.end() || self.time_range.1 < *window.start() {
-            return Vec::new();
+    fn count_rows(&self) -> usize {
+        match &self.rows {
+            RowSet::Sorted(rows) => rows.len(),
+            RowSet::Unsorted(rows) => rows.len(),
         }
-        // Whether a row is in the window is unpredictable, so every row is written and only those inside are kept.
-        let (mut selected, mut count) = (vec![0; self.rows.len()], 0);
-        for row in self.rows.clone() {
-            let timestamp = self.timestamps.get(row);
-            selected[count] = row;
-            count += usize::from((*window.start() <= timestamp) & (timestamp <= *window.end()));
-        }
-        selected.truncate(count);
-        if let Some((column, hidden_values)) = self.hidden {
-            selected.retain(|&row| !hidden_values.contains(&(column.get(row) as u32)));
-        }
-        selected
     }
-}
 
-/// Lists the rows of `source` whose user has the hash `hash`. `reader` is the result of [`Source::open_run_reader`].
-pub(super) fn list_user_rows<'a>(
-    source: &Source<'a>,
-    reader: Option<&'a RunReader>,
-    hash: u64,
-) -> Result<Vec<UserRows<'a>>> {
-    let Some(range) = source.hash_range().intersect(HashRange::new(hash, hash)) else { return Ok(Vec::new()) };
-    let mut parts = Vec::new();
-    match *source {
-        Source::Slice { slice, excluded_origins, .. } => {
-            let (container, footer) = (&*slice.container, &*slice.footer);
-            let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice));
-            let origins = container.read_column(&footer.rows.origins)?;
-            for user in users.find(range) {
-                parts.push(UserRows {
-                    hash,
-                    id: users.ids.get(user),
-                    group,
-                    type_codes: container.read_column(&footer.type_codes)?,
-                    timestamps: container.read_column(&footer.rows.timestamps)?,
-                    hidden: (!excluded_origins.is_empty()).then_some((origins, excluded_origins)),
-                    rows: group.find_rows(user..user + 1)?,
-                    time_range: (i64::MIN, i64::MAX),
-                });
+    fn get_row(&self, index: usize) -> usize {
+        match &self.rows {
+            RowSet::Sorted(rows) => rows.start + index,
+            RowSet::Unsorted(rows) => rows[index] as usize,
+        }
+    }
+
+    /// Calls `visit` like [`Source::visit_row_groups`]. The other rows of a slice count as hidden.
+    pub fn visit_row_group(
+        &self,
+        visit: impl FnOnce(RowGroup, Range<usize>, Option<PackedColumn>) -> Result<()>,
+    ) -> Result<()> {
+        let (container, bounds) =
+            (self.source.open_container(), self.get_row(0)..self.get_row(self.count_rows() - 1) + 1);
+        let RowSet::Unsorted(rows) = &self.rows else {
+            return visit(self.get_group(&container), bounds, self.source.get_hidden_rows(&self.entry));
+        };
+        let mut hidden = OwnedColumn::zeroed(Packing { len: bounds.end, base: 0, scale: 1, width: 1 });
+        rows.windows(2).for_each(|pair| hidden.fill(pair[0] as usize + 1..pair[1] as usize, 1));
+        visit(self.get_group(&container), bounds, Some(hidden.as_column()))
+    }
+
+    /// Returns the rows that are not hidden.
+    pub fn list_visible_rows(&self) -> Vec<usize> {
+        let rows = (0..self.count_rows()).map(|index| self.get_row(index));
+        let hidden = self.source.get_hidden_rows(&self.entry);
+        rows.filter(|&row| hidden.is_none_or(|hidden| hidden.get_raw(row) == 0)).collect()
+    }
+
+    /// Returns the source's type code of each row.
+    pub fn read_type_codes(&self) -> Result<PackedColumn<'_>> {
+        match (self.source, self.entry.section) {
+            (Source::Slice { slice, .. }, _) => slice.container.read_column(&slice.footer.type_codes),
+            (Source::Run { .. }, section) => {
+                let type_code = section.map_or(0, |(_, type_code)| type_code);
+                Ok(PackedColumn::constant(self.entry.columns.row_count(), type_code.into()))
             }
         }
-        Source::Run { view, .. } => {
-            let blocks = reader.into_iter().flat_map(|reader| reader.find_blocks(range));
-            for (block, section) in blocks.flat_map(|block| block.sections().map(move |section| (block, section))) {
-                let group = RowGroup::from_section(section);
-                for entry in section.find_entries(block.find_users(range)?)? {
-                    parts.push(UserRows {
-                        hash,
-                        id: block.user_ids()?.get(section.user_indexes()?.get(entry) as usize),
-                        group,
-                        type_codes: PackedColumn::constant(section.row_count(), section.type_code().into()),
-                        timestamps: section.timestamps()?,
-                        hidden: view.hidden_rows(block.index(), section.type_code()).map(|hidden| (hidden, &[1][..])),
-                        rows: group.find_rows(entry..entry + 1)?,
-                        time_range: (section.first_timestamps()?.get(entry), section.last_timestamps()?.get(entry)),
-                    });
+    }
+
+    /// Returns the columns of the rows. `container` is that of the source.
+    pub fn get_group<'b>(&'b self, container: &'b Container) -> RowGroup<'b> {
+        RowGroup { container, columns: self.entry.columns, entry_offsets: self.entry.entry_offsets }
+    }
+
+    fn read_key(&self, container: &Container, row: usize, has_id: impl Fn(i64) -> bool) -> Result<EventKey> {
+        let Entry { columns, entry_offsets, .. } = self.entry;
+        let timestamp = container.read_value(&columns.timestamps, row)?;
+        let read_id = || IdKey::read(container, self.source.dictionaries(), (columns, entry_offsets), row);
+        let id = has_id(timestamp).then(read_id).transpose()?;
+        Ok(EventKey { timestamp, id: id.map(|id| if self.ignores_occurrences { id.clear_occurrence() } else { id }) })
+    }
+
+    /// Counts the ascending `bounds` that are at most the key of `row`.
+    fn count_bounds_up_to(&self, container: &Container, row: usize, bounds: &[EventKey]) -> Result<usize> {
+        let has_id = |timestamp| bounds.iter().any(|bound| bound.timestamp == timestamp && bound.id.is_some());
+        let key = self.read_key(container, row, has_id)?;
+        Ok(bounds.partition_point(|bound| *bound <= key))
+    }
+
+    /// Returns the rows before the first of the ascending `bounds`, and those from each to the next.
+    fn split_rows(&self, bounds: &[EventKey]) -> Result<Vec<RowSet>> {
+        let container = self.source.open_container();
+        match &self.rows {
+            RowSet::Sorted(rows) => {
+                let first_index = self.count_bounds_up_to(&container, rows.start, bounds)?;
+                let last_index = self.count_bounds_up_to(&container, rows.end - 1, bounds)?;
+                let (mut row_sets, mut start) = (vec![RowSet::Sorted(0..0); first_index], rows.start);
+                for index in first_index..last_index {
+                    let (container, mut candidates) = (container.reopen(), start..rows.end);
+                    while !candidates.is_empty() {
+                        let middle = candidates.start.midpoint(candidates.end);
+                        match self.count_bounds_up_to(&container, middle, &bounds[index..=index])? {
+                            0 => candidates.start = middle + 1,
+                            _ => candidates.end = middle,
+                        }
+                    }
+                    row_sets.push(RowSet::Sorted(start..candidates.start));
+                    start = candidates.start;
                 }
+                row_sets.push(RowSet::Sorted(start..rows.end));
+                Ok(row_sets)
+            }
+            RowSet::Unsorted(rows) => {
+                let mut row_lists = vec![Vec::new(); bounds.len() + 1];
+                for &row in rows {
+                    row_lists[self.count_bounds_up_to(&container, row as usize, bounds)?].push(row);
+                }
+                Ok(row_lists.into_iter().map(RowSet::Unsorted).collect())
             }
         }
     }
-    Ok(parts)
 }
 
-/// Returns ascending windows that tile all time and hold about `slice_rows` of the rows each. If several users share
-/// the hash there is one window, because their slices must not interleave.
-pub(super) fn choose_time_windows<'a>(
-    parts: impl Iterator<Item = &'a UserRows<'a>> + Clone,
-    slice_rows: usize,
-) -> Vec<RangeInclusive<i64>> {
-    let stride = slice_rows.div_ceil(SAMPLES_PER_TIME_SLICE);
-    let sample_part = |part: &'a UserRows| part.rows.clone().step_by(stride).map(|row| part.timestamps.get(row));
-    let mut samples: Vec<i64> = parts.clone().flat_map(sample_part).collect();
-    samples.sort_unstable();
-    let is_one_user = parts.clone().zip(parts.clone().skip(1)).all(|(left, right)| left.id == right.id);
-    let slice_count =
-        if is_one_user { parts.map(|part| part.rows.len()).sum::<usize>().div_ceil(slice_rows) } else { 1 };
-    let mut starts = vec![i64::MIN];
-    starts.extend((1..slice_count).map(|index| samples[index * samples.len() / slice_count]));
-    starts.dedup();
-    let ends = starts[1..].iter().map(|start| start - 1).chain([i64::MAX]);
-    starts.iter().zip(ends).map(|(&start, end)| start..=end).collect()
+/// The rows of one hash in a range of keys.
+pub(super) struct TimeSlice<'a> {
+    pub hash: u64,
+    /// The first key of the range, unless that begins before all events.
+    pub start: Option<EventKey>,
+    /// In the order of their sources. None is empty.
+    parts: Vec<UserRows<'a>>,
+}
+
+impl BuildPlan<'_> {
+    /// Lists all rows whose user has the hash `hash`.
+    pub(super) fn list_user_rows(&self, hash: u64) -> Result<TimeSlice<'_>> {
+        let (mut parts, ignores_occurrences) = (Vec::new(), self.duplicate_policy == DuplicatePolicy::RenumberDerived);
+        for source in &self.sources {
+            source.visit_entries(HashRange::new(hash, hash), |_, id, entry| {
+                let rows = match *source {
+                    Source::Run { .. } => RowSet::Sorted(entry.rows.clone()),
+                    Source::Slice { slice, excluded_origins, .. } => {
+                        let origins = slice.container.read_column(&entry.columns.origins)?;
+                        let is_visible = |&row: &usize| !excluded_origins.contains(&(origins.get(row) as u32));
+                        RowSet::Unsorted(entry.rows.clone().filter(is_visible).map(|row| row as u32).collect())
+                    }
+                };
+                parts.push(UserRows { source, id: id.into(), entry, rows, ignores_occurrences });
+                Ok(())
+            })?;
+        }
+        parts.retain(|part| part.count_rows() > 0);
+        Ok(TimeSlice { hash, start: None, parts })
+    }
+}
+
+impl<'a> TimeSlice<'a> {
+    /// Returns the parts that are in `source`.
+    pub fn iter_parts(&self, source: &Source) -> impl Iterator<Item = &UserRows<'a>> {
+        self.parts.iter().filter(move |part| std::ptr::addr_eq(part.source, source))
+    }
+
+    /// Counts the rows, including those that a mask hides.
+    pub fn count_rows(&self) -> usize {
+        self.parts.iter().map(UserRows::count_rows).sum()
+    }
+
+    /// Returns up to `part_count` ascending slices of about equal size, none of which is empty. There is only one if
+    /// nearly all rows have one identity, or if several users share the hash, because their slices must not interleave.
+    pub fn split(&self, part_count: usize) -> Result<Vec<Self>> {
+        let is_one_user = self.parts.windows(2).all(|pair| pair[0].id == pair[1].id);
+        let part_count = if is_one_user { part_count.min(MAX_PART_COUNT) } else { 1 };
+        let mut slices = self.split_at(self.choose_bounds(part_count)?)?;
+        slices.retain(|slice| !slice.parts.is_empty());
+        Ok(slices)
+    }
+
+    /// Returns the slice before the first of the ascending `bounds`, and the slice from each to the next.
+    pub fn split_at(&self, bounds: Vec<EventKey>) -> Result<Vec<Self>> {
+        let starts = [self.start.clone()].into_iter().chain(bounds.iter().cloned().map(Some));
+        let mut slices = Vec::from_iter(starts.map(|start| Self { hash: self.hash, start, parts: Vec::new() }));
+        for part in &self.parts {
+            for (slice, rows) in slices.iter_mut().zip(part.split_rows(&bounds)?) {
+                let part = UserRows { id: part.id.clone(), entry: part.entry.clone(), rows, ..*part };
+                slice.parts.extend((part.count_rows() > 0).then_some(part));
+            }
+        }
+        Ok(slices)
+    }
+
+    /// Returns the quantiles of a sample. Only those of a timestamp that would fill a part have an id.
+    fn choose_bounds(&self, part_count: usize) -> Result<Vec<EventKey>> {
+        let stride = (self.count_rows() / (part_count * SAMPLES_PER_PART)).max(1);
+        let mut samples = self.sample_keys(stride, |_| false)?;
+        let is_frequent = |ties: &&[EventKey]| ties.len() > 1 && ties.len() * part_count >= samples.len();
+        let frequent_ties = samples.chunk_by(|left, right| left == right).filter(is_frequent);
+        let frequent_timestamps = Vec::from_iter(frequent_ties.map(|ties| ties[0].timestamp));
+        if !frequent_timestamps.is_empty() {
+            samples = self.sample_keys(stride, |timestamp| frequent_timestamps.contains(&timestamp))?;
+        }
+        let quantiles = (1..part_count).filter_map(|index| samples.get(index * samples.len() / part_count));
+        // A bound at the least key would divide nothing.
+        let second_key = samples.iter().find(|&key| *key != samples[0]);
+        let mut bounds = Vec::from_iter(quantiles.filter_map(|key| Some(key.max(second_key?).clone())));
+        bounds.dedup();
+        Ok(bounds)
+    }
+
+    /// Returns the keys of every `stride`th row in ascending order.
+    fn sample_keys(&self, stride: usize, has_id: impl Fn(i64) -> bool) -> Result<Vec<EventKey>> {
+        // The previous container keeps its pages in memory for the next sample.
+        let (mut keys, mut index, mut _previous_container) = (Vec::new(), stride / 2, None);
+        for part in &self.parts {
+            while index < part.count_rows() {
+                let container = part.source.open_container();
+                keys.push(part.read_key(&container, part.get_row(index), &has_id)?);
+                (index, _previous_container) = (index + stride, Some(container));
+            }
+            index -= part.count_rows();
+        }
+        keys.sort_unstable();
+        Ok(keys)
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! The hash range is cut into *jobs*, each of which writes one run. A job first merges the dictionaries of its sources,
 //! and is then cut into *chunks* of about one block. A chunk is decoded from every source into a table, sorted and
-//! encoded, so memory is bounded by a chunk and the run's dictionaries whatever the size of the input.
+//! encoded, so memory is bounded by a chunk and the run's dictionaries whatever the size of the input. A job whose
+//! dictionaries turn out too large is divided again, if necessary into the time slices of one user.
 
 mod block_builder;
 mod chunks;
@@ -27,11 +28,14 @@ use std::sync::Arc;
 use userseq_model::{DuplicateCounts, HashRange, Property, Schema};
 
 use block_builder::DuplicatePolicy;
+use chunks::Part;
 pub(crate) use export::read_batches;
+pub use export::{PageLimits, ReadPosition};
 use run_writer::DictionaryWriter;
 pub use slice_merge::{MergeInput, Origins};
 pub(crate) use sort::sort_by_spread_key;
 use source::Source;
+use survey::MergeOutcome;
 
 use crate::format::TextOrder;
 use crate::store::{Directory, RunFile};
@@ -39,6 +43,16 @@ use crate::{Result, RunView, StoreOptions};
 
 /// Blocks get fewer rows where the decoded properties of one would exceed this size.
 const MAX_DECODED_PROPERTY_BYTES: usize = 192 << 20;
+/// Jobs are sized by an estimate, so one is divided only if its dictionaries exceed their limit by this factor.
+const DICTIONARY_TOLERANCE_FACTOR: usize = 2;
+
+/// The outcome of [`BuildPlan::build_run`].
+enum JobOutcome {
+    /// The run, unless it has no rows.
+    Built(Option<(RunView, Option<Arc<RunFile>>)>),
+    /// Nothing was built, because the dictionaries would take about `estimated_bytes`.
+    TooLarge { estimated_bytes: usize },
+}
 
 /// The inputs of a build. Among rows of one identity, that of the lowest origin, then source, then row wins.
 pub(crate) struct BuildPlan<'a> {
@@ -94,10 +108,23 @@ impl<'a> BuildPlan<'a> {
         let run_rows = options.run_rows.max(1);
         let dictionary_job_count = self.estimate_dictionary_bytes(range)?.div_ceil(options.max_dictionary_bytes.max(1));
         let job_count = row_count.div_ceil(run_rows).max(dictionary_job_count);
-        range
-            .split(job_count)
-            .filter_map(|job| self.build_run(job, options, directory, counts.as_deref_mut()).transpose())
-            .collect()
+        let max_bytes = options.max_dictionary_bytes.saturating_mul(DICTIONARY_TOLERANCE_FACTOR);
+        let (mut jobs, mut runs) =
+            (Vec::from_iter(range.split(job_count).map(|job| (Part::Users(job), max_bytes))), Vec::new());
+        jobs.reverse();
+        while let Some((job, max_bytes)) = jobs.pop() {
+            match self.build_run(&job, max_bytes, options, directory, counts.as_deref_mut())? {
+                JobOutcome::Built(run) => runs.extend(run),
+                JobOutcome::TooLarge { estimated_bytes } => {
+                    let part_count = estimated_bytes.div_ceil(options.max_dictionary_bytes.max(1)).max(2);
+                    match self.split_part(&job, part_count)? {
+                        Some(parts) => jobs.extend(parts.into_iter().rev().map(|part| (part, max_bytes))),
+                        None => jobs.push((job, usize::MAX)),
+                    }
+                }
+            }
+        }
+        Ok(runs)
     }
 
     fn estimate_rows(&self, range: HashRange) -> Result<usize> {
@@ -106,29 +133,35 @@ impl<'a> BuildPlan<'a> {
 
     fn build_run(
         &self,
-        hash_range: HashRange,
+        job: &Part,
+        max_dictionary_bytes: usize,
         options: &StoreOptions,
         directory: Option<&Directory>,
         counts: Option<&mut DuplicateCounts>,
-    ) -> Result<Option<(RunView, Option<Arc<RunFile>>)>> {
-        let mut writer = DictionaryWriter::new(directory, self.estimate_rows(hash_range)?)?;
-        let (mut table, mut readers) =
-            self.open_readers(&[hash_range], TextOrder::Sorted, |texts| writer.write(&texts))?;
+    ) -> Result<JobOutcome> {
+        let mut writer = DictionaryWriter::new(directory, self.estimate_part_rows(job)?)?;
+        let write_dictionary = |texts| writer.write(&texts).map(|()| 0);
+        let (mut table, mut readers) = match self.survey_part(job)?.merge_dictionaries(
+            TextOrder::Sorted,
+            max_dictionary_bytes,
+            write_dictionary,
+        )? {
+            MergeOutcome::Merged(table, readers) => (table, readers),
+            MergeOutcome::TooLarge { estimated_bytes } => return Ok(JobOutcome::TooLarge { estimated_bytes }),
+        };
         table.stores_origins = matches!(self.sources.first(), Some(Source::Run { .. }));
         table.compresses_event_ids = directory.is_some();
         let max_block_rows = MAX_DECODED_PROPERTY_BYTES / table.count_property_bytes_per_row().max(1);
         let block_rows = options.block_rows.min(max_block_rows).max(1);
         let mut writer = writer.start_blocks(&table, options, self.duplicate_policy);
-        self.visit_chunks(hash_range, block_rows, &mut readers, &mut table, |table| {
-            writer.write_table(table, block_rows)
-        })?;
+        self.visit_chunks(job, block_rows, &mut readers, &mut table, |table| writer.write_table(table, block_rows))?;
         drop(readers);
         let dropped_rows = writer.block.take_dropped_rows();
-        let Some((run, file)) = writer.finish(&table)? else { return Ok(None) };
+        let Some((run, file)) = writer.finish(&table)? else { return Ok(JobOutcome::Built(None)) };
         let run = Arc::new(run);
         if let Some(counts) = counts {
             dropped_rows::add_counts(dropped_rows, &run.open_transient_reader(), counts)?;
         }
-        Ok(Some((RunView { run, hash_range, mask: None }, file)))
+        Ok(JobOutcome::Built(Some((RunView { run, hash_range: job.get_hash_range(), mask: None }, file))))
     }
 }

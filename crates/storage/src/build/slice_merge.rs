@@ -6,7 +6,7 @@ use userseq_model::{HashRange, Schema};
 
 use super::ordered_rows::OrderedRows;
 use super::source::Source;
-use super::survey::span_ranges;
+use super::survey::{MergeOutcome, span_ranges};
 use super::users::UserGroups;
 use super::{BuildPlan, DuplicatePolicy};
 use crate::format::{ColumnDescriptor, ContainerWriter, Dictionaries, StoredProperty, TextOrder, TextsDescriptor};
@@ -83,10 +83,11 @@ impl BuildPlan<'_> {
     fn build_slice(&self, ranges: &[HashRange]) -> Result<Slice> {
         let may_compress = self.estimate_rows(span_ranges(ranges))? >= MIN_COMPRESSED_ROWS;
         let (mut writer, mut dictionaries) = (ContainerWriter::default(), Vec::new());
-        let (mut table, mut readers) = self.open_readers(ranges, TextOrder::Arbitrary, |texts| {
+        let outcome = self.survey_ranges(ranges)?.merge_dictionaries(TextOrder::Arbitrary, usize::MAX, |texts| {
             dictionaries.push(TextsDescriptor::write(&mut writer, &texts, may_compress && texts.has_long_texts()));
-            Ok(())
+            Ok(0)
         })?;
+        let MergeOutcome::Merged(mut table, mut readers) = outcome else { unreachable!("max_bytes is unlimited") };
         if table.total_row_count > MAX_SLICE_ROWS {
             let row_count = table.total_row_count;
             return Err(StorageError::Invalid(format!("a slice of {row_count} rows exceeds {MAX_SLICE_ROWS} rows")));

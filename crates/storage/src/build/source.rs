@@ -6,7 +6,7 @@ use userseq_model::HashRange;
 
 use crate::format::{ColumnDescriptor, Container, Dictionaries, RowColumns};
 use crate::packed::{OwnedColumn, Packing};
-use crate::{Origins, PackedColumn, Result, RunReader, RunView, Slice};
+use crate::{Origins, PackedColumn, Result, RunView, Slice, StoredId};
 
 /// A slice or a run.
 pub(super) enum Source<'a> {
@@ -23,6 +23,17 @@ pub(super) struct RowGroup<'a> {
     pub columns: &'a RowColumns,
     /// The first row of each user, followed by the row count.
     pub entry_offsets: &'a ColumnDescriptor,
+}
+
+/// The rows of one user in a slice or a section.
+#[derive(Clone)]
+pub(super) struct Entry<'a> {
+    pub columns: &'a RowColumns,
+    /// See [`RowGroup::entry_offsets`].
+    pub entry_offsets: &'a ColumnDescriptor,
+    /// The block index and the type code of the section.
+    pub section: Option<(usize, u32)>,
+    pub rows: Range<usize>,
 }
 
 impl<'a> RowGroup<'a> {
@@ -74,9 +85,51 @@ impl<'a> Source<'a> {
         }
     }
 
-    /// Returns a transient reader of the source, if it is a run.
-    pub fn open_run_reader(&self) -> Option<RunReader> {
-        if let Self::Run { view, .. } = self { Some(view.run.open_transient_reader()) } else { None }
+    /// Returns a column in which 1 marks a hidden row of the section of `entry`, if a mask hides any.
+    pub fn get_hidden_rows(&self, entry: &Entry) -> Option<PackedColumn<'a>> {
+        let (Self::Run { view, .. }, Some((block_index, type_code))) = (self, entry.section) else { return None };
+        view.hidden_rows(block_index, type_code)
+    }
+
+    /// Calls `visit` with each entry of the users in `range`, and with its user's hash and id.
+    pub fn visit_entries(
+        &self,
+        range: HashRange,
+        mut visit: impl FnMut(u64, StoredId, Entry<'a>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(range) = range.intersect(self.hash_range()) else { return Ok(()) };
+        match *self {
+            Self::Slice { slice, .. } => {
+                let (users, group) = (slice.read_users()?, RowGroup::from_slice(slice));
+                users.find(range).try_for_each(|user| {
+                    let ((hash, id), rows) = (users.get(user), group.find_rows(user..user + 1)?);
+                    visit(
+                        hash,
+                        id,
+                        Entry { columns: group.columns, entry_offsets: group.entry_offsets, section: None, rows },
+                    )
+                })
+            }
+            Self::Run { view, .. } => view.run.find_block_indexes(range).try_for_each(|block_index| {
+                let reader = view.run.open_transient_reader();
+                let block = reader.read_block(block_index)?;
+                let (users, hashes, ids) = (block.find_users(range)?, block.user_hashes()?, block.user_ids()?);
+                for (section, descriptor) in block.sections().zip(&view.run.footer.blocks[block_index].sections) {
+                    let (user_indexes, group) = (section.user_indexes()?, RowGroup::from_section(section));
+                    for index in section.find_entries(users.clone())? {
+                        let entry = Entry {
+                            columns: &descriptor.rows,
+                            entry_offsets: &descriptor.user_offsets,
+                            section: Some((block_index, descriptor.type_code)),
+                            rows: group.find_rows(index..index + 1)?,
+                        };
+                        let user = user_indexes.get(index) as usize;
+                        visit(hashes.get(user) as u64, ids.get(user), entry)?;
+                    }
+                }
+                Ok(())
+            }),
+        }
     }
 
     /// Returns a transient reader of the source's columns.

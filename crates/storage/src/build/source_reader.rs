@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use userseq_model::{DictionaryBuilder, HashRange, IdColumn};
 
-use super::large_user::UserRows;
+use super::large_user::{TimeSlice, UserRows};
 use super::source::{RowGroup, Source};
 use super::table::{Table, TableProperty};
 use super::users::User;
@@ -23,7 +23,7 @@ pub(super) struct SourceReader<'a> {
     /// For each property of the source.
     pub code_maps: Vec<CodeMap>,
     /// Keeps the columns of the last read in memory. The next one mostly starts in the same block.
-    pub last_container: Option<Container>,
+    last_container: Option<Container>,
 }
 
 impl<'a> SourceReader<'a> {
@@ -39,6 +39,7 @@ impl<'a> SourceReader<'a> {
 
     /// Appends the rows of the users in `range`.
     pub fn read_range(&mut self, range: HashRange, table: &mut Table) -> Result<()> {
+        let _previous_container = self.last_container.take();
         let Some(range) = range.intersect(self.source.hash_range()) else { return Ok(()) };
         match *self.source {
             Source::Slice { slice, excluded_origins, .. } => self.read_slice(slice, range, excluded_origins, table),
@@ -119,15 +120,17 @@ impl<'a> SourceReader<'a> {
         }
     }
 
-    /// Appends `rows`, which are some of those of `part`.
-    pub fn read_user_rows(&mut self, part: &UserRows, rows: &[usize], table: &mut Table) -> Result<()> {
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let (user, first_row) = (table.users.create_user(part.hash, part.id), table.timestamps.len());
+    /// Appends the source's rows of `slice`.
+    pub fn read_time_slice(&mut self, slice: &TimeSlice, table: &mut Table) -> Result<()> {
+        let (_previous_container, source) = (self.last_container.take(), self.source);
+        slice.iter_parts(source).try_for_each(|part| self.read_user_rows(slice.hash, part, table))
+    }
+
+    fn read_user_rows(&mut self, hash: u64, part: &UserRows, table: &mut Table) -> Result<()> {
+        let (rows, container) = (part.list_visible_rows(), self.source.open_container());
+        let (user, first_row) = (table.users.create_user(hash, part.id.as_id().into()), table.timestamps.len());
         table.users.push(user, first_row..first_row + rows.len());
-        let container = self.source.open_container();
-        self.read_rows(RowGroup { container: &container, ..part.group }, part.type_codes, rows, table)?;
+        self.read_rows(part.get_group(&container), part.read_type_codes()?, &rows[..], table)?;
         self.last_container = Some(container);
         Ok(())
     }

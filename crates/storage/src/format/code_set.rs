@@ -4,7 +4,7 @@ use std::iter;
 
 use userseq_model::TextColumn;
 
-use super::texts::{SortedTexts, TextOrder, TextSorter, Texts};
+use super::texts::{SortedTexts, StoredText, TextOrder, TextSorter, Texts};
 use crate::Result;
 
 /// A [`CodeMap`] is indexed directly by code unless its dictionary has this many entries for each used one.
@@ -111,14 +111,16 @@ pub(crate) struct DictionaryMerger {
     sorter: TextSorter,
     /// The entries that were added from each dictionary.
     used_sets: Vec<CodeSet>,
+    /// The number of entries that will be added in all.
+    entry_count: usize,
 }
 
 impl DictionaryMerger {
     /// Prepares for the entries of `used_sets`.
     pub fn new<'a>(used_sets: impl Iterator<Item = &'a CodeSet>) -> Self {
-        let mut sorter = TextSorter::default();
-        sorter.reserve(used_sets.map(CodeSet::count_entries).sum());
-        Self { sorter, used_sets: Vec::new() }
+        let (mut sorter, entry_count) = (TextSorter::default(), used_sets.map(CodeSet::count_entries).sum());
+        sorter.reserve(entry_count);
+        Self { sorter, used_sets: Vec::new(), entry_count }
     }
 
     /// Adds the entries of `texts` that are `used`.
@@ -127,19 +129,41 @@ impl DictionaryMerger {
         self.used_sets.push(used);
     }
 
-    /// Adds the entries of a stored dictionary that are `used`.
-    pub fn add_stored(&mut self, used: CodeSet, texts: Texts) -> Result<()> {
-        if used.count_entries() * MAX_BULK_ENTRIES_PER_CODE > texts.len() {
-            texts.visit_decompressed(0..texts.len(), |index, text| {
-                if used.contains(index + 1) {
+    /// Adds the entries of a stored dictionary that are `used`, with one of its pages in memory at a time. It stops and
+    /// returns `false` once the merge needs more than `max_bytes`. The merger cannot be finished then.
+    pub fn add_stored(&mut self, used: CodeSet, texts: Texts, max_bytes: usize) -> Result<bool> {
+        let is_bulk = used.count_entries() * MAX_BULK_ENTRIES_PER_CODE > texts.len();
+        let mut used_indexes = used.iter_entries().peekable();
+        for indexes in texts.iter_page_ranges() {
+            // A page may exceed `max_bytes` many times over.
+            let mut add_text = |text: StoredText| {
+                if self.sorter.estimate_bytes() <= max_bytes {
                     self.sorter.add(text);
                 }
+            };
+            texts.read_transiently(|texts| {
+                if !is_bulk {
+                    let page_indexes = iter::from_fn(|| used_indexes.next_if(|&index| index < indexes.end));
+                    return texts.visit_selected(page_indexes, add_text);
+                }
+                texts.visit_decompressed(indexes, |index, text| {
+                    if used.contains(index + 1) {
+                        add_text(text);
+                    }
+                })
             })?;
-        } else {
-            texts.visit_selected(used.iter_entries(), |text| self.sorter.add(text))?;
+            if self.sorter.estimate_bytes() > max_bytes {
+                return Ok(false);
+            }
         }
+        drop(used_indexes);
         self.used_sets.push(used);
-        Ok(())
+        Ok(true)
+    }
+
+    /// Extrapolates the memory of the entries that were added to all entries.
+    pub fn estimate_final_bytes(&self) -> usize {
+        self.sorter.estimate_bytes().div_ceil(self.sorter.count_added().max(1)) * self.entry_count
     }
 
     /// Returns the merged dictionary, and the map into it from each dictionary that was added.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use userseq_model::{Property, PropertyType};
 
 use super::{ColumnDescriptor, Container, IdPage, Pages, PropertyDescriptor, Texts, TextsDescriptor};
-use crate::{Result, StorageError};
+use crate::{Result, StorageError, StoredId};
 
 /// The strings that the codes of one container refer to.
 #[derive(Debug, Deserialize, Serialize)]
@@ -90,6 +90,15 @@ impl RowColumns {
     #[inline]
     pub fn row_count(&self) -> usize {
         self.timestamps.packing.len
+    }
+
+    /// Returns the event id of `row`.
+    #[inline]
+    pub fn read_event_id<'a>(&'a self, container: &'a Container, row: usize) -> Result<StoredId<'a>> {
+        let (page, rows) = self.event_ids.find(row).ok_or_else(|| {
+            StorageError::corrupt(&container.name, format!("row {row} is past the end of its section"))
+        })?;
+        Ok(page.read(container)?.get(row - rows.start))
     }
 
     /// Returns whether the row count is within the format's limit, every row has an event id and every property is in

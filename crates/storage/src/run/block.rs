@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering;
 use userseq_model::HashRange;
 
 use super::{BlockDescriptor, BlockInfo, RunReader, SectionDescriptor};
-use crate::{PackedColumn, Result, StorageError, StoredId, StoredIds};
+use crate::{PackedColumn, Result, StoredId, StoredIds};
 
 /// The events of consecutive users.
 ///
-/// A user with more rows than a block may hold has consecutive blocks to itself. Each is a time slice, and events that
-/// share a timestamp are in the same slice.
+/// A user with more rows than a block may hold has consecutive blocks to itself. Each is a time slice: a range of
+/// (timestamp, event id). Many events of one timestamp may thus be in several slices.
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
     pub(super) run: &'a RunReader,
@@ -158,10 +158,7 @@ impl<'a> Section<'a> {
     /// Returns the event id of `row`.
     #[inline]
     pub fn read_event_id(&self, row: usize) -> Result<StoredId<'a>> {
-        let (page, rows) = self.descriptor.rows.event_ids.find(row).ok_or_else(|| {
-            StorageError::corrupt(&self.run.container.name, format!("row {row} is past the end of its section"))
-        })?;
-        Ok(page.read(&self.run.container)?.get(row - rows.start))
+        self.descriptor.rows.read_event_id(&self.run.container, row)
     }
 
     /// Returns the entries whose block user index is in `users`.

@@ -4,7 +4,9 @@ use userseq_model::query::FIRST_DERIVED_INDEX;
 use userseq_model::{Property, PropertyType, StoredDecimal};
 
 use super::Section;
-use crate::format::{Cell, ExpandedProperty, LayoutDescriptor, PropertyDescriptor};
+use crate::format::{
+    Cell, ColumnDescriptor, Container, Dictionaries, ExpandedProperty, LayoutDescriptor, PropertyDescriptor,
+};
 use crate::packed::{OwnedColumn, Packing, Rows};
 use crate::{PackedColumn, PropertyView, Result, StoredText};
 
@@ -103,7 +105,9 @@ impl<'a> Section<'a> {
     /// It expands no column.
     pub fn iter_values(self, row: usize) -> impl Iterator<Item = Result<(usize, StoredValue<'a>)>> {
         self.descriptor.rows.properties.iter().filter_map(move |descriptor| {
-            Some(self.read_value(descriptor, row).transpose()?.map(|value| (descriptor.index, value)))
+            let (run, entry_offsets) = (self.run, &self.descriptor.user_offsets);
+            let value = descriptor.read_value(&run.container, &run.footer.dictionaries, entry_offsets, row);
+            Some(value.transpose()?.map(|value| (descriptor.index, value)))
         })
     }
 
@@ -128,18 +132,27 @@ impl<'a> Section<'a> {
         assert!(property_index < FIRST_DERIVED_INDEX, "a derived property has no stored values");
         self.descriptor.rows.properties.iter().find(|property| property.index == property_index)
     }
+}
 
-    fn read_value(&self, descriptor: &'a PropertyDescriptor, row: usize) -> Result<Option<StoredValue<'a>>> {
-        let container = &self.run.container;
-        let layout = descriptor.layout.read(container, &self.descriptor.user_offsets)?;
+impl PropertyDescriptor {
+    /// Returns the value of `row`, unless it is null. `entry_offsets` has the first row of each user.
+    pub fn read_value<'a>(
+        &self,
+        container: &'a Container,
+        dictionaries: &'a Dictionaries,
+        entry_offsets: &ColumnDescriptor,
+        row: usize,
+    ) -> Result<Option<StoredValue<'a>>> {
+        let layout = self.layout.read(container, entry_offsets)?;
         let Some(slot) = layout.find_slots(row..row + 1).next() else { return Ok(None) };
-        let value = container.read_value(&descriptor.values, slot)?;
-        if self.is_string(descriptor.index) {
-            let texts = self.run.get_stored_texts(descriptor.index);
+        let (value, stored_type) =
+            (container.read_value(&self.values, slot)?, dictionaries.get_stored_type(self.index));
+        if stored_type == PropertyType::String {
+            let texts = dictionaries.get_texts(container, self.index);
             return (value as usize).checked_sub(1).map(|index| texts.get(index).map(StoredValue::Text)).transpose();
         }
-        let number = Cell { number: value, code: container.read_value(&descriptor.validity, slot)? as u32 }.to_number();
-        let is_decimal = self.get_property(descriptor.index).property_type == PropertyType::Decimal;
+        let number = Cell { number: value, code: container.read_value(&self.validity, slot)? as u32 }.to_number();
+        let is_decimal = stored_type == PropertyType::Decimal;
         Ok(number.map(|number| if is_decimal { StoredValue::Decimal(number) } else { StoredValue::Integer(value) }))
     }
 }

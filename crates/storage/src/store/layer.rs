@@ -1,4 +1,5 @@
-//! A layer: runs over disjoint hash ranges that become visible, are merged and are retired together.
+//! A layer: runs that become visible, are merged and are retired together. Their hash ranges are disjoint, except that
+//! the time slices of a user with many distinct strings may be in several runs.
 
 use std::sync::Arc;
 

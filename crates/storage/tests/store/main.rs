@@ -7,6 +7,7 @@ mod corruption;
 mod crashes;
 mod deletions;
 mod histories;
+mod large_users;
 mod late_events;
 mod maintenance;
 mod model;

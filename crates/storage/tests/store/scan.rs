@@ -53,7 +53,7 @@ fn check_block_order(run: &RunReader) -> Result<()> {
         if previous.info().last_hash == next.info().first_hash {
             assert_eq!((previous.info().user_count, next.info().user_count), (1, 1));
             let previous_end = previous.sections().map(|section| section.time_range().1).max();
-            assert!(previous_end < next.sections().map(|section| section.time_range().0).min());
+            assert!(previous_end <= next.sections().map(|section| section.time_range().0).min());
         }
     }
     Ok(())

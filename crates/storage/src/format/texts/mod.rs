@@ -31,6 +31,8 @@ use crate::{PackedColumn, Result, StorageError};
 
 /// The bits of a UUID's high half that follow its prefix. They start with the version, which packing removes.
 const UUID_MIDDLE_BITS: u32 = 16;
+/// The memory that interning and sorting take for each distinct string, besides its text.
+const SORTED_TEXT_BYTES: usize = 32;
 const TYPICAL_COMPRESSION_RATIO: usize = 3;
 /// The memory that sorting takes for each UUID.
 const SORTED_UUID_BYTES: usize = 32;
@@ -144,6 +146,16 @@ impl<'a> Texts<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the indexes of the strings of each page.
+    pub fn iter_page_ranges(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        self.descriptor.pages.iter().map(|(_, indexes)| indexes)
+    }
+
+    /// Calls `read` with the same strings, and frees the pages that it has read afterwards.
+    pub fn read_transiently<T>(&self, read: impl FnOnce(Texts) -> T) -> T {
+        read(self.descriptor.bind(&self.container.reopen()))
     }
 
     /// Reads all pages but those of UUIDs.

@@ -61,6 +61,17 @@ pub(super) struct ShortTexts {
 }
 
 impl ShortTexts {
+    /// Counts the distinct keys that have a code.
+    #[inline]
+    pub fn count_entries(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Counts the added keys that have no code yet.
+    pub fn count_pending(&self) -> usize {
+        self.keys.len() - self.entry_count
+    }
+
     /// Appends the code of `key` to `codes`, in this call or a later one.
     #[inline(always)]
     pub fn add(&mut self, key: ShortKey, codes: &mut Vec<u32>) {

@@ -9,7 +9,7 @@ use userseq_model::{DictionaryBuilder, TextColumn};
 
 use super::short::{ShortKey, ShortTexts};
 use super::text::TextForm;
-use super::{StoredText, TextBuffer};
+use super::{SORTED_TEXT_BYTES, SORTED_UUID_BYTES, StoredText, TextBuffer};
 use crate::build::sort_by_spread_key;
 use crate::format::uuids::UuidStyle;
 use crate::format::{IdBuffer, StyledUuid};
@@ -69,6 +69,21 @@ impl TextSorter {
     pub fn reserve(&mut self, count: usize) {
         self.codes.reserve(count);
         self.uuids.reserve(count);
+    }
+
+    /// Counts the strings that were added, including duplicates.
+    pub fn count_added(&self) -> usize {
+        self.codes.len() + self.short_texts.count_pending()
+    }
+
+    /// Estimates the memory that sorting the added strings takes.
+    #[inline]
+    pub fn estimate_bytes(&self) -> usize {
+        let texts = self.texts.entries();
+        texts.byte_count()
+            + self.pending_texts.byte_count()
+            + (texts.len() + self.short_texts.count_entries()) * SORTED_TEXT_BYTES
+            + self.uuids.len() * SORTED_UUID_BYTES
     }
 
     #[inline(always)]
