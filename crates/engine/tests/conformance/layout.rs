@@ -45,6 +45,8 @@ impl Layout {
             true,
             StoreOptions {
                 block_rows,
+                // The time slices of a user are then in several runs.
+                max_dictionary_bytes: if seed.is_multiple_of(4) { block_rows * 64 } else { usize::MAX },
                 run_rows,
                 max_memory_layer_rows,
                 indexes_all_properties: true,

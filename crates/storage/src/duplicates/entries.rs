@@ -7,6 +7,9 @@ use std::ops::Range;
 use super::Side;
 use crate::{PackedColumn, Result, compare_event_ids};
 
+/// Fewer rows of one timestamp are searched one by one.
+const MIN_NARROWED_ROW_COUNT: usize = 8;
+
 /// The (outer row, inner row) pairs of equal identity.
 pub(super) type Matches = Vec<(usize, usize)>;
 
@@ -99,7 +102,8 @@ pub(super) fn match_entries(outer: &UserRows, inner: &UserRows, matches: &mut Ma
                 break;
             }
             let inner_rows = inner.get_rows(inner_indexes.start..inner_end);
-            for outer_row in outer.get_rows(outer_indexes.start..outer_end) {
+            let outer_rows = outer.get_rows(outer_indexes.start..outer_end);
+            for outer_row in narrow_rows(outer.side, outer_rows, inner.side, &inner_rows)? {
                 let inner_row = find_event_id(outer.side, outer_row, inner.side, inner_rows.clone())?;
                 matches.extend(inner_row.map(|inner_row| (outer_row, inner_row)));
             }
@@ -109,15 +113,32 @@ pub(super) fn match_entries(outer: &UserRows, inner: &UserRows, matches: &mut Ma
     Ok(())
 }
 
+/// Returns a part of `outer_rows` that has all those between the first and the last event id of `inner_rows`. All these
+/// rows have one user and one timestamp. Otherwise each row would be searched in every time slice of that timestamp.
+fn narrow_rows(outer: Side, outer_rows: Range<usize>, inner: Side, inner_rows: &Range<usize>) -> Result<Range<usize>> {
+    if outer_rows.len() < MIN_NARROWED_ROW_COUNT {
+        return Ok(outer_rows);
+    }
+    let (Ok(start) | Err(start)) = find_event_id(inner, inner_rows.start, outer, outer_rows.clone())?;
+    let end = find_event_id(inner, inner_rows.end - 1, outer, start..outer_rows.end)?;
+    Ok(start..end.map_or_else(|next_row| next_row, |row| row + 1))
+}
+
 /// Returns the one of `inner_rows`, which have the user and the timestamp of `outer_row`, that also has its event id.
-fn find_event_id(outer: Side, outer_row: usize, inner: Side, mut inner_rows: Range<usize>) -> Result<Option<usize>> {
+/// If none has, the inner `Err` is the first row with a greater one.
+fn find_event_id(
+    outer: Side,
+    outer_row: usize,
+    inner: Side,
+    mut inner_rows: Range<usize>,
+) -> Result<std::result::Result<usize, usize>> {
     while !inner_rows.is_empty() {
         let middle = inner_rows.start.midpoint(inner_rows.end);
         match compare_event_ids((outer.section, outer_row), (inner.section, middle))? {
             Ordering::Less => inner_rows.end = middle,
             Ordering::Greater => inner_rows.start = middle + 1,
-            Ordering::Equal => return Ok(Some(middle)),
+            Ordering::Equal => return Ok(Ok(middle)),
         }
     }
-    Ok(None)
+    Ok(Err(inner_rows.start))
 }
