@@ -22,7 +22,7 @@ pub struct LoadRequest {
     /// Makes the commit delete the events that this range has now. All rows must lie in it. It needs the role `admin`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replace: Option<TimeRange>,
-    /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes the other fields.
+    /// Makes the rows those of this table of the dataset, which the commit creates or replaces. It excludes `dataset` and `replace`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<TableDefinition>,
 }

@@ -181,6 +181,14 @@ impl Client {
         self.fetch((Method::POST, &["datasets", dataset, "loads"]), customize).await
     }
 
+    /// Returns the load of events that was begun with `idempotency_key`, or an error with the code `not_found`.
+    pub async fn resume_load(&self, dataset: &str, idempotency_key: &str) -> Result<Load> {
+        let customize = |request: RequestBuilder| {
+            request.header(IDEMPOTENCY_KEY_HEADER, idempotency_key).query(&[("resume", true)])
+        };
+        self.fetch((Method::POST, &["datasets", dataset, "loads"]), customize).await
+    }
+
     /// Stages one slice. `content_type` is [`crate::wire::SLICE_CONTENT_TYPE`] or any type of a live batch.
     pub async fn add_load_slice(
         &self,
@@ -221,6 +229,16 @@ impl Client {
         customize: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T> {
         self.connection.send(route, customize).await.map(|Json(body)| body)
+    }
+
+    /// Like [`Self::fetch`], with a random idempotency key, so that only one of the attempts has an effect.
+    pub(crate) async fn fetch_once<T: DeserializeOwned>(
+        &self,
+        route: Route<'_>,
+        customize: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T> {
+        let key = generate_idempotency_key();
+        self.fetch(route, |request| customize(request.header(IDEMPOTENCY_KEY_HEADER, &key))).await
     }
 
     pub(crate) async fn execute(

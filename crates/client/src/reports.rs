@@ -3,8 +3,9 @@
 use std::convert::identity;
 
 use reqwest::{Method, RequestBuilder};
+use userseq_model::ErrorCode;
 
-use crate::wire::{Report, ReportDefinition, ReportLink, ReportList};
+use crate::wire::{Empty, Report, ReportDefinition, ReportLink, ReportList};
 use crate::{Client, ClientError, Export};
 
 impl Client {
@@ -26,22 +27,31 @@ impl Client {
         name: &str,
         definition: &ReportDefinition,
     ) -> Result<Report, ClientError> {
-        self.fetch((Method::PUT, &["datasets", dataset, "reports", name]), |request| request.json(definition)).await
+        self.fetch_once((Method::PUT, &["datasets", dataset, "reports", name]), |request| request.json(definition))
+            .await
     }
 
     /// Deletes a report.
     pub async fn delete_report(&self, dataset: &str, name: &str) -> Result<(), ClientError> {
-        self.execute((Method::DELETE, &["datasets", dataset, "reports", name]), identity).await
+        self.fetch_once((Method::DELETE, &["datasets", dataset, "reports", name]), identity).await.map(|Empty {}| ())
     }
 
     /// Creates the link of a report, which revokes its previous one.
     pub async fn create_report_link(&self, dataset: &str, name: &str) -> Result<ReportLink, ClientError> {
-        self.fetch((Method::POST, &["datasets", dataset, "reports", name, "link"]), identity).await
+        let path = ["datasets", dataset, "reports", name, "link"];
+        match self.fetch_once((Method::POST, &path), identity).await {
+            // The reply with the first token was lost.
+            Err(error) if error.code() == Some(ErrorCode::Conflict) => {
+                self.fetch_once((Method::POST, &path), identity).await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Revokes the link of a report.
     pub async fn revoke_report_link(&self, dataset: &str, name: &str) -> Result<(), ClientError> {
-        self.execute((Method::DELETE, &["datasets", dataset, "reports", name, "link"]), identity).await
+        let path = ["datasets", dataset, "reports", name, "link"];
+        self.fetch_once((Method::DELETE, &path), identity).await.map(|Empty {}| ())
     }
 
     /// Returns the URL of `link` on the node that this client tries first.

@@ -19,7 +19,7 @@ impl Client {
 
     /// Creates or replaces the audience `name` with all users of `query_json`.
     pub async fn save_audience(&self, dataset: &str, name: &str, query_json: &str) -> Result<TableCommit, ClientError> {
-        self.fetch((Method::PUT, &["datasets", dataset, "audiences", name]), |request| {
+        self.fetch_once((Method::PUT, &["datasets", dataset, "audiences", name]), |request| {
             request.body(query_json.to_owned())
         })
         .await
@@ -47,6 +47,6 @@ impl Client {
 
     /// Removes a table or an audience.
     pub async fn drop_table(&self, dataset: &str, name: &str) -> Result<DeletionCommit, ClientError> {
-        self.fetch((Method::DELETE, &["datasets", dataset, "tables", name]), identity).await
+        self.fetch_once((Method::DELETE, &["datasets", dataset, "tables", name]), identity).await
     }
 }

@@ -28,6 +28,7 @@ mod node;
 mod pins;
 mod query;
 mod replica;
+mod requests;
 mod slices;
 mod space;
 mod status;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use userseq_catalog::{
-    Catalog, CatalogState, Dataset, DrainMember, IdempotencyKey, KEY_CONFLICT, Lifecycle, LoadStatus, OFFSET_CONFLICT,
-    Progress, PublishedSnapshot, PutDataset, PutProvisionalDataset, Sequence,
+    Catalog, CatalogState, Dataset, DrainMember, ExtendDataset, IdempotencyKey, KEY_CONFLICT, Lifecycle, LoadStatus,
+    OFFSET_CONFLICT, Progress, PublishedSnapshot, PutDataset, Sequence,
 };
 use userseq_model::{Error, ErrorCode, EventBatch, OffsetUpdate, Property, Result, fingerprint_events};
 use userseq_runtime::{Rpc, Traffic};
@@ -21,7 +21,7 @@ use crate::query::{Answer, Coordinator};
 use crate::replica::{Replicas, serve_progress};
 use crate::slices::SliceFiles;
 use crate::status::ReadProgress;
-use crate::widening::{reconcile_types, widen_dataset};
+use crate::widening::widen_dataset;
 use crate::{ClusterStatus, NodeConfig, log, status};
 
 /// The idempotency key of a live batch, bound to its events.
@@ -135,7 +135,7 @@ impl Node {
 
     /// Drains the member with the id or address `name` and waits until it is removed. Safe to repeat.
     ///
-    /// Fails with `conflict` if only an open load holds the member, whose removal then completes once that load ends.
+    /// Fails with `conflict` if only an uncommitted load holds the member, whose removal then completes once that load ends.
     pub async fn remove_node(&self, name: &str) -> Result<()> {
         let node_id = self.catalog().read_linearizable().await?.resolve_node_name(name)?;
         self.catalog().propose(DrainMember { node_id }).await?;
@@ -149,7 +149,7 @@ impl Node {
                 return Ok(());
             }
             let state = self.catalog().get_state();
-            if let Some(load) = state.loads.values().find(|load| load.status == LoadStatus::Open) {
+            if let Some(load) = state.loads.values().find(|load| !matches!(load.status, LoadStatus::Committed(_))) {
                 let message = format!(
                     "node {name} has moved its partitions, but may hold rows of the open load {} of dataset {:?}; it is \
                      removed once that load is committed or aborted",
@@ -169,15 +169,8 @@ impl Node {
         event_order: Option<Vec<String>>,
     ) -> Result<Arc<Dataset>> {
         self.catalog().check_ready()?;
-        let command =
-            reconcile_types(&self.context, PutDataset { name: name.to_owned(), properties, event_order }).await?;
-        Ok(self.catalog().propose(command).await?)
-    }
-
-    /// Like [`Self::put_dataset`], but a dataset that it creates is [provisional](Dataset::is_provisional).
-    pub async fn put_provisional_dataset(&self, command: PutDataset) -> Result<Arc<Dataset>> {
-        self.catalog().check_ready()?;
-        Ok(self.catalog().propose(PutProvisionalDataset(reconcile_types(&self.context, command).await?)).await?)
+        let definition = PutDataset { name: name.to_owned(), properties, event_order };
+        Ok(self.catalog().propose(ExtendDataset { definition, is_provisional: false, known_names: None }).await?)
     }
 
     /// Returns a dataset. It exists if any node has acknowledged it, but may lack the newest properties.

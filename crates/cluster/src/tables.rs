@@ -1,5 +1,6 @@
 //! Puts, finds and drops tables, and saves the users of a query as an audience.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use userseq_model::{
 use userseq_storage::Slice;
 
 use crate::error::ClusterError;
+use crate::load::create_key_conflict;
 use crate::query::UserListing;
 use crate::{CommitOptions, LoadHandle, LoadReceipt, Node, SliceAddress};
 
@@ -29,31 +31,65 @@ pub struct TableDefinition {
     pub columns: Vec<Property>,
 }
 
+impl TableDefinition {
+    fn into_command(self, load: BeginLoad, source_sequence: Option<Sequence>) -> BeginTableLoad {
+        BeginTableLoad { load, name: self.name, key: self.key, columns: self.columns, source_sequence }
+    }
+}
+
 impl Node {
     /// Opens a load whose commit creates or replaces a table of a dataset, or returns the one that was begun with
-    /// `idempotency_key`.
+    /// `idempotency_key`. One with another definition is a `conflict`.
     pub async fn begin_table_load(
         &self,
         dataset_name: &str,
         table: TableDefinition,
         idempotency_key: Option<&str>,
     ) -> Result<LoadHandle> {
-        self.begin_derived_load(self.refresh_dataset(dataset_name).await?.id, table, idempotency_key, None).await
+        self.begin_table_load_of_input(dataset_name, table, idempotency_key, None).await
+    }
+
+    /// Like [`Self::begin_table_load`], but a load whose rows had another `fingerprint` is a `conflict` too.
+    pub async fn begin_table_load_of_input(
+        &self,
+        dataset_name: &str,
+        table: TableDefinition,
+        idempotency_key: Option<&str>,
+        fingerprint: Option<u32>,
+    ) -> Result<LoadHandle> {
+        self.catalog().check_ready()?;
+        let dataset_id = self.catalog().read_linearizable().await?.get_dataset(dataset_name)?.id;
+        let Some(plain_key) = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key)) else {
+            return self.begin_derived_load(dataset_id, table, None).await;
+        };
+        let types = BTreeMap::from_iter(table.columns.iter().map(|column| (&column.name, column.property_type)));
+        let key = plain_key.with_content(&(&table.name, &table.key, &types, fingerprint));
+        let command = table.clone().into_command(BeginLoad { dataset_id, key }, None);
+        let (load, state) = (self.catalog().propose(command).await?, self.catalog().get_state());
+        // An earlier release bound its keys to nothing, so only the stored table tells its definition.
+        let is_earlier_repeat = || {
+            load.key == plain_key
+                && fingerprint.is_none()
+                && state.find_stored_table(load.dataset_id).is_some_and(|stored_table| stored_table.key == table.key)
+                && state.get_dataset_by_id(load.dataset_id).is_ok_and(|storage| {
+                    let names = BTreeSet::from_iter(storage.schema.properties.iter().map(|column| &column.name));
+                    names.iter().eq(types.keys())
+                })
+        };
+        if load.key != key && !is_earlier_repeat() {
+            return Err(create_key_conflict(&load, "whose table definition or input differs"));
+        }
+        Ok(LoadHandle::new(&state, &load))
     }
 
     async fn begin_derived_load(
         &self,
         dataset_id: DatasetId,
-        TableDefinition { name, key, columns }: TableDefinition,
-        idempotency_key: Option<&str>,
+        table: TableDefinition,
         source_sequence: Option<Sequence>,
     ) -> Result<LoadHandle> {
-        let idempotency_key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
-        let load = BeginLoad {
-            dataset_id,
-            key: idempotency_key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id)),
-        };
-        let load = self.catalog().propose(BeginTableLoad { load, name, key, columns, source_sequence }).await?;
+        let load = BeginLoad { dataset_id, key: self.context.generate_idempotency_key(dataset_id) };
+        let load = self.catalog().propose(table.into_command(load, source_sequence)).await?;
         Ok(LoadHandle::new(&self.catalog().get_state(), &load))
     }
 
@@ -74,7 +110,7 @@ impl Node {
     pub async fn save_audience(&self, dataset_name: &str, name: &str, query_json: &str) -> Result<LoadReceipt> {
         let listing = self.coordinator.list_users(dataset_name, query_json).await?;
         let table = TableDefinition { name: name.to_owned(), key: USER_KEY.to_owned(), columns: Vec::new() };
-        let load_id = self.begin_derived_load(listing.dataset_id, table, None, Some(listing.sequence)).await?.load_id;
+        let load_id = self.begin_derived_load(listing.dataset_id, table, Some(listing.sequence)).await?.load_id;
         self.complete_table_load(load_id, self.stage_users(load_id, &listing).await).await
     }
 
@@ -106,7 +142,7 @@ impl Node {
             self.finish_load_part(load_id, 0, part?).await?;
             self.commit_load_with(
                 load_id,
-                CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::Fail },
+                CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::Fail, request_key: None },
             )
             .await
         };

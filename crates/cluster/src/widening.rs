@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use userseq_catalog::{Dataset, PutDataset, WidenDataset};
+use userseq_catalog::{Dataset, WidenDataset};
 use userseq_model::{Property, Result};
 
 use crate::context::Context;
@@ -26,17 +26,4 @@ pub(crate) async fn widen_dataset(
         return Ok(dataset);
     }
     Ok(context.catalog.propose(WidenDataset { dataset_id: dataset.id, properties }).await?)
-}
-
-/// Widens the existing properties that `command` names, and returns it with the types that they then have.
-pub(crate) async fn reconcile_types(context: &Context, mut command: PutDataset) -> Result<PutDataset> {
-    let Ok(dataset) = context.catalog.read_linearizable().await?.get_dataset(&command.name).cloned() else {
-        return Ok(command);
-    };
-    let existing = command.properties.iter().filter(|property| dataset.schema.find_property(&property.name).is_some());
-    let dataset = widen_dataset(context, dataset.clone(), existing.cloned().collect()).await?;
-    for Property { name, property_type } in &mut command.properties {
-        *property_type = dataset.schema.find_property(name).map_or(*property_type, |(_, current_type)| current_type);
-    }
-    Ok(command)
 }

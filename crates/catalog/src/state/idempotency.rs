@@ -39,6 +39,11 @@ impl IdempotencyKey {
         self
     }
 
+    /// Binds the key to `content`.
+    pub fn with_content(self, content: &impl Serialize) -> Self {
+        self.with_fingerprint(xxh3_128_with_seed(&frame::encode(content), 0) as u32)
+    }
+
     /// Returns all keys that have the name of this one.
     pub(crate) fn get_name_range(self) -> RangeInclusive<Self> {
         let fill_suffix = |byte| {

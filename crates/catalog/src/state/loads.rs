@@ -33,7 +33,8 @@ pub struct Load {
     pub status: LoadStatus,
     /// The finished parts by number, which is the input order.
     pub parts: OrdMap<u32, LoadPart>,
-    key: IdempotencyKey,
+    /// The key that began it.
+    pub key: IdempotencyKey,
     last_activity: Duration,
 }
 
@@ -62,7 +63,7 @@ pub struct LoadPart {
 impl Load {
     /// Returns the number of events in the finished parts.
     pub fn count_events(&self) -> u64 {
-        self.parts.values().map(|part| part.event_count).sum()
+        self.parts.values().map(|part| part.event_count).fold(0, u64::saturating_add)
     }
 
     fn is_below(&self, log_floor: Sequence) -> bool {
@@ -107,7 +108,7 @@ impl CatalogState {
     }
 
     /// Returns the load that was begun with `key`, whatever its input.
-    pub(super) fn find_load(&self, key: IdempotencyKey) -> Option<&Arc<Load>> {
+    pub fn find_load(&self, key: IdempotencyKey) -> Option<&Arc<Load>> {
         self.loads.values().find(|load| key.get_name_range().contains(&load.key))
     }
 

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use userseq_catalog::{
-    CatalogError, CatalogState, CommitLoad, LoadId, Partition, RecordLoadReport, Rejection, SealLoad, StoredTable,
+    AbortLoad, ApplyOnce, CatalogError, CatalogState, CommitLoad, LoadId, LoadStatus, Partition, RecordLoadReport,
+    Rejection, RequestedChange, SealLoad, Sequence, StoredTable,
 };
 use userseq_model::{
     ConflictPolicy, DuplicateCounts, Error, ErrorCode, LoadReport, MAX_LOOKUP_KEY_COUNT, Result, Timestamp, TypeCounts,
@@ -53,8 +54,11 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: Com
                 let has_waited = sufficient_since.is_some_and(|time| time.elapsed() >= settings.straggler_timeout);
                 let is_ready = readiness == Readiness::Complete || has_waited;
                 let has_counts = std::mem::replace(&mut needs_counts, is_ready);
-                if is_ready && (!has_counts || propose_commit(context, &state, load_id, &polls, options).await?) {
+                if is_ready && !has_counts {
                     continue;
+                }
+                if is_ready && let Some(sequence) = propose_commit(context, &state, load_id, &polls, options).await? {
+                    return collect_receipt(context, load_id, sequence).await;
                 }
             }
             Err(error) if last_success_time.elapsed() >= 2 * settings.rpc_timeout => return Err(error),
@@ -69,16 +73,36 @@ pub(crate) async fn commit_load(context: &Context, load_id: LoadId, options: Com
     }
 }
 
-/// Commits a load whose every partition is prepared in `polls`. Returns `false` if the placement has changed.
+/// Returns the receipt of the commit `sequence`. If that is of an earlier copy of the request, `load_id` is aborted.
+async fn collect_receipt(context: &Context, load_id: LoadId, sequence: Sequence) -> Result<LoadReceipt> {
+    let state = context.catalog.get_state();
+    let load = state.loads.values().find(|load| load.status == LoadStatus::Committed(sequence));
+    if load.is_none_or(|load| load.id != load_id) {
+        context.catalog.propose(AbortLoad { load_id }).await?;
+    }
+    load.and_then(|load| LoadReceipt::find(&state, load))
+        .ok_or_else(|| Error::new(ErrorCode::Conflict, format!("the request was committed with sequence {sequence}")))
+}
+
+/// Commits a load whose every partition is prepared in `polls`. Returns `None` if the placement has changed.
 async fn propose_commit(
     context: &Context,
     state: &CatalogState,
     load_id: LoadId,
     polls: &Polls,
     options: CommitOptions,
-) -> Result<bool> {
+) -> Result<Option<Sequence>> {
     let (counts, replaced_count) = sum_counts(polls);
-    match state.find_stored_table(state.get_load(load_id)?.dataset_id) {
+    let load = state.get_load(load_id)?;
+    let (row_count, event_count) = (counts.sum_types().row_count, load.count_events());
+    if row_count != event_count {
+        let message = format!(
+            "the parts of load {load_id} were finished with an event_count of {event_count} in total, but the slices \
+             below their slice_count have {row_count} rows; abort the load and send it again"
+        );
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    match state.find_stored_table(load.dataset_id) {
         Some(table) => check_table_rows(table, counts.sum_types(), options.on_conflict)?,
         None => counts.check_policy(options.on_conflict)?,
     }
@@ -91,9 +115,13 @@ async fn propose_commit(
         placement_version: state.placement.version,
         latest_timestamp: find_latest_timestamp(polls).min(Some(options.complete_until)),
     };
-    match context.catalog.propose(command).await {
-        Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(false),
-        outcome => Ok(outcome.map(|_| true)?),
+    let outcome = match options.request_key {
+        Some(key) => context.catalog.propose(ApplyOnce { key, change: RequestedChange::CommitLoad(command) }).await,
+        None => context.catalog.propose(command).await.map(Ok),
+    };
+    match outcome {
+        Err(CatalogError::Rejected(Rejection::Stale(_))) => Ok(None),
+        outcome => outcome?.map(Some),
     }
 }
 
@@ -116,12 +144,12 @@ fn check_table_rows(table: &StoredTable, counts: TypeCounts, on_conflict: Confli
     Ok(())
 }
 
-/// Returns the load's rows and the number of events that it replaces, from one store of each hash range.
+/// Returns the load's rows and the number of events that it replaces, from the most advanced store of each hash range.
 fn sum_counts(polls: &Polls) -> (DuplicateCounts, u64) {
     let outcomes = polls.values().flatten().flatten();
     let mut summaries = Vec::from_iter(outcomes.filter_map(|(range, outcome)| Some((range, outcome.as_ref().ok()?))));
     // Ranges are only ever split, so two of them are either disjoint or nested.
-    summaries.sort_by_key(|(range, summary)| (range.first, Reverse(range.last), Reverse(summary.replaced_count)));
+    summaries.sort_by_key(|(range, summary)| (range.first, Reverse(range.last), Reverse(summary.counted_sequence)));
     summaries.dedup_by(|(range, _), (kept_range, _)| kept_range.covers(**range));
     let mut counts = DuplicateCounts::default();
     summaries.iter().for_each(|(_, summary)| counts.add(DuplicateCounts::clone(&summary.counts)));

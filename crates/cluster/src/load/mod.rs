@@ -15,12 +15,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use userseq_catalog::{
     AbortLoad, BeginLoad, BeginReplacement, CatalogState, FinishPart, IdempotencyKey, Load, LoadId, LoadPart,
-    LoadStatus, Sequence,
+    LoadStatus, Sequence, TouchLoad,
 };
 use userseq_model::{ConflictPolicy, Error, ErrorCode, LoadReport, MAX_TIMESTAMP, Result, Timestamp};
 
 pub(crate) use self::staged::{FetchError, Selection, StagedLoads};
 use crate::Node;
+
+/// Every node holds the parts of all loads in memory.
+const MAX_PART_COUNT: usize = 1_000_000;
 
 /// The position of a slice in a bulk load. The input order is by `part`, then `slice_index`, then row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +76,8 @@ pub struct CommitOptions {
     pub complete_until: Timestamp,
     /// What happens if many rows conflict. A refused load stays sealed, and can be committed with another policy.
     pub on_conflict: ConflictPolicy,
+    /// Of the loads that are committed with this key within an hour, only the first is. The others get its receipt.
+    pub request_key: Option<IdempotencyKey>,
 }
 
 impl LoadHandle {
@@ -85,6 +90,12 @@ impl LoadHandle {
     }
 }
 
+/// Returns the error for a request whose idempotency key belongs to `load`, which another request began.
+pub(crate) fn create_key_conflict(load: &Load, difference: &str) -> Error {
+    let message = format!("the idempotency key was used for load {}, {difference}; use a new key", load.id);
+    Error::new(ErrorCode::Conflict, message)
+}
+
 impl Node {
     /// Opens a bulk load, or returns the one that was begun with `idempotency_key` and is not aborted.
     pub async fn begin_load(&self, dataset_name: &str, idempotency_key: Option<&str>) -> Result<LoadHandle> {
@@ -92,7 +103,8 @@ impl Node {
     }
 
     /// Like [`Self::begin_load`], but a committed load whose input had another `fingerprint` is a `conflict`, and an
-    /// open one is discarded. The commit also deletes the events that `replaced_range` has now.
+    /// open one is discarded. A load of a table is a `conflict` too, as is one with a fingerprint if the request has
+    /// none, or the reverse. The commit also deletes the events that `replaced_range` has now.
     pub async fn begin_load_of_input(
         &self,
         dataset_name: &str,
@@ -100,22 +112,50 @@ impl Node {
         fingerprint: Option<u32>,
         replaced_range: Option<Range<Timestamp>>,
     ) -> Result<LoadHandle> {
-        let dataset_id = self.get_dataset(dataset_name).await?.id;
+        self.catalog().check_ready()?;
+        let state = self.catalog().read_linearizable().await?;
+        let dataset_id = state.get_dataset(dataset_name)?.id;
         let key = idempotency_key.map(|key| IdempotencyKey::new(dataset_id, key));
         let key = key.map(|key| fingerprint.map_or(key, |fingerprint| key.with_fingerprint(fingerprint)));
         let key = key.unwrap_or_else(|| self.context.generate_idempotency_key(dataset_id));
+        let check_dataset = |load: &Load| match load.dataset_id == dataset_id {
+            true => Ok(()),
+            false => Err(create_key_conflict(load, "which is of a table")),
+        };
+        // `BeginLoad` would discard the open load of a table.
+        state.find_load(key).map_or(Ok(()), |load| check_dataset(load))?;
         let (command, is_replacement) = (BeginLoad { dataset_id, key }, replaced_range.is_some());
         let load = match replaced_range {
             Some(range) => self.catalog().propose(BeginReplacement { load: command, range }).await?,
             None => self.catalog().propose(command).await?,
         };
+        check_dataset(&load)?;
+        if load.key != key {
+            return Err(create_key_conflict(&load, "whose input differs"));
+        }
         let state = self.catalog().get_state();
         // A request with a fingerprint is that of a whole load, whose sender has not agreed to a deletion.
         if fingerprint.is_some() && !is_replacement && state.find_replacement(load.id).is_some() {
-            let message = format!("the idempotency key was used for load {}, which replaces a time range", load.id);
-            return Err(Error::new(ErrorCode::Conflict, message));
+            return Err(create_key_conflict(&load, "which replaces a time range"));
         }
         Ok(LoadHandle::new(&state, &load))
+    }
+
+    /// Returns the load of events that was begun with `idempotency_key`, whatever its input, and restarts its inactivity
+    /// timeout. It never opens one, which would lack the options of the load that is gone.
+    pub async fn resume_load(&self, dataset_name: &str, idempotency_key: &str) -> Result<LoadHandle> {
+        self.catalog().check_ready()?;
+        let state = self.catalog().read_linearizable().await?;
+        let dataset_id = state.get_dataset(dataset_name)?.id;
+        let load = state.find_load(IdempotencyKey::new(dataset_id, idempotency_key));
+        let load = load.filter(|load| load.dataset_id == dataset_id).ok_or_else(|| {
+            let message = format!(
+                "dataset {dataset_name:?} has no load {idempotency_key:?}; it was never begun, was aborted or has expired"
+            );
+            Error::new(ErrorCode::NotFound, message)
+        })?;
+        self.catalog().propose(TouchLoad { load_id: load.id }).await?;
+        Ok(LoadHandle::new(&state, load))
     }
 
     /// Stages `slice`, the bytes of a [`userseq_storage::Slice`], and returns its row count. Safe to repeat.
@@ -128,6 +168,14 @@ impl Node {
     /// and a later one with another number of events is a `conflict`.
     pub async fn finish_load_part(&self, load_id: u64, part_number: u32, part: LoadPart) -> Result<()> {
         self.catalog().check_ready()?;
+        let state = self.catalog().get_state();
+        if let Some(load) = state.loads.get(&LoadId(load_id))
+            && load.parts.len() >= MAX_PART_COUNT
+            && !load.parts.contains_key(&part_number)
+        {
+            let message = format!("part {part_number} exceeds the limit of {MAX_PART_COUNT} parts per load");
+            return Err(Error::new(ErrorCode::TooLarge, message));
+        }
         let first_part = self.catalog().propose(FinishPart { load_id: LoadId(load_id), part_number, part }).await?;
         if first_part.event_count != part.event_count {
             let (first_count, event_count) = (first_part.event_count, part.event_count);
@@ -139,7 +187,8 @@ impl Node {
 
     /// Like [`Self::commit_load_with`], without a bound on `complete_until` or on conflicts.
     pub async fn commit_load(&self, load_id: u64) -> Result<LoadReceipt> {
-        let options = CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::KeepFirst };
+        let options =
+            CommitOptions { complete_until: MAX_TIMESTAMP, on_conflict: ConflictPolicy::KeepFirst, request_key: None };
         self.commit_load_with(load_id, options).await
     }
 

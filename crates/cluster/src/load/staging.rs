@@ -1,15 +1,16 @@
 //! Distributes one slice of a bulk load over the nodes of each partition.
 //!
-//! Invariant: a slice is acknowledged only once each of its ranges is synced on the catalog's minimum of nodes. A
-//! replica that missed it copies it from one of these when it prepares the load.
+//! Invariant: a slice is acknowledged only once each of its ranges is synced on [`REPLICA_COUNT`] nodes. Others
+//! stand in for replicas that are down or fail, and if none can, the catalog's minimum suffices. A replica that missed
+//! the slice copies it from one of these nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{OptionFuture, join};
-use userseq_catalog::{CatalogState, LoadId, LoadStatus, Partition, Replacement, TouchLoad};
+use userseq_catalog::{CatalogState, LoadId, LoadStatus, REPLICA_COUNT, Replacement, TouchLoad};
 use userseq_model::{Error, HashRange, Result, describe_range, format_timestamp};
 use userseq_runtime::NodeId;
 use userseq_storage::{Slice, StorageError};
@@ -18,6 +19,7 @@ use super::SliceAddress;
 use super::staged::{RowSet, StageRows, StagedLoads};
 use crate::context::Context;
 use crate::error::ClusterError;
+use crate::log::{MAX_STAND_IN_COUNT, take_next_holder};
 use crate::multicast::call_targets;
 use crate::widening::widen_dataset;
 
@@ -25,6 +27,15 @@ use crate::widening::widen_dataset;
 const TOUCHES_PER_LOAD_TIMEOUT: u32 = 60;
 
 type NodeWrites = Vec<(NodeId, Arc<StageRows>)>;
+
+/// The rows of a slice in one hash range, and the nodes that they go to.
+struct RangeWrite {
+    row_set: RowSet,
+    /// The nodes of the next round of writes.
+    pending_nodes: Vec<NodeId>,
+    holders: Vec<NodeId>,
+    failure: Option<Error>,
+}
 
 /// Validates and stages the encoded slice `bytes`. Returns its row count.
 pub(crate) async fn stage_slice(
@@ -59,13 +70,11 @@ pub(crate) async fn stage_slice(
             return Err(StorageError::Invalid("its events are not the stored rows of a table".to_owned()));
         }
         let row_count = slice.row_count() as u64;
-        Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, load_id, address, &slice)? }))
+        Ok((row_count, if is_part_finished { Vec::new() } else { plan_writes(&job_state, address, &slice)? }))
     };
     let result: Result<_, StorageError> = context.environment().run_blocking(cut_slice).await;
     let (row_count, writes) = result.map_err(|error| describe(&error))?;
-    if !is_part_finished {
-        send_writes(context, staged, &state, writes).await?;
-    }
+    replicate_rows(context, staged, &state, load_id, writes).await?;
     Ok(row_count)
 }
 
@@ -77,46 +86,91 @@ fn check_replaced_range(state: &CatalogState, load_id: LoadId, slice: &Slice) ->
     })
 }
 
-/// Returns, for each node that is up, the rows of its partitions.
-fn plan_writes(
-    state: &CatalogState,
-    load_id: LoadId,
-    address: SliceAddress,
-    slice: &Slice,
-) -> Result<NodeWrites, StorageError> {
+/// Returns the rows of each partition, for its nodes that are up.
+fn plan_writes(state: &CatalogState, address: SliceAddress, slice: &Slice) -> Result<Vec<RangeWrite>, StorageError> {
     let partitions = &state.placement.partitions;
     let first_nodes: BTreeSet<NodeId> = partitions[0].iter_nodes().collect();
     // Nodes that store every partition need no cut.
     let is_whole = partitions.iter().all(|partition| first_nodes == partition.iter_nodes().collect());
-    let ranges =
-        if is_whole { vec![HashRange::FULL] } else { partitions.iter().map(|partition| partition.range).collect() };
-    let row_sets: Vec<_> =
-        ranges.into_iter().map(|range| RowSet::cut(address, slice, range)).collect::<Result<_, _>>()?;
-    let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
-    for (index, partition) in partitions.iter().enumerate().take(row_sets.len()) {
-        for node_id in partition.iter_nodes().filter(|node_id| state.is_up(*node_id)) {
-            indexes_by_node.entry(node_id).or_default().push(index);
+    let writes = partitions.iter().take(if is_whole { 1 } else { partitions.len() }).map(|partition| {
+        let row_set = RowSet::cut(address, slice, if is_whole { HashRange::FULL } else { partition.range })?;
+        let pending_nodes = partition.iter_nodes().filter(|node_id| state.is_up(*node_id)).collect();
+        Ok(RangeWrite { row_set, pending_nodes, holders: Vec::new(), failure: None })
+    });
+    writes.collect()
+}
+
+/// Syncs `writes` on their nodes, and then on stand-ins for those that are down or have failed.
+async fn replicate_rows(
+    context: &Context,
+    staged: &Arc<StagedLoads>,
+    state: &CatalogState,
+    load_id: LoadId,
+    mut writes: Vec<RangeWrite>,
+) -> Result<()> {
+    let mut failed_nodes = BTreeSet::new();
+    for _ in 0..=MAX_STAND_IN_COUNT {
+        let results = send_writes(context, staged, group_writes(load_id, &writes)).await;
+        failed_nodes.extend(results.iter().filter(|(_, result)| result.is_err()).map(|(node_id, _)| *node_id));
+        for write in &mut writes {
+            for node_id in std::mem::take(&mut write.pending_nodes) {
+                match results.get(&node_id) {
+                    Some(Ok(())) => write.holders.push(node_id),
+                    Some(Err(error)) => _ = write.failure.get_or_insert_with(|| error.clone()),
+                    None => {}
+                }
+            }
+            let is_usable = |node_id| !failed_nodes.contains(&node_id) && !context.is_suspected(node_id);
+            write.pending_nodes = choose_stand_ins(state, write, is_usable);
         }
+        if writes.iter().all(|write| write.pending_nodes.is_empty()) {
+            break;
+        }
+    }
+    writes.into_iter().try_for_each(|write| check_copies(state, write))
+}
+
+/// Returns nodes for the copies that `write` lacks. The slices of one range choose the same, whichever node cuts them.
+fn choose_stand_ins(state: &CatalogState, write: &RangeWrite, is_usable: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    if write.holders.len() >= REPLICA_COUNT {
+        return Vec::new();
+    }
+    let node_ids = state.members.values().filter(|member| member.accepts_data()).map(|member| member.peer.id);
+    let mut candidates = VecDeque::from_iter(node_ids.filter(|&id| !write.holders.contains(&id) && is_usable(id)));
+    candidates.make_contiguous().sort_by_key(|node_id| node_id.0 ^ write.row_set.range.first);
+    let mut holders = write.holders.clone();
+    while holders.len() < REPLICA_COUNT
+        && let Some(node_id) = take_next_holder(state, &mut candidates, &holders)
+    {
+        holders.push(node_id);
+    }
+    holders.split_off(write.holders.len())
+}
+
+/// Returns the rows of each node that is pending in some of `writes`.
+fn group_writes(load_id: LoadId, writes: &[RangeWrite]) -> NodeWrites {
+    let mut indexes_by_node: BTreeMap<NodeId, Vec<usize>> = BTreeMap::new();
+    for (index, write) in writes.iter().enumerate() {
+        write.pending_nodes.iter().for_each(|node_id| indexes_by_node.entry(*node_id).or_default().push(index));
     }
     // The nodes of a replica group receive the same rows.
     let mut nodes_by_indexes: BTreeMap<Vec<usize>, Vec<NodeId>> = BTreeMap::new();
     indexes_by_node
         .into_iter()
         .for_each(|(node_id, indexes)| nodes_by_indexes.entry(indexes).or_default().push(node_id));
-    let writes = nodes_by_indexes.into_iter().flat_map(|(indexes, node_ids)| {
-        let request =
-            Arc::new(StageRows { load_id, row_sets: indexes.iter().map(|&index| row_sets[index].clone()).collect() });
+    let node_writes = nodes_by_indexes.into_iter().flat_map(|(indexes, node_ids)| {
+        let row_sets = indexes.iter().map(|&index| writes[index].row_set.clone()).collect();
+        let request = Arc::new(StageRows { load_id, row_sets });
         node_ids.into_iter().map(move |node_id| (node_id, request.clone()))
     });
-    Ok(writes.collect())
+    node_writes.collect()
 }
 
 async fn send_writes(
     context: &Context,
     staged: &Arc<StagedLoads>,
-    state: &CatalogState,
     mut writes: NodeWrites,
-) -> Result<()> {
+) -> BTreeMap<NodeId, Result<()>> {
     let own_write = writes.extract_if(.., |(node_id, _)| *node_id == context.node_id()).next();
     let own_write =
         OptionFuture::from(own_write.map(|(node_id, request)| async move {
@@ -124,20 +178,17 @@ async fn send_writes(
         }));
     let (own_result, mut results) = join(own_write, call_targets(context, &writes)).await;
     results.extend(own_result);
-    state.placement.partitions.iter().try_for_each(|partition| check_copies(state, partition, &results))
+    results
 }
 
-fn check_copies(state: &CatalogState, partition: &Partition, results: &BTreeMap<NodeId, Result<()>>) -> Result<()> {
-    let outcomes = || partition.iter_nodes().filter_map(|node_id| results.get(&node_id));
-    let copy_count = outcomes().filter(|outcome| outcome.is_ok()).count();
-    let min_copy_count = state.get_min_copy_count();
+fn check_copies(state: &CatalogState, RangeWrite { row_set, holders, failure, .. }: RangeWrite) -> Result<()> {
+    let (copy_count, min_copy_count) = (holders.len(), state.get_min_copy_count());
     if copy_count >= min_copy_count {
         return Ok(());
     }
-    let failure = outcomes().find_map(|outcome| outcome.clone().err());
     let failure =
         failure.unwrap_or_else(|| ClusterError::TooFewNodes("too few of its replicas are up".to_owned()).into());
-    let range = partition.range;
+    let range = row_set.range;
     Err(failure
         .with_context(format!("hash range {range} was staged on {copy_count} of {min_copy_count} required nodes")))
 }

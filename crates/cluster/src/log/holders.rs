@@ -19,14 +19,14 @@ use crate::error::ClusterError;
 use crate::slices::{SliceFiles, WriteFile};
 
 /// The number of nodes beyond [`REPLICA_COUNT`] that a segment is offered to.
-const MAX_STAND_IN_COUNT: usize = 3;
+pub(crate) const MAX_STAND_IN_COUNT: usize = 3;
 /// A zone with this many unresponsive nodes is probably cut off, so each further fallback holder there would time out too.
 const SILENT_ZONE_NODE_COUNT: usize = 2;
 /// The timeouts of a write grow by its duration at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 10e6;
 
 /// Removes from `candidates` the first node that shares the fewest failure domains with `holders`.
-pub(super) fn take_next_holder(
+pub(crate) fn take_next_holder(
     state: &CatalogState,
     candidates: &mut VecDeque<NodeId>,
     holders: &[NodeId],

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use userseq_catalog::{CatalogState, Commit, Segment, Sequence};
 
 pub use self::admission::IngestTicket;
+pub(crate) use self::holders::{MAX_STAND_IN_COUNT, take_next_holder};
 pub(crate) use self::reader::{LogCursor, LogReader};
 pub(crate) use self::repair::repair_segments;
 pub(crate) use self::router::{AppendBatch, Log};

@@ -165,6 +165,7 @@ impl LoadPreparer {
         let summarize = move |store: &OpenStore| {
             let written_bytes = store.statistics().written_bytes;
             let summary = PreparationSummary {
+                counted_sequence: store.applied_sequence(),
                 replaced_count: store.count_replaced_events(&mut load)?,
                 latest_timestamp: load.find_latest_timestamp(wall_time)?,
                 counts: Arc::new(load.get_counts().clone()),

@@ -104,6 +104,8 @@ pub(crate) struct PreparationSummary {
     pub latest_timestamp: Option<Timestamp>,
     /// The events that the load replaced when it was prepared.
     pub replaced_count: u64,
+    /// The commits that `replaced_count` reflects, at least.
+    pub counted_sequence: Sequence,
     /// Empty in a poll that does not ask for it.
     pub counts: Arc<DuplicateCounts>,
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use userseq_catalog::LoadPart;
-use userseq_cluster::SliceAddress;
-use userseq_model::ErrorCode;
+use futures::future::{join_all, try_join_all};
+use userseq_catalog::{LoadId, LoadPart, SealLoad};
+use userseq_cluster::{SliceAddress, TableDefinition};
+use userseq_model::{ErrorCode, Id, Property, PropertyType, USER_KEY};
+use userseq_storage::{Disk, MemoryDisk};
 
 use crate::harness::*;
 
@@ -129,4 +130,137 @@ async fn the_removal_of_a_node_names_the_open_load_that_holds_it() {
     assert!(error.message.contains(&format!("open load {} of dataset {DATASET:?}", load.0)), "{error}");
     cluster.commit_load(0, load).await;
     cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_a_node_names_the_sealed_load_that_holds_it() {
+    let cluster = Cluster::start(4, create_config()).await;
+    let (load_id, _) = cluster.stage_load(0, 0..100).await;
+    cluster.node(0).catalog().propose(SealLoad { load_id: LoadId(load_id) }).await.unwrap();
+    let error = cluster.node(0).remove_node(&Cluster::get_address(3)).await.unwrap_err();
+    assert!(error.message.contains(&format!("load {load_id} of dataset {DATASET:?}")), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_returns_only_the_load_of_the_same_request() {
+    let cluster = Cluster::start(1, create_config()).await;
+    let node = cluster.node(0);
+    // The fingerprint, and for a table its key and its column.
+    let requests = [
+        (None, None),
+        (Some(1), None),
+        (None, Some((USER_KEY, "plan"))),
+        (Some(1), Some((USER_KEY, "plan"))),
+        (None, Some((USER_KEY, "budget"))),
+        (None, Some(("event_type", "plan"))),
+    ];
+    let begin_load = async |idempotency_key, (fingerprint, table): (Option<u32>, Option<(&str, &str)>)| match table {
+        None => node.begin_load_of_input(DATASET, Some(idempotency_key), fingerprint, None).await,
+        Some((key, column)) => {
+            let columns = vec![Property { name: column.to_owned(), property_type: PropertyType::String }];
+            let table = TableDefinition { name: "accounts".to_owned(), key: key.to_owned(), columns };
+            node.begin_table_load_of_input(DATASET, table, Some(idempotency_key), fingerprint).await
+        }
+    };
+    for (first_request, key) in requests.into_iter().zip(["a", "b", "c", "d", "e", "f"]) {
+        let load_id = begin_load(key, first_request).await.unwrap().load_id;
+        for status in ["open", "committed"] {
+            for request in requests {
+                let outcome = begin_load(key, request).await.map(|load| load.load_id).map_err(|error| error.code);
+                let expected = if request == first_request { Ok(load_id) } else { Err(ErrorCode::Conflict) };
+                assert_eq!(outcome, expected, "{request:?} after the {status} load of {first_request:?}");
+            }
+            node.commit_load(load_id).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_slice_count_commits_nothing() {
+    let cluster = Cluster::start(3, create_config()).await;
+    let node = cluster.node(0);
+    for (slice_count, expected_code) in [(1, ErrorCode::Conflict), (u32::MAX, ErrorCode::InvalidRequest)] {
+        let load_id = node.begin_load(DATASET, None).await.unwrap().load_id;
+        for slice_index in 0..2 {
+            let slice = encode_slice(&create_batch(slice_index.into()..(slice_index + 1).into(), 0));
+            node.add_load_slice(load_id, SliceAddress { slice_index, ..FIRST_SLICE }, slice).await.unwrap();
+        }
+        node.finish_load_part(load_id, 0, LoadPart { attempt: 1, slice_count, event_count: 2 }).await.unwrap();
+        assert_eq!(node.commit_load(load_id).await.unwrap_err().code, expected_code);
+    }
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_copies_thousands_of_slices_that_it_missed() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    cluster.cut_power(2).await;
+    let node = cluster.node(0).clone();
+    let load_id = retry(async || node.begin_load(DATASET, None).await).await.load_id;
+    let batches = Vec::from_iter((0..4100).map(|index| create_batch(index..index + 1, 0)));
+    let stage_slice = async |(slice_index, batch)| {
+        let address = SliceAddress { slice_index, ..FIRST_SLICE };
+        retry(async || node.add_load_slice(load_id, address, encode_slice(batch)).await).await
+    };
+    join_all((0..).zip(&batches).map(&stage_slice)).await;
+    node.finish_load_part(load_id, 0, LoadPart { attempt: 1, slice_count: 4100, event_count: 4100 }).await.unwrap();
+    cluster.start_node(2).await;
+    cluster.commit_load(0, (load_id, batches)).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_stands_in_for_a_replica_that_is_down() {
+    let mut cluster = Cluster::start(6, create_config()).await;
+    cluster.cut_power(5).await;
+    let node = cluster.node(0).clone();
+    let load_id = retry(async || node.begin_load(DATASET, None).await).await.load_id;
+    let user_ids = Vec::from_iter((0..20).map(|index| format!("staged-user-{index:03}-x")));
+    for (user_id, slice_index) in user_ids.iter().zip(0..) {
+        let mut batch = create_batch(0..1, 0);
+        batch.user_ids = Default::default();
+        batch.user_ids.push(Id::parse(user_id));
+        let address = SliceAddress { slice_index, ..FIRST_SLICE };
+        retry(async || node.add_load_slice(load_id, address, encode_slice(&batch)).await).await;
+        let has_user = |index: &usize| {
+            let mut contents = cluster
+                .list_files(*index, "slices/")
+                .into_iter()
+                .map(|path| cluster.disks[*index].read(&path).unwrap());
+            contents.any(|content| content.windows(user_id.len()).any(|window| window == user_id.as_bytes()))
+        };
+        assert!((0..5).filter(has_user).count() >= 3, "{user_id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_finished_parts_of_an_open_load_outlast_the_replacement_of_every_disk() {
+    let mut cluster = Cluster::start(3, create_config()).await;
+    let load = cluster.stage_load(0, 0..300).await;
+    for index in 0..3 {
+        cluster.restart_on_disk(index, MemoryDisk::new()).await;
+        cluster.wait_until_healthy().await;
+    }
+    cluster.commit_load(0, load).await;
+    cluster.check_events().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_the_recreation_of_a_dataset_begins_its_load() {
+    let cluster = Cluster::start(3, create_config()).await;
+    cluster.wait_until_healthy().await;
+    let state = cluster.get_state();
+    let leader_address = &state.members[&state.leader.unwrap()].peer.address;
+    let leader_index = (0..3).find(|&index| Cluster::get_address(index) == *leader_address).unwrap();
+    let (leader, follower_index) = (cluster.node(leader_index), (leader_index + 1) % 3);
+    for index in (0..3).filter(|&index| index != follower_index) {
+        cluster.network.block_link(&Cluster::get_address(index), &Cluster::get_address(follower_index));
+    }
+    leader.drop_dataset(DATASET, None).await.unwrap();
+    let dataset_id = leader.put_dataset(DATASET, Vec::new(), None).await.unwrap().id;
+    cluster.network.unblock_links();
+    let follower = cluster.node(follower_index);
+    assert_ne!(follower.catalog().get_state().datasets[DATASET].id, dataset_id);
+    let load_id = retry(async || follower.begin_load(DATASET, None).await).await.load_id;
+    assert_eq!(cluster.get_state().loads[&LoadId(load_id)].dataset_id, dataset_id);
 }

@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use bytes::Bytes;
 use serde::Deserialize;
 use userseq_api::{Commit, ReadReport};
-use userseq_catalog::Dataset;
+use userseq_catalog::{CatalogError, Dataset, ExtendDataset, PutDataset, Rejection};
 use userseq_cluster::{BatchKey, CommitReceipt};
 use userseq_formats::{Format, add_new_properties, infer_body_schema, read_body, read_table_body};
 use userseq_model::{Error, ErrorCode, EventBatch, OccurrenceCounter, Result, count_conflicts};
@@ -86,7 +86,31 @@ async fn add_new_columns(api: &Api, name: &str, format: Format, bytes: Bytes) ->
         Ok(schema.properties.split_off(old_count))
     };
     let properties = api.environment.run_blocking_at(JobPriority::Feed, list_new_properties).await?;
-    api.node.put_dataset(name, properties, None).await
+    add_columns(api, PutDataset { name: name.to_owned(), properties, event_order: None }, false).await
+}
+
+/// Puts `definition`, without the properties that the dataset has under another spelling, even if a concurrent request
+/// has just added them.
+pub(super) async fn add_columns(api: &Api, definition: PutDataset, is_provisional: bool) -> Result<Arc<Dataset>> {
+    let catalog = api.node.catalog();
+    catalog.check_ready()?;
+    loop {
+        let dataset = catalog.get_state().datasets.get(&definition.name).cloned();
+        let mut schema = dataset.map(|dataset| dataset.schema.clone()).unwrap_or_default();
+        let known_names = Some(schema.properties.iter().map(|property| property.name.clone()).collect());
+        let mut definition = definition.clone();
+        let choose_names = move || -> Result<_> {
+            add_new_properties(&mut schema, &definition.properties)?;
+            definition.properties.retain(|property| schema.find_property(&property.name).is_some());
+            Ok(definition)
+        };
+        let definition = api.environment.run_blocking_at(JobPriority::Feed, choose_names).await?;
+        match catalog.propose(ExtendDataset { definition, is_provisional, known_names }).await {
+            // The local state now has the properties that were added meanwhile.
+            Err(CatalogError::Rejected(Rejection::Stale(_))) => {}
+            outcome => return Ok(outcome?),
+        }
+    }
 }
 
 pub(super) fn get_content_type(headers: &HeaderMap) -> &str {

@@ -2,6 +2,7 @@
 
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use userseq_api::IDEMPOTENCY_KEY_HEADER;
 use userseq_model::Error;
@@ -64,5 +65,25 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyKey {
                 Err(Error::invalid_request(message).into())
             }
         }
+    }
+}
+
+/// The optional `Idempotency-Key` header, with the method and the URL of its request.
+pub(super) struct RequestKey(Option<[String; 3]>);
+
+impl RequestKey {
+    /// Returns a key that only the copies of this request have. `content` is what its body asks for.
+    pub fn bind(&self, content: &impl Serialize) -> Option<userseq_catalog::IdempotencyKey> {
+        self.0.as_ref().map(|request| userseq_catalog::IdempotencyKey::hash_request(&(request, content)))
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for RequestKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        let IdempotencyKey(key) = IdempotencyKey::from_request_parts(parts, state).await?;
+        let target = parts.uri.path_and_query().map(ToString::to_string).unwrap_or_default();
+        Ok(Self(key.map(|key| [key, parts.method.to_string(), target])))
     }
 }

@@ -23,7 +23,7 @@ use super::access::DatasetAccess;
 use super::audit::AUDIT_TARGET;
 use super::datasets::convert_definition;
 use super::error::ApiResult;
-use super::events::{get_content_type, parse_events, parse_format};
+use super::events::{add_columns, get_content_type, parse_events, parse_format};
 use super::extract::{IdempotencyKey, JsonBody, Path, QueryString};
 use super::tables::convert_table;
 use super::{Api, ApiState};
@@ -32,6 +32,15 @@ use crate::security::Role;
 #[derive(Deserialize)]
 pub(super) struct LoadPath {
     load_id: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BeginParameters {
+    /// Only returns the load of events that has the idempotency key, and never opens one. The body must be empty.
+    #[serde(default)]
+    resume: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -87,7 +96,7 @@ pub(super) async fn list_loads(State(api): ApiState, access: DatasetAccess) -> A
 #[utoipa::path(
     post,
     path = "/v1/datasets/{dataset}/loads",
-    params(("Idempotency-Key" = Option<String>, Header)),
+    params(BeginParameters, ("Idempotency-Key" = Option<String>, Header)),
     request_body = LoadRequest,
     responses((status = OK, body = Load))
 )]
@@ -95,21 +104,28 @@ pub(super) async fn begin_load(
     State(api): ApiState,
     access: DatasetAccess,
     IdempotencyKey(key): IdempotencyKey,
+    QueryString(BeginParameters { resume }): QueryString<BeginParameters>,
     JsonBody(request): JsonBody<LoadRequest>,
 ) -> ApiResult<Json<Load>> {
     let name = access.authorize(if request.replace.is_some() { Role::Admin } else { Role::Write })?;
     let load = match request {
-        LoadRequest { table: Some(table), dataset: None, fingerprint: None, replace: None } => {
-            api.node.begin_table_load(name, convert_table(&table), key.as_deref()).await?
+        request if resume => {
+            let key = key.filter(|_| request == LoadRequest::default());
+            let key =
+                key.ok_or_else(|| Error::invalid_request("resume requires an Idempotency-Key and an empty body"))?;
+            api.node.resume_load(name, &key).await?
+        }
+        LoadRequest { table: Some(table), dataset: None, fingerprint, replace: None } => {
+            api.node.begin_table_load_of_input(name, convert_table(&table), key.as_deref(), fingerprint).await?
         }
         LoadRequest { table: Some(_), .. } => {
-            return Err(Error::invalid_request("table excludes the other fields").into());
+            return Err(Error::invalid_request("table excludes dataset and replace").into());
         }
         LoadRequest { table: None, dataset, fingerprint, replace } => {
             let replaced_range = replace.map(|range| parse_range(Some(&range.from), Some(&range.to))).transpose();
             let replaced_range = replaced_range.map_err(|error| error.with_context("replace"))?;
             if let Some(definition) = dataset {
-                api.node.put_provisional_dataset(convert_definition(name, definition)).await?;
+                add_columns(&api, convert_definition(name, definition), true).await?;
             }
             api.node.begin_load_of_input(name, key.as_deref(), fingerprint, replaced_range).await?
         }
@@ -190,7 +206,8 @@ pub(super) async fn commit_load(
         access.authorize(Role::Admin)?;
     }
     let complete_until = complete_until.as_deref().map_or(Ok(MAX_TIMESTAMP), parse_timestamp)?;
-    let receipt = api.node.commit_load_with(load_id, CommitOptions { complete_until, on_conflict }).await?;
+    let receipt =
+        api.node.commit_load_with(load_id, CommitOptions { complete_until, on_conflict, request_key: None }).await?;
     if let Some(Replacement { range, .. }) = replacement {
         let (caller, dataset, sequence) = (access.claims.name.as_str(), dataset.name.as_str(), receipt.sequence);
         tracing::info!(target: AUDIT_TARGET, caller, dataset, %sequence, "replaced the events {}", describe_range(&range));
@@ -212,29 +229,30 @@ pub(super) async fn abort_load(
     access: DatasetAccess,
     Path(LoadPath { load_id }): Path<LoadPath>,
 ) -> ApiResult<Json<Empty>> {
-    if find_load(&api, &access, load_id).await?.is_some() {
-        api.node.abort_load(load_id).await?;
+    match authorize_load(&api, &access, load_id).await {
+        Ok(_) => api.node.abort_load(load_id).await?,
+        // An earlier attempt may have dropped the dataset with its only load.
+        Err(error) if error.code == ErrorCode::NotFound => {}
+        Err(error) => return Err(error.into()),
     }
     Ok(Json(Empty {}))
 }
 
-pub(super) async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Arc<Dataset>> {
-    find_load(api, access, load_id).await?.ok_or_else(|| {
-        Error::new(ErrorCode::NotFound, format!("the dataset has no load {load_id}; it may have been aborted"))
-    })
-}
-
 /// Returns the dataset that the load writes to, if that is the one in the path or the storage of one of its tables. Load
 /// ids are cluster-wide, so without this check a token for one dataset could write to a load of another.
-async fn find_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Option<Arc<Dataset>>> {
-    let owner = api.node.get_dataset(access.authorize(Role::Write)?).await?;
+pub(super) async fn authorize_load(api: &Api, access: &DatasetAccess, load_id: u64) -> Result<Arc<Dataset>> {
+    let (name, catalog) = (access.authorize(Role::Write)?, api.node.catalog());
+    catalog.check_ready()?;
     let find_dataset = |state: &CatalogState| {
-        let load = state.loads.get(&LoadId(load_id)).filter(|load| state.get_owner_id(load.dataset_id) == owner.id)?;
-        state.get_dataset_by_id(load.dataset_id).ok().cloned()
+        let owner_id = state.get_dataset(name)?.id;
+        let load = state.loads.get(&LoadId(load_id)).filter(|load| state.get_owner_id(load.dataset_id) == owner_id);
+        load.and_then(|load| state.get_dataset_by_id(load.dataset_id).ok().cloned()).ok_or_else(|| {
+            Error::new(ErrorCode::NotFound, format!("the dataset has no load {load_id}; it may have been aborted"))
+        })
     };
-    let catalog = api.node.catalog();
     match find_dataset(&catalog.get_state()) {
-        None => Ok(find_dataset(&*catalog.read_linearizable().await?)),
-        dataset => Ok(dataset),
+        // The local state may lack the load, and still give the name to a dropped dataset.
+        Err(_) => find_dataset(&*catalog.read_linearizable().await?),
+        dataset => dataset,
     }
 }

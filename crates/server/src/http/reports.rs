@@ -16,7 +16,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use userseq_api::{Empty, ReportDefinition, ReportList};
-use userseq_catalog::{ChangeReport, DatasetId, Report, ReportLink};
+use userseq_catalog::{ChangeReport, DatasetId, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, Result, format_timestamp};
 use utoipa::IntoParams;
@@ -24,7 +24,7 @@ use utoipa::IntoParams;
 use super::access::DatasetAccess;
 use super::datasets::{describe_dataset, read_dataset};
 use super::error::ApiResult;
-use super::extract::{JsonBody, Path, QueryString};
+use super::extract::{JsonBody, Path, QueryString, RequestKey};
 use super::queries::{FormatParameter, answer_query, parse_result_format};
 use super::{Api, ApiState};
 use crate::security::Role;
@@ -74,18 +74,25 @@ async fn open_report(api: &Api, access: &DatasetAccess, name: &str) -> Result<(D
     Ok((dataset_id, report))
 }
 
-/// Replaces the version of a report that `report` was copied from, if `exists`.
-async fn store_report(
-    api: &Api,
-    dataset_id: DatasetId,
-    name: &str,
-    report: Report,
-    exists: bool,
-) -> Result<Arc<Report>> {
+/// Returns the change that replaces the version of a report that `report` was copied from, if `exists`.
+fn create_change(api: &Api, dataset_id: DatasetId, name: &str, report: Report, exists: bool) -> RequestedChange {
     let replaced_version = exists.then_some(report.version);
-    let report = Arc::new(Report { version: api.environment.generate_random(), ..report });
-    let command = ChangeReport { dataset_id, name: name.to_owned(), replaced_version, report: Some(report.clone()) };
-    Ok(api.node.catalog().propose(command).await.map(|()| report)?)
+    let report = Some(Arc::new(Report { version: api.environment.generate_random(), ..report }));
+    RequestedChange::ChangeReport(ChangeReport { dataset_id, name: name.to_owned(), replaced_version, report })
+}
+
+/// Sets or removes the link of the report `name`, unless an earlier copy of the request did. Returns the dataset's id.
+async fn store_link(
+    api: &Api,
+    access: &DatasetAccess,
+    key: &RequestKey,
+    name: &str,
+    link: Option<ReportLink>,
+) -> Result<DatasetId> {
+    let (dataset_id, report) = open_report(api, access, name).await?;
+    let report = report.map(|report| Report { link, ..Arc::unwrap_or_clone(report) });
+    let change = report.map(|report| create_change(api, dataset_id, name, report, true));
+    api.node.apply_once(key.bind(&()), change).await.map(|_| dataset_id)
 }
 
 /// Refuses what no report can have, whatever its dataset.
@@ -123,6 +130,7 @@ pub(super) async fn list_reports(State(api): ApiState, access: DatasetAccess) ->
 #[utoipa::path(
     put,
     path = "/v1/datasets/{dataset}/reports/{report}",
+    params(("Idempotency-Key" = Option<String>, Header)),
     request_body = ReportDefinition,
     responses((status = OK, body = userseq_api::Report))
 )]
@@ -130,8 +138,10 @@ pub(super) async fn put_report(
     State(api): ApiState,
     access: DatasetAccess,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
+    key: RequestKey,
     JsonBody(ReportDefinition { query, view, owner, is_unchecked }): JsonBody<ReportDefinition>,
 ) -> ApiResult<Json<userseq_api::Report>> {
+    let key = key.bind(&(query.get(), view.as_deref().map(RawValue::get), &owner));
     let (dataset_id, previous) = open_report(&api, &access, &name).await?;
     if owner.as_ref().is_some_and(|owner| *owner != access.claims.name) {
         access.authorize(Role::Admin)?;
@@ -153,20 +163,27 @@ pub(super) async fn put_report(
         link: previous.as_ref().and_then(|report| report.link.clone()),
         version: previous.as_ref().map_or(0, |report| report.version),
     };
-    let report = store_report(&api, dataset_id, &name, report, previous.is_some()).await?;
+    api.node.apply_once(key, Ok(create_change(&api, dataset_id, &name, report.clone(), previous.is_some()))).await?;
     Ok(Json(describe_report(&name, &report)))
 }
 
 /// Deletes a report, with its link.
-#[utoipa::path(delete, path = "/v1/datasets/{dataset}/reports/{report}", responses((status = OK, body = Empty)))]
+#[utoipa::path(
+    delete,
+    path = "/v1/datasets/{dataset}/reports/{report}",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = OK, body = Empty))
+)]
 pub(super) async fn delete_report(
     State(api): ApiState,
     access: DatasetAccess,
+    key: RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
     let (dataset_id, report) = open_report(&api, &access, &name).await?;
-    let command = ChangeReport { dataset_id, name, replaced_version: Some(report?.version), report: None };
-    api.node.catalog().propose(command).await.map_err(Error::from)?;
+    let command =
+        report.map(|report| ChangeReport { dataset_id, name, replaced_version: Some(report.version), report: None });
+    api.node.apply_once(key.bind(&()), command.map(RequestedChange::ChangeReport)).await?;
     Ok(Json(Empty {}))
 }
 
@@ -188,34 +205,48 @@ fn compute_digest(token: &str) -> [u8; 32] {
     digest(&SHA256, token.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
 }
 
-/// Creates the link of a report, which revokes its previous one.
-#[utoipa::path(post, path = "/v1/datasets/{dataset}/reports/{report}/link", responses((status = OK, body = userseq_api::ReportLink)))]
+/// Creates the link of a report, which revokes its previous one. No token is stored, so a repeated key is a `conflict`.
+#[utoipa::path(
+    post,
+    path = "/v1/datasets/{dataset}/reports/{report}/link",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = OK, body = userseq_api::ReportLink))
+)]
 pub(super) async fn create_link(
     State(api): ApiState,
     access: DatasetAccess,
+    key: RequestKey,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
 ) -> ApiResult<Json<userseq_api::ReportLink>> {
-    let (dataset_id, report) = open_report(&api, &access, &name).await?;
     let mut random_bytes = [0; TOKEN_BYTES];
     aws_lc_rs::rand::fill(&mut random_bytes)
         .map_err(|_| Error::new(ErrorCode::Internal, "cannot draw a random token"))?;
     let (token, expires_at) = (URL_SAFE_NO_PAD.encode(random_bytes), access.claims.expires_at);
     let link = ReportLink { token_digest: compute_digest(&token), creator: access.claims.name.clone(), expires_at };
-    store_report(&api, dataset_id, &name, Report { link: Some(link), ..Arc::unwrap_or_clone(report?) }, true).await?;
+    let dataset_id = store_link(&api, &access, &key, &name, Some(link.clone())).await?;
+    if api.node.catalog().get_state().get_report(dataset_id, &name)?.link != Some(link) {
+        let message = "another request, or an earlier copy of this one, has set the link; use a new Idempotency-Key";
+        return Err(Error::new(ErrorCode::Conflict, message).into());
+    }
     let path =
         format!("/v1/datasets/{dataset}/reports/{}/link?token={token}", utf8_percent_encode(&name, NON_ALPHANUMERIC));
     Ok(Json(userseq_api::ReportLink { path, expires_at: expires_at.map(format_timestamp) }))
 }
 
 /// Revokes the link of a report.
-#[utoipa::path(delete, path = "/v1/datasets/{dataset}/reports/{report}/link", responses((status = OK, body = Empty)))]
+#[utoipa::path(
+    delete,
+    path = "/v1/datasets/{dataset}/reports/{report}/link",
+    params(("Idempotency-Key" = Option<String>, Header)),
+    responses((status = OK, body = Empty))
+)]
 pub(super) async fn revoke_link(
     State(api): ApiState,
     access: DatasetAccess,
+    key: RequestKey,
     Path(ReportPath { report: name, .. }): Path<ReportPath>,
 ) -> ApiResult<Json<Empty>> {
-    let (dataset_id, report) = open_report(&api, &access, &name).await?;
-    store_report(&api, dataset_id, &name, Report { link: None, ..Arc::unwrap_or_clone(report?) }, true).await?;
+    store_link(&api, &access, &key, &name, None).await?;
     Ok(Json(Empty {}))
 }
 

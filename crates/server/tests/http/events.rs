@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use userseq_client::wire::MAX_EVENT_BODY_BYTES;
 use userseq_formats::limits::MAX_BODY_BYTES;
 use userseq_formats::{Format, WriteOptions, encode_batches, read_body};
+use userseq_model::PropertyType;
 
-use crate::harness::{DATASET, TestCluster, create_csv};
+use crate::harness::{DATASET, Reply, TestCluster, create_csv};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_format_gives_the_same_identities() {
@@ -90,4 +91,36 @@ async fn an_export_holds_exactly_its_snapshot() {
     let newest = cluster.send(Method::GET, "/v1/datasets/ads/export?format=ndjson", "").await;
     assert_eq!(newest.text.lines().count(), 150);
     assert!(cluster.client.export(DATASET, None).await.unwrap().snapshot > snapshot);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_batches_agree_on_the_name_and_the_type_of_a_new_column() {
+    let cluster = TestCluster::start_single_node().await;
+    for index in 0..10 {
+        let send_batch = async |name: String, value: Value| {
+            let event = json!({"user_id": 1, "timestamp": "2026-11-02T10:00:00Z", "event_type": "click", name: value});
+            let request =
+                cluster.build_request(0, Method::POST, &format!("/v1/datasets/{DATASET}/events?add_columns=true"));
+            Reply::receive(request.header("content-type", "application/x-ndjson").body(event.to_string()))
+                .await
+                .expect_json()
+        };
+        tokio::join!(
+            send_batch(format!("unit_price{index}"), json!(1)),
+            send_batch(format!("unit_price{index}"), json!(1.5)),
+            send_batch(format!("unitPrice{index}"), Value::Null),
+        );
+    }
+    let properties = cluster.client.get_dataset(DATASET).await.unwrap().to_schema().properties;
+    assert_eq!(properties.len(), 12, "{properties:?}");
+    assert!(properties[2..].iter().all(|property| property.property_type == PropertyType::Decimal), "{properties:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_load_adds_no_property_that_the_dataset_has_in_another_spelling() {
+    let cluster = TestCluster::start_single_node().await;
+    let body = json!({"dataset": {"properties": {"Campaign": "string", "Ad Group": "string"}}}).to_string();
+    cluster.send(Method::POST, &format!("/v1/datasets/{DATASET}/loads"), body).await.expect_json();
+    let properties = cluster.client.get_dataset(DATASET).await.unwrap().properties;
+    assert_eq!(Vec::from_iter(properties.keys()), ["campaign", "revenue", "Ad Group"]);
 }

@@ -1,7 +1,7 @@
 //! Bulk loads.
 
 use serde_json::json;
-use userseq_client::wire::{DatasetDefinition, FinishedPart, SLICE_CONTENT_TYPE, SliceAddress};
+use userseq_client::wire::{DatasetDefinition, FinishedPart, LoadRequest, SLICE_CONTENT_TYPE, SliceAddress};
 use userseq_model::{ConflictPolicy, ErrorCode};
 
 use crate::harness::{DATASET, TestCluster, create_csv};
@@ -67,4 +67,14 @@ async fn a_load_accepts_only_valid_slices_through_its_own_dataset() {
     assert_eq!(misrouted.unwrap_err().code(), Some(ErrorCode::NotFound));
     client.abort_load("other", load_id).await.unwrap();
     add_part(&cluster, load_id, 0, &[create_csv([1])]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abort_that_dropped_its_dataset_can_be_repeated() {
+    let cluster = TestCluster::start_single_node().await;
+    let request = LoadRequest { dataset: Some(DatasetDefinition::default()), ..LoadRequest::default() };
+    let load_id = cluster.client.begin_load_with("new", None, &request).await.unwrap().load_id;
+    cluster.client.abort_load("new", load_id).await.unwrap();
+    assert_eq!(cluster.client.get_dataset("new").await.unwrap_err().code(), Some(ErrorCode::NotFound));
+    cluster.client.abort_load("new", load_id).await.unwrap();
 }

@@ -8,9 +8,10 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use userseq_client::wire::{DatasetDefinition, Empty, Load, LoadRequest, ReadReport};
-use userseq_client::{Client, generate_idempotency_key};
+use userseq_client::{Client, ClientError, generate_idempotency_key};
 use userseq_formats::open_inputs;
 use userseq_loader::{Loader, get_fingerprint};
+use userseq_model::ErrorCode;
 
 use super::replacement::ReplacementArguments;
 use crate::connection::{ClientArguments, find_schema, wait_until_visible};
@@ -58,6 +59,10 @@ impl BeginArguments {
         }
         let key = self.idempotency_key.unwrap_or_else(generate_idempotency_key);
         let load = client.begin_load_with(&self.dataset, Some(&key), &request).await?;
+        ensure!(
+            request.replace.is_some() || load.replaced_snapshot.is_none(),
+            "load {key:?} replaces a time range; repeat its --replace-from and --replace-to, or use a new key"
+        );
         print_json(&json!({"load": key, "finished_parts": load.finished_parts, "committed": load.committed}))
     }
 }
@@ -73,8 +78,8 @@ pub struct LoadName {
 }
 
 impl LoadName {
-    async fn open_load<'a>(&'a self, client: &'a Client) -> Result<(Loader<'a>, Load)> {
-        let load = client.begin_load(&self.dataset, Some(&self.key)).await?;
+    async fn open_load<'a>(&'a self, client: &'a Client) -> Result<(Loader<'a>, Load), ClientError> {
+        let load = client.resume_load(&self.dataset, &self.key).await?;
         Ok((Loader { client, dataset: &self.dataset, load_id: load.load_id }, load))
     }
 }
@@ -100,13 +105,7 @@ impl AddArguments {
         let inputs = open_inputs(&self.source.files, &options)?;
         let (loader, load) = self.name.open_load(&client).await?;
         let fingerprint = fingerprint_inputs(&inputs, &self.input)?;
-        if let Some(index) = load.finished_parts.iter().position(|part| *part == self.part) {
-            ensure!(
-                fingerprint == get_fingerprint(load.finished_attempts[index]),
-                "part {} of load {:?} is finished with other files or options; use another --part",
-                self.part,
-                self.name.key
-            );
+        if self.is_part_finished(&load, fingerprint)? {
             return print_json(&json!({"part": self.part, "already_finished": true}));
         }
         ensure!(load.committed.is_none(), "load {:?} is already committed", self.name.key);
@@ -114,8 +113,23 @@ impl AddArguments {
         let part = self.source.read_part(inputs, &schema).await?;
         let ReadReport { outcome: totals, rounded_value_count } =
             part.upload(&loader, self.part, Some(fingerprint), || self.input.report_rejected_rows(&options)).await?;
+        // The first attempt to finish counts, and that of another process may have had other files.
+        let (_, load) = self.name.open_load(&client).await?;
+        ensure!(self.is_part_finished(&load, fingerprint)?, "load {:?} was discarded and begun again", self.name.key);
         let outcome = json!({"part": self.part, "already_finished": false, "event_count": totals.event_count});
         print_json(&ReadReport { outcome, rounded_value_count })
+    }
+
+    /// Fails if the part is finished with input that has another `fingerprint`.
+    fn is_part_finished(&self, load: &Load, fingerprint: u32) -> Result<bool> {
+        let Ok(index) = load.finished_parts.binary_search(&self.part) else { return Ok(false) };
+        ensure!(
+            fingerprint == get_fingerprint(load.finished_attempts[index]),
+            "part {} of load {:?} is finished with other files or options; use another --part",
+            self.part,
+            self.name.key
+        );
+        Ok(true)
     }
 }
 
@@ -134,9 +148,9 @@ pub struct CommitArguments {
 impl CommitArguments {
     pub async fn run(self, arguments: &ClientArguments) -> Result<()> {
         let client = arguments.create_writer()?;
-        let (loader, Load { finished_parts, committed, .. }) = self.name.open_load(&client).await?;
+        let (loader, Load { finished_parts, .. }) = self.name.open_load(&client).await?;
         ensure!(
-            committed.is_some() || finished_parts.len() == self.part_count,
+            finished_parts.len() == self.part_count,
             "expected {} parts in load {:?}, but the finished ones are {finished_parts:?}",
             self.part_count,
             self.name.key
@@ -149,7 +163,12 @@ impl CommitArguments {
 
 pub async fn abort_load(name: &LoadName, arguments: &ClientArguments) -> Result<()> {
     let client = arguments.create_writer()?;
-    let (loader, load) = name.open_load(&client).await?;
+    let (loader, load) = match name.open_load(&client).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+            return print_outcome(arguments.format, &Empty {}, "There is no such load to discard.");
+        }
+        outcome => outcome?,
+    };
     ensure!(load.committed.is_none(), "load {:?} is already committed", name.key);
     loader.abort().await?;
     print_outcome(arguments.format, &Empty {}, "Discarded the load.")

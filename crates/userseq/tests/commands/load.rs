@@ -191,7 +191,38 @@ fn parts_from_several_processes_commit_together_in_part_order() {
     assert_eq!(commit["event_count"], 6);
     assert_eq!(sum_revenue(&shell), 3.5);
     assert_eq!(shell.run_json(&commit_command), commit);
+    assert_contains(&shell.run_failing(&format!("load-commit ads --load {key} --parts 4")), &["expected 4 parts"]);
     assert_contains(&shell.run_failing(&format!("load-abort ads --load {key}")), &["already committed"]);
+}
+
+#[test]
+fn no_step_reopens_a_discarded_replacement_as_a_plain_load() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("a.csv", format_purchases(&[(1, "1")]));
+    shell.run("load ads a.csv");
+    shell.run("load-begin ads --idempotency-key fix --replace-from 2000-01-01 --replace-to 2100-01-01 --yes");
+    assert_contains(&shell.run_failing("load-begin ads --idempotency-key fix"), &["replaces a time range"]);
+    for _ in 0..2 {
+        shell.run("load-abort ads --load fix");
+    }
+    for command in ["load-add ads --load fix --part 0 a.csv", "load-commit ads --load fix --parts 0"] {
+        assert_contains(&shell.run_failing(command), &["has no load \"fix\""]);
+    }
+}
+
+#[test]
+fn of_two_concurrent_attempts_with_other_files_only_one_finishes_a_part() {
+    let shell = Shell::start_cluster(1);
+    for revenue in ["1", "2"] {
+        let purchases = Vec::from_iter((0..20_000).map(|user_id| (user_id, revenue)));
+        shell.write_file(&format!("{revenue}.csv"), format_purchases(&purchases));
+    }
+    shell.run("load-begin ads 1.csv --idempotency-key night");
+    let processes = [1, 2].map(|revenue| shell.spawn(&format!("load-add ads --load night --part 0 {revenue}.csv")));
+    let successes = processes.map(|process| process.wait_with_output().unwrap().status.success());
+    assert_ne!(successes[0], successes[1]);
+    shell.run("load-commit ads --load night --parts 1");
+    assert_eq!(sum_revenue(&shell), if successes[0] { 20_000 } else { 40_000 });
 }
 
 #[test]

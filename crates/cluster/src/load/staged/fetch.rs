@@ -18,6 +18,8 @@ use crate::multicast::Multicast;
 
 /// A response to [`ReadRows`] takes no further row set once it has this size.
 const RESPONSE_BYTES: usize = 16 << 20;
+/// The number of slices that are looked for before any has been found.
+const INITIAL_ADDRESS_COUNT: usize = 4096;
 
 /// Returns intact rows in `range` of some of the ascending `addresses`, and none only if the recipient has none.
 #[derive(Serialize, Deserialize)]
@@ -43,17 +45,49 @@ pub(crate) enum FetchError {
     Failed(#[from] Error),
 }
 
+/// Returns the first `max_count` slices of the finished parts of `load`, in ascending order.
+fn list_addresses(load: &Load, max_count: usize) -> Vec<SliceAddress> {
+    let list_part = |(&part, &LoadPart { attempt, slice_count, .. })| {
+        (0..slice_count).map(move |slice_index| SliceAddress { part, attempt, slice_index })
+    };
+    load.parts.iter().flat_map(list_part).take(max_count).collect()
+}
+
 impl StagedLoads {
+    /// Returns whether this node has the rows in `range` of all finished parts of `load`.
+    pub(super) fn has_parts(&self, load: &Load, range: HashRange) -> bool {
+        let files = self.list_files(load.id);
+        let stored_count: usize =
+            files.iter().flat_map(|file| &file.row_sets).map(|set| set.index.addresses.len()).sum();
+        let addresses = list_addresses(load, stored_count + 1);
+        addresses.is_empty() || self.select_rows(load.id, &addresses, range).missing_addresses.is_empty()
+    }
+
     /// Selects the slices of the finished parts of `load` for `range`. Those that this node lacks are copied from peers
     /// first, so afterwards it is a durable copy of the range.
     pub async fn fetch_load(self: &Arc<Self>, load: &Load, range: HashRange) -> Result<Selection, FetchError> {
-        let list_part = |(&part, &LoadPart { attempt, slice_count, .. })| {
-            (0..slice_count).map(move |slice_index| SliceAddress { part, attempt, slice_index })
-        };
-        let addresses: Vec<SliceAddress> = load.parts.iter().flat_map(list_part).collect();
+        // The client declares `slice_count`, so the list grows only as far as its slices exist.
+        let mut max_address_count = INITIAL_ADDRESS_COUNT;
+        loop {
+            let addresses = list_addresses(load, max_address_count);
+            let selection = self.fetch_slices(load.id, &addresses, range).await?;
+            if addresses.len() < max_address_count {
+                return Ok(selection);
+            }
+            max_address_count *= 2;
+        }
+    }
+
+    /// Selects the slices at the ascending `addresses` for `range`, after copying those that this node lacks.
+    async fn fetch_slices(
+        self: &Arc<Self>,
+        load_id: LoadId,
+        addresses: &[SliceAddress],
+        range: HashRange,
+    ) -> Result<Selection, FetchError> {
         let (mut peers, mut failure) = (self.list_peers(range).into_iter().peekable(), None);
         loop {
-            let selection = self.select_rows(load.id, &addresses, range);
+            let selection = self.select_rows(load_id, addresses, range);
             let Some(&address) = selection.missing_addresses.first() else { return Ok(selection) };
             let Some(&peer) = peers.peek() else {
                 let reason = format!("no reachable node has slice {} of part {}", address.slice_index, address.part);
@@ -61,9 +95,9 @@ impl StagedLoads {
                     failure.map_or(FetchError::Missing(address), |error: Error| error.with_context(reason).into())
                 );
             };
-            let request = ReadRows { load_id: load.id, addresses: selection.missing_addresses, range };
+            let request = ReadRows { load_id, addresses: selection.missing_addresses, range };
             match self.context.call(peer, &request, StageRows::get_timeout(&self.context, peer)).await {
-                Ok(row_sets) if !row_sets.is_empty() => self.write_file(load.id, row_sets).await?,
+                Ok(row_sets) if !row_sets.is_empty() => self.write_file(load_id, row_sets).await?,
                 outcome => {
                     failure = outcome.err().or(failure);
                     peers.next();

@@ -12,6 +12,7 @@ mod fetch;
 mod file;
 mod legacy;
 mod merging;
+mod repair;
 mod selection;
 
 use std::collections::BTreeMap;
@@ -103,6 +104,7 @@ impl StagedLoads {
         register_relay::<StageRows>(context);
         context.environment().spawn(loads.clone().write_groups(queued_writes));
         context.environment().spawn(loads.clone().maintain_files());
+        context.environment().spawn(loads.clone().repair_open_loads());
         Ok(loads)
     }
 
