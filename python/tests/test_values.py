@@ -104,3 +104,24 @@ def test_slices_carry_only_the_dictionary_entries_that_they_use(monkeypatch: pyt
     slices = [rows for _, rows in _frames.split_table(table)]
     assert sum(len(_frames.encode_table(rows)) for rows in slices) < 2 * table.nbytes
     assert [row for rows in slices for row in rows.to_pylist()] == table.to_pylist()
+
+
+@pytest.mark.parametrize("bound", [float("nan"), pd.NaT, np.datetime64("NaT", "us")])
+def test_a_missing_value_is_not_an_open_bound(client: Client, dataset: str, bound: Any) -> None:
+    client.load(dataset, CLICKS)
+    with pytest.raises(ValueError, match="'from' is"):
+        client.erase_events(dataset, start=bound, end=bound)
+    with pytest.raises(ValueError, match="'to' is"):
+        client.query(dataset, Count(to=bound))
+
+
+def test_a_datetime_is_not_compared_with_text_in_another_spelling() -> None:
+    times: Any = CLICKS["timestamp"]
+    for build_condition, value in [(Property("p").ge, times[0]), (Property("p").is_in, times.to_numpy())]:
+        with pytest.raises(TypeError, match="stored spelling"):
+            build_condition(value)
+
+
+def test_a_whole_variance_above_the_exact_floats_fits_a_frame(client: Client, dataset: str) -> None:
+    client.load(dataset, CLICKS[:2].assign(micros=[10_000_000, 200_000_000]))
+    assert client.query(dataset, Count(measures=["micros"])).to_pandas()["user_variance_of_micros"][0] == 1.805e16

@@ -32,10 +32,17 @@ def encode_json(value: object) -> str:
     if isinstance(value, UUID):
         return f'"{value}"'
     if isinstance(value, Mapping):
-        return "{" + ",".join(f"{json.dumps(str(key))}:{encode_json(item)}" for key, item in value.items()) + "}"
+        return "{" + ",".join(_encode_field(str(key), item) for key, item in value.items()) + "}"
     if isinstance(value, Iterable) and not isinstance(value, bytes):
         return "[" + ",".join(map(encode_json, list_items(value))) + "]"
     raise TypeError(f"cannot write {value!r} of type {type(value).__name__} as JSON")
+
+
+def _encode_field(name: str, value: object) -> str:
+    # A null field takes its default, such as no bound on a deletion.
+    if (text := encode_json(value)) == "null" and value is not None:
+        raise ValueError(f"{name!r} is {value!r}; pass a value, or None for its default")
+    return f"{json.dumps(name)}:{text}"
 
 
 def convert_to_builtin(value: Any) -> Any:

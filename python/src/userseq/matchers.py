@@ -2,11 +2,11 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import KW_ONLY, dataclass, field
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 from typing import TypeAlias
 
-from userseq._json import FLATTENED, list_items
+from userseq._json import FLATTENED, convert_to_builtin, list_items
 
 Scalar: TypeAlias = str | int | float | Decimal | bool
 # A `timedelta`, or text such as "90s", "12h" or "30d".
@@ -22,6 +22,14 @@ class Condition:
     property: str
     op: str
     value: Scalar | Sequence[Scalar] | None = None
+
+    def __post_init__(self) -> None:
+        for value in self.value if isinstance(self.value, list | tuple) else [self.value]:
+            if isinstance(convert_to_builtin(value), datetime):
+                raise TypeError(
+                    f"property {self.property!r} is compared as text, so {value!r} cannot be its value; pass the "
+                    'stored spelling, such as "2026-03-01" or "2026-03-01T10:00:00Z"'
+                )
 
 
 @dataclass(frozen=True)

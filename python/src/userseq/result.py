@@ -222,7 +222,7 @@ def _convert_value(value: Any, column_type: pa.DataType) -> Any:
         return date.fromisoformat(value)
     if pa.types.is_timestamp(column_type):
         return datetime.fromisoformat(value)
-    return float(value) if isinstance(value, Decimal) and column_type == pa.float64() else value
+    return float(value) if value is not None and column_type == pa.float64() else value
 
 
 def _build_group_column(values: list[Any]) -> pa.Array:
