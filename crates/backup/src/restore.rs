@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use userseq_client::Client;
 use userseq_client::wire::{
     CommitOptions, DatasetDefinition, ExportFilter, Load, LoadCommit, LoadRequest, OffsetsBySource, Report,
-    ReportDefinition,
+    ReportDefinition, TableList, TableSummary,
 };
 use userseq_formats::{Format, Input, ReadOptions};
 use userseq_loader::{LoadError, Loader, group_into_slices};
@@ -13,7 +13,7 @@ use userseq_model::{ConflictPolicy, ErrorCode, OffsetRange, OffsetUpdate, RESERV
 
 use crate::manifest::verify_sha256;
 use crate::snapshot::{count_events, read_parquet_metadata};
-use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, TablePlan};
+use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result};
 
 /// One slice of a part is sent while the next is decoded.
 const SLICE_CONCURRENCY: usize = 2;
@@ -30,12 +30,18 @@ pub async fn restore_backup(
     concurrency: usize,
     report_progress: ReportProgress<'_>,
 ) -> Result<LoadCommit> {
-    let schema = manifest.plan.dataset.to_schema();
-    let has_events = match count_events(client, dataset, &ExportFilter::default(), None).await {
-        Err(BackupError::Request(error)) if error.code() == Some(ErrorCode::NotFound) => false,
-        outcome => outcome?.0 > 0,
+    let schema = create_schema(manifest);
+    let (has_events, tables) = match client.list_tables(dataset, None).await {
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => (false, None),
+        outcome => {
+            let TableList { snapshot, tables } = outcome?;
+            (count_events(client, dataset, &ExportFilter::default(), Some(snapshot)).await?.0 > 0, Some(tables))
+        }
     };
     if !has_events {
+        if let Some(tables) = tables {
+            check_no_other_content(dataset, manifest, &tables, &client.list_reports(dataset).await?)?;
+        }
         let event_order = Some(schema.event_order.clone());
         client
             .put_dataset(dataset, &DatasetDefinition { event_order, ..DatasetDefinition::from_schema(&schema) })
@@ -55,13 +61,13 @@ pub async fn restore_backup(
                  wait until that is visible, or drop the dataset"
             )));
         }
-        None if has_events && load.finished_parts.is_empty() => {
+        None if has_events => {
             loader.abort().await?;
             return Err(BackupError::Refused(format!("dataset {dataset:?} has events; restore into a new dataset")));
         }
         None => {}
     }
-    for TablePlan { table, .. } in manifest.plan.tables.iter().filter(|plan| plan.table.warning.is_none()) {
+    for table in iter_restored_tables(manifest) {
         let request = LoadRequest { table: Some(table.to_definition()), ..LoadRequest::default() };
         let key = format!("restore-{}-{}", manifest.plan.pin_id, table.name);
         let load = client.begin_load_with(dataset, Some(&key), &request).await?;
@@ -78,6 +84,39 @@ pub async fn restore_backup(
     let options =
         CommitOptions { complete_until: manifest.plan.complete_until, on_conflict: ConflictPolicy::KeepFirst };
     Ok(client.commit_load(dataset, load.load_id, options).await?)
+}
+
+fn iter_restored_tables(manifest: &Manifest) -> impl Iterator<Item = &TableSummary> {
+    manifest.plan.tables.iter().map(|plan| &plan.table).filter(|table| table.warning.is_none())
+}
+
+/// Returns the schema of the backup without the properties that clash with its tables. Those were added after the table
+/// was dropped, so the snapshot has no value of them.
+fn create_schema(manifest: &Manifest) -> Schema {
+    let mut schema = manifest.plan.dataset.to_schema();
+    for table in iter_restored_tables(manifest) {
+        schema.properties.retain(|property| Table::strip_prefix(&table.name, &property.name).is_none());
+    }
+    schema
+}
+
+/// Fails if `dataset` has one of `tables` or `reports` that the restore would leave in place.
+fn check_no_other_content(
+    dataset: &str,
+    manifest: &Manifest,
+    tables: &[TableSummary],
+    reports: &[Report],
+) -> Result<()> {
+    let table_names = tables.iter().map(|table| &table.name);
+    let report_names = reports.iter().map(|report| &report.name);
+    let other_tables = table_names.filter(|name| iter_restored_tables(manifest).all(|table| table.name != **name));
+    let other_reports = report_names.filter(|name| manifest.plan.reports.iter().all(|report| report.name != **name));
+    other_tables.chain(other_reports).next().map_or(Ok(()), |name| {
+        Err(BackupError::Refused(format!(
+            "dataset {dataset:?} has the table or report {name:?}, which the backup lacks; drop the dataset, or \
+             restore into a new one"
+        )))
+    })
 }
 
 /// The report keeps its owner only if the client has the role `admin`.
@@ -101,7 +140,7 @@ async fn restore_parts(
     concurrency: usize,
     report_progress: ReportProgress<'_>,
 ) -> Result<()> {
-    let mut schema = manifest.plan.dataset.to_schema();
+    let mut schema = create_schema(manifest);
     table.inspect(|table| schema.properties = table.columns.clone());
     let files =
         Vec::from_iter(manifest.files.iter().filter(|file| file.table.as_ref() == table.map(|table| &table.name)));

@@ -97,3 +97,38 @@ fn a_table_that_has_lost_rows_is_not_restored_as_complete() {
     }
     assert_eq!(shell.run_json("table list copy")["tables"], json!([]));
 }
+
+#[test]
+fn a_failed_restore_does_not_let_the_next_one_mix_with_other_content() {
+    let shell = Shell::start_cluster(1);
+    let rows = String::from_iter((0..20).map(|index| format!("user{index},2026-11-02,click\n")));
+    shell.write_file("events.csv", format!("user_id,timestamp,event_type\n{rows}"));
+    shell.run("load source events.csv");
+    shell.run("backup source sunday");
+    shell.run(r#"audience save source clickers {"type":"users"}"#);
+    shell.run("backup source monday --file-events 10");
+    let paths = fs::read_dir(shell.get_path("monday")).unwrap().map(|entry| entry.unwrap().path());
+    let last_part = paths.max().unwrap();
+    fs::rename(&last_part, shell.get_path("moved")).unwrap();
+    shell.run_failing("restore ads monday --threads 1");
+    fs::rename(shell.get_path("moved"), last_part).unwrap();
+
+    assert_contains(&shell.run_failing("restore ads sunday"), &["clickers", "which the backup lacks"]);
+    shell.run("load ads events.csv");
+    assert_contains(&shell.run_failing("restore ads monday"), &["has events"]);
+}
+
+#[test]
+fn a_backup_restores_although_a_column_of_its_table_has_since_become_a_property() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-02,click\n");
+    shell.write_file("geo.csv", "user_id,city\nana,Oslo\n");
+    shell.run("load ads events.csv");
+    let snapshot = shell.run_json("table put ads geo geo.csv --key user_id")["sequence"].take();
+    shell.run("table drop ads geo --yes");
+    shell.run("dataset put ads geo.city=string");
+    shell.run(&format!("backup ads backup --snapshot {snapshot}"));
+    shell.run("restore copy backup");
+    let rows = shell.query_rows("copy", json!({"type": "count", "breakdown": ["geo.city"]}));
+    assert_eq!(rows, json!([{"group": ["Oslo"], "events": 1, "users": 1}]));
+}
