@@ -23,7 +23,7 @@ use crate::listener::accept_connections;
 use crate::memory::{read_machine_memory_bytes, start_column_cache};
 use crate::objects::ObjectReader;
 use crate::resumption::wait_until_restart_is_due;
-use crate::security::{ClusterSecret, NodeTls, SecurityError};
+use crate::security::{ClusterSecret, NodeTls, Revocations, SecurityError};
 use crate::volatile_disk::open_volatile_disk;
 
 /// Holds the connections of a burst of dashboard queries.
@@ -147,7 +147,9 @@ impl Server {
         let node_config = create_node_config(&config);
         let node = Node::start(node_config.clone(), rpc.clone(), disk.clone()).await?;
         let api = Api::new(environment.clone(), node.clone(), &node_config, secret, host, objects);
-        environment.spawn(accept_connections(environment.clone(), listener, acceptor, create_router(api, rpc)));
+        let revocations = Revocations::start(&environment, node.catalog().clone(), disk.clone()).await;
+        let router = create_router(api, rpc).layer(axum::Extension(revocations));
+        environment.spawn(accept_connections(environment.clone(), listener, acceptor, router));
         tracing::info!(listen = %listen_address, advertise = server.address, zone = config.zone, "the node started");
         Ok((server, node, disk))
     }

@@ -18,38 +18,85 @@ use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
 use userseq_catalog::TABLE_STORAGE_PREFIX;
-use userseq_model::{Error, ErrorCode, Result};
+use userseq_model::{Error, ErrorCode, Result, format_timestamp};
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
 use super::extract::Path;
 use super::reports::LINK_ROUTE;
 use crate::listener::{ConnectionInfo, Protection};
-use crate::security::{Claims, ClusterSecret, Role};
+use crate::security::{Claims, ClusterSecret, Revocations, Role};
 
-/// The endpoints that an operator needs while a node cannot reach the catalog.
-const RECOVERY_PATHS: [&str; 4] = ["/v1/cluster/init", "/v1/cluster/override-quorum", "/metrics", "/v1/openapi.json"];
+/// The endpoints that an operator needs while a node cannot reach the catalog, and that neither read nor remove events.
+const RECOVERY_PATHS: [&str; 3] = ["/v1/cluster/init", "/metrics", "/v1/openapi.json"];
+const STATUS_PATH: &str = "/v1/cluster";
+const OVERRIDE_PATH: &str = "/v1/cluster/override-quorum";
 
 /// The verified claims of a request.
 pub(super) type Caller = Extension<Arc<Claims>>;
 
-/// Returns the claims of a request to the API.
+/// Returns the claims of a request to the API. [`check_validity`] decides whether they still hold.
 pub(super) fn authenticate_client(api: &Api, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
     let Some(secret) = &api.secret else { return check_origin(api, request).map(|()| Claims::for_loopback()) };
     let route = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str);
     if route == Some(LINK_ROUTE) && request.method() == Method::GET && connection.protection != Protection::Plain {
         return Ok(Claims::for_report_link());
     }
-    let claims = verify_bearer(secret, request, connection, api.environment.get_wall_time())?;
-    // Until it is ready, the node may not know every revocation.
-    if !RECOVERY_PATHS.contains(&request.uri().path()) {
+    verify_bearer(secret, request, connection)
+}
+
+/// Fails if `claims` are expired or revoked, or if this node cannot know that they are not.
+pub(super) async fn check_validity(
+    api: &Api,
+    revocations: &Revocations,
+    claims: &Claims,
+    (method, path): (&Method, &str),
+    is_frequent: bool,
+) -> Result<()> {
+    if api.secret.is_none() {
+        return Ok(());
+    }
+    check_known_validity(api, revocations, claims)?;
+    let is_destructive =
+        method == Method::DELETE || (claims.role == Role::Admin && method != Method::GET && !is_frequent);
+    if path == OVERRIDE_PATH {
+        check_override(api, revocations, claims).await?;
+    } else if RECOVERY_PATHS.contains(&path) {
+        return Ok(());
+    } else if path == STATUS_PATH {
         api.node.catalog().check_ready()?;
+    } else if is_destructive {
+        revocations.confirm_current().await?;
+    } else {
+        revocations.confirm_recent().await?;
     }
-    if api.node.catalog().get_state().revoked_token_names.contains(&claims.name) {
-        let message = format!("token {:?} is revoked; its replacement needs another name", claims.name);
-        return Err(Error::new(ErrorCode::Unauthorized, message));
+    check_known_validity(api, revocations, claims)
+}
+
+fn check_known_validity(api: &Api, revocations: &Revocations, claims: &Claims) -> Result<()> {
+    let refuse = |reason: &str| Err(Error::new(ErrorCode::Unauthorized, format!("token {:?} {reason}", claims.name)));
+    let now = api.node.catalog().get_state().correct_wall_time(api.environment.get_wall_time());
+    if let Some(expires_at) = claims.expires_at.filter(|expires_at| *expires_at <= now) {
+        return refuse(&format!("expired at {}", format_timestamp(expires_at)));
     }
-    Ok(claims)
+    if *claims != Claims::for_report_link() && revocations.is_revoked(&claims.name) {
+        return refuse("is revoked; its replacement needs another name");
+    }
+    Ok(())
+}
+
+/// Without the catalog, only a token that was made for this run of the node proves that its bearer has the secret now.
+async fn check_override(api: &Api, revocations: &Revocations, claims: &Claims) -> Result<()> {
+    let name = format!("override-{}", api.node.catalog().boot_id());
+    if claims.name == name || revocations.confirm_current().await.is_ok() {
+        return Ok(());
+    }
+    let message = format!(
+        "this node cannot learn whether token {:?} is revoked; send it the request with the token of \
+         `userseq token create --secret-file FILE --role admin --expires-in 1h --name {name}`",
+        claims.name
+    );
+    Err(Error::new(ErrorCode::Forbidden, message))
 }
 
 /// The middleware of node RPC.
@@ -67,14 +114,14 @@ pub(super) async fn authenticate_node(
     Ok(next.run(request).await)
 }
 
-fn verify_bearer(secret: &ClusterSecret, request: &Request, connection: ConnectionInfo, now: i64) -> Result<Claims> {
+fn verify_bearer(secret: &ClusterSecret, request: &Request, connection: ConnectionInfo) -> Result<Claims> {
     let refuse = |message| Error::new(ErrorCode::Unauthorized, message);
     if connection.protection == Protection::Plain {
         return Err(refuse("this node requires https and a bearer token (USERSEQ_TOKEN)"));
     }
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     match credentials {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => secret.verify_token(token, now),
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => secret.verify_token(token),
         _ => Err(refuse("this node requires the header `Authorization: Bearer TOKEN`")),
     }
 }

@@ -12,11 +12,11 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
 use super::Api;
-use super::access::authenticate_client;
+use super::access::{authenticate_client, check_validity};
 use super::body::DrainedBody;
 use super::error::ApiError;
 use crate::listener::ConnectionInfo;
-use crate::security::Claims;
+use crate::security::{Claims, Revocations};
 
 /// The tracing target of the audit log.
 pub(super) const AUDIT_TARGET: &str = "userseq::audit";
@@ -39,9 +39,13 @@ impl RequestRecord<'_> {
     /// Refused credentials, exports and changes are logged. Live batches and slices would flood the log, and a query
     /// is logged with its text when it starts.
     fn is_audited(&self, route: &str) -> bool {
-        let is_frequent = route.ends_with("/events") || route.ends_with("/query") || route.contains("/slices/");
-        matches!(self.status, 401 | 403) || route.ends_with("/export") || (self.method != Method::GET && !is_frequent)
+        let is_change = self.method != Method::GET && !is_frequent(route);
+        matches!(self.status, 401 | 403) || route.ends_with("/export") || is_change
     }
+}
+
+fn is_frequent(route: &str) -> bool {
+    route.ends_with("/events") || route.ends_with("/query") || route.contains("/slices/")
 }
 
 impl Drop for RequestRecord<'_> {
@@ -62,6 +66,7 @@ impl Drop for RequestRecord<'_> {
 pub(super) async fn audit_request(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<ConnectionInfo>,
+    Extension(revocations): Extension<Arc<Revocations>>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -76,9 +81,18 @@ pub(super) async fn audit_request(
         claims: None,
         status: CLIENT_CLOSED_STATUS,
     };
-    let response = match authenticate_client(&api, &request, connection) {
+    let claims = authenticate_client(&api, &request, connection).map(Arc::new);
+    record.claims = claims.clone().ok();
+    let is_frequent = record.route.as_ref().is_some_and(|route| is_frequent(route.as_str()));
+    let validate_claims = async {
+        let claims = claims?;
+        check_validity(&api, &revocations, &claims, (&record.method, record.uri.path()), is_frequent)
+            .await
+            .map(|()| claims)
+    };
+    let response = match validate_claims.await {
         Ok(claims) => {
-            request.extensions_mut().insert(Arc::clone(record.claims.insert(Arc::new(claims))));
+            request.extensions_mut().insert(claims);
             next.run(request).await
         }
         Err(error) => ApiError::from(error).into_response(),

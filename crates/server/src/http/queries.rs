@@ -107,6 +107,13 @@ pub(super) fn parse_result_format(name: Option<&str>) -> Result<Option<Format>> 
     name.filter(|name| !name.eq_ignore_ascii_case("json")).map(|name| parse_file_format(Some(name))).transpose()
 }
 
+/// Writes the text of a query to the audit log. `id` is that by which it can be cancelled.
+pub(super) fn audit_query(caller: &str, dataset: &str, id: Option<&str>, query_json: &str) {
+    let query = redact_user_id(query_json);
+    let query = &query[..query.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
+    tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);
+}
+
 /// Runs a query for `caller`, and returns its result as a file of `format`, or else as JSON.
 pub(super) async fn answer_query(
     api: &Api,
@@ -124,9 +131,7 @@ pub(super) async fn answer_query(
         cancellation: CancellationToken::new(),
     });
     let QueryEntry { id, dataset, caller, query_json, start, cancellation } = &*registration.entry;
-    let query = redact_user_id(query_json);
-    let query = &query[..query.floor_char_boundary(MAX_LOGGED_QUERY_BYTES)];
-    tracing::info!(target: AUDIT_TARGET, caller, dataset, id, query);
+    audit_query(caller, dataset, Some(id), query_json);
 
     let outcome = cancellation.run_until_cancelled(api.node.query(dataset, query_json)).await;
     let response = outcome.ok_or_else(|| Error::new(ErrorCode::Cancelled, format!("query {id} was cancelled")))??;

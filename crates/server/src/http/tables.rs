@@ -22,6 +22,7 @@ use super::events::get_content_type;
 use super::export::start_export;
 use super::extract::{Path, QueryString};
 use super::loads::convert_receipt;
+use super::queries::audit_query;
 use super::{Api, ApiState};
 use crate::security::Role;
 
@@ -140,6 +141,7 @@ pub(super) async fn save_audience(
     if Table::find(&tables, &table).is_ok_and(|table| table.key != USER_KEY || !table.columns.is_empty()) {
         return Err(Error::invalid_request(format!("{table:?} is a table, not an audience; drop it first")).into());
     }
+    audit_query(&access.claims.name, dataset, None, &query_json);
     Ok(Json(convert_receipt(api.node.save_audience(dataset, &table, &query_json).await?).into()))
 }
 

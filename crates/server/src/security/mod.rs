@@ -1,6 +1,7 @@
 //! Authentication and encryption, all derived from one cluster secret. `docs/security.md` describes the model.
 
 mod claims;
+mod revocations;
 mod secret;
 mod tls;
 
@@ -8,6 +9,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use claims::{Claims, Role};
+pub(crate) use revocations::Revocations;
 pub use secret::ClusterSecret;
 pub(crate) use tls::NodeTls;
 pub use userseq_catalog::validate_token_name;

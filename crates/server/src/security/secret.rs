@@ -13,7 +13,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
 use userseq_api::Token;
-use userseq_model::{Error, ErrorCode, Timestamp, format_timestamp};
+use userseq_model::{Error, ErrorCode};
 
 use super::{Claims, SecurityError};
 
@@ -65,20 +65,14 @@ impl ClusterSecret {
         self.authority.pem()
     }
 
-    /// Returns the claims of the token `text`, if this secret signed it and it is valid at `now`.
-    pub(crate) fn verify_token(&self, text: &str, now: Timestamp) -> userseq_model::Result<Claims> {
+    /// Returns the claims of the token `text`, if this secret signed it. It may be expired or revoked.
+    pub(crate) fn verify_token(&self, text: &str) -> userseq_model::Result<Claims> {
         let refuse = |message: String| Error::new(ErrorCode::Unauthorized, message);
         let token = Token::parse(text).map_err(|error| refuse(error.to_string()))?;
         hmac::verify(&self.token_key, &token.claims, &token.signature)
             .map_err(|_| refuse("the token was not issued with this cluster's secret".to_owned()))?;
-        let claims: Claims = serde_json::from_slice(&token.claims)
-            .map_err(|error| refuse(format!("this release does not support the token's claims: {error}")))?;
-        match claims.expires_at {
-            Some(expires_at) if expires_at <= now => {
-                Err(refuse(format!("token {:?} expired at {}", claims.name, format_timestamp(expires_at))))
-            }
-            _ => Ok(claims),
-        }
+        serde_json::from_slice(&token.claims)
+            .map_err(|error| refuse(format!("this release does not support the token's claims: {error}")))
     }
 }
 

@@ -36,6 +36,8 @@ impl NodeTls {
         let mut parameters = CertificateParams::new(names.map(String::from))?;
         parameters.distinguished_name.push(DnType::CommonName, "userseq node");
         parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        // The default, 1975, would cut off a node whose clock was reset.
+        parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
         parameters.use_authority_key_identifier_extension = true;
         let certificate = parameters.signed_by(&key_pair, &secret.authority)?;
 

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use userseq_testkit::cluster::wait_until;
 
-use crate::shell::{Shell, assert_contains, format_purchases};
+use crate::shell::{Background, Shell, assert_contains, format_purchases};
 
 fn create_token(shell: &Shell, name: &str, role: &str) -> String {
     shell.run(&format!("token create --secret-file cluster.secret --name {name} --role {role}")).trim().to_owned()
@@ -30,6 +30,7 @@ fn a_revoked_token_is_refused_by_every_node_and_after_a_restart() {
     assert_contains(&shell.run_failing("token revoke operator"), &["requires admin"]);
 
     use_token(&mut shell, &admin_token);
+    shell.run(r#"audience save ads nobody {"type":"users","events":{"event":"audited_type"}}"#);
     shell.run("token revoke leaked");
     assert_eq!(shell.run("token list-revoked"), "leaked\n");
     use_token(&mut shell, &leaked_token);
@@ -52,6 +53,8 @@ fn a_revoked_token_is_refused_by_every_node_and_after_a_restart() {
     for parts in [
         ["\"leaked\"", "/commit"],
         ["\"operator\"", "revoked a token"],
+        ["\"leaked\"", "status=401"],
+        ["\"operator\"", "audited_type"],
         ["\"other\"", "count"],
         ["\"other\"", "timeline"],
     ] {
@@ -60,4 +63,38 @@ fn a_revoked_token_is_refused_by_every_node_and_after_a_restart() {
     for secret in [read_file("cluster.secret").trim(), &admin_token, &leaked_token, "private-id"] {
         assert!(!output.contains(secret));
     }
+}
+
+#[test]
+fn a_node_without_the_catalog_accepts_no_token_that_may_be_revoked() {
+    let mut shell = Shell::create_offline();
+    shell.run("secret create cluster.secret");
+    let [admin_token, leaked_token] = ["operator", "leaked"].map(|name| create_token(&shell, name, "admin"));
+    use_token(&mut shell, &admin_token);
+    let mut nodes = shell.start_nodes(3, "--secret-file cluster.secret");
+    let address = shell.url.as_ref().unwrap().split(',').next().unwrap().to_owned();
+    shell.url = Some(address.clone());
+    shell.run("dataset put ads");
+    shell.run("token revoke leaked");
+    wait_until("the node has stored the revocation", || Ok(shell.get_path("node-0/revocations").exists())).unwrap();
+
+    nodes.truncate(1);
+    wait_until("the node refuses queries", || {
+        let output = shell.run_to_exit(r#"query ads {"type":"count"} --retry-timeout 1s"#);
+        Ok(String::from_utf8_lossy(&output.stderr).contains("cannot learn whether the credentials are revoked"))
+    })
+    .unwrap();
+
+    drop(nodes);
+    let node_options = format!("--zone zone-0 --listen {address} --threads 2 --secret-file cluster.secret");
+    let _node = Background::discard_log(shell.spawn(&format!("node --data-dir node-0 {node_options}")));
+    let command = "cluster override-quorum --accept-data-loss --retry-timeout 120s";
+    use_token(&mut shell, &leaked_token);
+    assert_contains(&shell.run_failing(command), &["\"leaked\" is revoked"]);
+    use_token(&mut shell, &admin_token);
+    let message = shell.run_failing(command);
+    let (name, _) = message.split_once("--name ").unwrap().1.split_once('`').unwrap();
+    let override_token = create_token(&shell, name, "admin");
+    use_token(&mut shell, &override_token);
+    shell.run(command);
 }
