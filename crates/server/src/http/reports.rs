@@ -5,18 +5,18 @@
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
-use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::Response;
+use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use userseq_api::{Empty, ReportDefinition, ReportList};
-use userseq_catalog::{ChangeReport, DatasetId, Report, ReportLink, RequestedChange};
+use userseq_catalog::{CatalogState, ChangeReport, DatasetId, Report, ReportLink, RequestedChange};
 use userseq_model::query::QueryType;
 use userseq_model::{Error, ErrorCode, Result, format_timestamp};
 use utoipa::IntoParams;
@@ -27,7 +27,7 @@ use super::error::ApiResult;
 use super::extract::{JsonBody, Path, QueryString, RequestKey};
 use super::queries::{FormatParameter, answer_query, parse_result_format};
 use super::{Api, ApiState};
-use crate::security::Role;
+use crate::security::{Revocations, Role};
 
 /// `GET` on this route needs no bearer token.
 pub(super) const LINK_ROUTE: &str = "/v1/datasets/{dataset}/reports/{report}/link";
@@ -254,23 +254,37 @@ pub(super) async fn revoke_link(
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/reports/{report}/link", params(LinkParameters), responses((status = OK)))]
 pub(super) async fn follow_link(
     State(api): ApiState,
+    Extension(revocations): Extension<Arc<Revocations>>,
     Path(ReportPath { dataset, report: name }): Path<ReportPath>,
     QueryString(LinkParameters { token, format }): QueryString<LinkParameters>,
 ) -> ApiResult<Response> {
     api.node.catalog().check_ready()?;
-    let (state, now) = (api.node.catalog().get_state(), api.environment.get_wall_time());
-    let is_valid = |link: &ReportLink| {
-        link.token_digest == compute_digest(&token)
-            && link.expires_at.is_none_or(|expires_at| now < expires_at)
-            && !state.revoked_token_names.contains(&link.creator)
+    let find_query = |state: &CatalogState| {
+        let now = state.correct_wall_time(api.environment.get_wall_time());
+        let is_valid = |link: &ReportLink| {
+            link.token_digest == compute_digest(&token)
+                && link.expires_at.is_none_or(|expires_at| now < expires_at)
+                && !revocations.is_revoked(&link.creator)
+        };
+        let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok()?;
+        report.link.as_ref().is_some_and(is_valid).then(|| report.query_json.clone())
+    };
+    let query_json = match find_query(&api.node.catalog().get_state()) {
+        // Another node may have just created the link.
+        None => find_query(&*api.node.catalog().read_linearizable().await?),
+        query_json => query_json,
     };
     // The error does not tell whether the dataset or the report exists.
-    let report = state.get_dataset(&dataset).and_then(|dataset| state.get_report(dataset.id, &name)).ok();
-    let report = report.filter(|report| report.link.as_ref().is_some_and(is_valid));
-    let report = report.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
+    let query_json =
+        query_json.ok_or_else(|| Error::new(ErrorCode::Unauthorized, "the link is wrong, revoked or expired"))?;
     let format = parse_result_format(format.as_deref().or(Some("csv")))?;
-    let mut response =
-        answer_query(&api, &dataset, &format!("link of report {name}"), report.query_json.clone(), format).await?;
+    // The message of a failed query can name the properties, tables and nodes of the dataset.
+    let hide_cause = |error: Error| Error {
+        message: "the report failed; running it with a token shows the cause".to_owned(),
+        ..error
+    };
+    let caller = format!("link of report {name}");
+    let mut response = answer_query(&api, &dataset, &caller, query_json, format).await.map_err(hide_cause)?;
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     Ok(response)
 }
