@@ -1,6 +1,6 @@
 //! The JSON files of a backup, and the names of its parts.
 //!
-//! A JSON file is `{"version": 1, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
+//! A JSON file is `{"version": 2, "sha256": ..., "content": ...}`. The checksum covers the text of `content`.
 
 use aws_lc_rs::digest::{SHA256, digest};
 use serde::de::DeserializeOwned;
@@ -13,7 +13,8 @@ use crate::{BackupError, Location, Result, SnapshotPlan};
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 /// Written first, and removed if possible once the manifest exists.
 pub(crate) const PLAN_NAME: &str = "in-progress.json";
-const VERSION: u32 = 1;
+/// Version 1 is a subset. Its readers would drop the occurrence numbers, and restore a table that has lost rows.
+const VERSION: u32 = 2;
 
 /// A complete backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,9 +99,9 @@ pub(crate) async fn read_document<T: DeserializeOwned>(location: &Location, name
     let describe = |error| BackupError::corrupt(name, error);
     let Document { version, sha256, content } =
         serde_json::from_slice(&location.read_file(name).await?).map_err(describe)?;
-    if version != VERSION {
+    if !(1..=VERSION).contains(&version) {
         return Err(BackupError::Refused(format!(
-            "{name} has version {version}; this release reads version {VERSION}"
+            "{name} has version {version}; this release reads versions 1 to {VERSION}"
         )));
     }
     verify_sha256(name, content.get().as_bytes(), &sha256)?;

@@ -211,7 +211,11 @@ async fn restore_part(
         Ok(Input::from_bytes(&name, content, Some(Format::Parquet), &options)?.read_batches(&schema)?)
     };
     let batches = tokio::task::spawn_blocking(open_batches).await.map_err(LoadError::from)??;
-    let groups = group_into_slices(batches.map(|batch| batch.map_err(BackupError::from)));
+    let groups = group_into_slices(batches.map(|batch| -> Result<_> {
+        let mut batch = batch?;
+        batch.event_ids.keep_occurrences();
+        Ok(batch)
+    }));
     let totals =
         loader.stage_part(file.part, userseq_loader::draw_attempt(None), groups, SLICE_CONCURRENCY, |_| {}).await?;
     if totals.event_count != file.event_count {

@@ -150,6 +150,21 @@ impl IdColumn {
     pub const TEXT_TAG: u64 = 0b10 << 62;
     /// Marks a word that holds an occurrence number.
     pub const DERIVED_TAG: u64 = 0b11 << 62;
+    /// Marks an occurrence number that a bulk load keeps. It numbers the other identical rows itself, from 0.
+    const KEPT_OCCURRENCE_FLAG: u64 = 1 << 31;
+
+    /// Makes a bulk load keep the occurrence numbers of these rows.
+    pub fn keep_occurrences(&mut self) {
+        let derived_words = self.words.iter_mut().filter(|word| **word >= Self::DERIVED_TAG);
+        derived_words.for_each(|word| *word |= Self::KEPT_OCCURRENCE_FLAG);
+    }
+
+    /// Returns `word` with the least occurrence number that a bulk load may give its row.
+    #[inline]
+    pub fn reset_occurrence(word: u64) -> u64 {
+        const KEPT_TAG: u64 = IdColumn::DERIVED_TAG | IdColumn::KEPT_OCCURRENCE_FLAG;
+        if word & KEPT_TAG == KEPT_TAG { word ^ Self::KEPT_OCCURRENCE_FLAG } else { word.min(Self::DERIVED_TAG) }
+    }
 
     /// Returns the number of rows.
     pub fn len(&self) -> usize {

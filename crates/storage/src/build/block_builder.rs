@@ -19,7 +19,8 @@ use crate::run::{BlockDescriptor, BlockInfo, SectionDescriptor};
 pub(crate) enum DuplicatePolicy {
     /// The first row is kept.
     KeepFirst,
-    /// Identical rows with derived ids are numbered from 0 and all kept. Otherwise the first row is kept.
+    /// Identical rows with derived ids are all kept, and numbered from 0 unless they [keep their
+    /// numbers](IdColumn::keep_occurrences). Otherwise the first row is kept.
     RenumberDerived,
 }
 
@@ -118,7 +119,7 @@ fn resolve_ties(
         if end - start > 1 {
             keys[start..end].sort_unstable_by(|left, right| {
                 let get_position = |row| (table.get_origin(row), row);
-                compare_rows(table, left.1, right.1, policy)
+                compare_rows(table, left.1, right.1, DuplicatePolicy::KeepFirst)
                     .then_with(|| get_position(left.1).cmp(&get_position(right.1)))
             });
         }
@@ -129,7 +130,8 @@ fn resolve_ties(
             if compare_rows(table, previous_row, row, policy).is_eq() {
                 match (policy, table.get_event_id(previous_row)) {
                     (DuplicatePolicy::RenumberDerived, StoredId::Plain(Id::Derived(occurrence))) => {
-                        table.event_ids[row as usize] = IdColumn::DERIVED_TAG | u64::from(occurrence + 1);
+                        let word = &mut table.event_ids[row as usize];
+                        *word = (*word).max(IdColumn::DERIVED_TAG | u64::from(occurrence + 1));
                     }
                     (DuplicatePolicy::RenumberDerived, _) => {
                         record_drop(table, previous_row, row);
@@ -173,7 +175,7 @@ pub(super) struct BlockBuilder {
 
 impl BlockBuilder {
     /// Adds `rows`, which belong to `user` and must not be empty. Under
-    /// [`DuplicatePolicy::RenumberDerived`], derived ids must have occurrence 0.
+    /// [`DuplicatePolicy::RenumberDerived`], derived ids must have passed [`IdColumn::reset_occurrence`].
     pub fn add_user(&mut self, table: &mut Table, user: User, rows: &[u32], policy: DuplicatePolicy) {
         self.sections.resize_with(table.event_types.entries().len(), SectionBuilder::default);
         let (type_codes, timestamps) = (&table.type_codes[..], &table.timestamps[..]);

@@ -94,7 +94,7 @@ impl RunWriter<'_> {
     /// Writes all rows of `table`, which must follow those of earlier calls, in blocks of at most `block_rows`.
     pub fn write_table(&mut self, table: &mut Table, block_rows: usize) -> Result<()> {
         if self.duplicate_policy == DuplicatePolicy::RenumberDerived {
-            table.event_ids.iter_mut().for_each(|word| *word = IdColumn::DERIVED_TAG.min(*word));
+            table.event_ids.iter_mut().for_each(|word| *word = IdColumn::reset_occurrence(*word));
         }
         let groups = table.take_user_groups();
         for (&user, offsets) in groups.users.iter().zip(groups.offsets.windows(2)) {
