@@ -11,6 +11,7 @@ pub struct ExportFilter {
     to: Option<String>,
     events: Option<String>,
     columns: Option<String>,
+    occurrences: Option<bool>,
 }
 
 impl ExportFilter {
@@ -18,7 +19,12 @@ impl ExportFilter {
     pub fn new(selection: Option<&EventSelection>, columns: Option<&[String]>) -> Self {
         let [from, to] = selection.map(|selection| format_bounds(selection.range())).unwrap_or_default();
         let events = selection.map(|selection| selection.matcher_json().to_owned());
-        Self { from, to, events, columns: columns.map(|columns| columns.join(",")) }
+        Self { from, to, events, columns: columns.map(|columns| columns.join(",")), occurrences: None }
+    }
+
+    /// Selects everything, with the column `_occurrence`.
+    pub fn with_occurrences() -> Self {
+        Self { occurrences: Some(true), ..Self::default() }
     }
 
     /// Returns the query that counts the selected events of `snapshot`, or else of the newest one.

@@ -2,7 +2,7 @@
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use userseq_model::{Property, PropertyType, Table, TableVersion};
+use userseq_model::{Property, PropertyType, Table, TableVersion, USER_KEY};
 use utoipa::ToSchema;
 
 /// A table without its rows. An audience is a table whose key is `user_id`, and which needs no columns.
@@ -35,6 +35,15 @@ impl TableDefinition {
             columns: columns.collect(),
             version: TableVersion::default(),
         }
+    }
+
+    /// Fails unless saving an audience of this name would replace only an audience.
+    pub fn check_audience(&self) -> userseq_model::Result<()> {
+        if self.key != USER_KEY || !self.columns.is_empty() {
+            let message = format!("{:?} is a table, not an audience; drop it first", self.name);
+            return Err(userseq_model::Error::invalid_request(message));
+        }
+        Ok(())
     }
 }
 

@@ -43,9 +43,12 @@ impl Location {
         Ok(Self { name: name.trim_end_matches('/').to_owned(), store, is_local: !name.contains("://") })
     }
 
+    /// Returns the names of the files and the directories.
     pub(crate) async fn list_files(&self) -> Result<Vec<String>> {
-        let objects = self.store.list_with_delimiter(None).await?.objects;
-        let names = objects.iter().filter_map(|object| object.location.filename());
+        let listing = self.store.list_with_delimiter(None).await?;
+        let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
+        // The root of a new ext4 file system has this directory.
+        let names = paths.filter_map(Path::filename).filter(|name| *name != "lost+found");
         Ok(names.filter(|name| !name.starts_with(STAGING_PREFIX)).map(str::to_owned).collect())
     }
 

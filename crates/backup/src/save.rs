@@ -14,6 +14,8 @@ use crate::snapshot::{Downloader, PlanScope};
 use crate::{BackupError, Location, Manifest, PartFile, ReportProgress, Result, SnapshotOptions, SnapshotPlan};
 
 const EXPORT_PIN_DURATION: Duration = Duration::from_secs(120);
+/// The hexadecimal digits of a filter's checksum in the name of a file.
+const FILTER_DIGIT_COUNT: usize = 12;
 /// The time within which an interrupted backup can be resumed.
 const BACKUP_PIN_DURATION: Duration = Duration::from_secs(3600);
 
@@ -30,10 +32,17 @@ pub async fn export_snapshot(
     // Credentials that only write cannot list the location.
     let names = location.list_files().await.unwrap_or_default();
     let (pin_duration, concurrency) = (EXPORT_PIN_DURATION, options.concurrency);
+    let filter_suffix = if filter == ExportFilter::default() {
+        String::new()
+    } else {
+        let sha256 = compute_sha256(&serde_json::to_vec(&filter).expect("a filter has only strings"));
+        format!("-filter-{}", &sha256[..FILTER_DIGIT_COUNT])
+    };
     let plan = SnapshotPlan::create(client, dataset, PlanScope::Export(filter), options, pin_duration).await?;
     let SnapshotPlan { snapshot, part_count, .. } = plan;
     let downloader = Downloader { client, plan: &plan, table: None, pin_duration, concurrency, report_progress };
-    if let Some(name) = find_unfinished_export(&names, dataset, (snapshot, part_count)) {
+    let stem = format!("{dataset}-snapshot-{snapshot}{filter_suffix}");
+    if let Some(name) = find_unfinished_export(&names, dataset, (&stem, part_count)) {
         downloader.release_pin().await;
         return Err(BackupError::Refused(format!(
             "it holds only some parts of another export, such as {name:?}, whose events would be in two files; \
@@ -42,7 +51,7 @@ pub async fn export_snapshot(
     }
     let save_part = async |part, event_count, content: Bytes| {
         let suffix = if part_count == 1 { String::new() } else { format!("-part-{part:06}-of-{part_count:06}") };
-        let (name, byte_count) = (format!("{dataset}-snapshot-{snapshot}{suffix}.parquet"), content.len() as u64);
+        let (name, byte_count) = (format!("{stem}{suffix}.parquet"), content.len() as u64);
         location.write_file(&name, content).await.map(|()| (event_count, (name, byte_count)))
     };
     let parts = downloader.download_parts((0..part_count).collect(), save_part).await?;
@@ -51,13 +60,13 @@ pub async fn export_snapshot(
     Ok((plan, parts.into_iter().map(|(_, file)| file).collect()))
 }
 
-/// Returns one of `names` that belongs to an export of `dataset` that lacks parts, and that the export of the snapshot
+/// Returns one of `names` that belongs to an export of `dataset` that lacks parts, and that the export with the stem
 /// and the part count `next_export` does not overwrite.
-fn find_unfinished_export<'a>(names: &'a [String], dataset: &str, next_export: (u64, u32)) -> Option<&'a str> {
-    let parse_name = |name: &str| {
-        let stem = name.strip_prefix(dataset)?.strip_prefix("-snapshot-")?.strip_suffix(".parquet")?;
-        let [snapshot, "part", _, "of", part_count] = stem.split('-').collect::<Vec<_>>()[..] else { return None };
-        Some((snapshot.parse::<u64>().ok()?, part_count.parse::<u32>().ok()?))
+fn find_unfinished_export<'a>(names: &'a [String], dataset: &str, next_export: (&'a str, u32)) -> Option<&'a str> {
+    let parse_name = |name: &'a str| {
+        let (stem, suffix) = name.strip_suffix(".parquet")?.rsplit_once("-part-")?;
+        let part_count = suffix.split_once("-of-")?.1.parse::<u32>().ok()?;
+        stem.strip_prefix(dataset)?.starts_with("-snapshot-").then_some((stem, part_count))
     };
     let mut exports: BTreeMap<_, Vec<&str>> = BTreeMap::new();
     for (export, name) in names.iter().filter_map(|name| Some((parse_name(name)?, name))) {

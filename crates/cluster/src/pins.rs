@@ -79,8 +79,8 @@ impl Drop for PinGuard {
 }
 
 impl Node {
-    /// Keeps the snapshot `sequence`, or the newest, readable by [`Self::export_range`] for `duration`, and returns
-    /// its sequence. The caller chooses a random `pin_id`.
+    /// Keeps the snapshot `sequence`, or one with every acknowledged commit, readable by [`Self::export_range`] for
+    /// `duration`, and returns its sequence. The caller chooses a random `pin_id`.
     pub async fn create_pin(
         &self,
         dataset_name: &str,
@@ -89,7 +89,9 @@ impl Node {
         duration: Duration,
     ) -> Result<Sequence> {
         let create = || async move {
-            let (dataset, sequence) = self.find_exported_snapshot(dataset_name, sequence).await?;
+            // This needs the catalog, so a node that is cut off neither pins its old snapshot nor pins only itself.
+            let (_, sequence) = self.list_retained_tables(dataset_name, sequence).await?;
+            let (dataset, sequence) = self.find_exported_snapshot(dataset_name, Some(sequence)).await?;
             self.send_pin(PinSnapshot { dataset_id: dataset.id, pin_id, sequence: Some(sequence), duration }).await
         };
         self.context.retry_if_recreated(dataset_name, create).await

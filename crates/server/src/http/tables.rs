@@ -11,7 +11,7 @@ use serde::Deserialize;
 use userseq_api::{DeletionCommit, TableCommit, TableDefinition, TableList, TableSummary};
 use userseq_catalog::{DatasetId, format_storage_name};
 use userseq_formats::{Format, RowWriter, read_table_body};
-use userseq_model::{Error, Property, PropertyType, Query, Result, Sequence, Table, USER_KEY};
+use userseq_model::{Error, Property, PropertyType, Query, Result, Sequence, Table};
 use utoipa::IntoParams;
 
 use super::access::DatasetAccess;
@@ -138,8 +138,8 @@ pub(super) async fn save_audience(
 ) -> ApiResult<Json<TableCommit>> {
     let (dataset, query_json) = (access.authorize(Role::Write)?, read_text(body).await?);
     let (tables, _) = api.node.list_tables(dataset, None).await?;
-    if Table::find(&tables, &table).is_ok_and(|table| table.key != USER_KEY || !table.columns.is_empty()) {
-        return Err(Error::invalid_request(format!("{table:?} is a table, not an audience; drop it first")).into());
+    if let Ok(table) = Table::find(&tables, &table) {
+        TableDefinition::from(&**table).check_audience()?;
     }
     audit_query(&access.claims.name, dataset, None, &query_json);
     Ok(Json(convert_receipt(api.node.save_audience(dataset, &table, &query_json).await?).into()))

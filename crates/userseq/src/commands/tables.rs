@@ -112,7 +112,15 @@ impl AudienceCommand {
                 wait_until_visible(&client, commit.sequence).await;
                 print_json(&commit)
             }
-            Self::Import(upload) => upload.put_table(USER_KEY, false, arguments).await,
+            Self::Import(upload) => {
+                let TableName { dataset, name } = &upload.table;
+                let tables = arguments.create_writer()?.list_tables(dataset, None).await?.tables;
+                tables
+                    .iter()
+                    .filter(|table| table.name == *name)
+                    .try_for_each(|table| table.to_definition().check_audience())?;
+                upload.put_table(USER_KEY, false, arguments).await
+            }
             Self::Shared(command) => command.run(arguments).await,
         }
     }

@@ -132,3 +132,34 @@ fn a_backup_restores_although_a_column_of_its_table_has_since_become_a_property(
     let rows = shell.query_rows("copy", json!({"type": "count", "breakdown": ["geo.city"]}));
     assert_eq!(rows, json!([{"group": ["Oslo"], "events": 1, "users": 1}]));
 }
+
+#[test]
+fn a_backup_has_every_commit_that_was_acknowledged_before_it() {
+    let shell = Shell::start_cluster(1);
+    shell.run("dataset put ads revenue=decimal");
+    for event_count in 1..=3 {
+        post_request(&shell, "ads/events", "Accept: */*", &format_purchases(&[(event_count, "1")]));
+        assert_eq!(shell.run_json(&format!("backup ads backups/{event_count}"))["event_count"], event_count);
+    }
+    assert_contains(&shell.run_failing("backup ads backups"), &["other files"]);
+}
+
+#[test]
+fn exports_with_different_filters_share_a_directory() {
+    let shell = Shell::start_cluster(1);
+    shell.write_file("events.csv", "user_id,timestamp,event_type\nana,2026-11-01,click\nana,2026-11-02,click\n");
+    shell.run("load ads events.csv");
+    for option in ["--to", "--from", "--from"] {
+        shell.run(&format!("export ads out {option} 2026-11-02"));
+    }
+    assert_eq!(shell.run_json("load copy out")["event_count"], 2);
+}
+
+#[test]
+fn an_imported_audience_does_not_replace_a_table() {
+    let shell = Shell::start_cluster(1);
+    shell.run("dataset put ads");
+    shell.write_file("crm.csv", "user_id,country\nana,de\n");
+    shell.run("table put ads crm crm.csv --key user_id");
+    assert_contains(&shell.run_failing("audience import ads crm crm.csv"), &["is a table, not an audience"]);
+}
