@@ -61,7 +61,7 @@ impl Location {
             return Ok(self.store.put(&name.into(), content.into()).await.map(drop)?);
         }
         // The library's own temporary file, which a killed process leaves behind, is named after its destination.
-        let staging_path = Path::from(format!("{STAGING_PREFIX}{name}"));
+        let staging_path = Path::from(format!("{STAGING_PREFIX}{name}.tmp"));
         self.store.put(&staging_path, content.into()).await?;
         Ok(self.store.rename(&staging_path, &name.into()).await?)
     }
